@@ -1,0 +1,174 @@
+"""Starts Splice clusters for end-to-end tests and runs operator commands against them."""
+
+from __future__ import annotations
+
+import contextlib
+import itertools
+import json
+import os
+import signal
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, fields
+from pathlib import Path
+from typing import Any, TypeVar
+
+REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
+SPLICE_BINARY = str(
+    Path(os.environ.get("SPLICE_BINARY", REPOSITORY_ROOT / "target/debug/splice")).resolve()
+)
+COMMAND_TIMEOUT_S = 90
+FIRST_PUBLIC_PORT = 10_000
+
+T = TypeVar("T")
+
+
+def wait_until(predicate: Callable[[], T | None], description: str, timeout_s: float = 30) -> T:
+    """Poll `predicate` until it returns a truthy value, and return that value."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timed out after {timeout_s} s waiting for {description}")
+        time.sleep(0.02)
+    return result
+
+
+def is_process_running(pid: int) -> bool:
+    """Return whether `pid` exists and is not a zombie."""
+    try:
+        stat = Path(f"/proc/{pid}/stat").read_text()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+    return stat.rpartition(")")[2].split()[0] != "Z"
+
+
+def run_splice(
+    *arguments: str, check: bool = True, environment: dict[str, str] | None = None
+) -> subprocess.CompletedProcess[str]:
+    """Run the binary. With `check`, a non-zero exit status fails the test and shows the output."""
+    result = subprocess.run(
+        [SPLICE_BINARY, *arguments],
+        env=os.environ | (environment or {}),
+        capture_output=True,
+        text=True,
+        timeout=COMMAND_TIMEOUT_S,
+    )
+    if check:
+        assert result.returncode == 0, f"{arguments} failed:\n{result.stdout}{result.stderr}"
+    return result
+
+
+@dataclass
+class Node:
+    """One entry of `nodes` in cluster.json."""
+
+    name: str
+    role: str
+    pid: int
+    command: list[str]
+    data_directory: str
+    metrics_url: str
+    config_file: str
+    log_file: str
+    ip: str
+    public_ip: str = ""
+    namespace: str = ""
+
+    def kill(self) -> None:
+        """Send SIGKILL and wait for the process to exit."""
+        os.kill(self.pid, signal.SIGKILL)
+        wait_until(lambda: not is_process_running(self.pid), f"{self.name} to exit")
+
+    def read_metrics(self) -> dict[str, float]:
+        """Return each Prometheus sample, keyed by its name with labels."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.metrics_url, timeout=10) as response:
+            lines = response.read().decode().splitlines()
+        samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
+        return {name: float(value) for name, _, value in samples}
+
+
+class Cluster:
+    """A running cluster, as described by `directory`/cluster.json."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.manifest: dict[str, Any] = json.loads((directory / "cluster.json").read_text())
+        self.operator_config: str = self.manifest["operator_config"]
+        self.ca_file: str = self.manifest["ca_file"]
+        field_names = {field.name for field in fields(Node)}
+        self.nodes = [
+            Node(**{key: value for key, value in node.items() if key in field_names})
+            for node in self.manifest["nodes"]
+        ]
+        self.control_nodes = [node for node in self.nodes if node.role == "control"]
+        self.gateways = [node for node in self.nodes if node.role == "gateway"]
+        self.agents = [node for node in self.nodes if node.role == "agent"]
+        self._ports = itertools.count(FIRST_PUBLIC_PORT)
+        self._restarted_processes: list[subprocess.Popen[bytes]] = []
+
+    def run_command(self, *arguments: str, check: bool = True) -> subprocess.CompletedProcess[str]:
+        """Run an operator command against this cluster."""
+        environment = {"SPLICE_CONFIG": self.operator_config}
+        return run_splice(*arguments, check=check, environment=environment)
+
+    def run_json(self, *arguments: str) -> Any:
+        """Run an operator command with `--json` and return the parsed document."""
+        return json.loads(self.run_command(*arguments, "--json").stdout)
+
+    def allocate_port(self) -> int:
+        """Return a public port that no other service of this cluster uses."""
+        return next(self._ports)
+
+    def create_service(
+        self, name: str, *schemes: str, command: list[str] | None = None
+    ) -> dict[str, int]:
+        """Create a service (by default the ledger) and return its public port for each scheme."""
+        ports = {scheme: self.allocate_port() for scheme in schemes}
+        listen = [f"--listen={scheme}://0.0.0.0:{port}" for scheme, port in ports.items()]
+        command = command or [SPLICE_BINARY, "example", "ledger"]
+        self.run_command("service", "create", name, *listen, "--", *command)
+        return ports
+
+    def create_tls_context(self) -> ssl.SSLContext:
+        """Return a client context that verifies the gateways' certificate for `localhost`."""
+        return ssl.create_default_context(cafile=self.ca_file)
+
+    def get_node(self, name: str) -> Node:
+        return next(node for node in self.nodes if node.name == name)
+
+    def get_leader(self) -> Node:
+        return self.get_node(self.run_json("status")["leader"])
+
+    def restart_node(self, node: Node) -> None:
+        """Start a killed node again from its recorded command."""
+        with open(node.log_file, "ab") as log:
+            process = subprocess.Popen(node.command, stdout=log, stderr=log)
+        self._restarted_processes.append(process)
+        node.pid = process.pid
+
+    def stop_restarted_nodes(self) -> None:
+        for process in self._restarted_processes:
+            process.kill()
+            process.wait()
+
+
+@contextlib.contextmanager
+def run_dev_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
+    """Run `splice dev` with `options` for the duration of the context."""
+    process = subprocess.Popen([SPLICE_BINARY, "dev", "--directory", directory, *options])
+
+    def is_ready() -> bool:
+        assert process.poll() is None, f"splice dev exited with status {process.returncode}"
+        return (directory / "cluster.json").exists()
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(process.wait, COMMAND_TIMEOUT_S)
+        stack.callback(process.terminate)
+        wait_until(is_ready, "cluster.json", COMMAND_TIMEOUT_S)
+        cluster = Cluster(directory)
+        stack.callback(cluster.stop_restarted_nodes)
+        yield cluster
