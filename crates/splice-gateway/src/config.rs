@@ -1,0 +1,194 @@
+//! The gateway's TOML configuration.
+
+use std::{
+    net::{IpAddr, SocketAddr},
+    num::NonZeroUsize,
+    path::PathBuf,
+    thread,
+};
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+
+/// QUIC connection ids carry the worker index in one byte.
+const MAX_WORKER_COUNT: usize = 256;
+
+/// Configuration of one gateway. Relative paths start at the file's directory.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Config {
+    /// The name in this gateway's cluster certificate.
+    pub name: String,
+    /// The gateway serves only the services of this group.
+    #[serde(default = "get_default_group")]
+    pub group: String,
+    pub control_addresses: Vec<SocketAddr>,
+    /// Holds the cluster CA and this gateway's cluster certificate and key.
+    pub credentials_directory: PathBuf,
+    /// What `0.0.0.0` and `[::]` mean in a listen URL. A family without an entry uses all of the
+    /// machine's addresses.
+    #[serde(default)]
+    pub public_ips: Vec<IpAddr>,
+    /// Binds one wildcard socket per port instead of one socket per address, for AnyIP and TPROXY.
+    /// Off by default because it occupies the port on every address of the machine.
+    #[serde(default)]
+    pub bind_wildcard: bool,
+    /// Lets a second gateway process bind the same addresses during an upgrade. Off by default
+    /// because it also hides an accidental address conflict.
+    #[serde(default)]
+    pub reuse_port: bool,
+    /// Event loops. Default: one per available core.
+    pub worker_count: Option<NonZeroUsize>,
+    /// Serves metrics, health and readiness over plain HTTP.
+    pub metrics_address: Option<SocketAddr>,
+    /// Budget for all buffered payload, in MiB.
+    #[serde(default = "get_default_buffer_mib")]
+    pub buffer_mib: usize,
+    /// Certificates for TLS and QUIC clients. The first is the fallback for unknown server names.
+    #[serde(default)]
+    pub certificates: Vec<CertificateFiles>,
+    #[serde(default)]
+    pub limits: Limits,
+    #[serde(default)]
+    pub timeouts: Timeouts,
+}
+
+/// A PEM certificate chain and its PEM private key. Both are reloaded when they change.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct CertificateFiles {
+    pub certificate_file: PathBuf,
+    pub key_file: PathBuf,
+}
+
+/// Bounds on what clients can make the gateway hold.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Limits {
+    /// Unfinished client TLS handshakes. Past it, each new client displaces the oldest handshake.
+    pub max_handshakes: usize,
+    /// Descriptors that clients cannot use, so that links can. Default: 1/16 of the limit.
+    pub reserved_descriptors: Option<usize>,
+    /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket.
+    pub client_socket_buffer_bytes: usize,
+    /// Close log lines per second and reason. The rest are only counted.
+    pub close_logs_per_s: u32,
+}
+
+/// Timeouts, in milliseconds.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Timeouts {
+    /// From accept to the end of the client's handshake.
+    pub handshake_ms: u64,
+    /// How long a new client waits for a tunnel to its service.
+    pub connect_ms: u64,
+    /// Idle time before a client is probed. One that does not answer is freed after twice this.
+    pub keepalive_ms: u64,
+    /// How long a cleanly closed connection may make no progress in delivering its last bytes.
+    pub linger_ms: u64,
+    /// Silence after which a link is dialled again.
+    pub link_ms: u64,
+    /// Time without a link after which a tunnel's connections are reset.
+    pub tunnel_ms: u64,
+    /// After SIGTERM, how long the gateway still accepts clients while it reports not ready.
+    pub shutdown_delay_ms: u64,
+    /// After SIGTERM, when the remaining connections are reset.
+    pub shutdown_ms: u64,
+}
+
+impl Config {
+    /// Returns a configuration with every optional field at its default.
+    pub fn new(
+        name: String,
+        control_addresses: Vec<SocketAddr>,
+        credentials_directory: PathBuf,
+    ) -> Self {
+        Self {
+            name,
+            group: get_default_group(),
+            control_addresses,
+            credentials_directory,
+            public_ips: Vec::new(),
+            bind_wildcard: false,
+            reuse_port: false,
+            worker_count: None,
+            metrics_address: None,
+            buffer_mib: get_default_buffer_mib(),
+            certificates: Vec::new(),
+            limits: Limits::default(),
+            timeouts: Timeouts::default(),
+        }
+    }
+
+    /// Checks the value ranges that the types do not express.
+    pub fn validate(&self) -> anyhow::Result<()> {
+        ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
+        let (limits, timeouts) = (&self.limits, &self.timeouts);
+        const HOUR_MS: u64 = 3_600_000;
+        for (key, value, range) in [
+            ("worker_count", self.get_worker_count() as u64, 1..=MAX_WORKER_COUNT as u64),
+            ("buffer_mib", self.buffer_mib as u64, 1..=1 << 20),
+            ("limits.max_handshakes", limits.max_handshakes as u64, 1..=1 << 24),
+            (
+                "limits.client_socket_buffer_bytes",
+                limits.client_socket_buffer_bytes as u64,
+                4096..=1 << 28,
+            ),
+            ("timeouts.handshake_ms", timeouts.handshake_ms, 1..=HOUR_MS),
+            ("timeouts.connect_ms", timeouts.connect_ms, 1..=HOUR_MS),
+            ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
+            ("timeouts.linger_ms", timeouts.linger_ms, 1..=HOUR_MS),
+            ("timeouts.link_ms", timeouts.link_ms, 100..=HOUR_MS),
+            ("timeouts.tunnel_ms", timeouts.tunnel_ms, timeouts.link_ms..=HOUR_MS),
+            (
+                "timeouts.shutdown_ms",
+                timeouts.shutdown_ms,
+                timeouts.shutdown_delay_ms..=720 * HOUR_MS,
+            ),
+        ] {
+            ensure!(range.contains(&value), "{key} = {value} is outside the range {range:?}");
+        }
+        Ok(())
+    }
+
+    /// Returns `worker_count`, or the number of cores that this process may use.
+    pub fn get_worker_count(&self) -> usize {
+        let count_cores = || thread::available_parallelism().map_or(1, NonZeroUsize::get);
+        self.worker_count.map_or_else(|| count_cores().min(MAX_WORKER_COUNT), NonZeroUsize::get)
+    }
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            max_handshakes: 4096,
+            reserved_descriptors: None,
+            client_socket_buffer_bytes: 64 * 1024,
+            close_logs_per_s: 100,
+        }
+    }
+}
+
+impl Default for Timeouts {
+    fn default() -> Self {
+        Self {
+            handshake_ms: 10_000,
+            connect_ms: 10_000,
+            keepalive_ms: 60_000,
+            linger_ms: 60_000,
+            link_ms: 5_000,
+            tunnel_ms: 60_000,
+            shutdown_delay_ms: 0,
+            shutdown_ms: 30_000,
+        }
+    }
+}
+
+fn get_default_group() -> String {
+    "default".to_owned()
+}
+
+fn get_default_buffer_mib() -> usize {
+    256
+}

@@ -1,0 +1,5 @@
+//! The Splice gateway.
+
+mod config;
+
+pub use config::{CertificateFiles, Config, Limits, Timeouts};
