@@ -1,0 +1,262 @@
+//! The public stream type.
+
+use std::{
+    fmt,
+    io::{self, ErrorKind, IoSlice},
+    net::Shutdown,
+    os::fd::AsFd,
+    sync::Arc,
+    time::Duration,
+};
+
+use mio::{
+    Interest, Registry, Token,
+    event::{Event, Source},
+    net::TcpStream,
+};
+use rustls::{
+    ClientConfig, ServerConfig,
+    pki_types::{CertificateDer, ServerName},
+};
+use socket2::SockRef;
+
+use crate::{syscalls, tcp::Tcp, tls::Tls};
+
+const READ_BUFFER_LEN: usize = 256 * 1024;
+
+/// The outcome of a read.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Read<'a> {
+    /// At least one byte of plaintext.
+    Data(&'a [u8]),
+    /// Nothing is available until the next readiness event, or the limit was zero.
+    Blocked,
+    /// The peer ended its output cleanly: FIN, or `close_notify` on TLS. Later reads repeat it.
+    End,
+}
+
+/// Space for the result of [`Stream::read`], shared by all streams of an event loop.
+pub struct ReadBuffer(Box<[u8]>);
+
+impl ReadBuffer {
+    pub fn new() -> Self {
+        Self(vec![0; READ_BUFFER_LEN].into())
+    }
+}
+
+impl Default for ReadBuffer {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum OutputState {
+    Open,
+    /// The FIN waits for buffered ciphertext.
+    Finishing,
+    Finished,
+}
+
+/// A non-blocking TCP or TLS connection.
+///
+/// Register it once, for `READABLE | WRITABLE`. On each event:
+///
+/// 1. Call [`handle_event`](Self::handle_event).
+/// 2. Call [`handshake`](Self::handshake) until it has returned `true`, and then continue at once:
+///    data may have arrived with the handshake.
+/// 3. Call [`flush`](Self::flush) or [`write`](Self::write).
+/// 4. Call [`read`](Self::read) until it returns [`Read::Blocked`]. A caller that stops earlier,
+///    for lack of credit, gets no new event and resumes by itself.
+///
+/// Every error is final: later calls fail with the same kind.
+pub struct Stream {
+    tcp: Tcp,
+    tls: Option<Box<Tls>>,
+    output_state: OutputState,
+    /// The kernel reports a reset once, and a clean end to later reads.
+    failure: Option<ErrorKind>,
+}
+
+impl Stream {
+    /// Wraps an unencrypted connection.
+    pub fn plain(socket: TcpStream) -> Self {
+        Self { tcp: Tcp::new(socket), tls: None, output_state: OutputState::Open, failure: None }
+    }
+
+    /// Wraps the server side of a TLS connection.
+    pub fn accept_tls(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
+        Ok(Self { tls: Some(Box::new(Tls::accept(config)?)), ..Self::plain(socket) })
+    }
+
+    /// Wraps the client side of a TLS connection. `socket` may still be connecting.
+    pub fn connect_tls(
+        socket: TcpStream,
+        config: Arc<ClientConfig>,
+        server_name: ServerName<'static>,
+    ) -> io::Result<Self> {
+        Ok(Self { tls: Some(Box::new(Tls::connect(config, server_name)?)), ..Self::plain(socket) })
+    }
+
+    /// Records the readiness that `event` reports.
+    pub fn handle_event(&mut self, event: &Event) {
+        self.tcp.handle_event(event);
+    }
+
+    /// Advances the TCP and TLS handshakes, and returns whether both are complete.
+    /// An accepted plain stream needs no call.
+    pub fn handshake(&mut self) -> io::Result<bool> {
+        self.run_operation(|tcp, tls| match tls {
+            Some(tls) => tls.handshake(tcp),
+            None => match (tcp.socket.peer_addr(), tcp.socket.take_error()?) {
+                (_, Some(error)) => Err(error),
+                (peer_address, None) => Ok(peer_address.is_ok()),
+            },
+        })
+    }
+
+    /// Reads at most `limit` bytes. A TLS stream retains about one record beyond them.
+    ///
+    /// A FIN without `close_notify` on a TLS stream fails with [`ErrorKind::UnexpectedEof`].
+    pub fn read<'a>(&mut self, buffer: &'a mut ReadBuffer, limit: usize) -> io::Result<Read<'a>> {
+        self.read_into(&mut buffer.0[..limit.min(READ_BUFFER_LEN)])
+    }
+
+    /// Reads like [`read`](Self::read), into the start of `buffer`.
+    pub fn read_into<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
+        self.run_operation(|tcp, tls| match tls {
+            Some(tls) => tls.read(tcp, buffer),
+            None => tcp.read(buffer),
+        })
+    }
+
+    /// Writes a prefix of `data` and returns its length. A short count means that the socket is
+    /// full, and a writable event will follow.
+    ///
+    /// A TLS stream may retain the ciphertext of up to [`crate::MAX_TLS_WRITE_LEN`] accepted bytes.
+    pub fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.write_vectored(&[IoSlice::new(data)])
+    }
+
+    /// Writes like [`write`](Self::write), from up to 1,024 slices. They share TLS records.
+    pub fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        if self.output_state != OutputState::Open {
+            return Err(io::Error::new(ErrorKind::BrokenPipe, "write after finish"));
+        }
+        self.run_operation(|tcp, tls| match tls {
+            Some(tls) => tls.write(tcp, slices),
+            None => tcp.write(slices),
+        })
+    }
+
+    /// Sends retained ciphertext and a pending FIN. Returns whether the kernel has all output.
+    pub fn flush(&mut self) -> io::Result<bool> {
+        let is_flushed =
+            self.run_operation(|tcp, tls| tls.map_or(Ok(true), |tls| tls.flush(tcp)))?;
+        if is_flushed && self.output_state == OutputState::Finishing {
+            self.output_state = OutputState::Finished;
+            self.run_operation(|tcp, _| {
+                SockRef::from(&tcp.socket).set_linger(None)?;
+                tcp.socket.shutdown(Shutdown::Write)
+            })?;
+        }
+        Ok(is_flushed)
+    }
+
+    /// Ends the output cleanly, with `close_notify` and FIN. Reading continues. Idempotent;
+    /// returns what [`flush`](Self::flush) does.
+    ///
+    /// Input that reaches a closed socket makes the kernel discard undelivered output. So drop the
+    /// stream only after [`Read::End`], or once [`Self::get_unacknowledged_len`] returns zero.
+    pub fn finish(&mut self) -> io::Result<bool> {
+        if self.output_state == OutputState::Open {
+            self.output_state = OutputState::Finishing;
+            self.run_operation(|_, tls| tls.map_or(Ok(()), Tls::queue_close_notify))?;
+        }
+        self.flush()
+    }
+
+    /// Closes the connection with a TCP reset and no `close_notify`.
+    pub fn reset(self) {
+        // Setting this option fails only on an invalid descriptor.
+        let _ = SockRef::from(&self.tcp.socket).set_linger(Some(Duration::ZERO));
+    }
+
+    /// Fails if the connection was reset or timed out. It detects that without reading, for a
+    /// caller that gets an error event while it has no credit.
+    pub fn check_error(&mut self) -> io::Result<()> {
+        self.run_operation(|tcp, _| tcp.socket.take_error()?.map_or(Ok(()), Err))
+    }
+
+    /// Returns whether a read may yield something other than [`Read::Blocked`].
+    pub fn is_readable(&self) -> bool {
+        self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| tls.has_input())
+    }
+
+    /// Returns whether a write may accept bytes.
+    pub fn is_writable(&self) -> bool {
+        self.tcp.is_writable
+    }
+
+    /// Returns the length of the ciphertext that waits for [`flush`](Self::flush).
+    pub fn buffered_output_len(&self) -> usize {
+        self.tls.as_ref().map_or(0, |tls| tls.buffered_output_len())
+    }
+
+    /// Returns the length of the output, here or in the kernel, that the peer has not acknowledged.
+    pub fn get_unacknowledged_len(&self) -> io::Result<usize> {
+        Ok(self.buffered_output_len() + syscalls::get_send_queue_len(self.tcp.socket.as_fd())?)
+    }
+
+    /// Returns the underlying socket, for its addresses and options.
+    pub fn socket(&self) -> &TcpStream {
+        &self.tcp.socket
+    }
+
+    /// Returns the lower-case server name that the client of an accepted TLS stream sent.
+    pub fn server_name(&self) -> Option<&str> {
+        self.tls.as_ref()?.server_name()
+    }
+
+    /// Returns the negotiated ALPN identifier.
+    pub fn alpn_protocol(&self) -> Option<&[u8]> {
+        self.tls.as_ref()?.state().alpn_protocol()
+    }
+
+    /// Returns the peer's certificate chain, leaf first, once the handshake has authenticated it.
+    pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
+        let state = self.tls.as_ref()?.state();
+        state.peer_certificates().filter(|_| !state.is_handshaking())
+    }
+
+    fn run_operation<T>(
+        &mut self,
+        operation: impl FnOnce(&mut Tcp, Option<&mut Tls>) -> io::Result<T>,
+    ) -> io::Result<T> {
+        if let Some(kind) = self.failure {
+            return Err(kind.into());
+        }
+        operation(&mut self.tcp, self.tls.as_deref_mut())
+            .inspect_err(|error| self.failure = Some(error.kind()))
+    }
+}
+
+impl fmt::Debug for Stream {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_struct("Stream").field("socket", &self.tcp.socket).finish_non_exhaustive()
+    }
+}
+
+impl Source for Stream {
+    fn register(&mut self, registry: &Registry, token: Token, kinds: Interest) -> io::Result<()> {
+        self.tcp.socket.register(registry, token, kinds)
+    }
+
+    fn reregister(&mut self, registry: &Registry, token: Token, kinds: Interest) -> io::Result<()> {
+        self.tcp.socket.reregister(registry, token, kinds)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.tcp.socket.deregister(registry)
+    }
+}

@@ -1,0 +1,77 @@
+//! A TCP socket that tracks its readiness, to avoid system calls that would return `EAGAIN`.
+
+use std::io::{self, ErrorKind, IoSlice, Read as _, Write as _};
+
+use mio::{event::Event, net::TcpStream};
+use socket2::SockRef;
+
+use crate::Read;
+
+/// `UIO_MAXIOV`: the kernel's limit on the slices of one write.
+const MAX_SLICE_COUNT: usize = 1024;
+
+pub(crate) struct Tcp {
+    pub(crate) socket: TcpStream,
+    pub(crate) is_readable: bool,
+    pub(crate) is_writable: bool,
+    /// A FIN or an error is queued behind the data, and no later event will report it.
+    is_end_pending: bool,
+}
+
+impl Tcp {
+    pub(crate) fn new(socket: TcpStream) -> Self {
+        Self { socket, is_readable: true, is_writable: true, is_end_pending: false }
+    }
+
+    pub(crate) fn handle_event(&mut self, event: &Event) {
+        self.is_end_pending |= event.is_read_closed() || event.is_error();
+        self.is_readable |= event.is_readable() || self.is_end_pending;
+        self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
+    }
+
+    pub(crate) fn read<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
+        if !self.is_readable || buffer.is_empty() {
+            return Ok(Read::Blocked);
+        }
+        match retry_interrupted(|| self.socket.read(buffer))? {
+            None => {
+                self.is_readable = false;
+                Ok(Read::Blocked)
+            }
+            Some(0) => Ok(Read::End),
+            Some(read_len) => {
+                // A short read drained the socket, and more data raises a new event.
+                self.is_readable = read_len == buffer.len() || self.is_end_pending;
+                Ok(Read::Data(&buffer[..read_len]))
+            }
+        }
+    }
+
+    pub(crate) fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let slices = &slices[..slices.len().min(MAX_SLICE_COUNT)];
+        let total_len: usize = slices.iter().map(|slice| slice.len()).sum();
+        if !self.is_writable || total_len == 0 {
+            return Ok(0);
+        }
+        let written_len = retry_interrupted(|| match slices {
+            [slice] => self.socket.write(slice),
+            _ => SockRef::from(&self.socket).send_vectored_with_flags(slices, libc::MSG_NOSIGNAL),
+        })?
+        .unwrap_or(0);
+        self.is_writable = written_len == total_len;
+        Ok(written_len)
+    }
+}
+
+/// Runs `operation` until no signal interrupts it. Returns `None` if it would block.
+fn retry_interrupted(
+    mut operation: impl FnMut() -> io::Result<usize>,
+) -> io::Result<Option<usize>> {
+    loop {
+        match operation() {
+            Err(error) if error.kind() == ErrorKind::Interrupted => {}
+            Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(None),
+            result => return result.map(Some),
+        }
+    }
+}
