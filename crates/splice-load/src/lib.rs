@@ -1,0 +1,3 @@
+//! The traffic half of `splice bench run`.
+
+pub mod workload;

@@ -1,0 +1,78 @@
+//! The workload file format. docs/workloads.md defines each field.
+
+mod profile;
+mod size;
+mod validation;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
+
+pub use profile::*;
+pub use size::*;
+
+/// A workload file.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Workload {
+    #[serde(default)]
+    pub name: String,
+    #[serde(default)]
+    pub about: String,
+    #[serde(default)]
+    pub seed: u64,
+    #[serde(default)]
+    pub goal: Goal,
+    #[serde(rename = "profile")]
+    pub profiles: BTreeMap<String, Profile>,
+    pub small: Option<Size>,
+    pub fleet: Option<Size>,
+}
+
+/// Limits on the measured figures. An omitted limit is not checked.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Goal {
+    pub stall_p99_ms: Option<f64>,
+    pub stall_p999_ms: Option<f64>,
+    pub bystander_p99_ms: Option<f64>,
+    pub connect_p99_ms: Option<f64>,
+    pub datagram_loss: Option<f64>,
+}
+
+/// Selects one of a workload's size tables.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum SizeName {
+    /// One 32-core machine.
+    Small,
+    /// Many machines.
+    Fleet,
+}
+
+impl Workload {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: impl AsRef<Path>) -> Result<Self> {
+        let path = path.as_ref();
+        let text = std::fs::read_to_string(path)
+            .with_context(|| format!("cannot read workload file {}", path.display()))?;
+        Self::parse(&text).with_context(|| format!("invalid workload file {}", path.display()))
+    }
+
+    /// Parses and validates the contents of a workload file.
+    pub fn parse(text: &str) -> Result<Self> {
+        let workload: Self = toml::from_str(text.trim_start_matches('\u{feff}'))?;
+        workload.validate()?;
+        Ok(workload)
+    }
+
+    /// Returns the size table `name`, or an error if the file has none.
+    pub fn get_size(&self, name: SizeName) -> Result<&Size> {
+        match name {
+            SizeName::Small => self.small.as_ref().context("the workload has no [small] table"),
+            SizeName::Fleet => self.fleet.as_ref().context("the workload has no [fleet] table"),
+        }
+    }
+}
