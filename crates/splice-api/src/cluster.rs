@@ -1,0 +1,113 @@
+//! Cluster status, membership, the audit trail, and parameters that several calls share.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::MapVersion;
+
+use crate::{Gateway, Host, Move, Operation, PolicyStatus, Service};
+
+/// The upper limit of [`WaitQuery::wait_ms`]. Larger values are clamped.
+pub const MAX_WAIT_MS: u64 = 30_000;
+
+/// Acknowledges a durable write.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Committed {
+    pub version: MapVersion,
+}
+
+/// Turns a read into a long poll.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct WaitQuery {
+    pub wait_ms: u64,
+}
+
+/// Makes a deletion conditional.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct VersionQuery {
+    pub expected_version: Option<MapVersion>,
+}
+
+/// Allows the removal of a host that still has instances.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct ForceQuery {
+    pub force: bool,
+}
+
+/// The state of the cluster, as the leader sees it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Status {
+    /// The leader's node name.
+    pub leader: String,
+    pub map_version: MapVersion,
+    pub members: Vec<Member>,
+    pub gateways: Vec<Gateway>,
+    pub hosts: Vec<Host>,
+    pub service_count: u32,
+    pub unavailable_service_count: u32,
+    /// Up to 100 services without a holder.
+    pub unavailable_services: Vec<Service>,
+    pub queued_move_count: u32,
+    /// Moves that are starting or granted.
+    pub active_move_count: u32,
+    /// The fleet's budget for `active_move_count`.
+    pub max_active_moves: u32,
+    /// Up to 1,000 unfinished moves, admitted ones first.
+    pub moves: Vec<Move>,
+    /// The unfinished operations.
+    pub operations: Vec<Operation>,
+    pub reshuffle_policy: PolicyStatus,
+}
+
+/// A control node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Member {
+    pub name: String,
+    /// The Raft member id. A node that loses its disk gets a new one.
+    pub member_id: u64,
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: SocketAddr,
+    pub is_voter: bool,
+    /// Log entries by which it trails the leader, if known.
+    pub log_lag: Option<u64>,
+}
+
+/// Adds a running control node as a learner, and makes it a voter once it has caught up.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct AddMemberRequest {
+    pub name: String,
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: SocketAddr,
+}
+
+/// Filters the audit trail.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct AuditQuery {
+    /// Keeps only entries above this version.
+    pub since: Option<MapVersion>,
+    /// Keeps only this many of the newest matches.
+    pub limit: Option<usize>,
+}
+
+/// One change by an operator, one registration, or one recovery step.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AuditEntry {
+    pub version: MapVersion,
+    pub committed_at_ms: u64,
+    pub actor: String,
+    pub action: String,
+}

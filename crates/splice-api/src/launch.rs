@@ -1,0 +1,108 @@
+//! Starting an instance, by an agent or with a join token, and renewing certificates.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use splice_proto::{
+    id::{Generation, InstanceId, ServiceId},
+    route::{GatewayRoster, Placement},
+};
+
+/// The environment variable that holds the path of an instance's [`LaunchFile`].
+pub const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
+/// The current value of [`LaunchFile::format_version`].
+pub const LAUNCH_FILE_VERSION: u32 = 1;
+
+/// All that an instance needs to start. JSON, with mode 0600.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LaunchFile {
+    pub format_version: u32,
+    pub launch: Launch,
+    pub control_addresses: Vec<SocketAddr>,
+    pub ca_certificate_pem: String,
+    pub certificate_chain_pem: String,
+    pub private_key_pem: String,
+}
+
+/// A committed launch.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Launch {
+    pub service_name: String,
+    pub service_id: ServiceId,
+    pub host: String,
+    pub generation: Generation,
+    pub placement: Placement,
+    /// The target of a move waits for a checkpoint. Otherwise the instance is the first of its
+    /// generation, and starts with empty state.
+    pub is_move_target: bool,
+    /// The instance enforces this roster from its first link on. Fencing relies on that.
+    pub roster: GatewayRoster,
+}
+
+/// Asks for the launch and certificate of an instance in the agent's view.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct LaunchRequest {
+    pub instance_id: InstanceId,
+    pub csr_pem: String,
+}
+
+/// A launch and the instance's certificate.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct LaunchResponse {
+    pub launch: Launch,
+    pub certificate_chain_pem: String,
+}
+
+/// Asks for a token with which an orchestrator starts instances of one service.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct JoinTokenRequest {
+    /// `None` keeps the token valid until it is revoked.
+    pub lifetime_ms: Option<u64>,
+}
+
+/// A new join token. The cluster stores only its hash.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct JoinToken {
+    pub token: String,
+}
+
+/// Offers a process without an agent as the next instance of the token's service.
+///
+/// It succeeds if the service has no holder, or has a queued move. A standby process repeats it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct JoinRequest {
+    pub token: String,
+    pub csr_pem: String,
+    /// The address on which the instance will listen for links.
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub private_address: SocketAddr,
+    /// A label for operators, such as the pod's name.
+    pub host: String,
+    /// Also requests the move from the current holder, as a rolling update needs.
+    #[serde(default)]
+    pub replace_holder: bool,
+}
+
+/// Asks for a new certificate with the caller's identity.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct RenewalRequest {
+    pub csr_pem: String,
+}
+
+/// A renewed certificate, followed by the intermediate.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RenewalResponse {
+    pub certificate_chain_pem: String,
+}

@@ -1,0 +1,31 @@
+//! Types of Splice's HTTP/JSON control API and watch streams.
+//!
+//! [`path`] lists each call with its request and response type. A field named `*_at_ms` is a Unix
+//! time in milliseconds on the leader's clock. No type needs a self-describing format, so each
+//! also encodes with postcard.
+
+pub mod path;
+
+mod cluster;
+mod error;
+mod launch;
+mod listen;
+mod moves;
+mod node;
+mod pool;
+mod report;
+#[cfg(feature = "openapi")]
+mod schema;
+mod service;
+mod watch;
+
+pub use cluster::*;
+pub use error::*;
+pub use launch::*;
+pub use listen::*;
+pub use moves::*;
+pub use node::*;
+pub use pool::*;
+pub use report::*;
+pub use service::*;
+pub use watch::*;

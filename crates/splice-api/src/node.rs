@@ -1,0 +1,117 @@
+//! Hosts and gateways: registrations, heartbeats and their status.
+
+use std::{net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::{Incarnation, MapVersion, ServiceId};
+
+use crate::AddressPool;
+
+/// The period of heartbeats. They go to the leader and stay out of the log.
+pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(500);
+
+/// Registers the host that the agent's certificate names. Repeating it disturbs no instance.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct HostRegistration {
+    pub pool: AddressPool,
+    /// `None` leaves the pool's size as the only limit.
+    pub max_instances: Option<u32>,
+}
+
+/// An agent's liveness and load.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct AgentHeartbeat {
+    /// Use of all cores together, from 0 to 100.
+    pub cpu_percent: u32,
+    pub available_memory_bytes: Option<u64>,
+}
+
+/// A registered host.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Host {
+    pub name: String,
+    pub pool: AddressPool,
+    pub is_live: bool,
+    /// A cordoned host gets no new instances.
+    pub is_cordoned: bool,
+    pub service_count: u32,
+    /// Includes instances that are starting or retired.
+    pub instance_count: u32,
+    /// Moves in flight from or to this host.
+    pub move_count: u32,
+    pub free_address_count: u64,
+    pub load: Option<AgentHeartbeat>,
+}
+
+/// Registers a new incarnation of the gateway that the certificate names, and removes the last.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct GatewayRegistration {
+    /// `None` means `default`.
+    pub group: Option<String>,
+    /// The private UDP socket for QUIC packets that reached another gateway.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub forwarding_address: Option<SocketAddr>,
+}
+
+/// A gateway's liveness, progress and load.
+///
+/// Takeovers and `service create` wait for `applied_version`, so a gateway also sends a heartbeat
+/// soon after it applies a new service or generation.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct GatewayHeartbeat {
+    pub incarnation: Incarnation,
+    /// Every worker has applied this version, and so has dropped the generations that it fences.
+    pub applied_version: MapVersion,
+    pub connection_count: u64,
+    pub link_count: u64,
+    /// How many more links the descriptor limit allows. `None` if unknown.
+    pub available_link_count: Option<u64>,
+    pub budget_used_bytes: u64,
+    pub budget_limit_bytes: u64,
+    /// The listen URLs that the gateway cannot serve now.
+    pub listen_errors: Vec<ListenError>,
+    /// The services with `is_holder_suspected` whose holder still answers on a link.
+    pub reachable_suspects: Vec<ServiceId>,
+}
+
+/// Why a gateway cannot accept a service's clients.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ListenError {
+    pub service_id: ServiceId,
+    pub message: String,
+}
+
+/// A registered gateway.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Gateway {
+    pub name: String,
+    pub group: String,
+    pub incarnation: Incarnation,
+    pub is_live: bool,
+    pub is_draining: bool,
+    /// Map versions between `applied_version` and the last change to the gateway's view.
+    pub map_lag: u64,
+    pub load: Option<GatewayHeartbeat>,
+}
+
+/// An instance's liveness, sent while `InstanceView::should_send_heartbeats` is set.
+///
+/// An instance may also send one when `state_bytes` has changed much, to inform admission.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default)]
+pub struct InstanceHeartbeat {
+    /// An estimate of the bytes that a move transfers.
+    pub state_bytes: Option<u64>,
+}

@@ -1,0 +1,106 @@
+//! Paths and headers of the API. A call needs the operator role unless another is named.
+//!
+//! A failed call answers [`ApiError`](crate::ApiError). "Waits" marks a long poll: it takes
+//! [`WaitQuery`](crate::WaitQuery) and answers with the current state when `wait_ms` elapses.
+
+use std::fmt::Display;
+
+/// A write that repeats a recent key gets the first write's result and has no further effect.
+pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+
+/// GET: `Status`.
+pub const STATUS: &str = "/v1/status";
+/// GET with `AuditQuery`: `Vec<AuditEntry>`, oldest first.
+pub const AUDIT: &str = "/v1/audit";
+
+/// GET: `Vec<Service>`. POST `ServiceSpec`: `Service`.
+pub const SERVICES: &str = "/v1/services";
+/// GET (waits for a holder): `Service`. PATCH `ServiceUpdate`: `Service`.
+/// DELETE with `VersionQuery`: `Committed`.
+pub const SERVICE: &str = "/v1/services/{name}";
+/// POST: `Service`. Fences the current generation and starts the next. Connections are reset.
+pub const SERVICE_RESTART: &str = "/v1/services/{name}/restart";
+/// POST `JoinTokenRequest`: `JoinToken`. DELETE revokes all of the service's tokens: `Committed`.
+pub const SERVICE_JOIN_TOKENS: &str = "/v1/services/{name}/join-tokens";
+
+/// GET with `MoveQuery`: `Vec<Move>`. POST `MoveRequest`: `Move`, as queued.
+pub const MOVES: &str = "/v1/moves";
+/// GET (waits for `MovePhase::Finished`): `Move`.
+pub const MOVE: &str = "/v1/moves/{id}";
+/// POST: `Move`.
+pub const MOVE_CANCEL: &str = "/v1/moves/{id}/cancel";
+/// POST `MoveBatchRequest`: `OperationPlan`.
+pub const MOVE_BATCHES: &str = "/v1/move-batches";
+/// POST `ReshuffleRequest`: `OperationPlan`.
+pub const RESHUFFLES: &str = "/v1/reshuffles";
+/// GET: `PolicyStatus`. PUT `PolicyUpdate`: `PolicyStatus`.
+pub const RESHUFFLE_POLICY: &str = "/v1/reshuffle-policy";
+/// GET: `Vec<Operation>`.
+pub const OPERATIONS: &str = "/v1/operations";
+/// GET (waits until it is finished): `Operation`.
+pub const OPERATION: &str = "/v1/operations/{id}";
+/// POST: `Operation`.
+pub const OPERATION_CANCEL: &str = "/v1/operations/{id}/cancel";
+
+/// GET: `Vec<Host>`.
+pub const HOSTS: &str = "/v1/hosts";
+/// DELETE with `ForceQuery`: `Committed`. The operator asserts that its instances have exited.
+pub const HOST: &str = "/v1/hosts/{name}";
+/// PUT cordons and DELETE uncordons: `Committed`.
+pub const HOST_CORDON: &str = "/v1/hosts/{name}/cordon";
+/// POST `EvacuateRequest`: `OperationPlan`. Cordons the host too.
+pub const HOST_EVACUATE: &str = "/v1/hosts/{name}/evacuate";
+
+/// GET: `Vec<Gateway>`.
+pub const GATEWAYS: &str = "/v1/gateways";
+/// DELETE: `Committed`. The operator asserts that its process has exited.
+pub const GATEWAY: &str = "/v1/gateways/{name}";
+/// PUT starts and DELETE ends a drain: `Committed`.
+pub const GATEWAY_DRAIN: &str = "/v1/gateways/{name}/drain";
+
+/// GET: `Vec<Member>`. POST `AddMemberRequest`: `Vec<Member>`.
+pub const MEMBERS: &str = "/v1/members";
+/// DELETE: `Vec<Member>`.
+pub const MEMBER: &str = "/v1/members/{name}";
+/// GET: a map snapshot as `application/octet-stream`.
+pub const BACKUP: &str = "/v1/backup";
+/// POST a backup as `application/octet-stream`: `Committed`.
+pub const RESTORE: &str = "/v1/restore";
+
+/// Gateway role. POST `GatewayRegistration`: `Committed`, whose version is the incarnation.
+pub const GATEWAY_REGISTER: &str = "/v1/gateway/register";
+/// Gateway role. GET with `WatchQuery`: lines of `WatchEvent<GatewayView>`.
+pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
+/// Gateway role. POST `GatewayHeartbeat`: `null`.
+pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
+
+/// Agent role. POST `HostRegistration`: `Committed`.
+pub const AGENT_REGISTER: &str = "/v1/agent/register";
+/// Agent role. GET with `WatchQuery`: lines of `WatchEvent<AgentView>`.
+pub const AGENT_WATCH: &str = "/v1/agent/watch";
+/// Agent role. POST `AgentHeartbeat`: `null`.
+pub const AGENT_HEARTBEAT: &str = "/v1/agent/heartbeat";
+/// Agent role. POST `Vec<AgentReport>`: `Committed`.
+pub const AGENT_REPORTS: &str = "/v1/agent/reports";
+/// Agent role. POST `LaunchRequest`: `LaunchResponse`.
+pub const AGENT_LAUNCH: &str = "/v1/agent/launch";
+
+/// Instance role. GET with `WatchQuery`: lines of `WatchEvent<InstanceView>`.
+pub const INSTANCE_WATCH: &str = "/v1/instance/watch";
+/// Instance role. POST `InstanceHeartbeat`: `null`.
+pub const INSTANCE_HEARTBEAT: &str = "/v1/instance/heartbeat";
+/// Instance role. POST `Vec<InstanceReport>`: `Committed`.
+pub const INSTANCE_REPORTS: &str = "/v1/instance/reports";
+
+/// No client certificate. POST `JoinRequest`: `LaunchResponse`, or `ErrorCode::NoVacancy`.
+pub const JOIN: &str = "/v1/join";
+/// Any role. POST `RenewalRequest`: `RenewalResponse`, for the caller's own identity.
+pub const CERTIFICATE_RENEWAL: &str = "/v1/certificate-renewal";
+
+/// Returns `template` with its `{parameter}`, if it has one, replaced by `value`.
+pub fn fill_parameter(template: &str, value: impl Display) -> String {
+    match (template.split_once('{'), template.split_once('}')) {
+        (Some((prefix, _)), Some((_, suffix))) => format!("{prefix}{value}{suffix}"),
+        _ => template.to_owned(),
+    }
+}

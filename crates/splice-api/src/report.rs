@@ -1,0 +1,62 @@
+//! Facts that agents and instances commit to the map.
+//!
+//! Each report is idempotent, and one that no longer applies is ignored without an error. Senders
+//! retry until the call succeeds, and need no idempotency key.
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::{Epoch, InstanceId, MapVersion};
+
+use crate::HandoverStatistics;
+
+/// A fact about the instance that the caller's certificate names.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum InstanceReport {
+    /// It listens on its first address. This makes it the holder, or grants its move.
+    Ready { pid: u32 },
+    /// The source released the service to the grant with the target epoch `epoch`.
+    Released { epoch: Epoch, statistics: HandoverStatistics },
+    /// The source will never release to the target epoch `epoch`.
+    Aborted { epoch: Epoch, reason: String, is_retryable: bool },
+    /// It holds the service at `epoch`.
+    Active { epoch: Epoch },
+    /// Answers `InstanceView::activity_query`: it does not hold the service.
+    Inactive { query: MapVersion },
+    /// After a readdress, it no longer listens on the address of `epoch`: the old address after a
+    /// release, the new one after an abort (even if it was never bound).
+    Unbound { epoch: Epoch },
+    /// It closed the links of every gateway that the roster of `version` removes.
+    RosterApplied { version: MapVersion },
+    /// The holder asks to be moved, for example after SIGTERM.
+    MoveRequested,
+    /// It will never run service code again. Without an agent, this also stands for its exit.
+    Stopped { reason: String },
+}
+
+/// A fact about an instance on the host that the caller's certificate names.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum AgentReport {
+    /// Answers `AddressState::Adding`.
+    AddressAdded { instance_id: InstanceId, epoch: Epoch },
+    /// Answers `AddressState::Adding`: the address is not on the host.
+    AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
+    /// Answers `AddressState::Removing`.
+    AddressRemoved { instance_id: InstanceId, epoch: Epoch },
+    /// The process has exited or will never start, and all its addresses are removed.
+    Exited { instance_id: InstanceId, reason: String },
+}
+
+impl AgentReport {
+    /// Returns the instance that the report is about.
+    pub fn instance_id(&self) -> InstanceId {
+        match self {
+            Self::AddressAdded { instance_id, .. }
+            | Self::AddressFailed { instance_id, .. }
+            | Self::AddressRemoved { instance_id, .. }
+            | Self::Exited { instance_id, .. } => *instance_id,
+        }
+    }
+}

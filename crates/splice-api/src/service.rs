@@ -1,0 +1,103 @@
+//! Services.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::{Epoch, Generation, InstanceId, MapVersion, MoveId, ServiceId};
+
+use crate::{ApiError, ErrorCode, ListenUrl};
+
+/// The gateway group of the services and gateways that name none.
+pub const DEFAULT_GROUP: &str = "default";
+/// The longest name of a service, host, gateway or group, in bytes.
+pub const MAX_NAME_LENGTH: usize = 63;
+
+/// The definition of a service.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct ServiceSpec {
+    pub name: String,
+    pub listen: Vec<ListenUrl>,
+    /// The program and its arguments. Empty if an orchestrator starts instances with a join token.
+    pub command: Vec<String>,
+    pub environment: BTreeMap<String, String>,
+    pub labels: BTreeMap<String, String>,
+    /// The gateway group that serves `listen`. `None` means `default`.
+    pub group: Option<String>,
+    /// The host of the first instance. `None` lets the scheduler choose.
+    pub host: Option<String>,
+}
+
+impl ServiceSpec {
+    /// Returns the name of the service's gateway group.
+    pub fn group_name(&self) -> &str {
+        self.group.as_deref().unwrap_or(DEFAULT_GROUP)
+    }
+}
+
+/// Replaces the fields that are present. `command` and `environment` apply from the next instance.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(default, deny_unknown_fields)]
+pub struct ServiceUpdate {
+    pub listen: Option<Vec<ListenUrl>>,
+    pub command: Option<Vec<String>>,
+    pub environment: Option<BTreeMap<String, String>>,
+    pub labels: Option<BTreeMap<String, String>>,
+    pub expected_version: Option<MapVersion>,
+}
+
+/// A service and its route. It omits the environment, which may hold secrets.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Service {
+    pub name: String,
+    pub service_id: ServiceId,
+    /// The map version of the last change to the definition or the route.
+    pub version: MapVersion,
+    pub generation: Generation,
+    /// The epoch of the current or, if there is none, the last holder.
+    pub epoch: Epoch,
+    pub holder: Option<Instance>,
+    /// The instance or address that is being started, for a move or a new generation.
+    pub target: Option<Instance>,
+    /// The move that is starting or granted.
+    pub move_id: Option<MoveId>,
+    /// What a service without a holder waits for.
+    pub waiting_for: Option<String>,
+    /// Consecutive instances that failed to start, or were lost soon after they started.
+    pub failure_count: u32,
+    pub last_failure: Option<String>,
+    pub listen: Vec<ListenUrl>,
+    pub command: Vec<String>,
+    pub labels: BTreeMap<String, String>,
+    pub group: String,
+}
+
+/// One instance at one private address.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Instance {
+    pub instance_id: InstanceId,
+    pub host: String,
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub private_address: SocketAddr,
+    /// Known once the instance is ready.
+    pub pid: Option<u32>,
+}
+
+/// Checks that `name` is safe in a URL path and a file name. `kind` labels the error message.
+pub fn validate_name(kind: &str, name: &str) -> Result<(), ApiError> {
+    let is_valid = name.len() <= MAX_NAME_LENGTH
+        && name.starts_with(|symbol: char| symbol.is_ascii_alphanumeric())
+        && name.chars().all(|symbol| symbol.is_ascii_alphanumeric() || "-_.".contains(symbol));
+    if is_valid {
+        return Ok(());
+    }
+    let message = format!(
+        "{kind} name {name:?} must be 1 to {MAX_NAME_LENGTH} ASCII letters, digits, '-', '_' or \
+         '.', and start with a letter or digit"
+    );
+    Err(ApiError::new(ErrorCode::InvalidRequest, message))
+}

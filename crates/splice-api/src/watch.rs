@@ -1,0 +1,183 @@
+//! Watch streams: newline-delimited JSON, one [`WatchEvent`] a line.
+
+use std::{collections::BTreeMap, net::SocketAddr, time::Duration};
+
+use ipnet::IpNet;
+use serde::{Deserialize, Serialize};
+use splice_proto::{
+    id::{Epoch, Incarnation, InstanceId, LinkSecret, MapVersion, ServiceId},
+    route::{GatewayRoster, Route},
+};
+
+use crate::ListenUrl;
+
+/// The longest time between two events of a healthy stream.
+pub const WATCH_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Where a watch stream starts.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
+#[serde(default, deny_unknown_fields)]
+pub struct WatchQuery {
+    /// The version of the last event received. No event has a lower one. With `None`, the stream
+    /// starts with a linearizable snapshot.
+    pub since: Option<MapVersion>,
+}
+
+/// One line of a watch stream. After it, the watcher's view is that of map version `version`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum WatchEvent<View> {
+    /// Replaces the whole view: entries that it does not list are removed.
+    Snapshot {
+        version: MapVersion,
+        view: View,
+    },
+    /// Lists only the entries that changed since the previous event, each in full.
+    Delta {
+        version: MapVersion,
+        view: View,
+    },
+    Keepalive {
+        version: MapVersion,
+    },
+}
+
+impl<View> WatchEvent<View> {
+    /// Returns the map version that the event brings the watcher to.
+    pub fn version(&self) -> MapVersion {
+        match self {
+            Self::Snapshot { version, .. }
+            | Self::Delta { version, .. }
+            | Self::Keepalive { version } => *version,
+        }
+    }
+}
+
+/// The part of the map that the gateways of one group act on.
+///
+/// The watch of a gateway that is not registered ends, and then fails with `ErrorCode::NotFound`.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GatewayView {
+    /// Present in each snapshot, and in a delta if it changed.
+    pub group: Option<GatewayGroup>,
+    pub services: Vec<GatewayService>,
+    /// Applies before `services`, which may reuse the listen URLs. May list unknown services.
+    pub removed_services: Vec<ServiceId>,
+}
+
+/// What the gateways of a group share.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GatewayGroup {
+    /// The registered gateways, the watcher included.
+    pub peers: Vec<GatewayPeer>,
+    /// Covers every host's pool. Links go to no other address, except one that a route names.
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub private_networks: Vec<IpNet>,
+    /// Constant for the life of the cluster. QUIC keys that gateways share derive from it.
+    pub quic_secret: LinkSecret,
+}
+
+/// One registered gateway.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GatewayPeer {
+    pub name: String,
+    pub incarnation: Incarnation,
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub forwarding_address: Option<SocketAddr>,
+    /// A draining gateway accepts no new clients and keeps following moves.
+    pub is_draining: bool,
+}
+
+/// One service, as gateways see it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GatewayService {
+    pub name: String,
+    pub listen: Vec<ListenUrl>,
+    pub route: Route,
+    /// No agent vouches for the holder. `GatewayHeartbeat::reachable_suspects` averts a takeover.
+    pub is_holder_suspected: bool,
+}
+
+/// The instances of one host. The agent kills any instance of its own that is not in the view.
+///
+/// The watch of a host that is not registered ends, and then fails with `ErrorCode::NotFound`.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AgentView {
+    pub instances: Vec<AgentInstance>,
+    /// May list unknown instances.
+    pub removed_instances: Vec<InstanceId>,
+}
+
+/// One instance, as its agent sees it. It stays in the view until `AgentReport::Exited`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AgentInstance {
+    pub instance_id: InstanceId,
+    pub service_id: ServiceId,
+    pub service_name: String,
+    pub command: Vec<String>,
+    pub environment: BTreeMap<String, String>,
+    pub addresses: Vec<AssignedAddress>,
+    pub directive: Directive,
+    /// Set once the instance has reported that it is ready. An instance never starts twice.
+    pub pid: Option<u32>,
+}
+
+/// What must happen to an instance's process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Directive {
+    Run,
+    /// It released the service, and exits by itself after its redirect period. The agent kills it
+    /// after a grace period.
+    Retire,
+    /// It is fenced, deleted or the target of an aborted move. It stops, or is killed, at once.
+    Stop,
+}
+
+/// A private address that an instance occupies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AssignedAddress {
+    pub epoch: Epoch,
+    #[cfg_attr(feature = "openapi", schema(value_type = String))]
+    pub address: SocketAddr,
+    pub state: AddressState,
+}
+
+/// What the agent must do with an address.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum AddressState {
+    /// Add it for a readdress, and report `AddressAdded` or `AddressFailed`.
+    Adding,
+    /// Keep it on the host. An instance's first address starts here, and needs no report.
+    Assigned,
+    /// Remove it and report `AddressRemoved`.
+    Removing,
+}
+
+/// What one instance acts on. A delta carries the whole view too.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct InstanceView {
+    /// `None` if the map no longer lists the instance.
+    pub route: Option<Route>,
+    /// Report `RosterApplied` for each version above that of `Launch::roster`.
+    pub roster: GatewayRoster,
+    pub directive: Directive,
+    /// Control asks whether the instance holds the service. Answer each new value with
+    /// `InstanceReport::Active` or `InstanceReport::Inactive`.
+    pub activity_query: Option<MapVersion>,
+    /// The instance has no agent, or a silent one. It is taken over unless it sends heartbeats.
+    pub should_send_heartbeats: bool,
+}
