@@ -94,11 +94,11 @@ define_number! {
     MoveId;
     /// Identifies one registration of a gateway: the map version that registered it.
     Incarnation;
-    /// Identifies a tunnel. Drawn at random by the gateway.
+    /// Identifies a tunnel within a generation. Assigned by the holder and never reused.
     TunnelId;
     /// Identifies a stream or QUIC connection in its tunnel. Even if the gateway opened it.
     StreamId;
-    /// Identifies a link within one process. Chosen by the I/O driver and never reused.
+    /// Identifies a link within one follower or holder. Never reused.
     LinkId;
 }
 

@@ -1,0 +1,103 @@
+//! Keeps one link to one placement: dials, backs off, pings and times out.
+
+use std::time::{Duration, Instant};
+
+use crate::{frame::LinkMessage, id::LinkId, link::Link, route::Placement, settings::Settings};
+
+const MIN_BACKOFF: Duration = Duration::from_millis(10);
+const MAX_BACKOFF: Duration = Duration::from_millis(500);
+
+#[derive(Debug)]
+pub(super) struct Dialer {
+    pub placement: Placement,
+    state: State,
+    /// The delay before the next dial, should this link fail.
+    backoff: Duration,
+}
+
+#[derive(Debug)]
+enum State {
+    Waiting { dial_time: Instant },
+    Dialing { id: LinkId, deadline: Instant },
+    Established { id: LinkId, link: Link },
+}
+
+/// What a [`Dialer`] needs from its owner when its timeout has passed.
+pub(super) enum Request {
+    Dial,
+    Close(LinkId),
+}
+
+impl Dialer {
+    pub fn new(placement: Placement, now: Instant) -> Self {
+        Self { placement, state: State::Waiting { dial_time: now }, backoff: Duration::ZERO }
+    }
+
+    pub fn link_id(&self) -> Option<LinkId> {
+        match self.state {
+            State::Waiting { .. } => None,
+            State::Dialing { id, .. } | State::Established { id, .. } => Some(id),
+        }
+    }
+
+    pub fn link(&self) -> Option<&Link> {
+        if let State::Established { link, .. } = &self.state { Some(link) } else { None }
+    }
+
+    pub fn link_mut(&mut self) -> Option<&mut Link> {
+        if let State::Established { link, .. } = &mut self.state { Some(link) } else { None }
+    }
+
+    /// Sends `message` if the link is established.
+    pub fn send_message(&mut self, message: LinkMessage) {
+        if let Some(link) = self.link_mut() {
+            link.send_message(message);
+        }
+    }
+
+    pub fn handle_dial(&mut self, id: LinkId, deadline: Instant) {
+        self.state = State::Dialing { id, deadline };
+    }
+
+    pub fn handle_established(&mut self, id: LinkId, now: Instant) {
+        self.state = State::Established { id, link: Link::new(now) };
+    }
+
+    pub fn handle_closed(&mut self, now: Instant) {
+        self.state = State::Waiting { dial_time: now + self.backoff };
+        self.backoff = (self.backoff * 2).clamp(MIN_BACKOFF, MAX_BACKOFF);
+    }
+
+    pub fn handle_attach(&mut self, start: u64) {
+        if let Some(link) = self.link_mut() {
+            link.receive_cursor = Some(start);
+        }
+        self.backoff = Duration::ZERO;
+    }
+
+    pub fn next_timeout(&self, settings: &Settings) -> Instant {
+        match &self.state {
+            State::Waiting { dial_time } => *dial_time,
+            State::Dialing { deadline, .. } => *deadline,
+            State::Established { link, .. } => match link.probe_time {
+                Some(time) => time + settings.link_timeout.saturating_sub(settings.ping_interval),
+                None => link.last_input + settings.ping_interval,
+            },
+        }
+    }
+
+    pub fn handle_timeout(&mut self, settings: &Settings, now: Instant) -> Option<Request> {
+        if now < self.next_timeout(settings) {
+            return None;
+        }
+        match &mut self.state {
+            State::Waiting { .. } => Some(Request::Dial),
+            State::Established { link, .. } if link.probe_time.is_none() => {
+                link.probe_time = Some(now);
+                link.send_message(LinkMessage::Ping);
+                None
+            }
+            State::Dialing { id, .. } | State::Established { id, .. } => Some(Request::Close(*id)),
+        }
+    }
+}

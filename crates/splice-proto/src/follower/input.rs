@@ -1,0 +1,171 @@
+//! Handles what instances send to a gateway.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use super::{Action, Dialer, Follower, find_dialer};
+use crate::{
+    frame::{AbortReason, Decoded, LinkMessage, Message, ProtocolError},
+    id::{LinkId, TunnelId},
+    link::CloseReason,
+    route::Placement,
+    tunnel::{Event, Side, Tunnel},
+};
+
+impl<T> Follower<T> {
+    /// Consumes messages from `input` up to the next event.
+    ///
+    /// Call it until it returns `None`. What then remains of `input` is an incomplete message,
+    /// to be passed again with the following bytes.
+    #[inline]
+    pub fn poll_input<'a>(
+        &mut self,
+        link: LinkId,
+        input: &mut &'a [u8],
+        now: Instant,
+    ) -> Option<Event<'a>> {
+        self.read_event(link, input, now).unwrap_or_else(|error| {
+            *input = &[];
+            if self.is_holder_link(link) {
+                self.reset_tunnel(AbortReason::LinkProtocol, error.into(), now);
+            } else {
+                self.close_link(link, error.into(), now);
+            }
+            None
+        })
+    }
+
+    #[inline]
+    fn read_event<'a>(
+        &mut self,
+        id: LinkId,
+        input: &mut &'a [u8],
+        now: Instant,
+    ) -> Result<Option<Event<'a>>, ProtocolError> {
+        loop {
+            let dialer = find_dialer(&mut self.holder, &mut self.standby, id);
+            let Some(link) = dialer.and_then(Dialer::link_mut) else {
+                *input = &[];
+                return Ok(None);
+            };
+            let Some(Decoded { message, payload, size }) = Message::decode(input)? else {
+                return Ok(None);
+            };
+            link.record_input(now);
+            match message {
+                Message::Logged(frame) => {
+                    let tunnel = self.tunnel.as_mut();
+                    if let Some(event) =
+                        link.receive_frame(tunnel, (frame, payload, size), input)?
+                    {
+                        return Ok(Some(event));
+                    }
+                    continue;
+                }
+                Message::Link(LinkMessage::Skip(byte_count)) => link.skip_input(byte_count),
+                Message::Link(LinkMessage::Ping) => link.send_acknowledgement(self.tunnel.as_mut()),
+                Message::Link(message) if self.is_holder_link(id) => {
+                    self.handle_holder_message(id, message, now)?;
+                }
+                Message::Link(message) => self.handle_standby_message(id, message, now)?,
+            }
+            *input = &input[size..];
+        }
+    }
+
+    fn handle_holder_message(
+        &mut self,
+        link: LinkId,
+        message: LinkMessage,
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
+        match message {
+            LinkMessage::Acknowledge(position) => {
+                if let Some(tunnel) = &mut self.tunnel {
+                    tunnel.handle_acknowledgement(position)?;
+                }
+            }
+            LinkMessage::Attach { tunnel: Some(id), received, start } => {
+                self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
+                if let Some(holder) = &mut self.holder {
+                    holder.handle_attach(start);
+                }
+            }
+            LinkMessage::Standby => {}
+            LinkMessage::Resend => self.attach_holder(),
+            LinkMessage::UnknownTunnel => {
+                self.reset_tunnel(AbortReason::UnknownTunnel, CloseReason::Obsolete, now);
+            }
+            LinkMessage::Prepare(target) => self.handle_prepare(*target, now),
+            LinkMessage::Aborted(epoch) => {
+                if self.standby.as_ref().is_some_and(|standby| standby.placement.epoch == epoch) {
+                    self.drop_standby();
+                }
+            }
+            LinkMessage::Released { target, freeze_micros } if self.is_valid_target(&target) => {
+                self.switch_holder(*target, Some(Duration::from_micros(freeze_micros)), now);
+            }
+            // The pools may be stale, so the tunnel stays and waits for the route from control.
+            LinkMessage::Released { .. } => self.close_link(link, CloseReason::Identity, now),
+            _ => return Err(ProtocolError::UnexpectedMessage),
+        }
+        Ok(())
+    }
+
+    fn handle_standby_message(
+        &mut self,
+        link: LinkId,
+        message: LinkMessage,
+        now: Instant,
+    ) -> Result<(), ProtocolError> {
+        match (&message, &self.standby) {
+            (LinkMessage::Standby, _) => self.answer_prepare(true),
+            (LinkMessage::Acknowledge(_), _) => {}
+            // Only an instance that has activated sends these, so the source has released.
+            (
+                LinkMessage::Attach { .. }
+                | LinkMessage::UnknownTunnel
+                | LinkMessage::Released { .. },
+                Some(standby),
+            ) => {
+                self.switch_holder(standby.placement, None, now);
+                self.handle_holder_message(link, message, now)?;
+            }
+            _ => return Err(ProtocolError::UnexpectedMessage),
+        }
+        Ok(())
+    }
+
+    fn confirm_tunnel(
+        &mut self,
+        id: TunnelId,
+        now: Instant,
+    ) -> Result<&mut Tunnel<T>, ProtocolError> {
+        let tunnel = self.tunnel.get_or_insert_with(|| {
+            self.actions.push_back(Action::Ready);
+            Tunnel::new(id, Side::Gateway, Arc::clone(&self.settings), now)
+        });
+        (tunnel.id() == id).then_some(tunnel).ok_or(ProtocolError::UnexpectedMessage)
+    }
+
+    fn handle_prepare(&mut self, target: Placement, now: Instant) {
+        self.drop_standby();
+        self.standby = Some(Dialer::new(target, now));
+        if !self.is_valid_target(&target) {
+            return self.answer_prepare(false);
+        }
+        self.prepare_deadline = Some(now + self.settings.dial_timeout);
+        // This shows the source that the gateway is alive, and worth waiting for.
+        if let Some(link) = self.holder.as_mut().and_then(Dialer::link_mut) {
+            link.send_acknowledgement(self.tunnel.as_mut());
+        }
+        self.run_dialers(now);
+    }
+
+    fn is_valid_target(&self, target: &Placement) -> bool {
+        self.holder().is_some_and(|holder| target.epoch > holder.epoch)
+            && self.private_pools.iter().any(|pool| pool.contains(&target.private_address.ip()))
+    }
+}

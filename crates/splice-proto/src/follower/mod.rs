@@ -1,0 +1,301 @@
+//! The gateway's side of one service: its view of the route, its links and its tunnel.
+
+mod dialer;
+mod input;
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use dialer::{Dialer, Request};
+use ipnet::IpNet;
+
+use crate::{
+    frame::{AbortReason, GatewayProcess, Hello, LinkMessage, WIRE_VERSION},
+    id::{Epoch, Generation, Incarnation, InstanceId, LinkId, StreamId},
+    link::CloseReason,
+    route::{Placement, Route},
+    settings::Settings,
+    tunnel::{Event, Tunnel},
+};
+
+/// Keeps one tunnel attached to whichever instance holds a service.
+///
+/// Create it for the service's first client; it dials at once. After any call that changes it or
+/// its tunnel, the driver drains [`Self::poll_event`] and [`Self::poll_action`], writes each link
+/// for which [`Self::has_output`] is true, and arms a timer for [`Self::next_timeout`].
+#[derive(Debug)]
+pub struct Follower<T> {
+    settings: Arc<Settings>,
+    gateway: GatewayProcess,
+    private_pools: Arc<[IpNet]>,
+    generation: Generation,
+    /// Its epoch never decreases.
+    holder: Option<Dialer>,
+    /// The target of the move that the holder is preparing.
+    standby: Option<Dialer>,
+    /// Set until `Prepare` is answered. At this time the target counts as unreachable.
+    prepare_deadline: Option<Instant>,
+    /// `None` until an instance has confirmed its creation.
+    tunnel: Option<Tunnel<T>>,
+    next_link_id: u64,
+    actions: VecDeque<Action<T>>,
+}
+
+/// Work for the driver of a [`Follower`].
+#[derive(Debug, PartialEq, Eq)]
+pub enum Action<T> {
+    /// Connect and authenticate, then call [`Follower::handle_link_established`] or
+    /// [`Follower::handle_link_closed`].
+    Dial { link: LinkId, placement: Placement },
+    /// Close the link without flushing it.
+    Close { link: LinkId, reason: CloseReason },
+    /// A tunnel was created, so waiting clients can open streams.
+    Ready,
+    /// The tunnel is lost: reset these streams' clients. Stream ids start again in the next one.
+    Reset { reason: AbortReason, streams: Vec<(StreamId, T)> },
+    /// The holder changed. `freeze_duration` is known if the source's release arrived first.
+    Moved { epoch: Epoch, freeze_duration: Option<Duration> },
+}
+
+impl<T> Follower<T> {
+    /// Starts following `route`. A holder can redirect it only to addresses in `private_pools`.
+    pub fn new(
+        settings: Arc<Settings>,
+        gateway: GatewayProcess,
+        private_pools: Arc<[IpNet]>,
+        route: &Route,
+        now: Instant,
+    ) -> Self {
+        let mut follower = Self {
+            settings,
+            gateway,
+            private_pools,
+            generation: route.generation,
+            holder: None,
+            standby: None,
+            prepare_deadline: None,
+            tunnel: None,
+            next_link_id: 0,
+            actions: VecDeque::new(),
+        };
+        follower.handle_route(route, now);
+        follower
+    }
+
+    /// Applies a route from control. An older view than the follower's own is ignored.
+    pub fn handle_route(&mut self, route: &Route, now: Instant) {
+        if route.generation > self.generation {
+            self.generation = route.generation;
+            self.reset_tunnel(AbortReason::Takeover, CloseReason::Obsolete, now);
+            self.holder = None;
+        }
+        if let Some(holder) = route.holder.filter(|_| route.generation == self.generation) {
+            self.switch_holder(holder, None, now);
+        }
+    }
+
+    /// Sets the incarnation for later links, after the gateway has registered again.
+    pub fn set_incarnation(&mut self, incarnation: Incarnation) {
+        self.gateway.incarnation = incarnation;
+    }
+
+    /// Replaces the prefixes to which a holder may redirect.
+    pub fn set_private_pools(&mut self, private_pools: Arc<[IpNet]>) {
+        self.private_pools = private_pools;
+    }
+
+    /// Returns the placement that holds the service, as far as this follower knows.
+    pub fn holder(&self) -> Option<&Placement> {
+        self.holder.as_ref().map(|holder| &holder.placement)
+    }
+
+    /// Returns the tunnel, which stays usable while it has no link.
+    pub fn tunnel(&self) -> Option<&Tunnel<T>> {
+        self.tunnel.as_ref()
+    }
+
+    /// Returns the tunnel, which stays usable while it has no link.
+    pub fn tunnel_mut(&mut self) -> Option<&mut Tunnel<T>> {
+        self.tunnel.as_mut()
+    }
+
+    /// Reports that the TLS handshake of `link` has proved the peer to be `peer`.
+    pub fn handle_link_established(&mut self, link: LinkId, peer: InstanceId, now: Instant) {
+        let is_holder = self.is_holder_link(link);
+        let Some(dialer) = find_dialer(&mut self.holder, &mut self.standby, link) else { return };
+        if dialer.placement.instance_id != peer {
+            return self.close_link(link, CloseReason::Identity, now);
+        }
+        dialer.handle_established(link, now);
+        dialer.send_message(LinkMessage::Version(WIRE_VERSION));
+        dialer.send_message(LinkMessage::Hello(Hello {
+            gateway: self.gateway,
+            generation: self.generation,
+            epoch: dialer.placement.epoch,
+            tunnel: self.tunnel.as_ref().map(Tunnel::id),
+        }));
+        if is_holder {
+            self.attach_holder();
+        }
+    }
+
+    /// Reports that `link` failed or was closed by the peer, during the dial or later.
+    pub fn handle_link_closed(&mut self, link: LinkId, now: Instant) {
+        let is_holder = self.is_holder_link(link);
+        let Some(dialer) = find_dialer(&mut self.holder, &mut self.standby, link) else { return };
+        dialer.handle_closed(now);
+        if !is_holder && self.prepare_deadline.is_none() {
+            self.answer_prepare(false);
+        }
+    }
+
+    /// Returns the next event that no link input carries: `Writable`, or an overflow.
+    pub fn poll_event(&mut self) -> Option<Event<'static>> {
+        self.tunnel.as_mut()?.poll_event()
+    }
+
+    /// Returns the next action.
+    pub fn poll_action(&mut self) -> Option<Action<T>> {
+        self.actions.pop_front()
+    }
+
+    /// Returns whether a write on `link` is due.
+    pub fn has_output(&self, link: LinkId) -> bool {
+        let dialer = self.holder.iter().chain(&self.standby).find(|it| it.link_id() == Some(link));
+        dialer.and_then(Dialer::link).is_some_and(|link| link.has_output(self.tunnel.as_ref()))
+    }
+
+    /// Returns how many logged bytes wait for `link` if a driver under load may delay them, and
+    /// `None` if a link message waits too.
+    pub fn delayable_size(&self, link: LinkId) -> Option<u64> {
+        let link = self.holder.as_ref().filter(|holder| holder.link_id() == Some(link))?.link()?;
+        link.delayable_size(self.tunnel.as_ref()?)
+    }
+
+    /// Appends bytes for `link` to `output`, stopping soon after it has `size_limit` bytes.
+    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, size_limit: usize) {
+        let dialer = find_dialer(&mut self.holder, &mut self.standby, link);
+        if let Some(link) = dialer.and_then(Dialer::link_mut) {
+            link.write_output(self.tunnel.as_mut(), output, size_limit);
+        }
+    }
+
+    /// Returns when to call [`Self::handle_timeout`]. An earlier call is harmless.
+    pub fn next_timeout(&self) -> Option<Instant> {
+        let dialers = self.holder.iter().chain(&self.standby);
+        dialers
+            .map(|dialer| dialer.next_timeout(&self.settings))
+            .chain(self.prepare_deadline)
+            .chain(self.tunnel.as_ref().and_then(Tunnel::next_timeout))
+            .min()
+    }
+
+    /// Runs the timers that are due.
+    pub fn handle_timeout(&mut self, now: Instant) {
+        if self.prepare_deadline.is_some_and(|deadline| deadline <= now) {
+            self.answer_prepare(false);
+        }
+        if let Some(tunnel) = &mut self.tunnel {
+            tunnel.handle_timeout(now);
+        }
+        self.run_dialers(now);
+    }
+
+    fn run_dialers(&mut self, now: Instant) {
+        let mut expired_links = Vec::new();
+        for dialer in self.holder.iter_mut().chain(&mut self.standby) {
+            match dialer.handle_timeout(&self.settings, now) {
+                Some(Request::Dial) => {
+                    let link = LinkId(self.next_link_id);
+                    self.next_link_id += 1;
+                    dialer.handle_dial(link, now + self.settings.dial_timeout);
+                    self.actions.push_back(Action::Dial { link, placement: dialer.placement });
+                }
+                Some(Request::Close(link)) => expired_links.push(link),
+                None => {}
+            }
+        }
+        for link in expired_links {
+            self.close_link(link, CloseReason::Timeout, now);
+        }
+    }
+
+    fn is_holder_link(&self, link: LinkId) -> bool {
+        self.holder.as_ref().is_some_and(|holder| holder.link_id() == Some(link))
+    }
+
+    /// Makes `placement` the holder if its epoch is higher, using the standby link if it has one.
+    fn switch_holder(&mut self, placement: Placement, freeze: Option<Duration>, now: Instant) {
+        let epoch = placement.epoch;
+        if self.holder().is_some_and(|holder| holder.epoch >= epoch) {
+            return;
+        }
+        let standby = self.standby.take_if(|standby| standby.placement == placement);
+        self.drop_standby();
+        let holder = standby.unwrap_or_else(|| Dialer::new(placement, now));
+        if let Some(previous) = self.holder.replace(holder) {
+            self.drop_dialer(previous);
+            self.actions.push_back(Action::Moved { epoch, freeze_duration: freeze });
+        }
+        self.attach_holder();
+        self.run_dialers(now);
+    }
+
+    fn attach_holder(&mut self) {
+        let Some(link) = self.holder.as_mut().and_then(Dialer::link_mut) else { return };
+        match &mut self.tunnel {
+            Some(tunnel) => link.attach_tunnel(tunnel),
+            None => link.send_message(LinkMessage::Attach { tunnel: None, received: 0, start: 0 }),
+        }
+    }
+
+    fn answer_prepare(&mut self, is_reachable: bool) {
+        self.prepare_deadline = None;
+        if let Some((holder, standby)) = self.holder.as_mut().zip(self.standby.as_ref()) {
+            let epoch = standby.placement.epoch;
+            holder.send_message(LinkMessage::Prepared { epoch, is_reachable });
+        }
+        if !is_reachable {
+            self.drop_standby();
+        }
+    }
+
+    fn drop_standby(&mut self) {
+        self.prepare_deadline = None;
+        if let Some(standby) = self.standby.take() {
+            self.drop_dialer(standby);
+        }
+    }
+
+    fn drop_dialer(&mut self, dialer: Dialer) {
+        let close = |link| Action::Close { link, reason: CloseReason::Obsolete };
+        self.actions.extend(dialer.link_id().map(close));
+    }
+
+    fn close_link(&mut self, link: LinkId, reason: CloseReason, now: Instant) {
+        self.actions.push_back(Action::Close { link, reason });
+        self.handle_link_closed(link, now);
+    }
+
+    /// Drops the tunnel and every link that has named it.
+    fn reset_tunnel(&mut self, reason: AbortReason, close_reason: CloseReason, now: Instant) {
+        self.drop_standby();
+        if let Some(link) = self.holder.as_ref().and_then(Dialer::link_id) {
+            self.close_link(link, close_reason, now);
+        }
+        if let Some(tunnel) = self.tunnel.take() {
+            self.actions.push_back(Action::Reset { reason, streams: tunnel.into_contexts() });
+        }
+    }
+}
+
+fn find_dialer<'a>(
+    holder: &'a mut Option<Dialer>,
+    standby: &'a mut Option<Dialer>,
+    link: LinkId,
+) -> Option<&'a mut Dialer> {
+    holder.iter_mut().chain(standby).find(|dialer| dialer.link_id() == Some(link))
+}

@@ -1,0 +1,91 @@
+//! The holder's part of a checkpoint: all tunnels, with their streams and logs.
+
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use super::{Holder, OwnedTunnel, Phase, handover::Step};
+use crate::{
+    frame::append_encoded,
+    id::{Epoch, Generation, InstanceId},
+    route::GatewayRoster,
+    tunnel::{CheckpointError, Tunnel, take_decoded},
+};
+
+/// Version of the encoding that [`Holder::freeze`] writes.
+pub const CHECKPOINT_VERSION: u32 = 1;
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    target: (Generation, Epoch, InstanceId),
+    roster: GatewayRoster,
+    next_tunnel_id: u64,
+    tunnel_count: usize,
+}
+
+impl<T: Serialize + DeserializeOwned> Holder<T> {
+    /// Stops delivering events and appends the checkpoint to `output`. Call it between two events.
+    ///
+    /// Returns false, and does nothing, unless the move to `epoch` is prepared and every
+    /// `TunnelLost` action has been polled.
+    #[must_use]
+    pub fn freeze(&mut self, epoch: Epoch, output: &mut Vec<u8>) -> bool {
+        let start_time = self.now;
+        let has_lost_tunnel =
+            self.actions.iter().any(|action| matches!(action, super::Action::TunnelLost { .. }));
+        let handover = self.find_handover(epoch).filter(|it| it.step == Step::Prepared);
+        let Some(handover) = handover.filter(|_| !has_lost_tunnel) else { return false };
+        handover.step = Step::Frozen { start_time };
+        let instance_id = handover.grant.target.instance_id;
+        let header = Header {
+            target: (self.generation, epoch, instance_id),
+            roster: self.roster.clone(),
+            next_tunnel_id: self.next_tunnel_id,
+            tunnel_count: self.tunnels.len(),
+        };
+        append_encoded(&(CHECKPOINT_VERSION, header), output);
+        for owned in self.tunnels.values() {
+            append_encoded(&owned.owner, output);
+            owned.tunnel.write_checkpoint(output);
+        }
+        true
+    }
+
+    /// Restores the bytes that the source's [`Self::freeze`] appended. Evidence of release then
+    /// activates this instance, so answer `Staged` only after the service's state is restored too.
+    pub fn restore_checkpoint(&mut self, checkpoint: &[u8]) -> Result<(), CheckpointError> {
+        if !matches!(self.phase, Phase::Empty) {
+            return Err(CheckpointError::WrongTarget);
+        }
+        let header = self.read_tunnels(checkpoint).inspect_err(|_| self.tunnels.clear())?;
+        self.next_tunnel_id = header.next_tunnel_id;
+        self.handle_roster(&header.roster);
+        self.phase = Phase::Staged;
+        Ok(())
+    }
+
+    fn read_tunnels(&mut self, mut input: &[u8]) -> Result<Header, CheckpointError> {
+        let version = take_decoded(&mut input)?;
+        if version != CHECKPOINT_VERSION {
+            return Err(CheckpointError::Version(version));
+        }
+        let header: Header = take_decoded(&mut input)?;
+        if header.target != (self.generation, self.placement.epoch, self.placement.instance_id) {
+            return Err(CheckpointError::WrongTarget);
+        }
+        for _ in 0..header.tunnel_count {
+            let owner = take_decoded(&mut input)?;
+            let tunnel = Tunnel::read_checkpoint(&mut input, &self.settings, self.now)?;
+            self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner });
+        }
+        if !input.is_empty() {
+            return Err(CheckpointError::Malformed);
+        }
+        let budget = &self.settings.budget;
+        let pools = [&budget.base_windows, &budget.extra_windows, &budget.backlogs];
+        match pools.into_iter().find(|pool| pool.used() > pool.limit()) {
+            Some(pool) => {
+                Err(CheckpointError::BudgetExceeded { required: pool.used(), limit: pool.limit() })
+            }
+            None => Ok(header),
+        }
+    }
+}

@@ -1,0 +1,263 @@
+//! The steps of a move or readdress, at the source and at the target.
+
+use std::time::{Duration, Instant};
+
+use super::{Action, ExitReason, Holder, MoveFailure, OldPlacement, Phase, find_tunnel};
+use crate::{
+    frame::LinkMessage,
+    id::{Epoch, LinkId},
+    link::CloseReason,
+    route::{Grant, Route},
+};
+
+/// A granted move or readdress that the source has neither released nor aborted.
+#[derive(Debug)]
+pub(super) struct Handover {
+    pub grant: Grant,
+    pub step: Step,
+    /// Links that have not answered `Prepare`.
+    pub unanswered: Vec<LinkId>,
+    /// The gateway whose veto `force` has overridden.
+    overridden_gateway: Option<String>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum Step {
+    /// The driver is binding the new address of a readdress.
+    Binding,
+    /// Gateways are dialling standby links.
+    Preparing {
+        start_time: Instant,
+    },
+    /// The driver may freeze.
+    Prepared,
+    Frozen {
+        start_time: Instant,
+    },
+}
+
+impl Handover {
+    pub fn is_frozen(&self) -> bool {
+        matches!(self.step, Step::Frozen { .. })
+    }
+}
+
+impl<T> Holder<T> {
+    /// Applies the service's route from control. Repeated and stale routes are harmless.
+    pub fn handle_route(&mut self, route: &Route) {
+        if route.generation > self.generation {
+            return self.fence();
+        }
+        let Some(holder) = route.holder.filter(|_| route.generation == self.generation) else {
+            return;
+        };
+        self.handle_release(holder.epoch);
+        for old in self.old_placements.iter_mut().filter(|old| old.placement.epoch < holder.epoch) {
+            old.deadline.get_or_insert(self.now + self.settings.redirect_timeout);
+        }
+        if let Some(grant) = route.pending.filter(|_| holder == self.placement) {
+            self.start_handover(grant);
+            if grant.cancel_requested {
+                self.abort_move(grant.target.epoch, MoveFailure::Cancelled);
+            }
+        }
+    }
+
+    /// Reports that all live gateways know the holder of `epoch`, which ends older redirects.
+    pub fn handle_route_propagated(&mut self, epoch: Epoch) {
+        self.end_redirects(|old| old.placement.epoch < epoch);
+    }
+
+    /// Reports evidence that the service was released to `epoch`. A staged target activates.
+    pub fn handle_release(&mut self, epoch: Epoch) {
+        if matches!(self.phase, Phase::Staged) && epoch == self.placement.epoch {
+            self.phase = Phase::Holding(None);
+            self.actions.push_back(Action::Activated { epoch });
+            self.answer_links();
+        }
+    }
+
+    /// Reports that the driver listens on the placement of [`Action::Bind`].
+    pub fn handle_bound(&mut self, epoch: Epoch) {
+        if self.find_handover(epoch).is_some_and(|handover| handover.step == Step::Binding) {
+            self.prepare_gateways();
+        }
+    }
+
+    /// Reports that the target has restored the checkpoint. A source that is still frozen for
+    /// `epoch` gives the service up for good.
+    pub fn handle_staged(&mut self, epoch: Epoch) {
+        if let Some(&mut Handover { step: Step::Frozen { start_time }, .. }) =
+            self.find_handover(epoch)
+        {
+            self.release_service(self.now - start_time);
+        }
+    }
+
+    /// Aborts the move to `epoch` and thaws, unless that move has been released.
+    pub fn abort_move(&mut self, epoch: Epoch, failure: MoveFailure) {
+        let Some(&mut Handover { grant, .. }) = self.find_handover(epoch) else { return };
+        self.phase = Phase::Holding(None);
+        if self.is_readdress(&grant) {
+            self.close_links(CloseReason::Obsolete, |link| {
+                link.hello.is_some_and(|hello| hello.epoch == epoch)
+            });
+            self.actions.push_back(Action::Unbind(grant.target));
+        }
+        self.actions.push_back(Action::Aborted { epoch, failure });
+        self.answer_links();
+        for link in self.links.values_mut() {
+            let Some(tunnel) = find_tunnel(&mut self.tunnels, link.attached_tunnel_id()) else {
+                continue;
+            };
+            link.link.send_message(LinkMessage::Aborted(epoch));
+            if link.link.receive_cursor > Some(tunnel.received_position()) {
+                link.link.send_message(LinkMessage::Resend);
+            }
+        }
+    }
+
+    pub(super) fn handover(&self) -> Option<&Handover> {
+        if let Phase::Holding(handover) = &self.phase { handover.as_ref() } else { None }
+    }
+
+    pub(super) fn handover_mut(&mut self) -> Option<&mut Handover> {
+        if let Phase::Holding(handover) = &mut self.phase { handover.as_mut() } else { None }
+    }
+
+    pub(super) fn find_handover(&mut self, epoch: Epoch) -> Option<&mut Handover> {
+        self.handover_mut().filter(|handover| handover.grant.target.epoch == epoch)
+    }
+
+    pub(super) fn is_readdress(&self, grant: &Grant) -> bool {
+        grant.target.instance_id == self.placement.instance_id
+    }
+
+    /// Passes the grant, if there is one, to the gateway of an attached link.
+    pub(super) fn send_prepare(&mut self, id: LinkId) {
+        if let Phase::Holding(Some(handover)) = &mut self.phase
+            && handover.step != Step::Binding
+            && let Some(link) = self.links.get_mut(&id)
+        {
+            link.link.send_message(LinkMessage::Prepare(Box::new(handover.grant.target)));
+            link.link.probe_time.get_or_insert(self.now);
+            handover.unanswered.push(id);
+        }
+    }
+
+    pub(super) fn handle_prepared(&mut self, id: LinkId, epoch: Epoch, is_reachable: bool) {
+        let gateway_name = self.links[&id].gateway_name.clone();
+        let Some(handover) = self.find_handover(epoch) else { return };
+        let is_accepted = is_reachable
+            || handover.grant.force
+                && *handover.overridden_gateway.get_or_insert(gateway_name.clone()) == gateway_name;
+        if is_accepted {
+            self.stop_waiting_for(id);
+            self.check_prepared();
+        } else {
+            self.abort_move(epoch, MoveFailure::Vetoed { gateway_name });
+        }
+    }
+
+    pub(super) fn stop_waiting_for(&mut self, link: LinkId) {
+        if let Some(handover) = self.handover_mut() {
+            handover.unanswered.retain(|id| *id != link);
+        }
+    }
+
+    /// Returns when the current step stops waiting.
+    pub(super) fn handover_deadline(&self) -> Option<Instant> {
+        let handover = self.handover()?;
+        match handover.step {
+            Step::Binding | Step::Prepared => None,
+            Step::Frozen { start_time } => Some(start_time + self.settings.freeze_timeout),
+            Step::Preparing { start_time } => {
+                // A live gateway answers within its dial timeout. A silent one gets no such time.
+                let links = handover.unanswered.iter().filter_map(|id| self.links.get(id));
+                let answer_time = start_time + self.settings.dial_timeout;
+                let latest = links
+                    .map(|link| link.link.probe_time.map_or(answer_time, |it| it.min(answer_time)))
+                    .max();
+                Some(latest.map_or(start_time, |time| time + self.settings.prepare_timeout))
+            }
+        }
+    }
+
+    /// Ends the prepare step if no gateway is worth waiting for.
+    pub(super) fn check_prepared(&mut self) {
+        let is_due = self.handover_deadline().is_some_and(|deadline| deadline <= self.now);
+        if let Some(handover) = self.handover_mut().filter(|it| is_due && !it.is_frozen()) {
+            handover.step = Step::Prepared;
+            let grant = handover.grant;
+            if self.is_readdress(&grant) {
+                self.release_service(Duration::ZERO);
+            } else {
+                self.actions.push_back(Action::Prepared { epoch: grant.target.epoch });
+            }
+        }
+    }
+
+    pub(super) fn end_redirects(&mut self, is_over: impl Fn(&OldPlacement) -> bool) {
+        let is_released = matches!(self.phase, Phase::Released { .. });
+        for old in self.old_placements.extract_if(.., |old| is_over(old)) {
+            self.actions.push_back(if is_released && old.placement == self.placement {
+                Action::Exit(ExitReason::Moved)
+            } else {
+                Action::Unbind(old.placement)
+            });
+        }
+    }
+
+    fn start_handover(&mut self, grant: Grant) {
+        if !matches!(self.phase, Phase::Holding(None))
+            || grant.target.epoch <= self.last_grant_epoch
+        {
+            return;
+        }
+        self.last_grant_epoch = grant.target.epoch;
+        self.phase = Phase::Holding(Some(Handover {
+            grant,
+            step: Step::Binding,
+            unanswered: Vec::new(),
+            overridden_gateway: None,
+        }));
+        if self.is_readdress(&grant) {
+            self.actions.push_back(Action::Bind(grant.target));
+        } else {
+            self.actions.push_back(Action::StartTransfer(grant));
+            self.prepare_gateways();
+        }
+    }
+
+    fn prepare_gateways(&mut self) {
+        let start_time = self.now;
+        if let Some(handover) = self.handover_mut() {
+            handover.step = Step::Preparing { start_time };
+        }
+        for link in self.select_links(|link| link.attached_tunnel_id().is_some()) {
+            self.send_prepare(link);
+        }
+        self.check_prepared();
+    }
+
+    fn release_service(&mut self, freeze_duration: Duration) {
+        let Some(&Handover { grant, .. }) = self.handover() else { return };
+        let target = grant.target;
+        self.old_placements.push(OldPlacement { placement: self.placement, deadline: None });
+        if self.is_readdress(&grant) {
+            self.placement = target;
+            self.phase = Phase::Holding(None);
+        } else {
+            self.phase = Phase::Released { target, freeze_duration };
+        }
+        self.actions.push_back(Action::Released { target, freeze_duration });
+        self.answer_links();
+    }
+
+    fn fence(&mut self) {
+        if !matches!(std::mem::replace(&mut self.phase, Phase::Fenced), Phase::Fenced) {
+            self.close_links(CloseReason::Obsolete, |_| true);
+            self.actions.push_back(Action::Exit(ExitReason::Fenced));
+        }
+    }
+}

@@ -1,0 +1,312 @@
+//! The instance's side of a service: its links, its tunnels and the handover.
+
+mod action;
+mod checkpoint;
+mod handover;
+mod input;
+mod timers;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+pub use action::{Action, ExitReason, MoveFailure};
+pub use checkpoint::CHECKPOINT_VERSION;
+use handover::Handover;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    frame::{AbortReason, GatewayProcess, Hello},
+    id::{Epoch, Generation, LinkId, TunnelId},
+    link::{CloseReason, Link},
+    route::{GatewayRoster, Placement},
+    settings::Settings,
+    tunnel::{Event, Tunnel},
+};
+
+/// The protocol state of one instance, from its start to its exit.
+///
+/// In each turn of its event loop the driver first calls [`Self::handle_time`], and then passes
+/// in its input. It drains [`Self::poll_action`] before it gives an event to service code, and
+/// at the end of the turn, after [`Self::poll_event`]. Last, it writes
+/// [`Self::links_with_output`] and sleeps until [`Self::next_timeout`].
+#[derive(Debug)]
+pub struct Holder<T> {
+    settings: Arc<Settings>,
+    generation: Generation,
+    /// This instance's placement. A readdress replaces it.
+    placement: Placement,
+    phase: Phase,
+    /// Grants up to this epoch have been handled, and are never started again.
+    last_grant_epoch: Epoch,
+    /// Placements that were released and still redirect gateways.
+    old_placements: Vec<OldPlacement>,
+    roster: GatewayRoster,
+    links: BTreeMap<LinkId, GatewayLink>,
+    tunnels: FxHashMap<TunnelId, OwnedTunnel<T>>,
+    next_link_id: u64,
+    next_tunnel_id: u64,
+    actions: VecDeque<Action<T>>,
+    now: Instant,
+    last_expiry_check: Instant,
+}
+
+#[derive(Debug)]
+enum Phase {
+    /// A target that has no checkpoint yet.
+    Empty,
+    /// Has its state, and waits for evidence that it holds the service.
+    Staged,
+    /// Holds the service. It runs unless the handover has frozen it.
+    Holding(Option<Handover>),
+    Released {
+        target: Placement,
+        freeze_duration: Duration,
+    },
+    Fenced,
+}
+
+#[derive(Debug)]
+struct OldPlacement {
+    placement: Placement,
+    /// Set once control has committed a later epoch. Until then the redirect is the only way for
+    /// a gateway without a link to find the service.
+    deadline: Option<Instant>,
+}
+
+#[derive(Debug)]
+struct GatewayLink {
+    link: Link,
+    /// The name in the gateway's certificate.
+    gateway_name: String,
+    has_version: bool,
+    hello: Option<Hello>,
+    /// Set once the gateway has been checked to own this tunnel.
+    tunnel_id: Option<TunnelId>,
+    /// The `received` and `start` positions of an `Attach` that has not been applied yet.
+    pending_attach: Option<(u64, u64)>,
+    /// `Released` or `UnknownTunnel` was sent, after which the gateway closes the link.
+    is_finished: bool,
+}
+
+impl GatewayLink {
+    /// Returns the tunnel whose log is sent on this link.
+    fn attached_tunnel_id(&self) -> Option<TunnelId> {
+        self.link.send_cursor.and(self.tunnel_id)
+    }
+}
+
+#[derive(Debug)]
+struct OwnedTunnel<T> {
+    tunnel: Tunnel<T>,
+    owner: Owner,
+}
+
+/// The gateway at the other end of a tunnel.
+#[derive(Debug, Serialize, Deserialize)]
+struct Owner {
+    name: String,
+    process: GatewayProcess,
+    /// How long the tunnel has had no link, summed over instances.
+    detached_duration: Duration,
+}
+
+impl<T> Holder<T> {
+    /// Returns an instance that is bound to `placement` and not active yet.
+    ///
+    /// The target of a move needs [`Self::restore_checkpoint`] before it can activate.
+    pub fn new(
+        settings: Arc<Settings>,
+        generation: Generation,
+        placement: Placement,
+        is_move_target: bool,
+        now: Instant,
+    ) -> Self {
+        Self {
+            settings,
+            generation,
+            placement,
+            phase: if is_move_target { Phase::Empty } else { Phase::Staged },
+            last_grant_epoch: placement.epoch,
+            old_placements: Vec::new(),
+            roster: GatewayRoster::default(),
+            links: BTreeMap::new(),
+            tunnels: FxHashMap::default(),
+            next_link_id: 0,
+            next_tunnel_id: 0,
+            actions: VecDeque::new(),
+            now,
+            last_expiry_check: now,
+        }
+    }
+
+    /// Returns whether service code may run: the instance holds the service and is not frozen.
+    #[inline]
+    pub fn is_running(&self) -> bool {
+        matches!(&self.phase, Phase::Holding(handover)
+            if !handover.as_ref().is_some_and(Handover::is_frozen))
+    }
+
+    /// Returns this instance's current placement.
+    pub fn placement(&self) -> &Placement {
+        &self.placement
+    }
+
+    /// Returns a tunnel.
+    pub fn tunnel(&self, id: TunnelId) -> Option<&Tunnel<T>> {
+        self.tunnels.get(&id).map(|owned| &owned.tunnel)
+    }
+
+    /// Returns a tunnel if the instance is running, so that a frozen instance logs nothing.
+    #[inline]
+    pub fn tunnel_mut(&mut self, id: TunnelId) -> Option<&mut Tunnel<T>> {
+        let id = self.is_running().then_some(id);
+        find_tunnel(&mut self.tunnels, id)
+    }
+
+    /// Returns all tunnels, in no particular order.
+    pub fn tunnels(&self) -> impl Iterator<Item = &Tunnel<T>> {
+        self.tunnels.values().map(|owned| &owned.tunnel)
+    }
+
+    /// Adds a link whose peer has proved with its certificate that it is `gateway_name`.
+    pub fn accept_link(&mut self, gateway_name: String) -> LinkId {
+        let id = LinkId(self.next_link_id);
+        self.next_link_id += 1;
+        let link = GatewayLink {
+            link: Link::new(self.now),
+            gateway_name,
+            has_version: false,
+            hello: None,
+            tunnel_id: None,
+            pending_attach: None,
+            is_finished: false,
+        };
+        self.links.insert(id, link);
+        id
+    }
+
+    /// Reports that `link` failed or was closed by the gateway. Its tunnel stays.
+    pub fn handle_link_closed(&mut self, link: LinkId) {
+        self.links.remove(&link);
+        self.stop_waiting_for(link);
+    }
+
+    /// Closes the links of removed gateways, and refuses them from now on. After this call the
+    /// driver may acknowledge `roster.version` to control.
+    pub fn handle_roster(&mut self, roster: &GatewayRoster) {
+        if roster.version > self.roster.version {
+            self.roster = roster.clone();
+            self.close_links(CloseReason::Identity, |link| {
+                link.hello.is_some_and(|hello| roster.is_removed(hello.gateway.incarnation))
+            });
+        }
+    }
+
+    /// Moves backlogs into the logs, and returns the next event that no link input carries:
+    /// `Writable`, or `Aborted` after an overflow.
+    pub fn poll_event(&mut self) -> Option<(TunnelId, Event<'static>)> {
+        if !self.is_running() {
+            return None;
+        }
+        self.enforce_backlog_budget();
+        self.tunnels.iter_mut().find_map(|(id, owned)| Some((*id, owned.tunnel.poll_event()?)))
+    }
+
+    /// Aborts the streams with the largest backlogs while backlogs exceed their pool.
+    ///
+    /// [`Self::poll_event`] does this too. Calling it after each send bounds a single handler.
+    #[inline]
+    pub fn enforce_backlog_budget(&mut self) {
+        let pool = &self.settings.budget.backlogs;
+        if pool.used() > pool.limit() && self.is_running() {
+            self.abort_largest_backlogs();
+        }
+    }
+
+    /// Returns the next action.
+    #[inline]
+    pub fn poll_action(&mut self) -> Option<Action<T>> {
+        self.actions.pop_front()
+    }
+
+    /// Returns the links on which a write is due.
+    pub fn links_with_output(&self) -> impl Iterator<Item = LinkId> {
+        self.links.iter().filter(|(_, link)| self.is_write_due(link)).map(|(id, _)| *id)
+    }
+
+    /// Returns whether a write on `link` is due.
+    pub fn has_output(&self, link: LinkId) -> bool {
+        self.links.get(&link).is_some_and(|link| self.is_write_due(link))
+    }
+
+    /// Appends bytes for `link` to `output`, stopping soon after it has `size_limit` bytes.
+    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, size_limit: usize) {
+        if let Some(link) = self.links.get_mut(&link) {
+            let tunnel = find_tunnel(&mut self.tunnels, link.attached_tunnel_id());
+            link.link.write_output(tunnel, output, size_limit);
+        }
+    }
+
+    fn is_write_due(&self, link: &GatewayLink) -> bool {
+        link.link.has_output(link.attached_tunnel_id().and_then(|id| self.tunnel(id)))
+    }
+
+    #[cold]
+    fn abort_largest_backlogs(&mut self) {
+        let mut backlogs: Vec<_> = self
+            .tunnels()
+            .flat_map(|tunnel| tunnel.backlog_sizes().map(|(size, id)| (size, tunnel.id(), id)))
+            .collect();
+        backlogs.sort_unstable();
+        // Freeing a sixteenth of the pool keeps this scan rare.
+        let pool = &self.settings.budget.backlogs;
+        while pool.available() < pool.limit() / 16
+            && let Some((_, tunnel_id, stream)) = backlogs.pop()
+            && let Some(owned) = self.tunnels.get_mut(&tunnel_id)
+        {
+            owned.tunnel.abort_for_overflow(stream);
+        }
+    }
+
+    fn select_links(&self, predicate: impl Fn(&GatewayLink) -> bool) -> Vec<LinkId> {
+        self.links.iter().filter(|(_, link)| predicate(link)).map(|(id, _)| *id).collect()
+    }
+
+    fn close_links(&mut self, reason: CloseReason, predicate: impl Fn(&GatewayLink) -> bool) {
+        for link in self.select_links(predicate) {
+            self.close_link(link, reason);
+        }
+    }
+
+    fn close_link(&mut self, link: LinkId, reason: CloseReason) {
+        self.actions.push_back(Action::Close { link, reason });
+        self.handle_link_closed(link);
+    }
+
+    fn drop_tunnel(&mut self, id: TunnelId, reason: AbortReason) {
+        if let Some(owned) = self.tunnels.remove(&id) {
+            let streams = owned.tunnel.into_contexts();
+            self.actions.push_back(Action::TunnelLost { tunnel: id, reason, streams });
+            self.close_links(CloseReason::Obsolete, |link| link.tunnel_id == Some(id));
+        }
+    }
+
+    fn drop_lost_tunnels(&mut self, is_lost: impl Fn(&Owner) -> bool) {
+        let lost = self.tunnels.iter().filter(|(_, owned)| is_lost(&owned.owner));
+        for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
+            self.drop_tunnel(id, AbortReason::GatewayLost);
+        }
+    }
+}
+
+#[inline]
+fn find_tunnel<T>(
+    tunnels: &mut FxHashMap<TunnelId, OwnedTunnel<T>>,
+    id: Option<TunnelId>,
+) -> Option<&mut Tunnel<T>> {
+    tunnels.get_mut(&id?).map(|owned| &mut owned.tunnel)
+}

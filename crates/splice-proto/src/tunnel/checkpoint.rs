@@ -1,0 +1,128 @@
+//! Encodes and restores the instance's end of a tunnel.
+
+use std::{collections::VecDeque, sync::Arc, time::Instant};
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_bytes::Bytes;
+
+use super::{Side, Tunnel, backlog::Buffer, writer::Writer};
+use crate::{
+    frame::append_encoded,
+    id::{StreamId, TunnelId},
+    settings::Settings,
+};
+
+/// Why a checkpoint was not restored.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum CheckpointError {
+    #[error("tunnel checkpoint version {0} is not supported")]
+    Version(u32),
+    #[error("the tunnel checkpoint is truncated or malformed")]
+    Malformed,
+    #[error("the checkpoint is for another generation or epoch, or this instance is not a target")]
+    WrongTarget,
+    #[error("the checkpoint needs {required} bytes of memory, but the budget has {limit}")]
+    BudgetExceeded { required: usize, limit: usize },
+}
+
+/// Everything of a tunnel but its streams, which follow it.
+#[derive(Serialize, Deserialize)]
+struct Header<'a> {
+    id: TunnelId,
+    next_local_stream: u64,
+    next_remote_stream: u64,
+    received: u64,
+    broadcast_cursor: usize,
+    log_start: u64,
+    #[serde(borrow)]
+    log_chunks: Vec<&'a Bytes>,
+    backlog_buffers: Vec<&'a Bytes>,
+    /// Stream, index into `backlog_buffers`, and index of the first unsent byte.
+    backlog_segments: Vec<(StreamId, usize, usize)>,
+    send_queue: VecDeque<StreamId>,
+    overflowed: Vec<StreamId>,
+}
+
+impl<T: Serialize> Tunnel<T> {
+    pub(crate) fn write_checkpoint(&self, output: &mut Vec<u8>) {
+        let log = &self.writer.log;
+        let mut header = Header {
+            id: self.id,
+            next_local_stream: self.next_local_stream,
+            next_remote_stream: self.next_remote_stream,
+            received: self.writer.received,
+            broadcast_cursor: self.broadcast_cursor,
+            log_start: log.start(),
+            log_chunks: log.read_from(log.start()).map(Bytes::new).collect(),
+            backlog_buffers: Vec::new(),
+            backlog_segments: Vec::new(),
+            send_queue: self.send_queue.clone(),
+            overflowed: self.overflowed.clone(),
+        };
+        let mut buffer_indexes = FxHashMap::default();
+        for (id, stream) in &self.streams {
+            for (buffer, start_index) in stream.backlog.iter().flat_map(|queue| &queue.segments) {
+                let buffer_index =
+                    *buffer_indexes.entry(Arc::as_ptr(buffer)).or_insert_with(|| {
+                        header.backlog_buffers.push(Bytes::new(&buffer.bytes));
+                        header.backlog_buffers.len() - 1
+                    });
+                header.backlog_segments.push((*id, buffer_index, *start_index));
+            }
+        }
+        append_encoded(&(header, &self.streams), output);
+    }
+}
+
+impl<T: DeserializeOwned> Tunnel<T> {
+    pub(crate) fn read_checkpoint(
+        input: &mut &[u8],
+        settings: &Arc<Settings>,
+        now: Instant,
+    ) -> Result<Self, CheckpointError> {
+        let header: Header = take_decoded(input)?;
+        if header.log_start.max(header.received).max(header.next_local_stream) > u64::MAX / 2 {
+            return Err(CheckpointError::Malformed);
+        }
+        let mut tunnel = Self {
+            streams: take_decoded(input)?,
+            next_local_stream: header.next_local_stream,
+            next_remote_stream: header.next_remote_stream,
+            writer: Writer::new(settings, header.log_start, header.received, now),
+            send_queue: header.send_queue,
+            overflowed: header.overflowed,
+            broadcast_cursor: header.broadcast_cursor,
+            ..Self::new(header.id, Side::Instance, Arc::clone(settings), now)
+        };
+        for frames in header.log_chunks {
+            tunnel.writer.send_encoded(frames);
+        }
+        for (id, stream) in &tunnel.streams {
+            if !stream.window.is_consistent() {
+                return Err(CheckpointError::Malformed);
+            }
+            tunnel.windows.restore_window(*id, &stream.window);
+        }
+        let pool = &settings.budget.backlogs;
+        let buffers: Vec<_> =
+            header.backlog_buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
+        for (id, buffer_index, start_index) in header.backlog_segments {
+            let buffer =
+                buffers.get(buffer_index).filter(|buffer| start_index < buffer.bytes.len());
+            let (stream, buffer) =
+                tunnel.streams.get_mut(&id).zip(buffer).ok_or(CheckpointError::Malformed)?;
+            stream.backlog.get_or_insert_default().push_buffer(Arc::clone(buffer), start_index);
+        }
+        Ok(tunnel)
+    }
+}
+
+/// Decodes one value from the start of `input`, and advances `input` past it.
+pub(crate) fn take_decoded<'a, V: Deserialize<'a>>(
+    input: &mut &'a [u8],
+) -> Result<V, CheckpointError> {
+    let (value, rest) = postcard::take_from_bytes(input).map_err(|_| CheckpointError::Malformed)?;
+    *input = rest;
+    Ok(value)
+}

@@ -1,0 +1,222 @@
+//! The sending direction of a tunnel's streams.
+
+use std::{collections::VecDeque, sync::Arc};
+
+use super::{
+    Event, Tunnel,
+    backlog::Buffer,
+    stream::{SendState, Stream},
+    writer::Writer,
+};
+use crate::{
+    frame::{AbortReason, MAX_PAYLOAD_SIZE, StreamFrame, append_encoded},
+    id::StreamId,
+};
+
+/// A queued broadcast of fewer bytes is copied, because sharing it would not save memory.
+const MIN_SHARED_SIZE: usize = 256;
+
+/// Why data was not accepted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub enum SendError {
+    #[error("the stream is closed for sending")]
+    Closed,
+    /// [`Event::Aborted`] follows.
+    #[error("the stream's backlog passed its limit, so the stream was aborted")]
+    BacklogOverflow,
+}
+
+impl<T> Tunnel<T> {
+    /// Returns how many bytes [`Self::send_data`] accepts without a backlog.
+    ///
+    /// After a result of 0 on an open stream, [`Event::Writable`] reports new capacity.
+    #[inline]
+    pub fn poll_send_capacity(&mut self, id: StreamId) -> usize {
+        let Some(stream) = self.streams.get_mut(&id).filter(|stream| is_open(stream)) else {
+            return 0;
+        };
+        let capacity = stream.send_capacity(&self.writer);
+        if capacity == 0 {
+            wait_for_capacity(id, stream, &mut self.writer, &mut self.send_queue);
+        }
+        capacity
+    }
+
+    /// Sends `data`. What exceeds the stream's capacity joins its backlog.
+    #[inline]
+    pub fn send_data(&mut self, id: StreamId, data: &[u8]) -> Result<(), SendError> {
+        self.send_or_queue(id, data, None)
+    }
+
+    /// Sends `data` on each of `recipients`. It crosses the link once for all that have capacity.
+    pub fn broadcast_data(&mut self, recipients: impl IntoIterator<Item = StreamId>, data: &[u8]) {
+        if data.is_empty() {
+            return;
+        }
+        let has_log_space = self.writer.capacity() >= data.len();
+        let mut direct = Vec::new();
+        let mut queued = Vec::new();
+        for id in recipients {
+            let Some(stream) = self.streams.get_mut(&id).filter(|stream| is_open(stream)) else {
+                continue;
+            };
+            let has_credit = stream.send_credit as usize >= data.len();
+            if has_log_space && has_credit && stream.backlog.is_none() {
+                direct.push((id, stream.send_offset));
+                stream.advance_send_offset(data.len());
+            } else {
+                queued.push(id);
+            }
+        }
+        if data.len() > MAX_PAYLOAD_SIZE {
+            // All parts of one copy must precede the next copy for a stream that is listed twice.
+            direct.sort_unstable();
+            for distinct in direct.chunk_by(|left, right| left.0 != right.0) {
+                self.log_broadcast(distinct, data);
+            }
+        } else {
+            self.log_broadcast(&direct, data);
+        }
+        let mut buffer = None;
+        for id in queued {
+            let shared = (data.len() >= MIN_SHARED_SIZE).then_some(&mut buffer);
+            // An overflow is reported as an event.
+            let _ = self.send_or_queue(id, data, shared);
+        }
+    }
+
+    /// Sends a datagram on a multiplexed connection. Returns false if it was dropped, because
+    /// the connection is closed, the log is full or `data` is above [`MAX_PAYLOAD_SIZE`].
+    pub fn send_datagram(&mut self, connection: StreamId, data: &[u8]) -> bool {
+        let is_accepted = data.len() <= MAX_PAYLOAD_SIZE
+            && data.len() < self.writer.capacity()
+            && self.streams.get(&connection).is_some_and(is_open);
+        if is_accepted {
+            self.writer.send_frame(connection, StreamFrame::Datagram, data);
+        }
+        is_accepted
+    }
+
+    /// Ends the sending direction cleanly, after the backlog.
+    pub fn finish_stream(&mut self, id: StreamId) {
+        if let Some(stream) = self.streams.get_mut(&id).filter(|stream| is_open(stream)) {
+            stream.send_state = SendState::Finishing;
+            if stream.backlog.is_none() {
+                stream.log_backlog(id, &mut self.writer);
+            }
+        }
+    }
+
+    /// Ends the sending direction with a QUIC error code, and drops the backlog.
+    pub fn reset_stream(&mut self, id: StreamId, code: u64) {
+        if self.streams.get_mut(&id).is_some_and(Stream::end_sending) {
+            self.writer.send_frame(id, StreamFrame::Reset { code }, &[]);
+            self.delete_if_done(id);
+        }
+    }
+
+    /// Returns the bytes that wait for credit or log space on a stream.
+    pub fn backlog_size(&self, id: StreamId) -> usize {
+        self.streams.get(&id).map_or(0, Stream::backlog_size)
+    }
+
+    /// Moves backlogs into the log, and returns events that no link input carries.
+    pub(crate) fn poll_event(&mut self) -> Option<Event<'static>> {
+        while let Some(stream) = self.overflowed.pop() {
+            if self.streams.contains_key(&stream) {
+                return Some(Event::Aborted { stream, reason: AbortReason::BacklogOverflow });
+            }
+        }
+        while let Some(id) = self.send_queue.pop_front_if(|_| self.writer.capacity() > 0) {
+            let Some(stream) = self.streams.get_mut(&id) else { continue };
+            stream.is_queued = false;
+            stream.log_backlog(id, &mut self.writer);
+            if stream.send_state == SendState::Ended {
+                self.delete_if_done(id);
+            } else if stream.send_capacity(&self.writer) == 0 {
+                wait_for_capacity(id, stream, &mut self.writer, &mut self.send_queue);
+            } else {
+                return Some(Event::Writable { stream: id });
+            }
+        }
+        None
+    }
+
+    /// Returns the size of each backlog.
+    pub(crate) fn backlog_sizes(&self) -> impl Iterator<Item = (usize, StreamId)> {
+        self.streams.iter().filter_map(|(id, stream)| Some((stream.backlog.as_ref()?.size(), *id)))
+    }
+
+    pub(crate) fn abort_for_overflow(&mut self, id: StreamId) {
+        self.abort_stream(id, AbortReason::BacklogOverflow);
+        self.overflowed.push(id);
+    }
+
+    #[inline]
+    fn send_or_queue(
+        &mut self,
+        id: StreamId,
+        data: &[u8],
+        shared: Option<&mut Option<Arc<Buffer>>>,
+    ) -> Result<(), SendError> {
+        let stream = self.streams.get_mut(&id).filter(|stream| is_open(stream));
+        let stream = stream.ok_or(SendError::Closed)?;
+        let (logged, rest) = data.split_at(data.len().min(stream.send_capacity(&self.writer)));
+        stream.log_data(id, logged, &mut self.writer);
+        if stream.backlog_size() + rest.len() > self.settings.max_backlog {
+            self.abort_for_overflow(id);
+            return Err(SendError::BacklogOverflow);
+        }
+        if !rest.is_empty() {
+            let pool = &self.settings.budget.backlogs;
+            let backlog = stream.backlog.get_or_insert_default();
+            match shared {
+                Some(buffer) => {
+                    let buffer = buffer.get_or_insert_with(|| Buffer::new(data, pool));
+                    backlog.push_buffer(Arc::clone(buffer), logged.len());
+                }
+                None => backlog.push_bytes(rest, pool),
+            }
+        }
+        if !rest.is_empty() || stream.send_credit == 0 {
+            wait_for_capacity(id, stream, &mut self.writer, &mut self.send_queue);
+        }
+        Ok(())
+    }
+
+    fn log_broadcast(&mut self, recipients: &[(StreamId, u64)], data: &[u8]) {
+        // A recipient takes at most 20 bytes, which keeps a frame within `MAX_MESSAGE_SIZE`.
+        const MAX_RECIPIENT_COUNT: usize = 2048;
+        for group in recipients.chunks(MAX_RECIPIENT_COUNT) {
+            for (index, part) in data.chunks(MAX_PAYLOAD_SIZE).enumerate() {
+                let mut payload = Vec::with_capacity(part.len() + 8 * group.len());
+                payload.extend_from_slice(part);
+                for (id, offset) in group {
+                    append_encoded(&(id, offset + (index * MAX_PAYLOAD_SIZE) as u64), &mut payload);
+                }
+                self.writer.send_broadcast(part.len(), &payload);
+            }
+        }
+    }
+}
+
+fn is_open<T>(stream: &Stream<T>) -> bool {
+    stream.send_state == SendState::Open
+}
+
+/// Asks the peer for credit if the stream has none, and otherwise queues it for log space.
+pub(super) fn wait_for_capacity<T>(
+    id: StreamId,
+    stream: &mut Stream<T>,
+    writer: &mut Writer,
+    send_queue: &mut VecDeque<StreamId>,
+) {
+    if stream.send_credit == 0 {
+        if !std::mem::replace(&mut stream.is_blocked, true) {
+            let queued_size = u32::try_from(stream.backlog_size()).unwrap_or(u32::MAX);
+            writer.send_frame(id, StreamFrame::Blocked(queued_size), &[]);
+        }
+    } else if !std::mem::replace(&mut stream.is_queued, true) {
+        send_queue.push_back(id);
+    }
+}

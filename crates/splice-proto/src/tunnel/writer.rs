@@ -1,0 +1,164 @@
+//! Appends frames to the log, and decides when a link write is due.
+
+use std::time::{Duration, Instant};
+
+use super::log::Log;
+use crate::{
+    budget::Pool,
+    frame::{Frame, LinkMessage, Message, ProtocolError, StreamFrame},
+    id::StreamId,
+    settings::Settings,
+};
+
+/// How long an acknowledgement waits for other traffic to carry it.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
+/// How long credit for a stream that is not blocked waits for other traffic to carry it.
+const CREDIT_DELAY: Duration = Duration::from_millis(100);
+/// This many received bytes are acknowledged without delay.
+const ACKNOWLEDGEMENT_THRESHOLD: u64 = 32 << 10;
+/// Upper bound of the encoded size of a stream or broadcast frame without its payload.
+const MAX_HEADER_SIZE: usize = 32;
+
+#[derive(Debug)]
+pub(super) struct Writer {
+    pub log: Log,
+    /// Position up to which the peer's log has been applied.
+    pub received: u64,
+    /// The last value of `received` that was sent to the peer.
+    acknowledged: u64,
+    /// Frames before this position are sent without delay.
+    urgent_end: u64,
+    is_acknowledgement_due: bool,
+    /// A ping asked the peer to free log space, and no acknowledgement has done so yet.
+    is_ping_outstanding: bool,
+    /// When delayed frames and acknowledgements become urgent.
+    pub flush_deadline: Option<Instant>,
+    /// The latest time that the driver has passed in.
+    pub now: Instant,
+    pool: Pool,
+    max_log: usize,
+}
+
+impl Writer {
+    pub fn new(settings: &Settings, log_start: u64, received: u64, now: Instant) -> Self {
+        Self {
+            log: Log::new(log_start, &settings.budget.logs),
+            received,
+            acknowledged: received,
+            urgent_end: 0,
+            is_acknowledgement_due: false,
+            is_ping_outstanding: false,
+            flush_deadline: None,
+            now,
+            pool: settings.budget.logs.clone(),
+            max_log: settings.max_log,
+        }
+    }
+
+    /// Returns how many payload bytes the log accepts.
+    ///
+    /// A log never grows beyond what it leaves available to the others, so any number of stalled
+    /// tunnels leave space for a flowing one. An eighth of the pool is kept for frames without
+    /// payload, which are always accepted.
+    #[inline]
+    pub fn capacity(&self) -> usize {
+        let available = self.pool.available().saturating_sub(self.pool.limit() / 8);
+        available.min(self.max_log).saturating_sub(self.log.memory_size()) / 2
+    }
+
+    #[inline]
+    pub fn send_frame(&mut self, stream: StreamId, frame: StreamFrame, payload: &[u8]) {
+        self.append_frame(Frame::Stream(stream, frame), payload);
+        self.urgent_end = self.log.end();
+    }
+
+    pub fn send_delayed_frame(&mut self, stream: StreamId, frame: StreamFrame) {
+        self.append_frame(Frame::Stream(stream, frame), &[]);
+        let deadline = self.now + CREDIT_DELAY;
+        self.flush_deadline = Some(self.flush_deadline.map_or(deadline, |old| old.min(deadline)));
+    }
+
+    pub fn send_broadcast(&mut self, data_size: usize, payload: &[u8]) {
+        self.append_frame(Frame::Broadcast { data_size: data_size as u16 }, payload);
+        self.urgent_end = self.log.end();
+    }
+
+    pub fn send_encoded(&mut self, frames: &[u8]) {
+        self.log.append_frames(frames.len(), |chunk| chunk.extend_from_slice(frames));
+        self.urgent_end = self.log.end();
+    }
+
+    /// Makes delayed frames and acknowledgements urgent.
+    pub fn flush(&mut self) {
+        self.urgent_end = self.log.end();
+        self.is_acknowledgement_due = self.received > self.acknowledged;
+        self.flush_deadline = None;
+    }
+
+    #[inline]
+    pub fn advance_received(&mut self, size: usize) {
+        self.received += size as u64;
+        self.is_acknowledgement_due |=
+            self.received - self.acknowledged >= ACKNOWLEDGEMENT_THRESHOLD;
+        self.flush_deadline.get_or_insert_with(|| self.now + ACKNOWLEDGEMENT_DELAY);
+    }
+
+    pub fn handle_acknowledgement(&mut self, position: u64) -> Result<(), ProtocolError> {
+        self.is_ping_outstanding &= !self.log.truncate_before(position)?;
+        Ok(())
+    }
+
+    pub fn take_acknowledgement(&mut self) -> u64 {
+        self.is_acknowledgement_due = false;
+        self.acknowledged = self.received;
+        self.received
+    }
+
+    /// Returns the received position and the position from which to resend.
+    pub fn restart_transmission(&mut self) -> (u64, u64) {
+        self.flush();
+        self.is_ping_outstanding = false;
+        (self.take_acknowledgement(), self.log.start())
+    }
+
+    #[inline]
+    pub fn has_output(&self, cursor: u64) -> bool {
+        cursor < self.urgent_end || self.is_acknowledgement_due || self.is_ping_due()
+    }
+
+    pub fn write_output(&mut self, cursor: &mut u64, output: &mut Vec<u8>, size_limit: usize) {
+        if self.received > self.acknowledged {
+            let position = self.take_acknowledgement();
+            Message::Link(LinkMessage::Acknowledge(position)).encode(&[], output);
+        }
+        if *cursor < self.log.start() {
+            // The peer received these frames on an earlier link.
+            let byte_count = self.log.start() - *cursor;
+            Message::Link(LinkMessage::Skip(byte_count)).encode(&[], output);
+            *cursor = self.log.start();
+        }
+        self.flush();
+        for frames in self.log.read_from(*cursor) {
+            output.extend_from_slice(frames);
+            *cursor += frames.len() as u64;
+            if output.len() >= size_limit {
+                break;
+            }
+        }
+        if *cursor == self.log.end() && self.is_ping_due() {
+            self.is_ping_outstanding = true;
+            Message::Link(LinkMessage::Ping).encode(&[], output);
+        }
+    }
+
+    fn is_ping_due(&self) -> bool {
+        let memory_size = self.log.memory_size();
+        !self.is_ping_outstanding && memory_size > 0 && memory_size > self.capacity()
+    }
+
+    #[inline]
+    fn append_frame(&mut self, frame: Frame, payload: &[u8]) {
+        let max_size = MAX_HEADER_SIZE + payload.len();
+        self.log.append_frames(max_size, |chunk| Message::Logged(frame).encode(payload, chunk));
+    }
+}
