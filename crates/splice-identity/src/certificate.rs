@@ -1,0 +1,70 @@
+//! Reading certificates.
+
+use std::{
+    net::IpAddr,
+    time::{Duration, SystemTime},
+};
+
+use rustls::pki_types::{CertificateDer, pem::PemObject};
+use x509_parser::extensions::GeneralName;
+
+use crate::{Error, Identity};
+
+/// Validity starts this long before issuance, so that a peer with a slow clock accepts it.
+pub(crate) const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(1);
+
+/// What a cluster certificate states.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct CertificateInfo {
+    pub identity: Identity,
+    /// The addresses by which a standard HTTPS client may dial the holder.
+    pub ip_addresses: Vec<IpAddr>,
+    pub issued_at: SystemTime,
+    pub expires_at: SystemTime,
+}
+
+impl CertificateInfo {
+    /// Parses a leaf certificate. This verifies neither its chain nor its validity period.
+    pub fn parse(certificate: &CertificateDer<'_>) -> Result<Self, Error> {
+        let (_, certificate) = x509_parser::parse_x509_certificate(certificate)
+            .map_err(|error| Error::Certificate(error.to_string()))?;
+        let names = certificate
+            .subject_alternative_name()
+            .map_err(|error| Error::Certificate(error.to_string()))?
+            .map_or(&[][..], |extension| &extension.value.general_names);
+        let uri = names.iter().find_map(|name| match name {
+            GeneralName::URI(uri) => Some(uri),
+            _ => None,
+        });
+        let validity = certificate.validity();
+        Ok(Self {
+            identity: uri.ok_or_else(|| Error::Certificate("it names no role".into()))?.parse()?,
+            ip_addresses: names.iter().filter_map(parse_ip_address).collect(),
+            issued_at: SystemTime::from(validity.not_before.to_datetime()) + CLOCK_SKEW_ALLOWANCE,
+            expires_at: validity.not_after.to_datetime().into(),
+        })
+    }
+
+    /// Returns when renewal is due: after a third of the lifetime, so that the rest covers an outage.
+    pub fn renew_at(&self) -> SystemTime {
+        self.issued_at + self.expires_at.duration_since(self.issued_at).unwrap_or_default() / 3
+    }
+}
+
+/// Parses one or more certificates. `item` names them in the error.
+pub(crate) fn parse_certificates(
+    pem: &str,
+    item: &'static str,
+) -> Result<Vec<CertificateDer<'static>>, Error> {
+    match CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>() {
+        Ok(certificates) if !certificates.is_empty() => Ok(certificates),
+        Ok(_) => Err(Error::Pem { item, error: rustls::pki_types::pem::Error::NoItemsFound }),
+        Err(error) => Err(Error::Pem { item, error }),
+    }
+}
+
+fn parse_ip_address(name: &GeneralName<'_>) -> Option<IpAddr> {
+    let GeneralName::IPAddress(octets) = *name else { return None };
+    let ipv4 = <[u8; 4]>::try_from(octets).map(IpAddr::from);
+    ipv4.or_else(|_| <[u8; 16]>::try_from(octets).map(IpAddr::from)).ok()
+}

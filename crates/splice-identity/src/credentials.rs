@@ -1,0 +1,150 @@
+//! A process's own certificate, replaceable while TLS configurations use it.
+
+use std::{fmt, path::PathBuf, sync::Arc};
+
+use arc_swap::ArcSwap;
+use rustls::{
+    RootCertStore,
+    pki_types::{PrivateKeyDer, UnixTime, pem::PemObject},
+    server::{WebPkiClientVerifier, danger::ClientCertVerifier},
+    sign::CertifiedKey,
+};
+
+use crate::{
+    CertificateInfo, CredentialFiles, Error, Identity, SigningRequest,
+    certificate::parse_certificates,
+    files::{read_pem_file, write_private_file},
+    tls::PROVIDER,
+};
+
+/// The trusted roots, and one certificate with its key. Clones share a renewal.
+#[derive(Clone)]
+pub struct Credentials(Arc<Shared>);
+
+struct Shared {
+    identity: Identity,
+    roots: Arc<RootCertStore>,
+    client_verifier: Arc<dyn ClientCertVerifier>,
+    private_key_pem: String,
+    certificate: ArcSwap<Certificate>,
+    /// Where a renewed chain is saved. `None` for credentials that came from memory.
+    certificate_file: Option<PathBuf>,
+}
+
+struct Certificate {
+    certified_key: Arc<CertifiedKey>,
+    info: CertificateInfo,
+}
+
+impl Credentials {
+    /// Parses credentials, and checks the key, the chain and the validity period.
+    pub fn from_pem(ca_pem: &str, chain_pem: &str, private_key_pem: &str) -> Result<Self, Error> {
+        Self::new(ca_pem, chain_pem, private_key_pem, None)
+    }
+
+    /// Reads credentials, with the checks of [`Self::from_pem`].
+    pub fn load(files: &CredentialFiles) -> Result<Self, Error> {
+        Self::new(
+            &read_pem_file(&files.ca_file)?,
+            &read_pem_file(&files.certificate_file)?,
+            &read_pem_file(&files.key_file)?,
+            Some(files.certificate_file.clone()),
+        )
+    }
+
+    /// Returns the holder's identity, which no renewal changes.
+    pub fn identity(&self) -> &Identity {
+        &self.0.identity
+    }
+
+    /// Returns what the current certificate states.
+    pub fn certificate_info(&self) -> CertificateInfo {
+        self.0.certificate.load().info.clone()
+    }
+
+    /// Returns a signing request for the current key. Keeping the key lets a renewal replace one
+    /// file, so a crash cannot leave a key and a certificate that do not match.
+    pub fn create_renewal_request(&self) -> Result<String, Error> {
+        Ok(SigningRequest::for_key(&rcgen::KeyPair::from_pem(&self.0.private_key_pem)?)?.csr_pem)
+    }
+
+    /// Checks a renewed chain, saves it if the credentials came from files, and uses it for every
+    /// later handshake. After an error the current certificate stays.
+    pub fn replace_certificate(&self, chain_pem: &str) -> Result<(), Error> {
+        let Shared { identity, private_key_pem, client_verifier, .. } = &*self.0;
+        let certificate = Certificate::verify(chain_pem, private_key_pem, &**client_verifier)?;
+        if certificate.info.identity != *identity {
+            let actual = &certificate.info.identity;
+            return Err(Error::Certificate(format!("it names {actual}, expected {identity}")));
+        }
+        if let Some(path) = &self.0.certificate_file {
+            write_private_file(path, chain_pem)?;
+        }
+        self.0.certificate.store(Arc::new(certificate));
+        Ok(())
+    }
+
+    pub(crate) fn roots(&self) -> Arc<RootCertStore> {
+        self.0.roots.clone()
+    }
+
+    pub(crate) fn client_verifier(&self) -> Arc<dyn ClientCertVerifier> {
+        self.0.client_verifier.clone()
+    }
+
+    pub(crate) fn certified_key(&self) -> Arc<CertifiedKey> {
+        self.0.certificate.load().certified_key.clone()
+    }
+
+    fn new(
+        ca_pem: &str,
+        chain_pem: &str,
+        private_key_pem: &str,
+        certificate_file: Option<PathBuf>,
+    ) -> Result<Self, Error> {
+        let mut roots = RootCertStore::empty();
+        for root in parse_certificates(ca_pem, "CA certificate")? {
+            roots.add(root)?;
+        }
+        let roots = Arc::new(roots);
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone())
+                .build()
+                .map_err(|error| Error::Certificate(error.to_string()))?;
+        let certificate = Certificate::verify(chain_pem, private_key_pem, &*client_verifier)?;
+        Ok(Self(Arc::new(Shared {
+            identity: certificate.info.identity.clone(),
+            roots,
+            client_verifier,
+            private_key_pem: private_key_pem.to_owned(),
+            certificate: ArcSwap::from_pointee(certificate),
+            certificate_file,
+        })))
+    }
+}
+
+impl fmt::Debug for Credentials {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Credentials({})", self.identity())
+    }
+}
+
+impl Certificate {
+    fn verify(
+        chain_pem: &str,
+        private_key_pem: &str,
+        verifier: &dyn ClientCertVerifier,
+    ) -> Result<Self, Error> {
+        let certified_key = parse_certified_key(chain_pem, private_key_pem)?;
+        let leaf = certified_key.end_entity_cert()?;
+        verifier.verify_client_cert(leaf, &certified_key.cert[1..], UnixTime::now())?;
+        Ok(Self { info: CertificateInfo::parse(leaf)?, certified_key: Arc::new(certified_key) })
+    }
+}
+
+/// Parses a chain and a key, and checks that the key is that of the first certificate.
+pub(crate) fn parse_certified_key(chain_pem: &str, key_pem: &str) -> Result<CertifiedKey, Error> {
+    let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
+        .map_err(|error| Error::Pem { item: "private key", error })?;
+    Ok(CertifiedKey::from_der(parse_certificates(chain_pem, "certificate")?, key, &PROVIDER)?)
+}

@@ -1,0 +1,136 @@
+//! Certificate verifiers that add an identity check to the standard chain validation.
+
+use std::sync::Arc;
+
+use rustls::{
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
+    SignatureScheme,
+    client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
+    pki_types::{CertificateDer, ServerName, UnixTime},
+    server::{
+        ParsedCertificate,
+        danger::{ClientCertVerified, ClientCertVerifier},
+    },
+};
+use splice_proto::id::InstanceId;
+
+use crate::{CertificateInfo, Identity, tls::PROVIDER};
+
+const WRONG_IDENTITY: Error =
+    Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
+
+/// Accepts the server certificate of exactly one instance.
+#[derive(Debug)]
+pub(crate) struct InstanceVerifier {
+    pub roots: Arc<RootCertStore>,
+    pub instance_id: InstanceId,
+}
+
+/// Accepts the client certificates of the cluster that `policy` admits.
+#[derive(Debug)]
+pub(crate) struct ClientVerifier {
+    pub chain_verifier: Arc<dyn ClientCertVerifier>,
+    pub policy: ClientPolicy,
+}
+
+#[derive(Debug)]
+pub(crate) enum ClientPolicy {
+    /// Any identity, or no certificate.
+    Optional,
+    /// A gateway, or an instance of the same service as this one.
+    LinkPeerOf(Identity),
+}
+
+impl ClientPolicy {
+    fn is_admitted(&self, peer: &Identity) -> bool {
+        match (self, peer) {
+            (Self::Optional, _) | (_, Identity::Gateway { .. }) => true,
+            (
+                Self::LinkPeerOf(Identity::Instance { service_id: expected, .. }),
+                Identity::Instance { service_id, .. },
+            ) => service_id == expected,
+            _ => false,
+        }
+    }
+}
+
+/// Expands to the signature methods, which both verifier traits declare alike.
+macro_rules! implement_signature_methods {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            certificate: &CertificateDer<'_>,
+            signature: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            let algorithms = &PROVIDER.signature_verification_algorithms;
+            rustls::crypto::verify_tls13_signature(message, certificate, signature, algorithms)
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            PROVIDER.signature_verification_algorithms.supported_schemes()
+        }
+    };
+}
+
+impl ServerCertVerifier for InstanceVerifier {
+    fn verify_server_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        now: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        rustls::client::verify_server_cert_signed_by_trust_anchor(
+            &ParsedCertificate::try_from(leaf)?,
+            &self.roots,
+            intermediates,
+            now,
+            PROVIDER.signature_verification_algorithms.all,
+        )?;
+        match parse_identity(leaf)? {
+            Identity::Instance { instance_id, .. } if instance_id == self.instance_id => {
+                Ok(ServerCertVerified::assertion())
+            }
+            _ => Err(WRONG_IDENTITY),
+        }
+    }
+
+    implement_signature_methods!();
+}
+
+impl ClientCertVerifier for ClientVerifier {
+    fn client_auth_mandatory(&self) -> bool {
+        !matches!(self.policy, ClientPolicy::Optional)
+    }
+
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        self.chain_verifier.root_hint_subjects()
+    }
+
+    fn verify_client_cert(
+        &self,
+        leaf: &CertificateDer<'_>,
+        intermediates: &[CertificateDer<'_>],
+        now: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        let verified = self.chain_verifier.verify_client_cert(leaf, intermediates, now)?;
+        self.policy.is_admitted(&parse_identity(leaf)?).then_some(verified).ok_or(WRONG_IDENTITY)
+    }
+
+    implement_signature_methods!();
+}
+
+fn parse_identity(leaf: &CertificateDer<'_>) -> Result<Identity, Error> {
+    CertificateInfo::parse(leaf).map(|info| info.identity).map_err(|_| WRONG_IDENTITY)
+}
