@@ -102,11 +102,7 @@ impl Credentials {
         private_key_pem: &str,
         certificate_file: Option<PathBuf>,
     ) -> Result<Self, Error> {
-        let mut roots = RootCertStore::empty();
-        for root in parse_certificates(ca_pem, "CA certificate")? {
-            roots.add(root)?;
-        }
-        let roots = Arc::new(roots);
+        let roots = parse_roots(ca_pem)?;
         let client_verifier =
             WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone())
                 .build()
@@ -147,4 +143,12 @@ pub(crate) fn parse_certified_key(chain_pem: &str, key_pem: &str) -> Result<Cert
     let key = PrivateKeyDer::from_pem_slice(key_pem.as_bytes())
         .map_err(|error| Error::Pem { item: "private key", error })?;
     Ok(CertifiedKey::from_der(parse_certificates(chain_pem, "certificate")?, key, &PROVIDER)?)
+}
+
+pub(crate) fn parse_roots(ca_pem: &str) -> Result<Arc<RootCertStore>, Error> {
+    let mut roots = RootCertStore::empty();
+    for root in parse_certificates(ca_pem, "CA certificate")? {
+        roots.add(root)?;
+    }
+    Ok(Arc::new(roots))
 }

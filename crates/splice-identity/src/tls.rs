@@ -14,7 +14,8 @@ use rustls::{
 use splice_proto::{id::InstanceId, route::Placement};
 
 use crate::{
-    Credentials,
+    Credentials, Error,
+    credentials::parse_roots,
     verifier::{ClientPolicy, ClientVerifier, InstanceVerifier},
 };
 
@@ -89,6 +90,11 @@ impl Credentials {
         config.send_tls13_tickets = 0;
         config
     }
+}
+
+/// Builds the configuration for dialling a control node without a certificate, to join with a token.
+pub fn build_anonymous_client_config(ca_pem: &str) -> Result<ClientConfig, Error> {
+    Ok(start_client_config().with_root_certificates(parse_roots(ca_pem)?).with_no_client_auth())
 }
 
 fn start_client_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {

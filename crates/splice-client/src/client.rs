@@ -1,0 +1,105 @@
+//! The client and its connection pool.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::Full;
+use hyper::Method;
+use hyper_rustls::{FixedServerNameResolver, HttpsConnector, HttpsConnectorBuilder};
+use hyper_util::{
+    client::legacy::{Client, connect::HttpConnector},
+    rt::{TokioExecutor, TokioTimer},
+};
+use splice_identity::{CONTROL_SERVER_NAME, Credentials};
+
+use crate::{Error, Request, failover::Nodes};
+
+const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
+/// Allows one retransmission of the SYN.
+const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// Short, so that an instance at rest costs a control node only its watch stream.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// A handle to a cluster's control nodes. Clones share connections and the choice of node.
+#[derive(Clone)]
+pub struct ControlClient {
+    pub(crate) http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pub(crate) nodes: Arc<Nodes>,
+    pub(crate) timeout: Duration,
+}
+
+impl ControlClient {
+    /// Creates a client that connects on first use, to a random one of `addresses`.
+    pub fn new(addresses: Vec<SocketAddr>, credentials: &Credentials) -> Self {
+        Self::with_tls_config(addresses, credentials.build_control_client_config())
+    }
+
+    /// Creates a client without a certificate. It can only join with a token.
+    pub fn new_anonymous(addresses: Vec<SocketAddr>, ca_pem: &str) -> Result<Self, Error> {
+        Ok(Self::with_tls_config(
+            addresses,
+            splice_identity::build_anonymous_client_config(ca_pem)?,
+        ))
+    }
+
+    /// Returns a clone whose calls time out after `timeout` instead of 10 s.
+    #[must_use]
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone that calls only the nodes at `addresses`.
+    #[must_use]
+    pub fn with_addresses(&self, addresses: Vec<SocketAddr>) -> Self {
+        Self { nodes: Arc::new(Nodes::new(addresses)), ..self.clone() }
+    }
+
+    /// Returns the addresses of the control nodes.
+    pub fn addresses(&self) -> &[SocketAddr] {
+        &self.nodes.addresses
+    }
+
+    /// Starts a GET call.
+    pub fn get(&self, path: impl Into<String>) -> Request<'_> {
+        Request::new(self, Method::GET, path.into())
+    }
+
+    /// Starts a POST call.
+    pub fn post(&self, path: impl Into<String>) -> Request<'_> {
+        Request::new(self, Method::POST, path.into())
+    }
+
+    /// Starts a PUT call.
+    pub fn put(&self, path: impl Into<String>) -> Request<'_> {
+        Request::new(self, Method::PUT, path.into())
+    }
+
+    /// Starts a PATCH call.
+    pub fn patch(&self, path: impl Into<String>) -> Request<'_> {
+        Request::new(self, Method::PATCH, path.into())
+    }
+
+    /// Starts a DELETE call.
+    pub fn delete(&self, path: impl Into<String>) -> Request<'_> {
+        Request::new(self, Method::DELETE, path.into())
+    }
+
+    fn with_tls_config(addresses: Vec<SocketAddr>, tls_config: rustls::ClientConfig) -> Self {
+        let mut tcp_connector = HttpConnector::new();
+        tcp_connector.enforce_http(false);
+        tcp_connector.set_nodelay(true);
+        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
+        let server_name = CONTROL_SERVER_NAME.try_into().expect("the constant is a DNS name");
+        let connector = HttpsConnectorBuilder::new()
+            .with_tls_config(tls_config)
+            .https_only()
+            .with_server_name_resolver(FixedServerNameResolver::new(server_name))
+            .enable_http1()
+            .wrap_connector(tcp_connector);
+        let http = Client::builder(TokioExecutor::new())
+            .pool_timer(TokioTimer::new())
+            .pool_idle_timeout(IDLE_TIMEOUT)
+            .build(connector);
+        Self { http, nodes: Arc::new(Nodes::new(addresses)), timeout: DEFAULT_TIMEOUT }
+    }
+}

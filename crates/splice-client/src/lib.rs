@@ -1,0 +1,23 @@
+//! A client of the control API. It fails over between control nodes, and runs on any Tokio runtime.
+//!
+//! ```no_run
+//! # async fn example(client: splice_client::ControlClient) -> Result<(), splice_client::Error> {
+//! let status: splice_api::Status = client.get(splice_api::path::STATUS).send().await?;
+//! # Ok(()) }
+//! ```
+
+mod client;
+mod config;
+mod error;
+mod failover;
+mod renewal;
+mod reporter;
+mod request;
+mod watch;
+
+pub use client::ControlClient;
+pub use config::OperatorConfig;
+pub use error::Error;
+pub use reporter::Reporter;
+pub use request::Request;
+pub use watch::Watch;

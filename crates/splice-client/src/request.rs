@@ -1,0 +1,163 @@
+//! One API call.
+
+use std::{net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full, Limited};
+use hyper::{Method, StatusCode, body::Incoming, header::CONTENT_TYPE};
+use serde::{Serialize, de::DeserializeOwned};
+use splice_api::{ApiError, ErrorCode, path::IDEMPOTENCY_KEY_HEADER};
+
+use crate::{ControlClient, Error, error::convert_transport_error, failover::HEDGE_DELAY};
+
+/// The limit for a response body, and for one line of a watch stream.
+pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
+
+/// A call under construction. Every attempt of a write carries the same idempotency key.
+#[must_use = "a request does nothing until it is sent"]
+pub struct Request<'a> {
+    client: &'a ControlClient,
+    method: Method,
+    path_and_query: String,
+    body: Bytes,
+    content_type: Option<&'static str>,
+    idempotency_key: Option<String>,
+    timeout: Duration,
+    /// How long the node may hold a long poll.
+    wait: Duration,
+    encoding_error: Option<String>,
+}
+
+impl<'a> Request<'a> {
+    /// Appends query parameters.
+    pub fn query(mut self, query: &impl Serialize) -> Self {
+        match serde_urlencoded::to_string(query) {
+            Ok(query) if query.is_empty() => {}
+            Ok(query) => {
+                self.path_and_query.push(if self.path_and_query.contains('?') { '&' } else { '?' });
+                self.path_and_query.push_str(&query);
+            }
+            Err(error) => self.encoding_error = Some(error.to_string()),
+        }
+        self
+    }
+
+    /// Sets a JSON body.
+    pub fn json(self, body: &(impl Serialize + ?Sized)) -> Self {
+        match serde_json::to_vec(body) {
+            Ok(body) => Self { body: body.into(), content_type: Some("application/json"), ..self },
+            Err(error) => Self { encoding_error: Some(error.to_string()), ..self },
+        }
+    }
+
+    /// Sets an `application/octet-stream` body.
+    pub fn bytes(self, body: impl Into<Bytes>) -> Self {
+        Self { body: body.into(), content_type: Some("application/octet-stream"), ..self }
+    }
+
+    /// Makes the call a long poll with the parameter `wait_ms`. The timeout grows by `wait`, and so
+    /// does the time to notice a paused node, so prefer repeated waits of a second or two.
+    pub fn wait(self, wait: Duration) -> Self {
+        Self { wait, ..self }.query(&[("wait_ms", wait.as_millis() as u64)])
+    }
+
+    /// Sets the time after which the call stops retrying.
+    pub fn timeout(self, timeout: Duration) -> Self {
+        Self { timeout, ..self }
+    }
+
+    /// Replaces the random idempotency key, so that the caller can repeat a call that timed out.
+    pub fn idempotency_key(self, key: impl Into<String>) -> Self {
+        Self { idempotency_key: Some(key.into()), ..self }
+    }
+
+    /// Sends the call and decodes the JSON response.
+    pub async fn send<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        serde_json::from_slice(&self.send_for_bytes().await?).map_err(Error::Decoding)
+    }
+
+    /// Like [`Self::send`], but starts again after each timeout, until a node serves the call.
+    pub async fn send_until_served<T: DeserializeOwned>(&self) -> Result<T, Error> {
+        loop {
+            match self.send().await {
+                Err(error @ Error::Timeout { .. }) => {
+                    tracing::warn!(path = self.path_and_query, %error, "retrying a control call");
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Sends the call and returns the response body.
+    pub async fn send_for_bytes(&self) -> Result<Bytes, Error> {
+        Ok(self.send_and_read(collect_body).await?.1)
+    }
+
+    pub(crate) fn new(client: &'a ControlClient, method: Method, path: String) -> Self {
+        Self {
+            client,
+            idempotency_key: (method != Method::GET)
+                .then(|| format!("{:032x}", rand::random::<u128>())),
+            method,
+            path_and_query: path,
+            body: Bytes::new(),
+            content_type: None,
+            timeout: client.timeout,
+            wait: Duration::ZERO,
+            encoding_error: None,
+        }
+    }
+
+    /// Returns the index of the node that served the call, and what `read_body` made of its body.
+    pub(crate) async fn send_and_read<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        read_body: fn(Incoming) -> F,
+    ) -> Result<(usize, T), Error> {
+        if let Some(error) = &self.encoding_error {
+            return Err(Error::Encoding(error.clone()));
+        }
+        let attempt = |address| async move { read_body(self.send_to_node(address).await?).await };
+        let timeout = self.timeout.saturating_add(self.wait);
+        self.client.nodes.run_with_failover(HEDGE_DELAY + self.wait, timeout, attempt).await
+    }
+
+    async fn send_to_node(&self, address: SocketAddr) -> Result<Incoming, ApiError> {
+        let uri = format!("https://{address}{}", self.path_and_query);
+        let mut builder = hyper::Request::builder().method(&self.method).uri(&uri);
+        if let Some(content_type) = self.content_type {
+            builder = builder.header(CONTENT_TYPE, content_type);
+        }
+        if let Some(key) = &self.idempotency_key {
+            builder = builder.header(IDEMPOTENCY_KEY_HEADER, key);
+        }
+        let request = builder.body(Full::new(self.body.clone())).map_err(|error| {
+            ApiError::new(ErrorCode::InvalidRequest, format!("{uri:?}: {error}"))
+        })?;
+        let response = self
+            .client
+            .http
+            .request(request)
+            .await
+            .map_err(|error| convert_transport_error(&error))?;
+        match response.status() {
+            status if status.is_success() => Ok(response.into_body()),
+            status => Err(decode_error(status, &collect_body(response.into_body()).await?)),
+        }
+    }
+}
+
+async fn collect_body(body: Incoming) -> Result<Bytes, ApiError> {
+    let collected = Limited::new(body, MAX_RESPONSE_BYTES).collect().await;
+    Ok(collected.map_err(|error| convert_transport_error(&*error))?.to_bytes())
+}
+
+fn decode_error(status: StatusCode, body: &[u8]) -> ApiError {
+    serde_json::from_slice(body).unwrap_or_else(|_| {
+        let code = if status.is_server_error() {
+            ErrorCode::Unavailable
+        } else {
+            ErrorCode::InvalidRequest
+        };
+        ApiError::new(code, format!("HTTP status {status}: {}", String::from_utf8_lossy(body)))
+    })
+}

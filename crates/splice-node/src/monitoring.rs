@@ -1,0 +1,106 @@
+//! The plain HTTP listener with `/metrics`, `/health` and `/ready`.
+
+use std::{
+    fmt,
+    net::SocketAddr,
+    sync::{Arc, Mutex, PoisonError},
+    time::UNIX_EPOCH,
+};
+
+use anyhow::{Context, Result};
+use axum::{
+    Router,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::IntoResponse,
+    routing::get,
+};
+use prometheus_client::{
+    collector::Collector,
+    encoding::{DescriptorEncoder, text},
+    metrics::MetricType,
+    registry::Registry,
+};
+use splice_identity::Credentials;
+use tokio::net::TcpListener;
+
+const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+
+/// What `/ready` answers: 200, or 503 with a reason. It starts as not ready. Clones share the state.
+#[derive(Debug, Clone)]
+pub struct Readiness(Arc<Mutex<Result<(), String>>>);
+
+impl Default for Readiness {
+    fn default() -> Self {
+        Self(Arc::new(Mutex::new(Err("starting".into()))))
+    }
+}
+
+impl Readiness {
+    /// Makes `/ready` answer 200.
+    pub fn set_ready(&self) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Ok(());
+    }
+
+    /// Makes `/ready` answer 503 with `reason`.
+    pub fn set_not_ready(&self, reason: impl Into<String>) {
+        *self.0.lock().unwrap_or_else(PoisonError::into_inner) = Err(reason.into());
+    }
+
+    fn build_response(&self) -> (StatusCode, String) {
+        match &*self.0.lock().unwrap_or_else(PoisonError::into_inner) {
+            Ok(()) => (StatusCode::OK, "ready\n".into()),
+            Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("{reason}\n")),
+        }
+    }
+}
+
+/// Binds `address`, serves it on the current Tokio runtime, and returns the bound address.
+/// `/metrics` shows `registry` and the expiry of `credentials`.
+pub async fn spawn_monitoring_server(
+    address: SocketAddr,
+    registry: Registry,
+    readiness: Readiness,
+    credentials: &Credentials,
+) -> Result<SocketAddr> {
+    // A separate registry keeps the name free of the prefix that `registry` may have.
+    let mut common_registry = Registry::default();
+    common_registry.register_collector(Box::new(CertificateExpiry(credentials.clone())));
+    let registries = Arc::new([common_registry, registry]);
+    let router = Router::new()
+        .route("/health", get(async || "ok\n"))
+        .route("/ready", get(move || async move { readiness.build_response() }))
+        .route("/metrics", get(move || async move { encode_metrics(&*registries) }));
+    let listener = TcpListener::bind(address)
+        .await
+        .with_context(|| format!("cannot bind the metrics address {address}"))?;
+    let bound_address = listener.local_addr()?;
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(bound_address)
+}
+
+fn encode_metrics(registries: &[Registry]) -> impl IntoResponse + use<> {
+    let mut body = String::new();
+    registries
+        .iter()
+        .try_for_each(|registry| text::encode_registry(&mut body, registry))
+        .and_then(|()| text::encode_eof(&mut body))
+        .map(|()| ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], body))
+        .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
+}
+
+#[derive(Debug)]
+struct CertificateExpiry(Credentials);
+
+impl Collector for CertificateExpiry {
+    fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
+        let expiry = self.0.certificate_info().expires_at.duration_since(UNIX_EPOCH);
+        encoder
+            .encode_descriptor(
+                "splice_certificate_expiry_timestamp_seconds",
+                "Unix time at which the node's cluster certificate expires.",
+                None,
+                MetricType::Gauge,
+            )?
+            .encode_gauge(&expiry.unwrap_or_default().as_secs_f64())
+    }
+}
