@@ -248,7 +248,10 @@ impl<T> Follower<T> {
         let Some(link) = self.holder.as_mut().and_then(Dialer::link_mut) else { return };
         match &mut self.tunnel {
             Some(tunnel) => link.attach_tunnel(tunnel),
-            None => link.send_message(LinkMessage::Attach { tunnel: None, received: 0, start: 0 }),
+            None => {
+                link.send_message(LinkMessage::Attach { tunnel: None, received: 0, start: 0 });
+                link.send_cursor = Some(0);
+            }
         }
     }
 

@@ -1,0 +1,87 @@
+//! Credit, budgets and backlogs.
+
+use std::time::Duration;
+
+use splice_proto::{frame::AbortReason, tunnel::SendError};
+
+use crate::fixture::{Fixture, create_payload};
+
+#[test]
+fn unread_streams_stay_within_budget_and_delay_no_other() {
+    let mut fixture = Fixture::without_tunnel(4 << 20);
+    fixture.run_until_idle();
+    let streams: Vec<_> = (0..500).map(|_| fixture.open_stream()).collect();
+    fixture.at_gateway.unread = streams[1..].to_vec();
+    let payload = create_payload(200_000);
+    fixture.service_tunnel().broadcast_data(streams.clone(), &payload);
+    fixture.run_until_idle();
+    assert_eq!(fixture.at_gateway.bytes.remove(&streams[0]), Some(payload));
+    let buffered_size: usize = fixture.at_gateway.bytes.values().map(Vec::len).sum();
+    assert!(buffered_size <= fixture.gateway_budget.used());
+    assert!(fixture.gateway_budget.used() <= fixture.gateway_budget.limit());
+    assert_eq!(fixture.at_service.aborted, []);
+    fixture.grant_move(0);
+    assert!(fixture.freeze_source(0).len() < 400_000, "a queued broadcast is stored once");
+}
+
+#[test]
+fn frozen_service_fills_at_most_half_of_the_log_pool() {
+    let mut fixture = Fixture::new();
+    let streams: Vec<_> = (0..2000).map(|_| fixture.open_stream()).collect();
+    fixture.grant_move(0);
+    fixture.freeze_source(0);
+    for stream in streams {
+        let capacity = fixture.gateway_tunnel().poll_send_capacity(stream);
+        fixture.gateway_tunnel().send_data(stream, &create_payload(capacity)).unwrap();
+        fixture.run_until_idle();
+    }
+    let logs = &fixture.gateway_budget.logs;
+    assert!((logs.limit() / 4..logs.limit() / 2).contains(&logs.used()));
+}
+
+#[test]
+fn idle_streams_return_their_grown_windows() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.service_tunnel().send_data(stream, &create_payload(1 << 20)).unwrap();
+    fixture.run_until_idle();
+    assert!(fixture.gateway_budget.extra_windows.used() > 100_000);
+    fixture.advance_time(Duration::from_secs(5));
+    assert_eq!(fixture.gateway_budget.used(), fixture.gateway_budget.base_windows.used());
+}
+
+#[test]
+fn base_windows_shrink_to_admit_more_streams() {
+    let mut fixture = Fixture::without_tunnel(64 << 20);
+    fixture.run_until_idle();
+    for _ in 0..30 {
+        (0..1000).for_each(|_| _ = fixture.open_stream());
+        fixture.advance_time(Duration::from_secs(1));
+    }
+    assert_eq!(fixture.service_tunnel().stream_count(), 30_000);
+    let pool = &fixture.gateway_budget.base_windows;
+    assert!(pool.available() > pool.limit() / 8);
+}
+
+#[test]
+fn broadcast_crosses_the_link_once() {
+    let mut fixture = Fixture::new();
+    let streams: Vec<_> = (0..100).map(|_| fixture.open_stream()).collect();
+    fixture.advance_time(Duration::from_millis(200)); // Sends the delayed credit frames.
+    fixture.downstream_byte_count = 0;
+    fixture.service_tunnel().broadcast_data(streams.clone(), &create_payload(1000));
+    fixture.run_until_idle();
+    assert!(streams.iter().all(|id| fixture.at_gateway.bytes[id] == create_payload(1000)));
+    assert!(fixture.downstream_byte_count < 1500);
+}
+
+#[test]
+fn backlog_past_its_limit_aborts_the_stream() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    let result = fixture.service_tunnel().send_data(stream, &create_payload(5 << 20));
+    assert_eq!(result, Err(SendError::BacklogOverflow));
+    fixture.run_until_idle();
+    assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::BacklogOverflow)]);
+    assert_eq!(fixture.at_service.aborted, fixture.at_gateway.aborted);
+}

@@ -1,0 +1,192 @@
+//! The rules of the handover, one test each.
+
+use std::time::Duration;
+
+use splice_proto::{
+    follower,
+    frame::AbortReason,
+    holder::{Action, ExitReason, MoveFailure},
+    id::{Epoch, Generation, InstanceId, MapVersion},
+    link::CloseReason,
+    route::{GatewayRoster, Placement, Route},
+};
+
+use crate::fixture::{Fixture, create_placement, create_route};
+
+fn assert_stream_works(fixture: &mut Fixture) {
+    let stream = fixture.open_stream();
+    fixture.gateway_tunnel().send_data(stream, b"request").unwrap();
+    fixture.service_tunnel().send_data(stream, b"reply").unwrap();
+    fixture.run_until_idle();
+    assert_eq!(fixture.at_service.bytes[&stream], b"request");
+    assert_eq!(fixture.at_gateway.bytes[&stream], b"reply");
+    assert_eq!(fixture.at_gateway.aborted, []);
+}
+
+fn assert_aborted(fixture: &Fixture, failure: MoveFailure) {
+    assert!(fixture.actions.contains(&(0, Action::Aborted { epoch: Epoch(1), failure })));
+}
+
+#[test]
+fn frozen_instance_logs_and_acknowledges_nothing() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.grant_move(0);
+    fixture.stage_target(0);
+    fixture.gateway_tunnel().send_data(stream, b"late").unwrap();
+    fixture.run_until_idle();
+    let tunnel_id = fixture.gateway_tunnel().id();
+    assert!(fixture.instances[0].tunnel_mut(tunnel_id).is_none());
+    assert!(fixture.at_service.bytes.is_empty());
+    fixture.release_source(0);
+    fixture.run_until_idle();
+    assert_eq!(fixture.at_service.bytes[&stream], b"late");
+}
+
+#[test]
+fn frozen_instance_confirms_no_tunnel() {
+    let mut fixture = Fixture::without_tunnel(16 << 20);
+    fixture.instances[0].handle_route(&create_route(0, Some(create_placement(1))));
+    fixture.stage_target(0);
+    fixture.run_until_idle();
+    assert!(fixture.follower.tunnel().is_none());
+    fixture.release_source(0);
+    fixture.run_until_idle();
+    assert_stream_works(&mut fixture);
+}
+
+#[test]
+fn source_thaws_at_its_deadline_and_target_never_activates_on_a_timeout() {
+    let mut fixture = Fixture::new();
+    fixture.grant_move(0);
+    fixture.stage_target(0);
+    fixture.advance_time(Duration::from_secs(600));
+    assert_aborted(&fixture, MoveFailure::FreezeTimeout(Duration::from_secs(1)));
+    fixture.grant_move(0);
+    fixture.release_source(0);
+    assert!(!fixture.instances[0].freeze(Epoch(1), &mut Vec::new()));
+    assert!(fixture.instances[0].is_running() && !fixture.instances[1].is_running());
+    assert_stream_works(&mut fixture);
+}
+
+#[test]
+fn gateway_that_cannot_reach_the_target_vetoes_unless_forced() {
+    for force in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.unreachable_epochs = vec![1];
+        let mut route = create_route(0, Some(create_placement(1)));
+        route.pending.as_mut().unwrap().force = force;
+        fixture.instances[0].handle_route(&route);
+        fixture.advance_time(Duration::from_secs(3));
+        assert_stream_works(&mut fixture);
+        assert_eq!(fixture.instances[0].freeze(Epoch(1), &mut Vec::new()), force);
+    }
+}
+
+#[test]
+fn gateway_refuses_a_target_outside_the_private_pools() {
+    let mut fixture = Fixture::new();
+    let target = Placement { private_address: ([192, 0, 2, 1], 1).into(), ..create_placement(1) };
+    fixture.instances[0].handle_route(&create_route(0, Some(target)));
+    fixture.run_until_idle();
+    assert_aborted(&fixture, MoveFailure::Vetoed { gateway_name: "gateway".into() });
+}
+
+#[test]
+fn silent_gateway_follows_redirects_without_a_map_and_never_goes_back() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.unreachable_epochs = vec![0];
+    fixture.cut_links(|_| true);
+    for source in 0..2 {
+        fixture.service_tunnel().send_data(stream, &[source as u8]).unwrap();
+        fixture.grant_move(source);
+        fixture.stage_target(source);
+        fixture.release_source(source);
+        fixture.instances[source + 1].handle_release(Epoch(source as u64 + 1));
+    }
+    fixture.unreachable_epochs.clear();
+    fixture.advance_time(Duration::from_secs(3));
+    assert_eq!(fixture.at_gateway.bytes[&stream], [0, 1]);
+    fixture.follower.handle_route(&create_route(1, None), fixture.now);
+    assert_eq!(fixture.follower.holder(), Some(&create_placement(2)));
+}
+
+#[test]
+fn released_source_redirects_until_control_has_the_new_holder() {
+    let mut fixture = Fixture::new();
+    fixture.grant_move(0);
+    fixture.stage_target(0);
+    fixture.release_source(0);
+    let exit = (0, Action::Exit(ExitReason::Moved));
+    fixture.advance_time(Duration::from_secs(30));
+    assert!(!fixture.actions.contains(&exit));
+    fixture.instances[0].handle_route(&create_route(1, None));
+    fixture.advance_time(Duration::from_secs(3));
+    assert!(fixture.actions.contains(&exit));
+}
+
+#[test]
+fn readdress_keeps_the_instance_running_and_frees_the_old_address() {
+    let mut fixture = Fixture::new();
+    let target = Placement { instance_id: InstanceId(0), ..create_placement(7) };
+    fixture.instances[0].handle_route(&create_route(0, Some(target)));
+    fixture.instances[0].handle_bound(target.epoch);
+    assert_stream_works(&mut fixture);
+    assert_eq!(fixture.follower.holder(), Some(&target));
+    fixture.instances[0].handle_route_propagated(target.epoch);
+    assert_eq!(fixture.instances[0].poll_action(), Some(Action::Unbind(create_placement(0))));
+}
+
+#[test]
+fn gateway_sends_nothing_to_another_instance_at_the_address() {
+    let Fixture { mut follower, now, .. } = Fixture::without_tunnel(16 << 20);
+    let Some(follower::Action::Dial { link, .. }) = follower.poll_action() else { panic!() };
+    follower.handle_link_established(link, InstanceId(99), now);
+    assert!(!follower.has_output(link));
+    let reason = CloseReason::Identity;
+    assert_eq!(follower.poll_action(), Some(follower::Action::Close { link, reason }));
+}
+
+#[test]
+fn new_generation_resets_streams_and_stops_the_holder() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    let route = Route { generation: Generation(2), holder: None, ..create_route(0, None) };
+    fixture.follower.handle_route(&route, fixture.now);
+    fixture.follower.handle_route(&create_route(0, None), fixture.now);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::Takeover)]);
+    assert!(fixture.pipes.is_empty());
+    fixture.instances[0].handle_route(&route);
+    assert_eq!(fixture.instances[0].poll_action(), Some(Action::Exit(ExitReason::Fenced)));
+}
+
+#[test]
+fn removed_gateway_is_refused_by_the_holder_and_by_its_target() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.grant_move(0);
+    let roster = GatewayRoster { version: MapVersion(5), incarnations: Vec::new() };
+    fixture.instances[0].handle_roster(&roster);
+    fixture.gateway_tunnel().send_data(stream, b"late").unwrap();
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.stage_target(0);
+    fixture.release_source(0);
+    fixture.follower.handle_route(&create_route(1, None), fixture.now);
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(fixture.pipes.is_empty() && fixture.at_service.bytes.is_empty());
+}
+
+#[test]
+fn holder_discards_unread_input_after_a_long_pause() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.gateway_tunnel().send_data(stream, b"unread").unwrap();
+    fixture.now += Duration::from_secs(100);
+    fixture.instances[0].handle_time(fixture.now);
+    fixture.run_until_idle();
+    assert!(fixture.at_service.bytes.is_empty());
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.at_service.bytes[&stream], b"unread");
+}

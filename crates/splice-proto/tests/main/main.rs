@@ -1,0 +1,7 @@
+//! Tests of the state machines on a fake clock and in-memory links.
+
+mod codec;
+mod fixture;
+mod flow_control;
+mod handover;
+mod resume;

@@ -1,0 +1,86 @@
+//! Tunnel resume after a cut at any position, on the same instance or the next.
+
+use std::time::Duration;
+
+use proptest::prelude::*;
+use splice_proto::{frame::AbortReason, holder::MoveFailure, id::Epoch};
+
+use crate::fixture::{Fixture, create_payload};
+
+#[derive(Debug, Clone, Copy)]
+enum Recovery {
+    Redial,
+    Move,
+    Thaw,
+}
+
+const RECOVERIES: [Recovery; 3] = [Recovery::Redial, Recovery::Move, Recovery::Thaw];
+
+fn check_resume(size: usize, upstream_cut: usize, downstream_cut: usize, recovery: Recovery) {
+    let mut fixture = Fixture::new();
+    let streams = [fixture.open_stream(), fixture.open_stream()];
+    fixture.grant_move(0);
+    let payload = create_payload(size);
+    let (first_half, second_half) = payload.split_at(size / 2);
+    fixture.service_tunnel().broadcast_data(streams, first_half);
+    for stream in streams {
+        fixture.gateway_tunnel().send_data(stream, &payload).unwrap();
+        fixture.gateway_tunnel().finish_stream(stream);
+        fixture.service_tunnel().send_data(stream, second_half).unwrap();
+        fixture.service_tunnel().finish_stream(stream);
+    }
+    fixture.run_turn(upstream_cut, downstream_cut);
+    match recovery {
+        Recovery::Redial => fixture.cut_links(|pipe| pipe.instance_index == 0),
+        Recovery::Move => {
+            fixture.cut_links(|pipe| pipe.instance_index == 0);
+            fixture.stage_target(0);
+            fixture.release_source(0);
+        }
+        Recovery::Thaw => {
+            fixture.stage_target(0);
+            fixture.run_until_idle();
+            fixture.instances[0].abort_move(Epoch(1), MoveFailure::Cancelled);
+        }
+    }
+    fixture.advance_time(Duration::from_millis(50));
+    for received in [&fixture.at_gateway, &fixture.at_service] {
+        assert_eq!(received.bytes, streams.map(|stream| (stream, payload.clone())).into());
+        assert_eq!((received.finished.len(), received.aborted.len()), (2, 0));
+    }
+}
+
+#[test]
+fn streams_are_exact_after_a_cut_at_every_position() {
+    for position in 0..160 {
+        for recovery in RECOVERIES {
+            check_resume(40, position, position, recovery);
+        }
+    }
+}
+
+proptest! {
+    #[test]
+    fn large_streams_are_exact_after_a_cut(
+        size in 2..100_000usize,
+        upstream_cut in 0..5_000usize,
+        downstream_cut in 0..40_000usize,
+        recovery in prop::sample::select(&RECOVERIES[..]),
+    ) {
+        check_resume(size, upstream_cut, downstream_cut, recovery);
+    }
+}
+
+#[test]
+fn expired_tunnel_resets_its_streams_and_is_replaced() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    let expired_id = fixture.gateway_tunnel().id();
+    fixture.unreachable_epochs = vec![0];
+    fixture.cut_links(|_| true);
+    fixture.advance_time(Duration::from_secs(65));
+    fixture.unreachable_epochs.clear();
+    fixture.advance_time(Duration::from_secs(4));
+    assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::UnknownTunnel)]);
+    assert_ne!(fixture.gateway_tunnel().id(), expired_id);
+}
