@@ -1,5 +1,21 @@
 //! The host agent. It starts and supervises instances, and assigns their private addresses.
+//!
+//! Instances do not depend on the agent's process. A restarted agent finds and adopts them.
 
+pub mod command;
+
+mod addresses;
+mod agent;
+mod announcement;
 mod config;
+mod directory;
+mod discovery;
+mod heartbeat;
+mod instance;
+mod launcher;
+mod logs;
+mod metrics;
+mod process;
 
 pub use config::Config;
+pub use discovery::stop_instances;

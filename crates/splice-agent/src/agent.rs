@@ -1,0 +1,171 @@
+//! Registers the host, and keeps one supervisor task for each instance in the agent's view.
+
+use std::{
+    collections::{HashMap, HashSet, hash_map::Entry},
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use splice_api::{
+    AgentInstance, AgentReport, AgentView, Committed, ErrorCode, HostRegistration, WatchEvent, path,
+};
+use splice_client::{ControlClient, Reporter};
+use splice_identity::Credentials;
+use splice_node::Readiness;
+use splice_proto::id::InstanceId;
+use tokio::{sync::watch, time::timeout};
+
+use crate::{
+    Config,
+    addresses::AddressManager,
+    directory::DataDirectory,
+    discovery, heartbeat,
+    instance::{self, Origin},
+    launcher::Launcher,
+    logs::Logs,
+    metrics::Metrics,
+};
+
+/// The agent reports that it is not ready after this long without a watch event.
+const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
+/// Descriptors kept for control connections and launches. Each instance takes one more.
+const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
+
+/// What the supervisors of all instances share.
+pub(crate) struct Host {
+    pub config: Config,
+    pub directory: DataDirectory,
+    pub addresses: Arc<AddressManager>,
+    pub launcher: Launcher,
+    pub logs: Logs,
+    pub metrics: Metrics,
+    pub reporter: Reporter<AgentReport>,
+}
+
+/// Runs the agent. It returns only with an error.
+pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> {
+    let client = ControlClient::new(config.control_addresses.clone(), &credentials);
+    let directory = DataDirectory::create(&config.data_directory)?;
+    let _lock = directory.lock().await?;
+    let host = Arc::new(Host {
+        addresses: AddressManager::open(config.interface.as_deref())?,
+        launcher: Launcher::new(&config, client.clone(), directory.clone())?,
+        logs: Logs::new(&config, &directory),
+        metrics: Metrics::default(),
+        reporter: client.spawn_reporter(path::AGENT_REPORTS),
+        directory,
+        config,
+    });
+    let readiness = Readiness::default();
+    let (address, registry) = (host.config.metrics_address, host.metrics.build_registry());
+    splice_node::spawn_monitoring_server(address, registry, readiness.clone(), &credentials)
+        .await?;
+
+    register_host(&client, &host.config).await?;
+    tokio::spawn(client.clone().renew_certificate_periodically(credentials));
+    tokio::spawn(heartbeat::send_heartbeats(client.clone()));
+    follow_view(&client, host, &readiness).await
+}
+
+async fn register_host(client: &ControlClient, config: &Config) -> Result<()> {
+    let capacity = splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    let max_instances = config.max_instances.or(capacity.try_into().ok());
+    let registration = HostRegistration { pool: config.pool, max_instances };
+    let request = client.post(path::AGENT_REGISTER).json(&registration);
+    request.send_until_served::<Committed>().await.context("cannot register the host")?;
+    tracing::info!(pool = %config.pool, max_instances, "registered the host");
+    Ok(())
+}
+
+async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readiness) -> Result<()> {
+    let mut watch = client.watch::<AgentView>(path::AGENT_WATCH);
+    let mut supervisors = Supervisors { host: host.clone(), assignments: HashMap::new() };
+    let mut has_adopted = false;
+    loop {
+        match timeout(STALE_VIEW_TIMEOUT, watch.next_event()).await {
+            Ok(Ok(event)) => {
+                host.metrics.map_version.set(event.version().0 as i64);
+                match event {
+                    WatchEvent::Snapshot { view, .. } => {
+                        if !std::mem::replace(&mut has_adopted, true) {
+                            supervisors.adopt_instances(&view).await?;
+                        }
+                        supervisors.apply_snapshot(view);
+                    }
+                    WatchEvent::Delta { view, .. } => supervisors.apply_delta(view),
+                    WatchEvent::Keepalive { .. } => {}
+                }
+                readiness.set_ready();
+            }
+            Ok(Err(error)) if error.code() == Some(ErrorCode::NotFound) => {
+                register_host(client, &host.config).await?;
+            }
+            Ok(Err(error)) => {
+                readiness.set_not_ready(format!("control refused the watch: {error}"))
+            }
+            Err(_) => readiness.set_not_ready("no control node with a quorum is reachable"),
+        }
+    }
+}
+
+struct Supervisors {
+    host: Arc<Host>,
+    /// Dropping a sender tells the supervisor that its instance has left the view.
+    assignments: HashMap<InstanceId, watch::Sender<AgentInstance>>,
+}
+
+impl Supervisors {
+    /// Takes over what an earlier run left, and removes whatever `view` does not list.
+    async fn adopt_instances(&mut self, view: &AgentView) -> Result<()> {
+        let listed_ids = collect_ids(view);
+        let mut found = discovery::find_instances(&self.host.directory, &listed_ids)?;
+        self.host.addresses.adopt_addresses(&view.instances).await?;
+        self.host.logs.adopt_exited_logs(&view.instances)?;
+        for assignment in &view.instances {
+            if let Some(process) = found.remove(&assignment.instance_id) {
+                let origin = process.map_or(Origin::Exited, Origin::Adopted);
+                self.assign_instance(assignment.clone(), origin);
+            }
+        }
+        for (instance_id, process) in found {
+            if let Some(process) = process {
+                tracing::warn!(%instance_id, "killing an instance that the map does not list");
+                process.kill_group();
+            }
+            self.host.directory.remove_instance(instance_id);
+        }
+        Ok(())
+    }
+
+    fn apply_snapshot(&mut self, view: AgentView) {
+        let listed_ids = collect_ids(&view);
+        self.assignments.retain(|instance_id, _| listed_ids.contains(instance_id));
+        self.apply_delta(view);
+    }
+
+    fn apply_delta(&mut self, view: AgentView) {
+        for instance_id in &view.removed_instances {
+            self.assignments.remove(instance_id);
+        }
+        for assignment in view.instances {
+            let origin = if assignment.pid.is_some() { Origin::Exited } else { Origin::New };
+            self.assign_instance(assignment, origin);
+        }
+    }
+
+    /// Passes `assignment` to its supervisor. `origin` applies only if there is none yet.
+    fn assign_instance(&mut self, assignment: AgentInstance, origin: Origin) {
+        match self.assignments.entry(assignment.instance_id) {
+            Entry::Occupied(entry) => drop(entry.get().send_replace(assignment)),
+            Entry::Vacant(entry) => {
+                let receiver = entry.insert(watch::Sender::new(assignment)).subscribe();
+                tokio::spawn(instance::supervise_instance(self.host.clone(), receiver, origin));
+            }
+        }
+    }
+}
+
+fn collect_ids(view: &AgentView) -> HashSet<InstanceId> {
+    view.instances.iter().map(|instance| instance.instance_id).collect()
+}

@@ -1,0 +1,81 @@
+//! The layout of the agent's data directory. Nothing in it has to survive a reboot.
+
+use std::{
+    fs::{self, DirBuilder, File, TryLockError},
+    io,
+    os::unix::fs::DirBuilderExt,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail};
+use splice_proto::id::InstanceId;
+
+/// In an instance's directory: its `LaunchFile`.
+pub(crate) const LAUNCH_FILE_NAME: &str = "launch.json";
+/// In an instance's directory: its `ProcessRecord`.
+pub(crate) const RECORD_FILE_NAME: &str = "process.v1.json";
+/// In an instance's directory: an empty file that is the standard input of its processes.
+pub(crate) const MARKER_FILE_NAME: &str = "splice-instance";
+
+const LOCK_ATTEMPT_COUNT: u32 = 40;
+const LOCK_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+/// The canonical path of a data directory.
+#[derive(Clone)]
+pub(crate) struct DataDirectory(PathBuf);
+
+impl DataDirectory {
+    pub fn create(path: &Path) -> Result<Self> {
+        let create = || {
+            create_private_directory(path)?;
+            let directory = Self(path.canonicalize()?);
+            create_private_directory(&directory.instances_path())?;
+            create_private_directory(&directory.logs_path())?;
+            io::Result::Ok(directory)
+        };
+        create().with_context(|| format!("cannot create data_directory {}", path.display()))
+    }
+
+    /// Excludes other agents while the returned file is open. A child of a killed agent holds the
+    /// lock until it has executed its command, so every child is visible once this returns.
+    pub async fn lock(&self) -> Result<File> {
+        let file = File::open(&self.0)?;
+        for _ in 0..LOCK_ATTEMPT_COUNT {
+            match file.try_lock() {
+                Err(TryLockError::WouldBlock) => tokio::time::sleep(LOCK_RETRY_INTERVAL).await,
+                result => return Ok(result.map(|()| file)?),
+            }
+        }
+        bail!("another agent uses data_directory {}", self.0.display())
+    }
+
+    pub fn logs_path(&self) -> PathBuf {
+        self.0.join("logs")
+    }
+
+    pub fn instance_path(&self, instance_id: InstanceId) -> PathBuf {
+        self.instances_path().join(instance_id.to_string())
+    }
+
+    pub fn list_instances(&self) -> io::Result<Vec<InstanceId>> {
+        let entries = fs::read_dir(self.instances_path())?.collect::<io::Result<Vec<_>>>()?;
+        Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
+    }
+
+    pub fn remove_instance(&self, instance_id: InstanceId) {
+        if let Err(error) = fs::remove_dir_all(self.instance_path(instance_id))
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%instance_id, %error, "cannot remove the instance's directory");
+        }
+    }
+
+    fn instances_path(&self) -> PathBuf {
+        self.0.join("instances")
+    }
+}
+
+pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
+}

@@ -1,0 +1,55 @@
+//! The host's liveness and load.
+
+use std::time::Duration;
+
+use procfs::{Current, CurrentSI, KernelStats, Meminfo};
+use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
+use splice_client::ControlClient;
+use tokio::time::MissedTickBehavior;
+
+/// Long enough to try three nodes in turn.
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
+
+/// Sends heartbeats. It never returns.
+pub(crate) async fn send_heartbeats(client: ControlClient) {
+    let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
+    interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut previous = CpuTicks::default();
+    loop {
+        interval.tick().await;
+        let current = CpuTicks::read().unwrap_or(previous);
+        let heartbeat = AgentHeartbeat {
+            cpu_percent: current.compute_busy_percent(previous),
+            available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
+        };
+        previous = current;
+        let request =
+            client.post(path::AGENT_HEARTBEAT).json(&heartbeat).timeout(HEARTBEAT_TIMEOUT);
+        if let Err(error) = request.send_for_bytes().await {
+            tracing::debug!(%error, "cannot send a heartbeat");
+        }
+    }
+}
+
+/// Totals over all cores since boot.
+#[derive(Default, Clone, Copy)]
+struct CpuTicks {
+    busy: u64,
+    idle: u64,
+}
+
+impl CpuTicks {
+    fn read() -> Option<Self> {
+        let time = KernelStats::current().ok()?.total;
+        Some(Self {
+            busy: time.user + time.nice + time.system + time.irq? + time.softirq? + time.steal?,
+            idle: time.idle + time.iowait?,
+        })
+    }
+
+    fn compute_busy_percent(self, previous: Self) -> u32 {
+        let busy = self.busy.saturating_sub(previous.busy);
+        let idle = self.idle.saturating_sub(previous.idle);
+        (busy * 100 / (busy + idle).max(1)) as u32
+    }
+}

@@ -1,0 +1,201 @@
+//! The life of one instance: addresses, launch, stop and the exit report.
+//!
+//! Control takes `AgentReport::Exited` as proof of fencing, and reuses the addresses. So it is sent
+//! only after the whole process group is killed and the addresses are removed.
+
+use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
+
+use anyhow::Result;
+use splice_api::{AddressState, AgentInstance, AgentReport, AssignedAddress, Directive};
+use splice_proto::id::{Epoch, InstanceId};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+use tracing::Instrument;
+
+use crate::{agent::Host, logs::InstanceLog, process::Process};
+
+/// The state in which a supervisor finds its instance.
+pub(crate) enum Origin {
+    New,
+    Adopted(Process),
+    /// An earlier run of the agent may have started it, and no process is left.
+    Exited,
+}
+
+/// Supervises an instance until it has exited and the sender of `assignment` is dropped.
+pub(crate) async fn supervise_instance(
+    host: Arc<Host>,
+    assignment: watch::Receiver<AgentInstance>,
+    origin: Origin,
+) {
+    let initial = assignment.borrow().clone();
+    let instance_id = initial.instance_id;
+    let span = tracing::info_span!("instance", service = initial.service_name, %instance_id);
+    let log = host.logs.get_log(&initial);
+    let supervisor = Supervisor { host, instance_id, assignment, log, addresses: BTreeMap::new() };
+    supervisor.run(origin).instrument(span).await;
+}
+
+struct Supervisor {
+    host: Arc<Host>,
+    instance_id: InstanceId,
+    assignment: watch::Receiver<AgentInstance>,
+    log: InstanceLog,
+    /// Each address in the view, with the last state that was acted on.
+    addresses: BTreeMap<Epoch, AssignedAddress>,
+}
+
+impl Supervisor {
+    async fn run(mut self, origin: Origin) {
+        let reason = match origin {
+            Origin::Exited => "the process exited while the agent was not running".into(),
+            Origin::Adopted(process) => {
+                tracing::info!(pid = process.record().pid, "adopted the instance");
+                self.supervise_process(process).await
+            }
+            Origin::New => match self.start_process().await {
+                Ok(Some(process)) => self.supervise_process(process).await,
+                Ok(None) => "stopped before it started".into(),
+                Err(error) => {
+                    self.host.metrics.launch_failures.inc();
+                    format!("{error:#}")
+                }
+            },
+        };
+        tracing::info!(reason, "the instance ended");
+        self.host.addresses.remove_all_addresses(self.instance_id).await;
+        let Self { host, instance_id, mut assignment, log, .. } = self;
+        host.reporter.send_report(AgentReport::Exited { instance_id, reason });
+
+        // Until the exit is committed, the directory keeps a restarted agent from a second launch.
+        while assignment.changed().await.is_ok() {}
+        spawn_blocking(move || {
+            host.directory.remove_instance(instance_id);
+            host.logs.retire_log(log);
+        });
+    }
+
+    /// Returns `None` if the instance is told to stop first.
+    async fn start_process(&mut self) -> Result<Option<Process>> {
+        let started_at = Instant::now();
+        let stop =
+            wait_for_directive(self.assignment.clone(), |directive| directive != Directive::Run);
+        let launch_file = tokio::select! {
+            biased;
+            () = stop => return Ok(None),
+            result = self.host.launcher.fetch_launch_file(self.instance_id) => result?,
+        };
+        self.reconcile_addresses().await?;
+        let assignment = self.assignment.borrow().clone();
+        let process =
+            self.host.launcher.start_process(assignment, launch_file, self.log.clone()).await?;
+        self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
+        tracing::info!(pid = process.record().pid, "started the instance");
+        Ok(Some(process))
+    }
+
+    /// Follows the assignment until `process` exits, and returns the reason for the exit.
+    async fn supervise_process(&mut self, mut process: Process) -> String {
+        let (host, log, assignment) =
+            (self.host.clone(), self.log.clone(), self.assignment.clone());
+        host.metrics.running_instances.inc();
+        tokio::select! {
+            () = self.follow_addresses_until_exit(&process) => {}
+            () = enforce_directive(&host, assignment, &process) => {}
+            () = log.rotate_periodically(host.config.log_limit_bytes) => {}
+        }
+        let status = process.reap_group().await;
+        host.metrics.running_instances.dec();
+        let reason = status.map_or("the process exited".into(), |status| {
+            format!("the process ended with {status}")
+        });
+        if self.assignment.borrow().directive != Directive::Run {
+            return reason;
+        }
+        host.metrics.unexpected_exits.inc();
+        match log.read_tail() {
+            Ok(output) if !output.is_empty() => format!("{reason}; last output: {output}"),
+            _ => reason,
+        }
+    }
+
+    async fn follow_addresses_until_exit(&mut self, process: &Process) {
+        let mut exit = std::pin::pin!(process.wait_for_exit());
+        loop {
+            if let Err(error) = self.reconcile_addresses().await {
+                tracing::warn!("{error:#}");
+            }
+            tokio::select! {
+                () = &mut exit => return,
+                Ok(()) = self.assignment.changed() => {}
+            }
+        }
+    }
+
+    /// Acts on each address whose state changed. Returns the last error.
+    async fn reconcile_addresses(&mut self) -> Result<()> {
+        let expected = self.assignment.borrow_and_update().addresses.clone();
+        let expected_by_epoch = expected.iter().map(|assigned| (assigned.epoch, *assigned));
+        let mut previous = std::mem::replace(&mut self.addresses, expected_by_epoch.collect());
+        let mut changed = expected;
+        changed.retain(|assigned| previous.remove(&assigned.epoch) != Some(*assigned));
+        for unlisted in previous.into_values() {
+            self.host.addresses.remove_address(self.instance_id, unlisted.address).await;
+        }
+        let mut result = Ok(());
+        for assigned in changed {
+            result = self.apply_address_state(assigned).await.and(result);
+        }
+        result
+    }
+
+    async fn apply_address_state(&self, assigned: AssignedAddress) -> Result<()> {
+        let (instance_id, AssignedAddress { epoch, address, state }) = (self.instance_id, assigned);
+        let addresses = &self.host.addresses;
+        let report = match state {
+            AddressState::Assigned => return addresses.add_address(instance_id, address).await,
+            AddressState::Adding => match addresses.add_address(instance_id, address).await {
+                Ok(()) => AgentReport::AddressAdded { instance_id, epoch },
+                Err(error) => {
+                    AgentReport::AddressFailed { instance_id, epoch, reason: format!("{error:#}") }
+                }
+            },
+            AddressState::Removing => {
+                addresses.remove_address(instance_id, address).await;
+                AgentReport::AddressRemoved { instance_id, epoch }
+            }
+        };
+        self.host.reporter.send_report(report);
+        Ok(())
+    }
+}
+
+/// Signals the process when its directive calls for that. It never returns.
+async fn enforce_directive(
+    host: &Host,
+    assignment: watch::Receiver<AgentInstance>,
+    process: &Process,
+) {
+    wait_for_directive(assignment.clone(), |directive| directive != Directive::Run).await;
+    tokio::select! {
+        () = wait_for_directive(assignment, |directive| directive == Directive::Stop) => {}
+        () = sleep(Duration::from_millis(host.config.retire_timeout_ms)) => {
+            tracing::warn!("the retired instance did not exit within retire_timeout_ms");
+        }
+    }
+    process.terminate_group();
+    sleep(Duration::from_millis(host.config.stop_timeout_ms)).await;
+    process.kill_group();
+    pending().await
+}
+
+/// Waits until `predicate` accepts the directive, or the instance has left the view.
+async fn wait_for_directive(
+    mut assignment: watch::Receiver<AgentInstance>,
+    predicate: fn(Directive) -> bool,
+) {
+    let _ = assignment.wait_for(|assignment| predicate(assignment.directive)).await;
+}

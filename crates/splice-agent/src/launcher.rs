@@ -1,0 +1,121 @@
+//! Gets an instance's certificate and starts its command.
+
+use std::{
+    fs::{self, File},
+    io::{self, Write},
+    net::SocketAddr,
+    os::unix::fs::OpenOptionsExt,
+    path::Path,
+    process::Command,
+};
+
+use anyhow::{Context, Result};
+use splice_api::{
+    AgentInstance, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchRequest,
+    LaunchResponse, path,
+};
+use splice_client::ControlClient;
+use splice_identity::SigningRequest;
+use splice_proto::id::InstanceId;
+use tokio::{sync::Semaphore, task::spawn_blocking};
+
+use crate::{
+    Config,
+    directory::{
+        DataDirectory, LAUNCH_FILE_NAME, MARKER_FILE_NAME, RECORD_FILE_NAME,
+        create_private_directory,
+    },
+    logs::InstanceLog,
+    process::Process,
+};
+
+/// Bounds the connections that a burst of launches opens to a control node.
+const MAX_CONCURRENT_REQUESTS: usize = 16;
+
+pub(crate) struct Launcher {
+    client: ControlClient,
+    directory: DataDirectory,
+    control_addresses: Vec<SocketAddr>,
+    ca_certificate_pem: String,
+    request_permits: Semaphore,
+}
+
+impl Launcher {
+    pub fn new(config: &Config, client: ControlClient, directory: DataDirectory) -> Result<Self> {
+        let ca_file_text = fs::read_to_string(&config.credentials.ca_file)?;
+        Ok(Self {
+            client,
+            directory,
+            control_addresses: config.control_addresses.clone(),
+            ca_certificate_pem: ca_file_text.trim_start_matches('\u{feff}').to_owned(),
+            request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+        })
+    }
+
+    /// Generates the instance's key, which never leaves the host, and has control certify it.
+    pub async fn fetch_launch_file(&self, instance_id: InstanceId) -> Result<LaunchFile> {
+        let _permit = self.request_permits.acquire().await?;
+        let SigningRequest { csr_pem, private_key_pem } = SigningRequest::generate()?;
+        let request =
+            self.client.post(path::AGENT_LAUNCH).json(&LaunchRequest { instance_id, csr_pem });
+        let response: LaunchResponse =
+            request.send_until_served().await.context("control refused the launch")?;
+        Ok(LaunchFile {
+            format_version: LAUNCH_FILE_VERSION,
+            launch: response.launch,
+            control_addresses: self.control_addresses.clone(),
+            ca_certificate_pem: self.ca_certificate_pem.clone(),
+            certificate_chain_pem: response.certificate_chain_pem,
+            private_key_pem,
+        })
+    }
+
+    /// Starts the instance's command with the agent's environment and working directory.
+    pub async fn start_process(
+        &self,
+        assignment: AgentInstance,
+        launch_file: LaunchFile,
+        log: InstanceLog,
+    ) -> Result<Process> {
+        let directory = self.directory.instance_path(assignment.instance_id);
+        spawn_blocking(move || spawn_command(&assignment, &launch_file, &directory, &log)).await?
+    }
+}
+
+fn spawn_command(
+    assignment: &AgentInstance,
+    launch_file: &LaunchFile,
+    directory: &Path,
+    log: &InstanceLog,
+) -> Result<Process> {
+    let (program, arguments) = assignment.command.split_first().context("the command is empty")?;
+    let marker = write_instance_files(directory, launch_file)
+        .with_context(|| format!("cannot write to {}", directory.display()))?;
+    let output = log.open_for_append().context("cannot open the instance's log")?;
+    let mut command = Command::new(program);
+    command
+        .args(arguments)
+        .envs(&assignment.environment)
+        .env(LAUNCH_FILE_VARIABLE, directory.join(LAUNCH_FILE_NAME))
+        .stdin(marker)
+        .stdout(output.try_clone()?)
+        .stderr(output);
+    let process =
+        Process::spawn(&mut command).with_context(|| format!("cannot run {program:?}"))?;
+    if let Err(error) = process.record().save(&directory.join(RECORD_FILE_NAME)) {
+        tracing::warn!(%error, "cannot record the process; only its marker identifies it");
+    }
+    Ok(process)
+}
+
+/// Writes the launch file and the marker, and returns the marker, open for reading.
+fn write_instance_files(directory: &Path, launch_file: &LaunchFile) -> io::Result<File> {
+    create_private_directory(directory)?;
+    let mut file = File::options()
+        .write(true)
+        .create_new(true)
+        .mode(0o600)
+        .open(directory.join(LAUNCH_FILE_NAME))?;
+    file.write_all(&serde_json::to_vec(launch_file)?)?;
+    File::create_new(directory.join(MARKER_FILE_NAME))
+}

@@ -1,0 +1,155 @@
+//! The output of instances. They write straight to files, because a pipe would break with the agent.
+
+use std::{
+    collections::{HashSet, VecDeque},
+    fs::{self, File},
+    io::{self, Read, Seek, SeekFrom},
+    path::PathBuf,
+    sync::{Mutex, PoisonError},
+    time::Duration,
+};
+
+use splice_api::AgentInstance;
+use tokio::{task::spawn_blocking, time::sleep};
+
+use crate::{
+    Config,
+    directory::{DataDirectory, create_private_directory},
+};
+
+const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// How much of the log an exit report quotes.
+const TAIL_BYTES: u64 = 400;
+
+/// The log directory.
+pub(crate) struct Logs {
+    directory: PathBuf,
+    /// Oldest first. At most `max_exited_count`.
+    exited: Mutex<VecDeque<InstanceLog>>,
+    max_exited_count: u64,
+}
+
+impl Logs {
+    pub fn new(config: &Config, directory: &DataDirectory) -> Self {
+        Self {
+            directory: directory.logs_path(),
+            exited: Mutex::default(),
+            max_exited_count: config.exited_log_count,
+        }
+    }
+
+    pub fn get_log(&self, instance: &AgentInstance) -> InstanceLog {
+        InstanceLog(
+            self.directory.join(format!("{}.{}.log", instance.service_name, instance.instance_id)),
+        )
+    }
+
+    /// Applies the retention limit to every log in the directory that is not of `instances`.
+    pub fn adopt_exited_logs(&self, instances: &[AgentInstance]) -> io::Result<()> {
+        let active_paths: HashSet<_> =
+            instances.iter().map(|instance| self.get_log(instance).0).collect();
+        let mut paths: Vec<_> = fs::read_dir(&self.directory)?
+            .filter_map(|entry| Some(entry.ok()?.path()))
+            .filter(|path| path.extension() == Some("log".as_ref()) && !active_paths.contains(path))
+            .collect();
+        paths.sort_by_cached_key(|path| {
+            path.metadata().and_then(|metadata| metadata.modified()).ok()
+        });
+        paths.into_iter().for_each(|path| self.retire_log(InstanceLog(path)));
+        Ok(())
+    }
+
+    /// Records that the instance of `log` has exited, and removes the oldest log past the limit.
+    pub fn retire_log(&self, log: InstanceLog) {
+        let mut exited = self.exited.lock().unwrap_or_else(PoisonError::into_inner);
+        exited.push_back(log);
+        if exited.len() as u64 > self.max_exited_count
+            && let Some(oldest) = exited.pop_front()
+        {
+            let _ = fs::remove_file(oldest.rotated_path());
+            let _ = fs::remove_file(oldest.0);
+        }
+    }
+}
+
+/// The path of one instance's log.
+#[derive(Clone)]
+pub(crate) struct InstanceLog(PathBuf);
+
+impl InstanceLog {
+    pub fn open_for_append(&self) -> io::Result<File> {
+        self.0.parent().map(create_private_directory).transpose()?;
+        File::options().create(true).append(true).open(&self.0)
+    }
+
+    /// Returns the end of the log on one line.
+    pub fn read_tail(&self) -> io::Result<String> {
+        let mut tail = Vec::new();
+        self.open_tail(TAIL_BYTES)?.read_to_end(&mut tail)?;
+        Ok(String::from_utf8_lossy(&tail).split_whitespace().collect::<Vec<_>>().join(" "))
+    }
+
+    /// Rotates the log each time it exceeds `limit_bytes`. It never returns.
+    pub async fn rotate_periodically(&self, limit_bytes: u64) {
+        loop {
+            sleep(ROTATION_CHECK_INTERVAL).await;
+            if self.0.metadata().is_ok_and(|metadata| metadata.len() > limit_bytes) {
+                let log = self.clone();
+                if let Ok(Err(error)) = spawn_blocking(move || log.rotate(limit_bytes)).await {
+                    tracing::warn!(%error, "cannot rotate the instance's log");
+                }
+            }
+        }
+    }
+
+    /// Copies the last `limit_bytes` to the rotated file. Truncates the log even if that fails.
+    fn rotate(&self, limit_bytes: u64) -> io::Result<()> {
+        let copied = File::create(self.rotated_path())
+            .and_then(|mut rotated| io::copy(&mut self.open_tail(limit_bytes)?, &mut rotated));
+        self.open_for_append()?.set_len(0).and(copied.map(drop))
+    }
+
+    fn open_tail(&self, length: u64) -> io::Result<io::Take<File>> {
+        let mut file = File::open(&self.0)?;
+        file.seek(SeekFrom::Start(file.metadata()?.len().saturating_sub(length)))?;
+        Ok(file.take(length))
+    }
+
+    fn rotated_path(&self) -> PathBuf {
+        self.0.with_added_extension("1")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+
+    use super::*;
+
+    #[test]
+    fn rotation_keeps_the_tail_and_the_open_descriptor() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = InstanceLog(directory.path().join("a.log"));
+        let mut output = log.open_for_append().unwrap();
+        output.write_all(b"0123456789").unwrap();
+        log.rotate(4).unwrap();
+        output.write_all(b"next\nline\n").unwrap();
+        assert_eq!(fs::read(log.rotated_path()).unwrap(), b"6789");
+        assert_eq!(log.read_tail().unwrap(), "next line");
+    }
+
+    #[test]
+    fn exited_logs_are_limited_across_restarts() {
+        let directory = tempfile::tempdir().unwrap();
+        for name in ["a.log", "a.log.1", "b.log", "b.log.1", "c.log", "c.log.1"] {
+            fs::write(directory.path().join(name), "").unwrap();
+        }
+        let logs = Logs {
+            directory: directory.path().into(),
+            exited: Mutex::default(),
+            max_exited_count: 1,
+        };
+        logs.adopt_exited_logs(&[]).unwrap();
+        assert_eq!(fs::read_dir(&directory).unwrap().count(), 2);
+    }
+}

@@ -1,0 +1,157 @@
+//! An instance's process and its process group, whether or not the agent is its parent.
+
+use std::{
+    fs, io,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::process::CommandExt,
+    },
+    path::Path,
+    process::{Child, Command, ExitStatus},
+    time::Duration,
+};
+
+use rustix::{
+    event::{PollFd, PollFlags, Timespec, poll},
+    io::Errno,
+    process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open, test_kill_process_group},
+};
+use serde::{Deserialize, Serialize};
+use tokio::{
+    io::{Interest, unix::AsyncFd},
+    time::{Instant, sleep},
+};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
+/// How long killed descendants get to close their sockets. The wait needs a limit, because one that
+/// nobody reaps stays in the group.
+const GROUP_EXIT_TIMEOUT: Duration = Duration::from_millis(250);
+
+/// Names one process for good, although its pid may be reused.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct ProcessRecord {
+    pub pid: i32,
+    pub group_id: i32,
+    /// In clock ticks since boot.
+    pub start_time: u64,
+    boot_id: String,
+}
+
+impl ProcessRecord {
+    /// Describes the process that has `pid` now, if one does.
+    pub fn read_from_proc(pid: i32) -> io::Result<Option<Self>> {
+        let stat = match procfs::process::Process::new(pid).and_then(|process| process.stat()) {
+            Ok(stat) => stat,
+            Err(procfs::ProcError::NotFound(_)) => return Ok(None),
+            Err(error) => return Err(io::Error::other(error)),
+        };
+        let boot_id = procfs::sys::kernel::random::boot_id().map_err(io::Error::other)?;
+        Ok(Some(Self { pid, group_id: stat.pgrp, start_time: stat.starttime, boot_id }))
+    }
+
+    /// Returns `None` if the file is missing or incomplete.
+    pub fn load(path: &Path) -> Option<Self> {
+        serde_json::from_slice(&fs::read(path).ok()?).ok()
+    }
+
+    pub fn save(&self, path: &Path) -> io::Result<()> {
+        fs::write(path, serde_json::to_vec(self)?)
+    }
+}
+
+/// A handle to a process. Dropping it leaves the process running.
+pub(crate) struct Process {
+    record: ProcessRecord,
+    pidfd: OwnedFd,
+    /// `None` if the process was adopted.
+    child: Option<Child>,
+}
+
+impl Process {
+    /// Starts `command` as the leader of a new session.
+    pub fn spawn(command: &mut Command) -> io::Result<Self> {
+        let mut child = request_new_session(command).spawn()?;
+        let process = ProcessRecord::read_from_proc(child.id().cast_signed())
+            .and_then(|record| Self::adopt(record.ok_or(Errno::SRCH)?)?.ok_or(Errno::SRCH.into()));
+        if process.is_err() {
+            let _ = kill_process_group(Pid::from_child(&child), Signal::KILL);
+            child.wait()?;
+        }
+        Ok(Self { child: Some(child), ..process? })
+    }
+
+    /// Returns `None` if the process of `record` no longer exists.
+    pub fn adopt(record: ProcessRecord) -> io::Result<Option<Self>> {
+        let Some(pid) = Pid::from_raw(record.pid.max(0)) else { return Ok(None) };
+        let pidfd = pidfd_open(pid, PidfdFlags::empty());
+        // Comparing after the open proves that the descriptor refers to the recorded process.
+        if ProcessRecord::read_from_proc(record.pid)?.as_ref() != Some(&record) {
+            return Ok(None);
+        }
+        Ok(Some(Self { record, pidfd: pidfd?, child: None }))
+    }
+
+    pub fn record(&self) -> &ProcessRecord {
+        &self.record
+    }
+
+    pub fn has_exited(&self) -> bool {
+        poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+    }
+
+    #[allow(unsafe_code)]
+    pub async fn wait_for_exit(&self) {
+        // SAFETY: the borrow keeps the descriptor open until the registration is dropped.
+        let registration =
+            unsafe { AsyncFd::register_with_interest(self.pidfd.as_fd(), Interest::READABLE) };
+        if let Ok(pidfd) = registration {
+            let _ = pidfd.readable().await;
+        }
+        while !self.has_exited() {
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    pub fn terminate_group(&self) {
+        self.signal_group(Signal::TERM);
+    }
+
+    pub fn kill_group(&self) {
+        self.signal_group(Signal::KILL);
+    }
+
+    /// After the exit, kills what is left of the group. Returns the status if the agent is the parent.
+    pub async fn reap_group(&mut self) -> Option<ExitStatus> {
+        self.kill_group();
+        let status = self.child.as_mut().and_then(|child| child.try_wait().ok()?);
+        let deadline = Instant::now() + GROUP_EXIT_TIMEOUT;
+        while Instant::now() < deadline
+            && self.get_group_id().is_some_and(|group_id| test_kill_process_group(group_id).is_ok())
+        {
+            sleep(POLL_INTERVAL).await;
+        }
+        status
+    }
+
+    fn signal_group(&self, signal: Signal) {
+        if let Some(group_id) = self.get_group_id() {
+            let _ = kill_process_group(group_id, signal);
+        }
+    }
+
+    /// Returns `None` once another process has the pid, because the group id may then be its own.
+    fn get_group_id(&self) -> Option<Pid> {
+        match ProcessRecord::read_from_proc(self.record.pid) {
+            Ok(Some(current)) if current.start_time != self.record.start_time => None,
+            _ => Pid::from_raw(self.record.group_id).filter(|group_id| !group_id.is_init()),
+        }
+    }
+}
+
+/// A new process group alone is not enough: when the agent exits, the kernel would send SIGHUP to
+/// each orphaned group that has a stopped member.
+#[allow(unsafe_code)]
+fn request_new_session(command: &mut Command) -> &mut Command {
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }
+}
