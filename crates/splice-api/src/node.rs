@@ -55,6 +55,10 @@ pub struct Host {
 pub struct GatewayRegistration {
     /// `None` means `default`.
     pub group: Option<String>,
+    /// Identifies a lock that at most one running process holds, such as a random number stored
+    /// in a locked file. An equal value proves that no other process runs the last incarnation.
+    /// Without that proof, a takeover from a dead host waits for an operator to remove it.
+    pub lock_id: Option<u64>,
     /// The private UDP socket for QUIC packets that reached another gateway.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub forwarding_address: Option<SocketAddr>,
