@@ -18,6 +18,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a host agent.
+    Agent(splice_agent::command::AgentArguments),
     /// Print a shell completion script.
     Completions { shell: Shell },
 }
@@ -34,6 +36,7 @@ fn main() -> ExitCode {
 
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
+        Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }
