@@ -66,8 +66,8 @@ pub struct GatewayRegistration {
 
 /// A gateway's liveness, progress and load.
 ///
-/// Takeovers and `service create` wait for `applied_version`, so a gateway also sends a heartbeat
-/// soon after it applies a new service or generation.
+/// Takeovers, retiring sources and `service create` wait for `applied_version`, so a gateway also
+/// sends a heartbeat soon after it applies a change.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]

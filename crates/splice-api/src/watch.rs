@@ -178,6 +178,8 @@ pub struct InstanceView {
     /// Control asks whether the instance holds the service. Answer each new value with
     /// `InstanceReport::Active` or `InstanceReport::Inactive`.
     pub activity_query: Option<MapVersion>,
+    /// Every live gateway has applied the route whose holder has this epoch.
+    pub propagated_epoch: Epoch,
     /// The instance has no agent, or a silent one. It is taken over unless it sends heartbeats.
     pub should_send_heartbeats: bool,
 }

@@ -1,0 +1,67 @@
+//! The text of audit entries.
+
+use splice_api::MoveMode;
+
+use crate::{Command, Decision};
+
+/// Returns `None` for the routine steps of a move, which its own record describes.
+pub(super) fn describe_command(command: &Command) -> Option<String> {
+    Some(match command {
+        Command::CreateService(spec) => format!("create service {}", spec.name),
+        Command::UpdateService { name, .. } => format!("update service {name}"),
+        Command::DeleteService { name, .. } => format!("delete service {name}"),
+        Command::RestartService { name } => format!("restart service {name}"),
+        Command::RequestMove(request) => {
+            let target = request.to.as_ref().map(|host| format!(" to host {host}"));
+            let force = if request.force { " with force" } else { "" };
+            let verb = describe_mode(request.mode);
+            format!("{verb} service {}{}{force}", request.service, target.unwrap_or_default())
+        }
+        Command::RequestBatch(batch) => format!("request a batch of {} moves", batch.moves.len()),
+        Command::Reshuffle(request) => format!("reshuffle in mode {}", describe_mode(request.mode)),
+        Command::Evacuate { host, .. } => format!("evacuate host {host}"),
+        Command::CancelMove(move_id) => format!("cancel move {move_id}"),
+        Command::CancelOperation(operation_id) => format!("cancel operation {operation_id}"),
+        Command::SetPolicy(update) => match &update.policy {
+            Some(policy) => format!(
+                "set the reshuffle policy to {} every {} ms",
+                describe_mode(policy.mode),
+                policy.interval_ms
+            ),
+            None => "disable the reshuffle policy".to_owned(),
+        },
+        Command::RegisterHost { name, registration } => {
+            format!("register host {name} with pool {}", registration.pool)
+        }
+        Command::CordonHost { name, is_cordoned: true } => format!("cordon host {name}"),
+        Command::CordonHost { name, is_cordoned: false } => format!("uncordon host {name}"),
+        Command::RemoveHost { name, .. } => format!("remove host {name}"),
+        Command::RegisterGateway { name, .. } => format!("register gateway {name}"),
+        Command::DrainGateway { name, is_draining: true } => format!("drain gateway {name}"),
+        Command::DrainGateway { name, is_draining: false } => format!("uncordon gateway {name}"),
+        Command::RemoveGateway { name } => format!("remove gateway {name}"),
+        Command::AddJoinToken { service, .. } => format!("add a join token to service {service}"),
+        Command::RevokeJoinTokens { service } => format!("revoke join tokens of service {service}"),
+        Command::Join { host, private_address, .. } => {
+            format!("join an instance on {host} at {private_address}")
+        }
+        Command::Restore { backup } => format!("restore a backup of {} bytes", backup.len()),
+        Command::RecordAudit { action } => action.clone(),
+        Command::Schedule(Decision::SetHostSilent { host, is_silent }) => {
+            format!("mark host {host} as {}", if *is_silent { "silent" } else { "live" })
+        }
+        Command::Schedule(Decision::ExpireGateway { name, .. }) => {
+            format!("take silent gateway {name} off the roster")
+        }
+        Command::Schedule(_) | Command::AgentReports { .. } | Command::InstanceReports { .. } => {
+            return None;
+        }
+    })
+}
+
+fn describe_mode(mode: MoveMode) -> &'static str {
+    match mode {
+        MoveMode::Move => "move",
+        MoveMode::Readdress => "readdress",
+    }
+}

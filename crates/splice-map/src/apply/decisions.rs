@@ -1,0 +1,114 @@
+//! Applies the scheduler's decisions, each only if the state that led to it still holds.
+
+use splice_api::{AddressPolicy, MoveMode, MoveOutcome, MovePhase};
+use splice_proto::id::{MoveId, ServiceId};
+
+use crate::{Decision, RouteMap, service::Location};
+
+impl RouteMap {
+    pub(super) fn apply_decision(&mut self, decision: Decision) {
+        match decision {
+            Decision::Launch { service_id, host } => self.launch_first_instance(service_id, &host),
+            Decision::Admit { move_id, host } => self.admit_move(move_id, &host),
+            Decision::Defer { move_id, waiting_for } => {
+                self.update_by_move(move_id, |service, _| {
+                    let record = service.get_move_mut(move_id);
+                    if let Some(record) = record.filter(|record| record.attempt.is_none()) {
+                        record.status.waiting_for = Some(waiting_for);
+                    }
+                });
+            }
+            Decision::Refuse { move_id, reason } => {
+                self.finish_move_in(move_id, MovePhase::Queued, MoveOutcome::Refused, Some(reason));
+            }
+            Decision::ConfirmPropagation { service_id, epoch } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.propagated_epoch = service.propagated_epoch.max(epoch);
+                    service.view_version = cluster.version;
+                });
+            }
+            Decision::FinishRetirement { move_id } => {
+                self.finish_move_in(move_id, MovePhase::Retiring, MoveOutcome::Completed, None);
+            }
+            Decision::AbandonTarget { service_id, epoch, reason } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.abandon_target(epoch, reason, cluster);
+                });
+            }
+            Decision::DeclareHolderLost { service_id, epoch, reason } => {
+                self.update_service(service_id, |service, _| {
+                    if service.route.holder.is_some_and(|holder| holder.epoch == epoch) {
+                        service.recovery.holder_loss.get_or_insert(reason);
+                    }
+                });
+            }
+            Decision::ExpireQuery { service_id, query } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.handle_inactive(query, cluster);
+                });
+            }
+            Decision::ConfirmFence { service_id, fence_version } => {
+                self.update_service(service_id, |service, _| service.confirm_fence(fence_version));
+            }
+            Decision::ForgetInstance { instance_id } => {
+                self.update_by_instance(instance_id, |service, _| {
+                    if service
+                        .get_instance(instance_id)
+                        .is_some_and(|found| service.is_forgettable(found))
+                    {
+                        service.instances.retain(|instance| instance.id() != instance_id);
+                    }
+                });
+            }
+            Decision::SetHostSilent { host, is_silent } => self.set_host_silent(&host, is_silent),
+            Decision::ExpireGateway { name, incarnation } => {
+                let gateway = self.cluster.get_gateway(&name);
+                if gateway.is_ok_and(|(_, gateway)| gateway.peer.incarnation == incarnation) {
+                    self.unregister_gateway(&name);
+                }
+            }
+            Decision::StartPolicyRound { due_at_ms } => self.start_policy_round(due_at_ms),
+        }
+    }
+
+    fn launch_first_instance(&mut self, service_id: ServiceId, host: &str) {
+        if self.accepts_instance(host) {
+            self.update_service(service_id, |service, cluster| {
+                if service.has_agent() && service.needs_first_instance() {
+                    service.add_instance(Location::Host(host), AddressPolicy::Random, cluster);
+                }
+            });
+        }
+    }
+
+    fn admit_move(&mut self, move_id: MoveId, host: &str) {
+        let Some((_, record)) = self.find_move(move_id) else { return };
+        if record.request.mode == MoveMode::Readdress || self.accepts_instance(host) {
+            self.update_by_move(move_id, |service, cluster| {
+                service.admit_move(move_id, Location::Host(host), cluster)
+            });
+        }
+    }
+
+    fn accepts_instance(&self, name: &str) -> bool {
+        self.cluster.hosts.get(name).is_some_and(|host| {
+            let max_instances = host.registration.max_instances.unwrap_or(u32::MAX);
+            !host.is_cordoned && self.index.count_instances(name) < max_instances
+        })
+    }
+
+    /// Finishes the move if it is in `phase`.
+    fn finish_move_in(
+        &mut self,
+        move_id: MoveId,
+        phase: MovePhase,
+        outcome: MoveOutcome,
+        reason: Option<String>,
+    ) {
+        if self.find_move(move_id).is_some_and(|(_, record)| record.status.phase == phase) {
+            self.update_by_move(move_id, |service, cluster| {
+                service.finish_move(move_id, outcome, reason, cluster)
+            });
+        }
+    }
+}

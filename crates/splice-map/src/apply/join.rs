@@ -1,0 +1,102 @@
+//! Instances that an orchestrator starts with a join token.
+
+use std::net::SocketAddr;
+
+use splice_api::{AddressPolicy, ApiError, ErrorCode};
+
+use super::check_range;
+use crate::{
+    Reply, RouteMap, TokenHash,
+    service::{Location, MoveRecord, ServiceRecord},
+};
+
+const MAX_TOKENS_PER_SERVICE: usize = 256;
+const MAX_HOST_LABEL_BYTES: usize = 253;
+
+impl RouteMap {
+    /// Returns the error that [`Command::Join`](crate::Command::Join) would give, so that invalid
+    /// tokens and standby instances stay out of the log.
+    pub fn check_join(
+        &self,
+        token_hash: &TokenHash,
+        replace_holder: bool,
+        now_ms: u64,
+    ) -> Result<(), ApiError> {
+        self.find_vacancy(token_hash, replace_holder, now_ms).map(drop)
+    }
+
+    pub(super) fn add_join_token(
+        &mut self,
+        name: &str,
+        token_hash: TokenHash,
+        lifetime_ms: Option<u64>,
+    ) -> Result<(), ApiError> {
+        let service = self.find_service(name)?;
+        if service.has_agent() {
+            let message = format!("service {name} has a command, so agents start its instances");
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        let now_ms = self.cluster.time_ms;
+        let mut tokens = service.join_tokens.clone();
+        tokens.retain(|_, expires_at_ms| now_ms < *expires_at_ms);
+        tokens.insert(token_hash, now_ms.saturating_add(lifetime_ms.unwrap_or(u64::MAX)));
+        check_range("the number of join tokens", tokens.len(), 1..=MAX_TOKENS_PER_SERVICE)?;
+        self.update_definition(service.id(), |service, _| service.join_tokens = tokens);
+        Ok(())
+    }
+
+    pub(super) fn revoke_join_tokens(&mut self, name: &str) -> Result<(), ApiError> {
+        let service_id = self.find_service(name)?.id();
+        self.update_definition(service_id, |service, _| service.join_tokens.clear());
+        Ok(())
+    }
+
+    pub(super) fn join_service(
+        &mut self,
+        token_hash: &TokenHash,
+        address: SocketAddr,
+        host: &str,
+        replace_holder: bool,
+    ) -> Result<Reply, ApiError> {
+        check_range("the length of host", host.len(), 1..=MAX_HOST_LABEL_BYTES)?;
+        if address.ip().is_unspecified() || address.port() == 0 {
+            let message = format!("gateways cannot dial private_address {address}");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        let service_id = self.find_vacancy(token_hash, replace_holder, self.cluster.time_ms)?.id();
+        let location = Location::Joined { host, address };
+        let launch = self.update_service(service_id, |service, cluster| {
+            if service.needs_first_instance() {
+                service.add_instance(location, AddressPolicy::default(), cluster);
+            } else {
+                service.ensure_move_requested(cluster);
+                service.admit_move(service.get_admissible_move()?.id(), location, cluster);
+            }
+            service.get_successor().map(|instance| service.describe_launch(instance, cluster))
+        });
+        let launch = launch.flatten().expect("find_vacancy found the service idle");
+        Ok(Reply::Launch(Box::new(launch)))
+    }
+
+    fn find_vacancy(
+        &self,
+        token_hash: &TokenHash,
+        replace_holder: bool,
+        now_ms: u64,
+    ) -> Result<&ServiceRecord, ApiError> {
+        let service = (self.index.join_tokens.get(token_hash))
+            .map(|service_id| &*self.services[service_id])
+            .filter(|service| service.join_tokens.get(token_hash) > Some(&now_ms))
+            .ok_or_else(|| {
+                ApiError::new(ErrorCode::Unauthenticated, "the join token is unknown or expired")
+            })?;
+        let is_due = |record: &MoveRecord| record.due_at_ms <= now_ms;
+        let has_vacancy = service.needs_first_instance()
+            || service.get_admissible_move().is_some_and(is_due)
+            || (replace_holder && service.is_idle());
+        has_vacancy.then_some(service).ok_or_else(|| {
+            let message = format!("service {} needs no new instance now", service.spec.name);
+            ApiError::new(ErrorCode::NoVacancy, message)
+        })
+    }
+}

@@ -1,0 +1,163 @@
+//! Applies proposals. Each command validates first, so one that fails changes nothing.
+
+mod audit;
+mod decisions;
+mod join;
+mod nodes;
+mod operations;
+mod restore;
+mod services;
+
+use splice_api::{ApiError, Committed, ErrorCode, OperationPlan};
+use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
+
+use crate::{
+    Applied, Command, Proposal, Reply, RouteMap,
+    service::ServiceRecord,
+    snapshot::encode_value,
+    state::{Cluster, Random},
+};
+
+impl RouteMap {
+    /// Applies one committed proposal. The result depends only on the proposals applied so far.
+    pub fn apply(&mut self, proposal: Proposal) -> Applied {
+        // A retry of `AddJoinToken` carries a new token, which must be stored too.
+        let cache_entry = (proposal.idempotency_key.as_ref())
+            .filter(|_| !matches!(proposal.command, Command::AddJoinToken { .. }))
+            .map(|key| {
+                let command_checksum = crc32fast::hash(&encode_value(&proposal.command));
+                (format!("{}/{key}", proposal.actor), command_checksum)
+            });
+        if let Some((key, command_checksum)) = &cache_entry
+            && let Some(reply) = self.cluster.history.get_reply(key, *command_checksum)
+        {
+            return Applied { reply, topics: Vec::new() };
+        }
+        let reply = self.execute_proposal(proposal);
+        if let Some((key, command_checksum)) = cache_entry {
+            self.cluster.history.insert_reply(key, command_checksum, &reply);
+        }
+        let mut topics = std::mem::take(&mut self.cluster.topics);
+        topics.sort_unstable();
+        topics.dedup();
+        Applied { reply, topics }
+    }
+
+    fn execute_proposal(&mut self, proposal: Proposal) -> Result<Reply, ApiError> {
+        let Proposal { time_ms, seed, actor, command, .. } = proposal;
+        let previous_version = self.version();
+        let cluster = &mut self.cluster;
+        cluster.version.0 += 1;
+        cluster.time_ms = time_ms;
+        cluster.random = Random::from_seed(seed);
+        cluster.quic_secret.get_or_insert_with(|| LinkSecret(cluster.random.draw_id()));
+
+        let action = audit::describe_command(&command);
+        let reply = self.execute_command(command);
+        if let Err(_) | Ok(Reply::Plan(OperationPlan { operation_id: None, .. })) = reply {
+            self.cluster.version = previous_version;
+        } else if let Some(action) = action {
+            self.cluster.record_audit(&actor, action);
+        }
+        reply
+    }
+
+    fn execute_command(&mut self, command: Command) -> Result<Reply, ApiError> {
+        match command {
+            Command::CreateService(spec) => return self.create_service(spec),
+            Command::UpdateService { name, update } => return self.redefine_service(&name, update),
+            Command::RestartService { name } => return self.restart_service(&name),
+            Command::RequestMove(request) => return self.request_move(request),
+            Command::RequestBatch(request) => return self.request_batch(request),
+            Command::Reshuffle(request) => return self.request_reshuffle(&request),
+            Command::Evacuate { host, request } => return self.evacuate_host(host, &request),
+            Command::CancelMove(move_id) => return self.cancel_move(move_id),
+            Command::CancelOperation(operation_id) => return self.cancel_operation(operation_id),
+            Command::SetPolicy(update) => return self.set_policy(update),
+            Command::Join { token_hash, private_address, host, replace_holder } => {
+                return self.join_service(&token_hash, private_address, &host, replace_holder);
+            }
+            Command::DeleteService { name, expected_version } => {
+                self.delete_service(&name, expected_version)?;
+            }
+            Command::RegisterHost { name, registration } => {
+                self.register_host(name, registration)?
+            }
+            Command::CordonHost { name, is_cordoned } => self.cordon_host(&name, is_cordoned)?,
+            Command::RemoveHost { name, force } => self.remove_host(&name, force)?,
+            Command::RegisterGateway { name, registration } => {
+                self.register_gateway(name, registration)?;
+            }
+            Command::DrainGateway { name, is_draining } => {
+                self.drain_gateway(&name, is_draining)?
+            }
+            Command::RemoveGateway { name } => self.remove_gateway(&name)?,
+            Command::AgentReports { host, reports } => {
+                for report in reports {
+                    self.update_by_instance(report.instance_id(), |service, cluster| {
+                        service.handle_agent_report(&host, report, cluster);
+                    });
+                }
+            }
+            Command::InstanceReports { instance_id, reports } => {
+                for report in reports {
+                    self.update_by_instance(instance_id, |service, cluster| {
+                        service.handle_instance_report(instance_id, report, cluster);
+                    });
+                }
+            }
+            Command::AddJoinToken { service, token_hash, lifetime_ms } => {
+                self.add_join_token(&service, token_hash, lifetime_ms)?;
+            }
+            Command::RevokeJoinTokens { service } => self.revoke_join_tokens(&service)?,
+            Command::Restore { backup } => self.restore_backup(&backup)?,
+            Command::RecordAudit { .. } => {}
+            Command::Schedule(decision) => self.apply_decision(decision),
+        }
+        Ok(Reply::Committed(Committed { version: self.version() }))
+    }
+
+    /// Updates the service that has the instance, if any does.
+    fn update_by_instance(
+        &mut self,
+        instance_id: InstanceId,
+        update: impl FnOnce(&mut ServiceRecord, &mut Cluster),
+    ) {
+        if let Some(service_id) = self.get_instance_service(instance_id) {
+            self.update_service(service_id, update);
+        }
+    }
+
+    /// Updates the service that has the unfinished move, if any does.
+    fn update_by_move<T>(
+        &mut self,
+        move_id: MoveId,
+        update: impl FnOnce(&mut ServiceRecord, &mut Cluster) -> T,
+    ) {
+        if let Some(&service_id) = self.index.moves.get(&move_id) {
+            self.update_service(service_id, update);
+        }
+    }
+}
+
+fn check_version(expected: Option<MapVersion>, current: MapVersion) -> Result<(), ApiError> {
+    match expected {
+        Some(expected) if expected != current => Err(ApiError::new(
+            ErrorCode::VersionMismatch,
+            format!("expected_version is {expected}, but the current version is {current}"),
+        )),
+        _ => Ok(()),
+    }
+}
+
+fn check_range<T: PartialOrd + std::fmt::Display>(
+    parameter: &str,
+    value: T,
+    range: std::ops::RangeInclusive<T>,
+) -> Result<(), ApiError> {
+    if range.contains(&value) {
+        return Ok(());
+    }
+    let message = format!("{parameter} is {value}, outside {} to {}", range.start(), range.end());
+    Err(ApiError::new(ErrorCode::InvalidRequest, message))
+}

@@ -1,0 +1,219 @@
+//! Registering, cordoning and removing hosts and gateways.
+
+use splice_api::{
+    ApiError, DEFAULT_GROUP, ErrorCode, GatewayPeer, GatewayRegistration, HostRegistration,
+    validate_name,
+};
+use splice_proto::id::{Incarnation, InstanceId};
+
+use crate::{
+    RouteMap, Topic,
+    service::ServiceRecord,
+    state::{Allocator, Cluster, GatewayRecord, Group, HostRecord, not_found_error},
+};
+
+impl RouteMap {
+    pub(super) fn register_host(
+        &mut self,
+        name: String,
+        registration: HostRegistration,
+    ) -> Result<(), ApiError> {
+        validate_name("host", &name)?;
+        self.check_pool(&name, &registration)?;
+        let pool = registration.pool;
+        match self.cluster.hosts.get_mut(&name) {
+            Some(host) => {
+                let previous = std::mem::replace(&mut host.registration, registration);
+                self.remove_pool_if_unused(&previous);
+            }
+            None => {
+                let host = HostRecord { registration, is_cordoned: false, is_silent: false };
+                self.cluster.hosts.insert(name, host);
+            }
+        }
+        if let std::collections::btree_map::Entry::Vacant(entry) = self.cluster.pools.entry(pool) {
+            entry.insert(Allocator::new(pool));
+            self.update_groups(|_| true);
+        }
+        Ok(())
+    }
+
+    pub(super) fn cordon_host(&mut self, name: &str, is_cordoned: bool) -> Result<(), ApiError> {
+        let host = self.cluster.hosts.get_mut(name).ok_or_else(|| not_found_error("host", name))?;
+        host.is_cordoned = is_cordoned;
+        Ok(())
+    }
+
+    pub(super) fn set_host_silent(&mut self, name: &str, is_silent: bool) {
+        let Some(host) = self.cluster.hosts.get_mut(name) else { return };
+        host.is_silent = is_silent;
+        self.update_host_instances(name, |service, _, cluster| {
+            service.view_version = cluster.version;
+        });
+    }
+
+    pub(super) fn remove_host(&mut self, name: &str, force: bool) -> Result<(), ApiError> {
+        self.cluster.get_host(name)?;
+        let instance_count = self.index.count_instances(name);
+        if instance_count > 0 && !force {
+            let message = format!(
+                "host {name} has {instance_count} instances: evacuate it, or use force if it is \
+                 powered off"
+            );
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        self.update_host_instances(name, |service, instance_id, cluster| {
+            service.handle_exit(instance_id, "an operator removed the host".to_owned(), cluster);
+        });
+        if let Some(host) = self.cluster.hosts.remove(name) {
+            self.remove_pool_if_unused(&host.registration);
+        }
+        self.cluster.topics.push(Topic::Host(name.to_owned()));
+        Ok(())
+    }
+
+    pub(super) fn register_gateway(
+        &mut self,
+        name: String,
+        registration: GatewayRegistration,
+    ) -> Result<(), ApiError> {
+        let GatewayRegistration { group, lock_id, forwarding_address } = registration;
+        let group_name = group.unwrap_or_else(|| DEFAULT_GROUP.to_owned());
+        validate_name("gateway", &name)?;
+        validate_name("group", &group_name)?;
+        let version = self.version();
+        let is_draining =
+            self.cluster.get_gateway(&name).is_ok_and(|(_, old)| old.peer.is_draining);
+        self.unregister_gateway(&name);
+
+        // The process that holds the lock may be the one that ran the last incarnation, so it
+        // inherits that incarnation's duty to confirm fences.
+        let mut registered_version = version;
+        for group in self.cluster.groups.values_mut() {
+            let is_predecessor = |old: &mut GatewayRecord| {
+                old.peer.name == name && lock_id.is_some() && old.lock_id == lock_id
+            };
+            for old in group.gateways.extract_if(.., is_predecessor) {
+                registered_version = registered_version.min(old.registered_version);
+            }
+        }
+        let incarnation = Incarnation(version.0);
+        let peer = GatewayPeer { name, incarnation, forwarding_address, is_draining };
+        let group = self.cluster.groups.entry(group_name).or_insert_with(Group::new);
+        let record = GatewayRecord { peer, lock_id, registered_version, removed_version: None };
+        group.gateways.push(record);
+        group.roster_version = version;
+        self.update_groups(|group| group.roster_version == version);
+        self.prune_removed_gateways();
+        Ok(())
+    }
+
+    /// Takes a gateway off the roster, with no assumption that its process has exited.
+    pub(super) fn unregister_gateway(&mut self, name: &str) {
+        let version = self.version();
+        self.update_groups(|group| {
+            let Some(gateway) = find_registered(group, name) else { return false };
+            gateway.removed_version = Some(version);
+            group.roster_version = version;
+            true
+        });
+    }
+
+    pub(super) fn drain_gateway(&mut self, name: &str, is_draining: bool) -> Result<(), ApiError> {
+        self.cluster.get_gateway(name)?;
+        self.update_groups(|group| {
+            let Some(gateway) = find_registered(group, name) else { return false };
+            gateway.peer.is_draining = is_draining;
+            true
+        });
+        Ok(())
+    }
+
+    /// Deletes the replaced or expired incarnations of `name` or, if there are none, the current
+    /// one. An operator's word about a lost machine thus does not extend to its replacement.
+    pub(super) fn remove_gateway(&mut self, name: &str) -> Result<(), ApiError> {
+        let is_removed = |gateway: &GatewayRecord| {
+            gateway.peer.name == name && gateway.removed_version.is_some()
+        };
+        if !self.cluster.groups.values().flat_map(|group| &group.gateways).any(is_removed) {
+            self.cluster.get_gateway(name)?;
+            self.unregister_gateway(name);
+        }
+        for group in self.cluster.groups.values_mut() {
+            group.gateways.retain(|gateway| !is_removed(gateway));
+        }
+        Ok(())
+    }
+
+    /// Calls `update` on each group, and publishes those for which it returns `true`.
+    pub(super) fn update_groups(&mut self, mut update: impl FnMut(&mut Group) -> bool) {
+        let Cluster { version, groups, topics, .. } = &mut self.cluster;
+        for (name, group) in groups {
+            if update(group) {
+                group.settings_version = *version;
+                topics.push(Topic::Group(name.clone()));
+                topics.extend((group.roster_version == *version).then_some(Topic::Roster));
+            }
+        }
+    }
+
+    /// Deletes the removed gateways that every instance rejects.
+    fn prune_removed_gateways(&mut self) {
+        let mut gateways = self.cluster.groups.values().flat_map(|group| &group.gateways);
+        if gateways.all(|gateway| gateway.removed_version.is_none()) {
+            return;
+        }
+        let version = self.version();
+        let mut oldest_rosters = std::collections::BTreeMap::new();
+        for service in self.services.values() {
+            let oldest = oldest_rosters.entry(service.spec.group_name()).or_insert(version);
+            let known = service.instances.iter().map(|instance| instance.roster_version);
+            let unknown = service.recovery.has_unknown_instances.then(Default::default);
+            *oldest = known.chain(unknown).fold(*oldest, Ord::min);
+        }
+        for (name, group) in &mut self.cluster.groups {
+            let oldest = oldest_rosters.get(name.as_str()).copied().unwrap_or(version);
+            group.gateways.retain(|gateway| gateway.is_accepted_at(oldest));
+        }
+    }
+
+    fn check_pool(&self, name: &str, registration: &HostRegistration) -> Result<(), ApiError> {
+        let pool = registration.pool;
+        for (other_name, other) in &self.cluster.hosts {
+            let other_pool = other.registration.pool;
+            let message = if other_pool == pool {
+                continue;
+            } else if other_name == name && self.index.count_instances(name) > 0 {
+                format!("host {name} has instances in pool {other_pool}: evacuate it first")
+            } else if other_name != name && other_pool.overlaps(&pool) {
+                format!("pool {pool} partly overlaps pool {other_pool} of host {other_name}")
+            } else {
+                continue;
+            };
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        Ok(())
+    }
+
+    fn remove_pool_if_unused(&mut self, HostRegistration { pool, .. }: &HostRegistration) {
+        if self.cluster.hosts.values().all(|host| host.registration.pool != *pool) {
+            self.cluster.pools.remove(pool);
+            self.update_groups(|_| true);
+        }
+    }
+
+    fn update_host_instances(
+        &mut self,
+        host: &str,
+        update: impl Fn(&mut ServiceRecord, InstanceId, &mut Cluster),
+    ) {
+        for id in self.index.host_instances.get(host).cloned().unwrap_or_default() {
+            self.update_by_instance(id, |service, cluster| update(service, id, cluster));
+        }
+    }
+}
+
+fn find_registered<'a>(group: &'a mut Group, name: &str) -> Option<&'a mut GatewayRecord> {
+    let mut gateways = group.gateways.iter_mut();
+    gateways.find(|gateway| gateway.peer.name == name && gateway.removed_version.is_none())
+}

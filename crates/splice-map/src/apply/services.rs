@@ -1,0 +1,133 @@
+//! Creating, updating, restarting and deleting services.
+
+use splice_api::{ApiError, ErrorCode, MoveOutcome, ServiceSpec, ServiceUpdate, validate_name};
+use splice_proto::id::{MapVersion, ServiceId};
+
+use super::{check_range, check_version};
+use crate::{
+    Reply, RouteMap, index::is_listen_conflict, query::describe_service, service::ServiceRecord,
+    snapshot::encode_value,
+};
+
+const MAX_LISTEN_URLS: usize = 64;
+const MAX_SPEC_BYTES: usize = 64 << 10;
+
+impl RouteMap {
+    pub(super) fn create_service(&mut self, spec: ServiceSpec) -> Result<Reply, ApiError> {
+        let service_id = ServiceId(self.cluster.random.draw_id());
+        self.check_spec(service_id, &spec)?;
+        if let Some(host) = &spec.host {
+            self.cluster.check_schedulable(host)?;
+        }
+        self.insert_service(Box::new(ServiceRecord::new(service_id, spec, self.version())));
+        Ok(self.build_service_reply(service_id))
+    }
+
+    pub(super) fn redefine_service(
+        &mut self,
+        name: &str,
+        update: ServiceUpdate,
+    ) -> Result<Reply, ApiError> {
+        let service = self.find_service(name)?;
+        check_version(update.expected_version, service.version)?;
+        let (service_id, current) = (service.id(), service.spec.clone());
+        let spec = ServiceSpec {
+            listen: update.listen.unwrap_or(current.listen),
+            command: update.command.unwrap_or(current.command),
+            environment: update.environment.unwrap_or(current.environment),
+            labels: update.labels.unwrap_or(current.labels),
+            ..current
+        };
+        if spec.command.is_empty() == service.has_agent() {
+            let message = format!("command of service {name} cannot change to or from empty");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        self.check_spec(service_id, &spec)?;
+        self.update_definition(service_id, |service, _| {
+            service.spec = spec;
+            service.recovery.launch_due_at_ms = 0;
+        });
+        Ok(self.build_service_reply(service_id))
+    }
+
+    pub(super) fn restart_service(&mut self, name: &str) -> Result<Reply, ApiError> {
+        let service_id = self.find_service(name)?.id();
+        self.update_service(service_id, |service, cluster| {
+            if service.route.holder.is_some() {
+                service.take_over("restarted by an operator".to_owned(), cluster);
+            }
+            (service.recovery.failure_count, service.recovery.launch_due_at_ms) = (0, 0);
+        });
+        Ok(self.build_service_reply(service_id))
+    }
+
+    pub(super) fn delete_service(
+        &mut self,
+        name: &str,
+        expected_version: Option<MapVersion>,
+    ) -> Result<(), ApiError> {
+        let service = self.find_service(name)?;
+        check_version(expected_version, service.version)?;
+        self.update_definition(service.id(), |service, cluster| {
+            for mut status in service.moves.drain(..).map(|record| record.status) {
+                if status.outcome.is_none() {
+                    status.outcome = Some(MoveOutcome::Failed);
+                    status.reason = Some("the service was deleted".to_owned());
+                }
+                cluster.archive_move(status);
+            }
+            service.end_generation();
+            service.is_deleted = true;
+        });
+        Ok(())
+    }
+
+    /// Checks that `spec` is well-formed and conflicts with no service other than `service_id`.
+    pub(super) fn check_spec(
+        &self,
+        service_id: ServiceId,
+        spec: &ServiceSpec,
+    ) -> Result<(), ApiError> {
+        validate_spec(spec)?;
+        if self.index.names.get(&spec.name).is_some_and(|&owner| owner != service_id) {
+            let message = format!("service {} already exists", spec.name);
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
+        for url in &spec.listen {
+            if let Some(owner) = self.index.find_listen_conflict(url, service_id) {
+                let owner = &self.services[&owner].spec.name;
+                let message = format!("listen URL {url} conflicts with service {owner}");
+                return Err(ApiError::new(ErrorCode::Conflict, message));
+            }
+        }
+        Ok(())
+    }
+
+    fn build_service_reply(&self, service_id: ServiceId) -> Reply {
+        Reply::Service(Box::new(describe_service(&self.services[&service_id])))
+    }
+}
+
+fn validate_spec(spec: &ServiceSpec) -> Result<(), ApiError> {
+    let reject = |message| Err(ApiError::new(ErrorCode::InvalidRequest, message));
+    validate_name("service", &spec.name)?;
+    validate_name("group", spec.group_name())?;
+    check_range("the number of listen URLs", spec.listen.len(), 1..=MAX_LISTEN_URLS)?;
+    check_range("the definition's size in bytes", encode_value(spec).len(), 0..=MAX_SPEC_BYTES)?;
+    for (index, url) in spec.listen.iter().enumerate() {
+        if let Some(other) =
+            spec.listen[..index].iter().find(|other| is_listen_conflict(url, other))
+        {
+            return reject(format!("listen URL {url} conflicts with {other}"));
+        }
+    }
+    if let Some(key) =
+        spec.environment.keys().find(|key| key.is_empty() || key.contains(['=', '\0']))
+    {
+        return reject(format!("environment variable name {key:?} is empty or has '=' or NUL"));
+    }
+    if spec.command.iter().chain(spec.environment.values()).any(|value| value.contains('\0')) {
+        return reject("command and environment must not contain NUL".to_owned());
+    }
+    Ok(())
+}

@@ -1,0 +1,148 @@
+//! Inputs and outputs of the state machine.
+//!
+//! The log stores these types by position: append new variants, and never reorder.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{
+    AgentReport, ApiError, Committed, EvacuateRequest, GatewayRegistration, HostRegistration,
+    InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation, OperationId,
+    OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, Service, ServiceSpec,
+    ServiceUpdate,
+};
+use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
+
+/// The SHA-256 hash of a join token.
+pub type TokenHash = [u8; 32];
+
+/// A command with every non-deterministic input that applying it needs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Proposal {
+    /// Unix time on the leader.
+    pub time_ms: u64,
+    /// From a cryptographic generator: identifiers, link secrets and addresses derive from it.
+    pub seed: [u8; 32],
+    /// The caller, for the audit trail. It also scopes `idempotency_key`.
+    pub actor: String,
+    pub idempotency_key: Option<String>,
+    pub command: Command,
+}
+
+/// A change to the map.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Command {
+    CreateService(ServiceSpec),
+    UpdateService { name: String, update: ServiceUpdate },
+    DeleteService { name: String, expected_version: Option<MapVersion> },
+    RestartService { name: String },
+    RequestMove(MoveRequest),
+    RequestBatch(MoveBatchRequest),
+    Reshuffle(ReshuffleRequest),
+    Evacuate { host: String, request: EvacuateRequest },
+    CancelMove(MoveId),
+    CancelOperation(OperationId),
+    SetPolicy(PolicyUpdate),
+    RegisterHost { name: String, registration: HostRegistration },
+    CordonHost { name: String, is_cordoned: bool },
+    RemoveHost { name: String, force: bool },
+    RegisterGateway { name: String, registration: GatewayRegistration },
+    DrainGateway { name: String, is_draining: bool },
+    RemoveGateway { name: String },
+    AgentReports { host: String, reports: Vec<AgentReport> },
+    InstanceReports { instance_id: InstanceId, reports: Vec<InstanceReport> },
+    AddJoinToken { service: String, token_hash: TokenHash, lifetime_ms: Option<u64> },
+    RevokeJoinTokens { service: String },
+    Join { token_hash: TokenHash, private_address: SocketAddr, host: String, replace_holder: bool },
+    Restore { backup: Vec<u8> },
+    RecordAudit { action: String },
+    Schedule(Decision),
+}
+
+/// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Decision {
+    /// Starts the first instance of a generation.
+    Launch { service_id: ServiceId, host: String },
+    /// Starts an attempt of a queued move.
+    Admit { move_id: MoveId, host: String },
+    /// Records what a queued move waits for.
+    Defer { move_id: MoveId, waiting_for: String },
+    /// Ends a queued move.
+    Refuse { move_id: MoveId, reason: String },
+    /// Gives up on the instance or address that is being started for `epoch`.
+    AbandonTarget { service_id: ServiceId, epoch: Epoch, reason: String },
+    /// Every live gateway knows the holder of `epoch`, so its source may stop redirecting.
+    ConfirmPropagation { service_id: ServiceId, epoch: Epoch },
+    /// Finishes a completed move whose source has not been confirmed gone.
+    FinishRetirement { move_id: MoveId },
+    /// Begins a takeover from the holder of `epoch`.
+    DeclareHolderLost { service_id: ServiceId, epoch: Epoch, reason: String },
+    /// Treats an unanswered activity query as answered with `Inactive`.
+    ExpireQuery { service_id: ServiceId, query: MapVersion },
+    /// Every gateway that could reach the old generation has applied `fence_version`.
+    ConfirmFence { service_id: ServiceId, fence_version: MapVersion },
+    /// Removes a silent instance that has no agent and can no longer be active.
+    ForgetInstance { instance_id: InstanceId },
+    /// Records that a host's heartbeats stopped or resumed.
+    SetHostSilent { host: String, is_silent: bool },
+    /// Takes a silent gateway off the roster.
+    ExpireGateway { name: String, incarnation: Incarnation },
+    /// Queues the round of the reshuffle policy that was due at `due_at_ms`.
+    StartPolicyRound { due_at_ms: u64 },
+}
+
+/// The result of one proposal.
+#[derive(Debug)]
+pub struct Applied {
+    pub reply: Result<Reply, ApiError>,
+    /// The watchers and long polls to wake, without duplicates.
+    pub topics: Vec<Topic>,
+}
+
+/// The response document of a command.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Committed(Committed),
+    Service(Box<Service>),
+    Move(Box<Move>),
+    Plan(OperationPlan),
+    Operation(Operation),
+    Policy(PolicyStatus),
+    Launch(Box<Launch>),
+}
+
+impl Reply {
+    /// Returns the body of the HTTP response.
+    pub fn to_json(&self) -> Vec<u8> {
+        let body = match self {
+            Self::Committed(document) => serde_json::to_vec(document),
+            Self::Service(document) => serde_json::to_vec(document),
+            Self::Move(document) => serde_json::to_vec(document),
+            Self::Plan(document) => serde_json::to_vec(document),
+            Self::Operation(document) => serde_json::to_vec(document),
+            Self::Policy(document) => serde_json::to_vec(document),
+            Self::Launch(document) => serde_json::to_vec(document),
+        };
+        body.expect("API documents have only string keys")
+    }
+}
+
+/// A part of the map that changed.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Topic {
+    /// The view of a gateway group.
+    Group(String),
+    /// The view of an agent.
+    Host(String),
+    /// A service, or the view of one of its instances.
+    Service(ServiceId),
+    /// A gateway roster, which is part of each instance's view.
+    Roster,
+    /// The move finished.
+    Move(MoveId),
+    /// A move of the operation finished.
+    Operation(OperationId),
+    /// Anything.
+    All,
+}

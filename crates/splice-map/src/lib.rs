@@ -1,0 +1,22 @@
+//! The replicated route map and the move scheduler, free of I/O.
+//!
+//! Every control node applies the same [`Proposal`]s to its own [`RouteMap`]. A proposal carries
+//! the leader's time and a random seed, so the replicas stay identical. Only the leader runs a
+//! [`Scheduler`], which reads the map and the heartbeats and returns the next commands to propose.
+
+mod apply;
+mod change_log;
+mod command;
+mod index;
+mod map;
+mod query;
+mod scheduler;
+mod service;
+mod snapshot;
+mod state;
+mod watch;
+
+pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
+pub use map::RouteMap;
+pub use scheduler::{Scheduler, SchedulerConfig};
+pub use snapshot::SnapshotError;

@@ -1,0 +1,182 @@
+//! The route map, and the only code that changes a service record in it.
+
+use std::collections::BTreeMap;
+
+use splice_api::ApiError;
+use splice_proto::{
+    id::{InstanceId, MapVersion, MoveId, ServiceId},
+    route::Route,
+};
+
+use crate::{
+    Topic,
+    change_log::ChangeLogs,
+    index::{Edit, Index},
+    service::{ActivityQuery, InstanceRecord, MoveRecord, ServiceRecord},
+    state::{Cluster, not_found_error},
+};
+
+pub(crate) type Services = BTreeMap<ServiceId, Box<ServiceRecord>>;
+
+/// The replicated state machine: services, routes, moves, nodes and their history.
+pub struct RouteMap {
+    pub(crate) cluster: Cluster,
+    pub(crate) services: Services,
+    pub(crate) index: Index,
+    pub(crate) group_changes: ChangeLogs<ServiceId>,
+    pub(crate) host_changes: ChangeLogs<InstanceId>,
+}
+
+/// What watchers could see of a service before a change.
+#[derive(Default)]
+struct PreviousView {
+    route: Option<Route>,
+    suspected_version: Option<MapVersion>,
+    query: Option<ActivityQuery>,
+    instances: Vec<InstanceRecord>,
+}
+
+impl Default for RouteMap {
+    fn default() -> Self {
+        Self::from_parts(Cluster::default(), Services::new())
+    }
+}
+
+impl RouteMap {
+    /// Returns the version of the last proposal that succeeded.
+    pub fn version(&self) -> MapVersion {
+        self.cluster.version
+    }
+
+    pub(crate) fn from_parts(cluster: Cluster, services: Services) -> Self {
+        let mut index = Index::default();
+        for service in services.values() {
+            index.edit_definition(Edit::Insert, service);
+            index.edit_activity(Edit::Insert, service);
+        }
+        let group_changes = ChangeLogs::new(cluster.version);
+        let host_changes = ChangeLogs::new(cluster.version);
+        Self { cluster, services, index, group_changes, host_changes }
+    }
+
+    /// Makes the next event of every gateway and agent a snapshot.
+    pub(crate) fn reset_change_logs(&mut self) {
+        self.group_changes = ChangeLogs::new(self.version());
+        self.host_changes = ChangeLogs::new(self.version());
+    }
+
+    pub(crate) fn find_service(&self, name: &str) -> Result<&ServiceRecord, ApiError> {
+        let service_id = self.index.names.get(name);
+        service_id.map(|id| &*self.services[id]).ok_or_else(|| not_found_error("service", name))
+    }
+
+    pub(crate) fn find_instance(
+        &self,
+        id: InstanceId,
+    ) -> Option<(&ServiceRecord, &InstanceRecord)> {
+        let service = &self.services[self.index.instances.get(&id)?];
+        Some((service, service.get_instance(id)?))
+    }
+
+    /// Finds an unfinished move.
+    pub(crate) fn find_move(&self, id: MoveId) -> Option<(&ServiceRecord, &MoveRecord)> {
+        let service = &self.services[self.index.moves.get(&id)?];
+        Some((service, service.get_move(id)?))
+    }
+
+    /// Iterates in order of id.
+    pub(crate) fn iter_unfinished_moves(&self) -> impl Iterator<Item = &MoveRecord> {
+        let moves = self.index.moves.iter();
+        moves.filter_map(|(&move_id, service_id)| self.services[service_id].get_move(move_id))
+    }
+
+    pub(crate) fn iter_in_transition(&self) -> impl Iterator<Item = &ServiceRecord> {
+        self.index.in_transition.iter().map(|service_id| &*self.services[service_id])
+    }
+
+    pub(crate) fn insert_service(&mut self, service: Box<ServiceRecord>) {
+        let service_id = service.id();
+        self.index.edit_definition(Edit::Insert, &service);
+        self.services.insert(service_id, service);
+        self.publish_service(service_id, &PreviousView::default());
+    }
+
+    /// Changes a service's instances, moves or route. Returns `None` if it does not exist.
+    pub(crate) fn update_service<T>(
+        &mut self,
+        service_id: ServiceId,
+        update: impl FnOnce(&mut ServiceRecord, &mut Cluster) -> T,
+    ) -> Option<T> {
+        let service = self.services.get_mut(&service_id)?;
+        self.index.edit_activity(Edit::Remove, service);
+        let previous = PreviousView {
+            route: Some(service.route.clone()),
+            suspected_version: service.suspected_version,
+            query: service.recovery.query,
+            instances: service.instances.clone(),
+        };
+        let result = update(service, &mut self.cluster);
+        self.publish_service(service_id, &previous);
+        Some(result)
+    }
+
+    /// Like [`Self::update_service`], for a change that includes the definition.
+    pub(crate) fn update_definition(
+        &mut self,
+        service_id: ServiceId,
+        update: impl FnOnce(&mut ServiceRecord, &mut Cluster),
+    ) {
+        self.index.edit_definition(Edit::Remove, &self.services[&service_id]);
+        self.update_service(service_id, |service, cluster| {
+            service.version = cluster.version;
+            update(service, cluster);
+        });
+        if let Some(service) = self.services.get(&service_id) {
+            self.index.edit_definition(Edit::Insert, service);
+        }
+    }
+
+    /// Reconciles a changed record, then brings versions, indexes and change logs up to date.
+    fn publish_service(&mut self, service_id: ServiceId, previous: &PreviousView) {
+        let (version, service_count) = (self.cluster.version, self.services.len());
+        let Some(service) = self.services.get_mut(&service_id) else { return };
+        service.reconcile(&mut self.cluster);
+        self.index.edit_activity(Edit::Insert, service);
+
+        if previous.route.as_ref() != Some(&service.route) {
+            (service.route.version, service.version) = (version, version);
+        }
+        if service.version == version || service.suspected_version != previous.suspected_version {
+            service.view_version = version;
+            let group = service.spec.group_name();
+            self.group_changes.record_change(group, service_count, version, service_id);
+            self.cluster.topics.push(Topic::Group(group.to_owned()));
+        }
+        let mut has_changed = service.recovery.query != previous.query;
+        for instance in iter_changed_instances(&previous.instances, service) {
+            has_changed = true;
+            if service.has_agent() {
+                let view_size = self.index.count_instances(&instance.host) as usize;
+                self.host_changes.record_change(&instance.host, view_size, version, instance.id());
+                self.cluster.topics.push(Topic::Host(instance.host.clone()));
+            }
+        }
+        if has_changed || service.view_version == version {
+            service.view_version = version;
+            self.cluster.topics.push(Topic::Service(service_id));
+        }
+        if service.is_deleted && service.instances.is_empty() {
+            self.index.edit_activity(Edit::Remove, service);
+            self.services.remove(&service_id);
+        }
+    }
+}
+
+fn iter_changed_instances<'a>(
+    previous: &'a [InstanceRecord],
+    service: &'a ServiceRecord,
+) -> impl Iterator<Item = &'a InstanceRecord> {
+    let removed = previous.iter().filter(|old| service.get_instance(old.id()).is_none());
+    let is_changed = |new: &&InstanceRecord| !previous.iter().any(|old| old.has_equal_view(new));
+    service.instances.iter().filter(is_changed).chain(removed)
+}

@@ -1,0 +1,210 @@
+//! Reads: API documents built from the records.
+
+use splice_api::{
+    ApiError, AuditEntry, AuditQuery, Directive, ErrorCode, Instance, Launch, Move, MoveMode,
+    MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Service,
+};
+use splice_proto::id::{InstanceId, MoveId, ServiceId};
+
+use crate::{
+    RouteMap,
+    service::{MoveRecord, ServiceRecord},
+    state::not_found_error,
+};
+
+impl RouteMap {
+    /// Returns a service. One from a backup is unavailable until its holder is verified, because
+    /// its epoch and generation may be out of date.
+    pub fn get_service(&self, name: &str) -> Result<Service, ApiError> {
+        let service = self.find_service(name)?;
+        if service.is_unverified() {
+            let message = format!("the restored holder of service {name} is not yet verified");
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
+        Ok(describe_service(service))
+    }
+
+    /// Returns all services, ordered by name.
+    pub fn list_services(&self) -> Vec<Service> {
+        self.index.names.values().map(|id| describe_service(&self.services[id])).collect()
+    }
+
+    /// Returns an unfinished or recently finished move.
+    pub fn get_move(&self, move_id: MoveId) -> Result<Move, ApiError> {
+        let status = match self.find_move(move_id) {
+            Some((_, record)) => Some(&record.status),
+            None => self.cluster.history.moves.get(&move_id).map(Box::as_ref),
+        };
+        status
+            .map(|found| self.describe_move(found))
+            .ok_or_else(|| not_found_error("move", move_id))
+    }
+
+    /// Returns the matching moves, ordered by id.
+    pub fn list_moves(&self, query: &MoveQuery) -> Vec<Move> {
+        let mut moves: Vec<&Move> = Vec::new();
+        if query.is_finished != Some(false) {
+            moves.extend(self.cluster.history.moves.values().map(Box::as_ref));
+        }
+        if query.is_finished != Some(true) {
+            moves.extend(self.iter_unfinished_moves().map(|record| &record.status));
+        }
+        moves.retain(|status| {
+            query.service.as_ref().is_none_or(|name| *name == status.service)
+                && query.operation_id.is_none_or(|id| Some(id) == status.operation_id)
+        });
+        moves.sort_by_key(|status| status.move_id);
+        take_last(&moves, query.limit).iter().map(|status| self.describe_move(status)).collect()
+    }
+
+    /// Returns an unfinished or recently finished operation.
+    pub fn get_operation(&self, operation_id: OperationId) -> Result<Operation, ApiError> {
+        let operation = self.cluster.operations.get(&operation_id);
+        operation.cloned().ok_or_else(|| not_found_error("operation", operation_id))
+    }
+
+    /// Returns the unfinished and recently finished operations, oldest first.
+    pub fn list_operations(&self) -> Vec<Operation> {
+        self.cluster.operations.values().cloned().collect()
+    }
+
+    /// Returns the recurring reshuffle.
+    pub fn get_policy(&self) -> PolicyStatus {
+        self.cluster.policy.clone()
+    }
+
+    /// Returns the matching audit entries, oldest first.
+    pub fn list_audit(&self, query: &AuditQuery) -> Vec<AuditEntry> {
+        let newest_first = self.cluster.history.audit.iter().rev();
+        let mut entries: Vec<_> = newest_first
+            .take_while(|entry| Some(entry.version) > query.since)
+            .take(query.limit.unwrap_or(usize::MAX))
+            .cloned()
+            .collect();
+        entries.reverse();
+        entries
+    }
+
+    /// Returns the launch of an instance that the agent of `host` has yet to start.
+    pub fn get_launch(&self, host: &str, instance_id: InstanceId) -> Result<Launch, ApiError> {
+        let (service, instance) = self
+            .find_instance(instance_id)
+            .ok_or_else(|| not_found_error("instance", instance_id))?;
+        if !service.has_agent() || instance.host != host {
+            let message = format!("instance {instance_id} is not assigned to host {host}");
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        if instance.directive != Directive::Run || instance.pid.is_some() {
+            let message = format!("instance {instance_id} has already started or must stop");
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        Ok(service.describe_launch(instance, &self.cluster))
+    }
+
+    /// Returns whether the instance is committed and not known to have exited.
+    pub fn contains_instance(&self, instance_id: InstanceId) -> bool {
+        self.index.instances.contains_key(&instance_id)
+    }
+
+    /// Returns the service that the instance belongs to.
+    pub fn get_instance_service(&self, instance_id: InstanceId) -> Option<ServiceId> {
+        self.index.instances.get(&instance_id).copied()
+    }
+
+    pub(crate) fn describe_move(&self, status: &Move) -> Move {
+        let waiting_for = status.waiting_for.clone().or_else(|| self.describe_move_wait(status));
+        Move { waiting_for, ..status.clone() }
+    }
+
+    fn describe_move_wait(&self, status: &Move) -> Option<String> {
+        let get_host = |instance: &Option<Instance>| Some(instance.as_ref()?.host.clone());
+        Some(match (status.phase, status.mode) {
+            (MovePhase::Finished, _) => return None,
+            (MovePhase::Queued, _) => describe_queue_wait(self.find_service(&status.service).ok()?),
+            (MovePhase::Starting, MoveMode::Move) => {
+                format!("the target on host {} to start", get_host(&status.target)?)
+            }
+            (MovePhase::Starting, MoveMode::Readdress) => {
+                format!("host {} to add the new address", get_host(&status.target)?)
+            }
+            (MovePhase::Granted, _) => {
+                format!("the source on host {} to release or abort", get_host(&status.source)?)
+            }
+            (MovePhase::Retiring, MoveMode::Move) => {
+                format!("the source on host {} to exit", get_host(&status.source)?)
+            }
+            (MovePhase::Retiring, MoveMode::Readdress) => {
+                format!("host {} to remove the old address", get_host(&status.source)?)
+            }
+        })
+    }
+}
+
+pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
+    let active_move = service.get_active_move();
+    let target = active_move
+        .and_then(MoveRecord::target)
+        .or_else(|| service.get_successor().map(|instance| instance.first_placement));
+    let holder = service.route.holder.filter(|_| !service.is_unverified());
+    Service {
+        name: service.spec.name.clone(),
+        service_id: service.id(),
+        version: service.version,
+        generation: service.route.generation,
+        epoch: service.holder_epoch,
+        holder: holder.and_then(|placement| service.describe_placement(placement)),
+        target: target.and_then(|placement| service.describe_placement(placement)),
+        move_id: active_move.map(MoveRecord::id),
+        waiting_for: describe_holder_wait(service),
+        failure_count: service.recovery.failure_count,
+        last_failure: service.recovery.last_failure.clone(),
+        listen: service.spec.listen.clone(),
+        command: service.spec.command.clone(),
+        labels: service.spec.labels.clone(),
+        group: service.spec.group_name().to_owned(),
+    }
+}
+
+/// Describes what the queued moves of `service` wait for, as far as the map knows.
+pub(crate) fn describe_queue_wait(service: &ServiceRecord) -> String {
+    match service.get_active_move() {
+        Some(record) => format!("move {} of the same service", record.id()),
+        None if service.get_admissible_move().is_none() => "the service to get a holder".to_owned(),
+        None if service.has_agent() => "its scheduled time and admission".to_owned(),
+        None => "an instance to join".to_owned(),
+    }
+}
+
+/// Returns `None` if the service has a holder.
+pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
+    if let Some(query) = service.recovery.query {
+        let host = &service.get_instance(query.instance_id)?.host;
+        return Some(format!("the instance on host {host} to answer whether it is active"));
+    }
+    if service.route.holder.is_some() {
+        return None;
+    }
+    if service.recovery.fence_version.is_some() {
+        return Some(describe_fence_wait(service, "every gateway"));
+    }
+    Some(match (service.get_successor(), service.recovery.failure_count) {
+        (Some(instance), _) => format!("the instance on host {} to start", instance.host),
+        _ if !service.has_agent() => "an instance to join".to_owned(),
+        (None, 0 | 1) => "a live, uncordoned host with a free address".to_owned(),
+        (None, count) => format!("a host, and the restart backoff after {count} failures"),
+    })
+}
+
+pub(crate) fn describe_fence_wait(service: &ServiceRecord, gateways: &str) -> String {
+    let by_gateways = format!("{gateways} to drop the old generation");
+    if service.recovery.has_unknown_instances {
+        return by_gateways;
+    }
+    let instances = service.instances.iter().filter(|instance| instance.may_be_active);
+    let hosts: Vec<_> = instances.map(|instance| instance.host.as_str()).collect();
+    format!("the old instance on host {} to stop, or {by_gateways}", hosts.join(" and host "))
+}
+
+fn take_last<T>(items: &[T], limit: Option<usize>) -> &[T] {
+    &items[items.len().saturating_sub(limit.unwrap_or(usize::MAX))..]
+}

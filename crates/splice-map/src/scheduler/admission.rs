@@ -1,0 +1,215 @@
+//! Admission: first instances, then single moves, then the moves of operations by due time.
+
+use std::{cmp::Reverse, collections::BinaryHeap};
+
+use rand::Rng;
+use rustc_hash::FxHashSet;
+use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId};
+
+use super::{
+    Observation,
+    capacity::{Blocker, Capacity, require},
+};
+use crate::{
+    Decision,
+    query::describe_queue_wait,
+    service::{MoveRecord, ServiceRecord},
+};
+
+/// Outside a full scan, a plan ends after it has found this many moves blocked.
+const MAX_BLOCKED_MOVES: usize = 256;
+/// A scan records the blockers of at most this many moves, to keep a long queue out of the log.
+const MAX_EXPLAINED_MOVES: usize = 64;
+
+/// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
+pub(super) fn plan_admissions(
+    observation: Observation,
+    random: &mut impl Rng,
+    should_scan: bool,
+    decisions: &mut Vec<Decision>,
+) {
+    let Observation { map, now_ms, .. } = observation;
+    let mut launches =
+        map.iter_in_transition().filter(|service| is_launch_due(service, now_ms)).peekable();
+    let mut queue_heads = map.index.queues.values().filter_map(|queue| queue.first());
+    let has_work = launches.peek().is_some()
+        || queue_heads.any(|((due_at_ms, _), _)| *due_at_ms <= now_ms)
+        || (should_scan && !map.index.moves.is_empty());
+    if !has_work {
+        return;
+    }
+    let capacity = Capacity::new(observation, random);
+    let mut admission = Admission { observation, capacity, decisions };
+    for service in launches {
+        if !admission.capacity.has_candidates() {
+            break;
+        }
+        admission.plan_launch(service);
+    }
+    admission.admit_moves(if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES });
+    if should_scan {
+        admission.scan_queued_moves();
+    }
+}
+
+struct Admission<'a, 'b> {
+    observation: Observation<'a>,
+    capacity: Capacity<'a>,
+    decisions: &'b mut Vec<Decision>,
+}
+
+impl<'a> Admission<'a, '_> {
+    fn plan_launch(&mut self, service: &'a ServiceRecord) {
+        let requested = service.spec.host.as_ref().map(|host| self.capacity.check_target(host, 0));
+        let selection = match requested {
+            Some(result @ (Ok(_) | Err(Blocker::HostBudget(_) | Blocker::TransferBudget(_)))) => {
+                result
+            }
+            _ => self.capacity.select_target(None, service.recovery.failed_host.as_slice(), 0),
+        };
+        if let Ok(host) = selection {
+            self.capacity.reserve_launch(host);
+            self.decisions
+                .push(Decision::Launch { service_id: service.id(), host: host.to_owned() });
+        }
+    }
+
+    /// Merges the queues lazily, and drops a whole queue once a budget that it shares is used up.
+    fn admit_moves(&mut self, max_blocked_count: usize) {
+        let Observation { map, now_ms, .. } = self.observation;
+        let mut queues: Vec<_> =
+            map.index.queues.iter().map(|(key, queue)| (key, queue.iter())).collect();
+        let queue_count = queues.len();
+        let mut pop_due = |index: usize| {
+            let (key, entries) = &mut queues[index];
+            let &(queue_key, service_id) = entries.next().filter(|((due, _), _)| *due <= now_ms)?;
+            Some(Reverse((key.0.is_some(), queue_key, service_id, index, *key)))
+        };
+        let mut heads: BinaryHeap<_> = (0..queue_count).filter_map(&mut pop_due).collect();
+        let mut blocked_count = 0;
+        while blocked_count < max_blocked_count
+            && let Some(Reverse((_, (_, move_id), service_id, index, key))) = heads.pop()
+        {
+            match self.capacity.check_queue(key.0, &key.1) {
+                Ok(()) => {}
+                Err(Blocker::FleetBudget) => break,
+                Err(_) => continue,
+            }
+            let service = &map.services[&service_id];
+            let Some(record) = service.get_move(move_id) else { continue };
+            match self.select_host(service, record, &key.1) {
+                Ok(host) => {
+                    self.capacity.reserve_move(service, record, host);
+                    self.decisions.push(Decision::Admit { move_id, host: host.to_owned() });
+                }
+                // Smaller moves must not keep overtaking one that needs the whole budget.
+                Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
+                Err(_) => blocked_count += 1,
+            }
+            heads.extend(pop_due(index));
+        }
+    }
+
+    fn select_host(
+        &self,
+        service: &'a ServiceRecord,
+        record: &'a MoveRecord,
+        source_host: &'a str,
+    ) -> Result<&'a str, Blocker<'a>> {
+        self.check_gateways(service.spec.group_name(), record)?;
+        if record.request.mode == MoveMode::Readdress {
+            return self.capacity.check_readdress(source_host).map(|()| source_host);
+        }
+        let state_bytes = self.observation.estimate_state_bytes(service);
+        self.capacity.check_source(source_host, state_bytes)?;
+        if let Some(host) = &record.request.to {
+            return self.capacity.check_target(host, state_bytes);
+        }
+        if record.request.address == AddressPolicy::Return
+            && record.failed_hosts.is_empty()
+            && let Some(previous) = &service.previous_holder
+            && previous.host != source_host
+            && let Ok(host) = self.capacity.check_target(&previous.host, state_bytes)
+        {
+            return Ok(host);
+        }
+        self.capacity.select_target(Some(source_host), &record.failed_hosts, state_bytes)
+    }
+
+    fn check_gateways(&self, group: &'a str, record: &MoveRecord) -> Result<(), Blocker<'a>> {
+        let Observation { config, now_ms, .. } = self.observation;
+        let move_count = self.capacity.get_group_move_count(group);
+        require(move_count < config.max_moves_per_gateway.get(), Blocker::GroupBudget(group))?;
+        if record.request.force || now_ms - record.due_at_ms >= config.max_pressure_delay_ms {
+            return Ok(());
+        }
+        self.observation.iter_live_gateways(group).try_for_each(|(name, load)| {
+            let used_percent =
+                load.budget_used_bytes.saturating_mul(100).checked_div(load.budget_limit_bytes);
+            let has_memory = used_percent < Some(config.gateway_pressure_percent);
+            let has_link = load.available_link_count.is_none_or(|count| count > move_count.into());
+            require(has_memory && has_link, Blocker::GatewayPressure(name))
+        })
+    }
+
+    /// Refuses the moves whose queue timeout has passed, and records what the others wait for.
+    fn scan_queued_moves(&mut self) {
+        let Observation { map, now_ms, config, .. } = self.observation;
+        let progressing = self.get_progressing_operations();
+        let admitted: FxHashSet<_> = self.iter_admitted().map(MoveRecord::id).collect();
+        let mut explained_count = 0;
+        // Newest first, so that a single move is explained even behind a large operation.
+        for (&move_id, service_id) in map.index.moves.iter().rev() {
+            let service = &map.services[service_id];
+            let mut queued = service.iter_moves(MovePhase::Queued);
+            let record = queued.find(|found| found.id() == move_id && found.due_at_ms <= now_ms);
+            let Some(record) = record.filter(|_| !admitted.contains(&move_id)) else { continue };
+            // An operation may take any time, as long as some of its moves are in flight.
+            let is_paced = record.status.operation_id.is_some_and(|id| progressing.contains(&id));
+            let default_timeout_ms = if is_paced { u64::MAX } else { config.queue_timeout_ms };
+            let timeout_ms = record.request.queue_timeout_ms.unwrap_or(default_timeout_ms);
+            if self.observation.has_elapsed(record.due_at_ms, timeout_ms) {
+                let blocker = self.describe_blocker(service, record);
+                let reason = format!("timed out after {timeout_ms} ms waiting for {blocker}");
+                self.decisions.push(Decision::Refuse { move_id, reason });
+            } else if explained_count < MAX_EXPLAINED_MOVES && !is_paced {
+                explained_count += 1;
+                let waiting_for = self.describe_blocker(service, record);
+                if record.status.waiting_for.as_ref() != Some(&waiting_for) {
+                    self.decisions.push(Decision::Defer { move_id, waiting_for });
+                }
+            }
+        }
+    }
+
+    fn describe_blocker(&self, service: &'a ServiceRecord, record: &'a MoveRecord) -> String {
+        let holder = service.get_holder().filter(|_| service.is_idle() && service.has_agent());
+        let blocker = holder.and_then(|holder| {
+            let result = self.capacity.check_queue(record.status.operation_id, &holder.host);
+            result.and_then(|()| self.select_host(service, record, &holder.host)).err()
+        });
+        blocker.map_or_else(|| describe_queue_wait(service), |blocker| blocker.to_string())
+    }
+
+    fn iter_admitted(&self) -> impl Iterator<Item = &'a MoveRecord> {
+        self.decisions.iter().filter_map(|decision| match decision {
+            Decision::Admit { move_id, .. } => Some(self.observation.map.find_move(*move_id)?.1),
+            _ => None,
+        })
+    }
+
+    fn get_progressing_operations(&self) -> FxHashSet<OperationId> {
+        let moves = self.observation.map.iter_in_transition().flat_map(|service| &service.moves);
+        let in_flight = moves.filter(|record| record.attempt.is_some());
+        in_flight
+            .chain(self.iter_admitted())
+            .filter_map(|found| found.status.operation_id)
+            .collect()
+    }
+}
+
+fn is_launch_due(service: &ServiceRecord, now_ms: u64) -> bool {
+    service.has_agent()
+        && service.needs_first_instance()
+        && service.recovery.launch_due_at_ms <= now_ms
+}

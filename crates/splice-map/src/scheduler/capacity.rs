@@ -1,0 +1,292 @@
+//! The use of every budget during one plan, and the choice of target hosts.
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use rustc_hash::FxHashMap;
+use splice_api::{AddressPool, MoveMode, OperationId};
+
+use super::Observation;
+use crate::service::{MoveRecord, ServiceRecord};
+
+/// CPU use counts in steps of this size, so that noise does not decide between similar hosts.
+const CPU_PERCENT_STEP: u32 = 25;
+
+/// What a move or launch waits for.
+#[derive(Debug, Clone, Copy, thiserror::Error)]
+pub(super) enum Blocker<'a> {
+    #[error("the fleet's budget (max_active_moves)")]
+    FleetBudget,
+    #[error("the budget of gateway group {0} (max_moves_per_gateway)")]
+    GroupBudget(&'a str),
+    #[error("the budget of its operation (max_concurrent_moves)")]
+    OperationBudget,
+    #[error("the move budget of host {0} (max_moves_per_host)")]
+    HostBudget(&'a str),
+    #[error("the transfer budget of host {0} (max_transfer_bytes_per_host)")]
+    TransferBudget(&'a str),
+    #[error("buffer memory or link descriptors on gateway {0}")]
+    GatewayPressure(&'a str),
+    #[error("a live agent on host {0}")]
+    Agent(&'a str),
+    #[error("host {0} to be uncordoned")]
+    Cordon(&'a str),
+    #[error("a free address in the pool of host {0}")]
+    Address(&'a str),
+    #[error("fewer than max_instances instances on host {0}")]
+    InstanceLimit(&'a str),
+    #[error("enough available memory on host {0}")]
+    Memory(&'a str),
+    #[error("another live, uncordoned host")]
+    NoHost,
+}
+
+/// Starts from the map's work in progress, and adds what the plan admits.
+pub(super) struct Capacity<'a> {
+    observation: Observation<'a>,
+    hosts: Vec<HostUsage<'a>>,
+    host_indexes: FxHashMap<&'a str, usize>,
+    /// The hosts that had room for an instance when last charged, least loaded first.
+    candidates: BTreeSet<(Rank, usize)>,
+    /// The live, uncordoned hosts.
+    schedulable: Vec<usize>,
+    free_addresses: FxHashMap<AddressPool, u64>,
+    active_move_count: u32,
+    group_move_counts: FxHashMap<&'a str, u32>,
+    operation_move_counts: FxHashMap<OperationId, u32>,
+}
+
+/// A load score, then a random tie-breaker.
+type Rank = (u64, u32);
+
+struct HostUsage<'a> {
+    name: &'a str,
+    pool: AddressPool,
+    is_live: bool,
+    is_cordoned: bool,
+    /// Services that it will hold once the work in progress is done.
+    service_count: u32,
+    free_instance_count: u32,
+    incoming_count: u32,
+    outgoing_count: u32,
+    transfer_bytes: u64,
+    available_memory_bytes: u64,
+    cpu_percent: u32,
+    tie_breaker: u32,
+}
+
+impl HostUsage<'_> {
+    fn rank(&self) -> Rank {
+        let weight = 100 + self.cpu_percent / CPU_PERCENT_STEP * CPU_PERCENT_STEP;
+        (u64::from(self.service_count + 1) * u64::from(weight), self.tie_breaker)
+    }
+}
+
+impl<'a> Capacity<'a> {
+    pub fn new(observation: Observation<'a>, random: &mut impl Rng) -> Self {
+        let mut capacity = Self {
+            observation,
+            hosts: Vec::new(),
+            host_indexes: FxHashMap::default(),
+            candidates: BTreeSet::new(),
+            schedulable: Vec::new(),
+            free_addresses: FxHashMap::default(),
+            active_move_count: 0,
+            group_move_counts: FxHashMap::default(),
+            operation_move_counts: FxHashMap::default(),
+        };
+        capacity.add_hosts(random);
+        for service in observation.map.iter_in_transition() {
+            let target_host = service.get_successor().map(|instance| instance.host.as_str());
+            match (service.get_active_move(), target_host) {
+                (Some(record), _) => capacity.charge_move(service, record, target_host),
+                (None, Some(host)) => capacity.charge_arrival(host, 0),
+                (None, None) => {}
+            }
+        }
+        capacity.candidates = (capacity.hosts.iter().enumerate())
+            .filter(|(_, host)| capacity.check_arrival(host, 0).is_ok())
+            .map(|(index, host)| (host.rank(), index))
+            .collect();
+        capacity
+    }
+
+    pub fn has_candidates(&self) -> bool {
+        !self.candidates.is_empty()
+    }
+
+    /// Checks the budgets that all moves of one operation from one host share.
+    pub fn check_queue(
+        &self,
+        operation_id: Option<OperationId>,
+        source_host: &'a str,
+    ) -> Result<(), Blocker<'a>> {
+        let Observation { config, map, .. } = self.observation;
+        require(self.active_move_count < config.max_active_moves.get(), Blocker::FleetBudget)?;
+        if let Some(operation) = operation_id.and_then(|id| map.cluster.operations.get(&id))
+            && let Some(limit) = operation.max_concurrent_moves
+        {
+            let count = self.operation_move_counts.get(&operation.operation_id);
+            require(count.is_none_or(|&count| count < limit), Blocker::OperationBudget)?;
+        }
+        let outgoing_count = self.get_host(source_host)?.outgoing_count;
+        require(outgoing_count < config.max_moves_per_host.get(), Blocker::HostBudget(source_host))
+    }
+
+    pub fn get_group_move_count(&self, group: &str) -> u32 {
+        self.group_move_counts.get(group).copied().unwrap_or(0)
+    }
+
+    pub fn check_readdress(&self, host: &'a str) -> Result<(), Blocker<'a>> {
+        self.check_address(self.get_host(host)?)
+    }
+
+    pub fn check_source(&self, host: &'a str, state_bytes: u64) -> Result<(), Blocker<'a>> {
+        self.check_transfer(self.get_host(host)?, state_bytes)
+    }
+
+    pub fn check_target(&self, host: &'a str, state_bytes: u64) -> Result<&'a str, Blocker<'a>> {
+        self.check_arrival(self.get_host(host)?, state_bytes).map(|()| host)
+    }
+
+    /// Returns the least loaded host with room, other than `source_host`. A host in
+    /// `failed_hosts` is chosen only if no other has room.
+    pub fn select_target(
+        &self,
+        source_host: Option<&str>,
+        failed_hosts: &[String],
+        state_bytes: u64,
+    ) -> Result<&'a str, Blocker<'a>> {
+        let is_other = |host: &&HostUsage| Some(host.name) != source_host;
+        let mut eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
+            .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok())
+            .map(|host| host.name);
+        let untried = eligible.clone().find(|&name| failed_hosts.iter().all(|host| host != name));
+        untried.or_else(|| eligible.next()).ok_or_else(|| {
+            let example = self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
+            let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
+            blocker.unwrap_or(Blocker::NoHost)
+        })
+    }
+
+    /// Charges the first instance of a generation that this plan starts.
+    pub fn reserve_launch(&mut self, host: &str) {
+        self.reserve_address(host, 1);
+        self.charge_arrival(host, 0);
+    }
+
+    /// Charges a move that this plan admits.
+    pub fn reserve_move(&mut self, service: &'a ServiceRecord, record: &MoveRecord, host: &str) {
+        let is_new_instance = record.request.mode == MoveMode::Move;
+        self.reserve_address(host, is_new_instance.into());
+        self.charge_move(service, record, is_new_instance.then_some(host));
+    }
+
+    fn add_hosts(&mut self, random: &mut impl Rng) {
+        let map = self.observation.map;
+        for (index, (name, host)) in map.cluster.hosts.iter().enumerate() {
+            let (pool, is_live) =
+                (host.registration.pool, self.observation.is_host_live(name, host));
+            let load = self.observation.get_host_load(name).unwrap_or_default();
+            let max_instances = host.registration.max_instances;
+            self.hosts.push(HostUsage {
+                name,
+                pool,
+                is_live,
+                is_cordoned: host.is_cordoned,
+                service_count: map.index.count_services(name),
+                free_instance_count: max_instances
+                    .map_or(u32::MAX, |max| max.saturating_sub(map.index.count_instances(name))),
+                incoming_count: 0,
+                outgoing_count: 0,
+                transfer_bytes: 0,
+                available_memory_bytes: load.available_memory_bytes.unwrap_or(u64::MAX),
+                cpu_percent: load.cpu_percent.min(100),
+                tie_breaker: random.next_u32(),
+            });
+            self.host_indexes.insert(name, index);
+            self.free_addresses
+                .entry(pool)
+                .or_insert_with(|| map.cluster.count_free_addresses(&pool));
+            self.schedulable.extend((is_live && !host.is_cordoned).then_some(index));
+        }
+    }
+
+    fn get_host(&self, name: &'a str) -> Result<&HostUsage<'a>, Blocker<'a>> {
+        self.host_indexes.get(name).map(|&index| &self.hosts[index]).ok_or(Blocker::Agent(name))
+    }
+
+    fn check_arrival(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
+        let max_moves = self.observation.config.max_moves_per_host.get();
+        require(!host.is_cordoned, Blocker::Cordon(host.name))?;
+        self.check_address(host)?;
+        require(host.free_instance_count > 0, Blocker::InstanceLimit(host.name))?;
+        require(host.incoming_count < max_moves, Blocker::HostBudget(host.name))?;
+        self.check_transfer(host, state_bytes)?;
+        require(state_bytes <= host.available_memory_bytes, Blocker::Memory(host.name))
+    }
+
+    fn check_address(&self, host: &HostUsage<'a>) -> Result<(), Blocker<'a>> {
+        require(host.is_live, Blocker::Agent(host.name))?;
+        require(self.free_addresses[&host.pool] > 0, Blocker::Address(host.name))
+    }
+
+    fn check_transfer(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
+        let max_bytes = self.observation.config.max_transfer_bytes_per_host;
+        let is_within_budget = host.transfer_bytes.saturating_add(state_bytes) <= max_bytes;
+        require(host.transfer_bytes == 0 || is_within_budget, Blocker::TransferBudget(host.name))
+    }
+
+    fn reserve_address(&mut self, name: &str, instance_count: u32) {
+        let host = &mut self.hosts[self.host_indexes[name]];
+        host.free_instance_count -= instance_count;
+        self.free_addresses.entry(host.pool).and_modify(|free_count| *free_count -= 1);
+    }
+
+    fn charge_move(
+        &mut self,
+        service: &'a ServiceRecord,
+        record: &MoveRecord,
+        target_host: Option<&str>,
+    ) {
+        self.active_move_count += 1;
+        *self.group_move_counts.entry(service.spec.group_name()).or_default() += 1;
+        if let Some(operation_id) = record.status.operation_id {
+            *self.operation_move_counts.entry(operation_id).or_default() += 1;
+        }
+        let state_bytes = target_host.map_or(0, |_| self.observation.estimate_state_bytes(service));
+        if let Some(holder) = service.get_holder() {
+            self.update_host(&holder.host, |host| {
+                host.outgoing_count += 1;
+                host.transfer_bytes = host.transfer_bytes.saturating_add(state_bytes);
+                host.service_count =
+                    host.service_count.saturating_sub(target_host.is_some().into());
+            });
+        }
+        if let Some(target_host) = target_host {
+            self.charge_arrival(target_host, state_bytes);
+        }
+    }
+
+    fn charge_arrival(&mut self, name: &str, state_bytes: u64) {
+        self.update_host(name, |host| {
+            host.incoming_count += 1;
+            host.service_count += 1;
+            host.transfer_bytes = host.transfer_bytes.saturating_add(state_bytes);
+            host.available_memory_bytes = host.available_memory_bytes.saturating_sub(state_bytes);
+        });
+    }
+
+    fn update_host(&mut self, name: &str, update: impl FnOnce(&mut HostUsage)) {
+        let Some(&index) = self.host_indexes.get(name) else { return };
+        let was_candidate = self.candidates.remove(&(self.hosts[index].rank(), index));
+        update(&mut self.hosts[index]);
+        if was_candidate && self.check_arrival(&self.hosts[index], 0).is_ok() {
+            self.candidates.insert((self.hosts[index].rank(), index));
+        }
+    }
+}
+
+pub(super) fn require(condition: bool, blocker: Blocker) -> Result<(), Blocker> {
+    if condition { Ok(()) } else { Err(blocker) }
+}

@@ -1,0 +1,64 @@
+//! Budgets and timeouts of the scheduler.
+
+use std::num::NonZeroU32;
+
+use serde::{Deserialize, Serialize};
+
+/// The `[scheduler]` table of a control node. The leader's values apply.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct SchedulerConfig {
+    /// Moves that may be starting or granted in the whole fleet.
+    pub max_active_moves: NonZeroU32,
+    /// The same for one gateway group. Each costs every gateway of the group a standby link.
+    pub max_moves_per_gateway: NonZeroU32,
+    /// Moves that may leave one host at once, and instances that may be arriving on it.
+    pub max_moves_per_host: NonZeroU32,
+    /// State that may be in transfer from and to one host. A larger service moves alone.
+    pub max_transfer_bytes_per_host: u64,
+    /// A gateway that uses this much of its buffer budget delays moves.
+    pub gateway_pressure_percent: u64,
+    /// Gateway pressure delays a move by at most this time.
+    pub max_pressure_delay_ms: u64,
+    /// The default time after which a queued move is refused.
+    pub queue_timeout_ms: u64,
+    /// The time for an instance to become ready, or for an agent to add an address.
+    pub start_timeout_ms: u64,
+    /// The time after which the source of a granted move is asked to abort.
+    pub grant_timeout_ms: u64,
+    /// The time after which a completed move finishes without confirmation of its source's exit.
+    pub retire_timeout_ms: u64,
+    /// An agent or gateway without a heartbeat for this time is not live.
+    pub node_timeout_ms: u64,
+    /// An unsupervised holder that neither control nor a gateway hears for this time is lost.
+    pub holder_timeout_ms: u64,
+    /// Replaces `holder_timeout_ms` while most hosts are silent, which suggests a control network
+    /// fault, and limits the wait for a holder from a backup.
+    pub outage_timeout_ms: u64,
+    /// The time for a pending target to answer whether it is active.
+    pub activity_query_timeout_ms: u64,
+    /// A gateway without a heartbeat for this time is taken off the roster.
+    pub gateway_removal_timeout_ms: u64,
+}
+
+impl Default for SchedulerConfig {
+    fn default() -> Self {
+        Self {
+            max_active_moves: const { NonZeroU32::new(2_048).unwrap() },
+            max_moves_per_gateway: const { NonZeroU32::new(512).unwrap() },
+            max_moves_per_host: const { NonZeroU32::new(8).unwrap() },
+            max_transfer_bytes_per_host: 1 << 30,
+            gateway_pressure_percent: 90,
+            max_pressure_delay_ms: 2_000,
+            queue_timeout_ms: 60_000,
+            start_timeout_ms: 30_000,
+            grant_timeout_ms: 600_000,
+            retire_timeout_ms: 30_000,
+            node_timeout_ms: 3_000,
+            holder_timeout_ms: 3_000,
+            outage_timeout_ms: 15_000,
+            activity_query_timeout_ms: 1_000,
+            gateway_removal_timeout_ms: 300_000,
+        }
+    }
+}

@@ -1,0 +1,154 @@
+//! The latest heartbeats, and what they say about each node.
+
+use rustc_hash::FxHashMap;
+use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
+use splice_proto::id::{Incarnation, InstanceId, MapVersion};
+
+use super::SchedulerConfig;
+use crate::{
+    RouteMap,
+    service::ServiceRecord,
+    state::{GatewayRecord, HostRecord},
+};
+
+pub(super) struct Received<T> {
+    pub heartbeat: T,
+    pub at_ms: u64,
+}
+
+#[derive(Default)]
+pub(super) struct Heartbeats {
+    pub agents: FxHashMap<String, Received<AgentHeartbeat>>,
+    /// By incarnation too, so that a replaced process cannot speak for its successor.
+    pub gateways: FxHashMap<String, FxHashMap<Incarnation, Received<GatewayHeartbeat>>>,
+    pub instances: FxHashMap<InstanceId, Received<InstanceHeartbeat>>,
+    /// When the map first listed each node that has sent no heartbeat.
+    hosts_listed_at_ms: FxHashMap<String, u64>,
+    gateways_listed_at_ms: FxHashMap<Incarnation, u64>,
+    /// No timeout counts from before this time.
+    observing_since_ms: u64,
+}
+
+/// The inputs of one plan or status read.
+#[derive(Clone, Copy)]
+pub(super) struct Observation<'a> {
+    pub map: &'a RouteMap,
+    pub config: &'a SchedulerConfig,
+    pub heartbeats: &'a Heartbeats,
+    pub now_ms: u64,
+}
+
+impl Heartbeats {
+    pub fn new(now_ms: u64) -> Self {
+        Self { observing_since_ms: now_ms, ..Self::default() }
+    }
+
+    /// Restarts every timeout. After a step back of the clock, it discards future timestamps too.
+    pub fn restart_observation(&mut self, now_ms: u64) {
+        self.observing_since_ms = now_ms;
+        self.hosts_listed_at_ms.clear();
+        self.gateways_listed_at_ms.clear();
+        self.agents.retain(|_, received| received.at_ms <= now_ms);
+        self.instances.retain(|_, received| received.at_ms <= now_ms);
+        for incarnations in self.gateways.values_mut() {
+            incarnations.retain(|_, received| received.at_ms <= now_ms);
+        }
+    }
+
+    /// Starts the timers of new nodes, and forgets the senders that `map` does not list.
+    pub fn synchronize(&mut self, map: &RouteMap, now_ms: u64) {
+        let hosts = &map.cluster.hosts;
+        for name in hosts.keys().filter(|name| !self.agents.contains_key(*name)) {
+            self.hosts_listed_at_ms.entry(name.clone()).or_insert(now_ms);
+        }
+        self.hosts_listed_at_ms
+            .retain(|name, _| hosts.contains_key(name) && !self.agents.contains_key(name));
+        self.agents.retain(|name, _| hosts.contains_key(name));
+        self.instances.retain(|&instance_id, _| map.contains_instance(instance_id));
+
+        let previous = std::mem::take(&mut self.gateways_listed_at_ms);
+        for gateway in map.cluster.groups.values().flat_map(|group| &group.gateways) {
+            let listed_at_ms = previous.get(&gateway.peer.incarnation).copied().unwrap_or(now_ms);
+            self.gateways_listed_at_ms.insert(gateway.peer.incarnation, listed_at_ms);
+        }
+        self.gateways.retain(|_, incarnations| {
+            incarnations
+                .retain(|incarnation, _| self.gateways_listed_at_ms.contains_key(incarnation));
+            !incarnations.is_empty()
+        });
+    }
+}
+
+impl<'a> Observation<'a> {
+    /// Returns whether this leader has observed `timeout_ms` pass since `start_ms`.
+    pub fn has_elapsed(&self, start_ms: u64, timeout_ms: u64) -> bool {
+        self.now_ms.saturating_sub(start_ms.max(self.heartbeats.observing_since_ms)) >= timeout_ms
+    }
+
+    pub fn get_host_load(&self, name: &str) -> Option<AgentHeartbeat> {
+        self.heartbeats.agents.get(name).map(|received| received.heartbeat)
+    }
+
+    /// A host that is marked silent needs a recent heartbeat. Any other is live until its timeout.
+    pub fn is_host_live(&self, name: &str, host: &HostRecord) -> bool {
+        let timeout_ms = self.config.node_timeout_ms;
+        let heard_at_ms = self.heartbeats.agents.get(name).map(|received| received.at_ms);
+        if host.is_silent {
+            return heard_at_ms.is_some_and(|at_ms| self.now_ms.saturating_sub(at_ms) < timeout_ms);
+        }
+        heard_at_ms
+            .or_else(|| self.heartbeats.hosts_listed_at_ms.get(name).copied())
+            .is_none_or(|at_ms| !self.has_elapsed(at_ms, timeout_ms))
+    }
+
+    pub fn get_gateway_load(&self, gateway: &GatewayRecord) -> Option<&'a GatewayHeartbeat> {
+        self.get_gateway_heartbeat(gateway).map(|received| &received.heartbeat)
+    }
+
+    pub fn is_gateway_live(&self, gateway: &GatewayRecord) -> bool {
+        !self.is_gateway_silent_for(gateway, self.config.node_timeout_ms)
+    }
+
+    pub fn is_gateway_silent_for(&self, gateway: &GatewayRecord, timeout_ms: u64) -> bool {
+        let listed_at_ms = self.heartbeats.gateways_listed_at_ms.get(&gateway.peer.incarnation);
+        (self.get_gateway_heartbeat(gateway).map(|received| received.at_ms))
+            .or(listed_at_ms.copied())
+            .is_some_and(|at_ms| self.has_elapsed(at_ms, timeout_ms))
+    }
+
+    /// Iterates over the names and latest heartbeats of a group's live gateways.
+    pub fn iter_live_gateways(
+        self,
+        group: &str,
+    ) -> impl Iterator<Item = (&'a str, &'a GatewayHeartbeat)> + use<'a> {
+        (self.map.cluster.get_group(group).iter_registered())
+            .filter(move |gateway| self.is_gateway_live(gateway))
+            .filter_map(move |gateway| Some((&*gateway.peer.name, self.get_gateway_load(gateway)?)))
+    }
+
+    /// Iterates over the gateways that have yet to confirm the fence of `fence_version`.
+    pub fn iter_unconfirmed_gateways(
+        self,
+        service: &ServiceRecord,
+        fence_version: MapVersion,
+    ) -> impl Iterator<Item = &'a GatewayRecord> + use<'a> {
+        service.iter_fence_gateways(&self.map.cluster).filter(move |gateway| {
+            self.get_gateway_load(gateway).is_none_or(|load| load.applied_version < fence_version)
+        })
+    }
+
+    /// Returns the holder's own estimate if it sent one, else the size of the last transfer.
+    pub fn estimate_state_bytes(&self, service: &ServiceRecord) -> u64 {
+        (service.route.holder)
+            .and_then(|holder| self.heartbeats.instances.get(&holder.instance_id))
+            .and_then(|received| received.heartbeat.state_bytes)
+            .unwrap_or(service.state_bytes)
+    }
+
+    fn get_gateway_heartbeat(
+        &self,
+        gateway: &GatewayRecord,
+    ) -> Option<&'a Received<GatewayHeartbeat>> {
+        self.heartbeats.gateways.get(&gateway.peer.name)?.get(&gateway.peer.incarnation)
+    }
+}

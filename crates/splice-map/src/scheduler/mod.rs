@@ -1,0 +1,128 @@
+//! The leader's planner. It holds only what a new leader can learn again from heartbeats.
+
+mod admission;
+mod capacity;
+mod config;
+mod liveness;
+mod status;
+mod supervision;
+
+use rand::{SeedableRng, rngs::ChaCha12Rng};
+use rustc_hash::FxHashMap;
+use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
+use splice_proto::id::InstanceId;
+
+pub use self::config::SchedulerConfig;
+use self::liveness::{Heartbeats, Observation, Received};
+use crate::{Command, RouteMap};
+
+/// A longer gap between two plans means that this node was paused or had no quorum. Silence
+/// during it says nothing about other nodes.
+const MAX_PLAN_GAP_MS: u64 = 1_000;
+/// The period of the checks that visit every node and every unsupervised service.
+const LIVENESS_INTERVAL_MS: u64 = 100;
+/// The shortest period of the scan that explains and expires queued moves.
+const MIN_QUEUE_SCAN_INTERVAL_MS: u64 = 250;
+/// The period grows with the queue, which limits the scan to this many moves a millisecond.
+const SCANNED_MOVES_PER_MS: u64 = 10;
+
+/// Chooses launches, admissions, timeouts and takeovers. Create one on each election.
+///
+/// Call [`Self::plan`], propose its commands, wait until they are applied, and repeat after the
+/// next change or heartbeat, or after at most 100 ms.
+pub struct Scheduler {
+    config: SchedulerConfig,
+    heartbeats: Heartbeats,
+    /// For each unsupervised holder that the gateways cannot reach, the time since when.
+    unreachable_since_ms: FxHashMap<InstanceId, u64>,
+    random: ChaCha12Rng,
+    planned_at_ms: u64,
+    liveness_checked_at_ms: u64,
+    queue_scanned_at_ms: u64,
+}
+
+impl Scheduler {
+    /// Creates a scheduler that counts every node's silence from `now_ms`.
+    pub fn new(config: SchedulerConfig, now_ms: u64, seed: u64) -> Self {
+        Self {
+            config,
+            heartbeats: Heartbeats::new(now_ms),
+            unreachable_since_ms: FxHashMap::default(),
+            random: ChaCha12Rng::seed_from_u64(seed),
+            planned_at_ms: now_ms,
+            liveness_checked_at_ms: now_ms,
+            queue_scanned_at_ms: now_ms,
+        }
+    }
+
+    /// Records a heartbeat from the agent of `host`.
+    pub fn record_agent_heartbeat(&mut self, host: &str, heartbeat: AgentHeartbeat, now_ms: u64) {
+        self.heartbeats.agents.insert(host.to_owned(), Received { heartbeat, at_ms: now_ms });
+    }
+
+    /// Records a heartbeat from the gateway `name`.
+    pub fn record_gateway_heartbeat(
+        &mut self,
+        name: &str,
+        mut heartbeat: GatewayHeartbeat,
+        now_ms: u64,
+    ) {
+        heartbeat.reachable_suspects.sort_unstable();
+        let incarnations = self.heartbeats.gateways.entry(name.to_owned()).or_default();
+        incarnations.insert(heartbeat.incarnation, Received { heartbeat, at_ms: now_ms });
+    }
+
+    /// Records a heartbeat from an instance.
+    pub fn record_instance_heartbeat(
+        &mut self,
+        instance_id: InstanceId,
+        heartbeat: InstanceHeartbeat,
+        now_ms: u64,
+    ) {
+        self.heartbeats.instances.insert(instance_id, Received { heartbeat, at_ms: now_ms });
+    }
+
+    /// Returns the commands to propose next.
+    ///
+    /// Its cost grows with the work in progress and, while moves are due, with the number of
+    /// hosts. It does not grow with the number of services.
+    pub fn plan(&mut self, map: &RouteMap, now_ms: u64) -> Vec<Command> {
+        if now_ms.abs_diff(self.planned_at_ms) > MAX_PLAN_GAP_MS {
+            self.heartbeats.restart_observation(now_ms);
+            self.unreachable_since_ms.clear();
+        }
+        self.planned_at_ms = now_ms;
+        let should_check_liveness =
+            poll_timer(&mut self.liveness_checked_at_ms, LIVENESS_INTERVAL_MS, now_ms);
+        if should_check_liveness {
+            self.heartbeats.synchronize(map, now_ms);
+        }
+        let scan_interval_ms =
+            MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);
+        let should_scan = poll_timer(&mut self.queue_scanned_at_ms, scan_interval_ms, now_ms);
+
+        let observation =
+            Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms };
+        let mut decisions = Vec::new();
+        if should_check_liveness {
+            observation.check_nodes(&mut decisions);
+            observation.check_unsupervised(&mut self.unreachable_since_ms, &mut decisions);
+        }
+        observation.check_transitions(&mut decisions);
+        admission::plan_admissions(observation, &mut self.random, should_scan, &mut decisions);
+        decisions.into_iter().map(Command::Schedule).collect()
+    }
+
+    fn observe<'a>(&'a self, map: &'a RouteMap, now_ms: u64) -> Observation<'a> {
+        Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms }
+    }
+}
+
+/// Returns whether `interval_ms` has passed since `fired_at_ms`, and if so restarts the timer.
+fn poll_timer(fired_at_ms: &mut u64, interval_ms: u64, now_ms: u64) -> bool {
+    let is_due = now_ms.abs_diff(*fired_at_ms) >= interval_ms;
+    if is_due {
+        *fired_at_ms = now_ms;
+    }
+    is_due
+}

@@ -1,0 +1,173 @@
+//! Instances and the addresses that they occupy.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{AddressPolicy, AddressState, AssignedAddress, Directive, Instance, Launch};
+use splice_proto::{
+    id::{Epoch, InstanceId, LinkSecret, MapVersion},
+    route::Placement,
+};
+
+use super::ServiceRecord;
+use crate::state::Cluster;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct InstanceRecord {
+    /// The placement that it was started for. A readdress does not change it.
+    pub first_placement: Placement,
+    pub host: String,
+    pub addresses: Vec<AssignedAddress>,
+    pub directive: Directive,
+    /// Set by its `Ready` report.
+    pub pid: Option<u32>,
+    /// It rejects every gateway that was removed at or before this version.
+    pub roster_version: MapVersion,
+    /// It is or was the holder or a granted target, and has neither released nor stopped.
+    pub may_be_active: bool,
+    pub launched_at_ms: u64,
+}
+
+/// Where a new instance runs.
+pub(crate) enum Location<'a> {
+    /// On a registered host, at an address from its pool.
+    Host(&'a str),
+    /// Wherever an orchestrator started it.
+    Joined { host: &'a str, address: SocketAddr },
+}
+
+impl InstanceRecord {
+    pub fn id(&self) -> InstanceId {
+        self.first_placement.instance_id
+    }
+
+    pub fn get_address(&self, epoch: Epoch) -> Option<&AssignedAddress> {
+        self.addresses.iter().find(|assigned| assigned.epoch == epoch)
+    }
+
+    /// Returns whether its agent would see no difference from `other`.
+    pub fn has_equal_view(&self, other: &Self) -> bool {
+        (self.id(), self.directive, self.pid) == (other.id(), other.directive, other.pid)
+            && self.addresses == other.addresses
+    }
+}
+
+impl ServiceRecord {
+    /// Commits a new instance. Returns `None` if the host has no free address.
+    pub fn add_instance(
+        &mut self,
+        location: Location,
+        policy: AddressPolicy,
+        cluster: &mut Cluster,
+    ) -> Option<Placement> {
+        let (host, address) = match location {
+            Location::Host(host) => (host, self.allocate_address(host, policy, cluster)?),
+            Location::Joined { host, address } => (host, address),
+        };
+        let instance_id = InstanceId(cluster.random.draw_id());
+        let placement = self.issue_placement(instance_id, address, cluster);
+        let state = AddressState::Assigned;
+        self.instances.reserve_exact(1);
+        self.instances.push(InstanceRecord {
+            first_placement: placement,
+            host: host.to_owned(),
+            addresses: vec![AssignedAddress { epoch: placement.epoch, address, state }],
+            directive: Directive::Run,
+            pid: None,
+            roster_version: cluster.get_group(self.spec.group_name()).roster_version,
+            may_be_active: false,
+            launched_at_ms: cluster.time_ms,
+        });
+        Some(placement)
+    }
+
+    /// Gives the holder a second address. Returns `None` if its host has no free address.
+    pub fn add_holder_address(
+        &mut self,
+        policy: AddressPolicy,
+        cluster: &mut Cluster,
+    ) -> Option<Placement> {
+        let holder = self.get_holder()?;
+        let address = self.allocate_address(&holder.host, policy, cluster)?;
+        let placement = self.issue_placement(holder.id(), address, cluster);
+        let assigned =
+            AssignedAddress { epoch: placement.epoch, address, state: AddressState::Adding };
+        self.get_instance_mut(placement.instance_id)?.addresses.push(assigned);
+        Some(placement)
+    }
+
+    pub fn set_address_state(&mut self, id: InstanceId, epoch: Epoch, state: AddressState) {
+        let Some(instance) = self.get_instance_mut(id) else { return };
+        for assigned in instance.addresses.iter_mut().filter(|assigned| assigned.epoch == epoch) {
+            assigned.state = state;
+        }
+    }
+
+    /// Returns those addresses of an instance that match `predicate` to their pool.
+    pub fn free_addresses(
+        &mut self,
+        instance_id: InstanceId,
+        cluster: &mut Cluster,
+        predicate: impl Fn(&AssignedAddress) -> bool,
+    ) {
+        let (service_id, has_agent) = (self.id(), self.has_agent());
+        let Some(instance) = self.get_instance_mut(instance_id).filter(|_| has_agent) else {
+            return;
+        };
+        for assigned in instance.addresses.extract_if(.., |assigned| predicate(assigned)) {
+            cluster.free_address(&instance.host, assigned.address, service_id);
+        }
+    }
+
+    /// Ends an instance that is known never to be active again.
+    pub fn deactivate_instance(&mut self, instance_id: InstanceId, directive: Directive) {
+        if let Some(instance) = self.get_instance_mut(instance_id) {
+            instance.may_be_active = false;
+            if instance.directive == Directive::Run {
+                instance.directive = directive;
+            }
+        }
+    }
+
+    pub fn describe_placement(&self, placement: Placement) -> Option<Instance> {
+        self.get_instance(placement.instance_id).map(|instance| Instance {
+            instance_id: placement.instance_id,
+            host: instance.host.clone(),
+            private_address: placement.private_address,
+            pid: instance.pid,
+        })
+    }
+
+    pub fn describe_launch(&self, instance: &InstanceRecord, cluster: &Cluster) -> Launch {
+        Launch {
+            service_name: self.spec.name.clone(),
+            service_id: self.id(),
+            host: instance.host.clone(),
+            generation: self.route.generation,
+            placement: instance.first_placement,
+            is_move_target: self.route.holder.is_some(),
+            roster: cluster.get_roster(self.spec.group_name()),
+        }
+    }
+
+    fn allocate_address(
+        &self,
+        host: &str,
+        policy: AddressPolicy,
+        cluster: &mut Cluster,
+    ) -> Option<SocketAddr> {
+        let previous_address = self.previous_holder.as_ref().map(|holder| holder.private_address);
+        cluster.allocate_address(host, policy, self.id(), previous_address)
+    }
+
+    fn issue_placement(
+        &mut self,
+        instance_id: InstanceId,
+        private_address: SocketAddr,
+        cluster: &mut Cluster,
+    ) -> Placement {
+        self.last_epoch.0 += 1;
+        let link_secret = LinkSecret(cluster.random.draw_id());
+        Placement { epoch: self.last_epoch, instance_id, private_address, link_secret }
+    }
+}

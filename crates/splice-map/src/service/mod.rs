@@ -1,0 +1,156 @@
+//! One service's replicated record, and the transitions that involve no other service.
+
+mod instance;
+mod moves;
+mod reports;
+mod takeover;
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{Directive, Instance, MovePhase, ServiceSpec};
+use splice_proto::{
+    id::{Epoch, Generation, InstanceId, MapVersion, ServiceId},
+    route::Route,
+};
+
+pub(crate) use self::{
+    instance::{InstanceRecord, Location},
+    moves::{MoveRecord, MoveSchedule},
+    takeover::{ActivityQuery, Recovery},
+};
+use crate::{TokenHash, state::Cluster};
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ServiceRecord {
+    pub spec: ServiceSpec,
+    pub route: Route,
+    /// The version that last changed `spec` or `route`.
+    pub version: MapVersion,
+    /// The version that last changed what the service's instances see, the roster aside.
+    pub view_version: MapVersion,
+    /// The epoch of the current or last holder.
+    pub holder_epoch: Epoch,
+    /// The last holder epoch that every live gateway is known to have applied.
+    pub propagated_epoch: Epoch,
+    /// The highest epoch and generation that may have been issued.
+    pub last_epoch: Epoch,
+    pub last_generation: Generation,
+    /// Every process that may exist. At most the holder and one other have `Directive::Run`.
+    pub instances: Vec<InstanceRecord>,
+    /// The unfinished moves. At most one is starting or granted.
+    pub moves: Vec<MoveRecord>,
+    /// The source of the last completed move.
+    pub previous_holder: Option<Instance>,
+    /// Bytes that the last move transferred.
+    pub state_bytes: u64,
+    /// The version since which no agent vouches for the holder.
+    pub suspected_version: Option<MapVersion>,
+    pub recovery: Recovery,
+    /// The expiry time of each token.
+    pub join_tokens: BTreeMap<TokenHash, u64>,
+    /// The record of a deleted service stays until its instances have exited.
+    pub is_deleted: bool,
+}
+
+impl ServiceRecord {
+    pub fn new(service_id: ServiceId, spec: ServiceSpec, version: MapVersion) -> Self {
+        let generation = Generation(1);
+        Self {
+            spec,
+            route: Route { service_id, version, generation, holder: None, pending: None },
+            version,
+            view_version: version,
+            holder_epoch: Epoch(0),
+            propagated_epoch: Epoch(0),
+            last_epoch: Epoch(0),
+            last_generation: generation,
+            instances: Vec::new(),
+            moves: Vec::new(),
+            previous_holder: None,
+            state_bytes: 0,
+            suspected_version: None,
+            recovery: Recovery::default(),
+            join_tokens: BTreeMap::new(),
+            is_deleted: false,
+        }
+    }
+
+    pub fn id(&self) -> ServiceId {
+        self.route.service_id
+    }
+
+    /// Returns whether agents start the instances. Otherwise they join with a token.
+    pub fn has_agent(&self) -> bool {
+        !self.spec.command.is_empty()
+    }
+
+    pub fn get_instance(&self, instance_id: InstanceId) -> Option<&InstanceRecord> {
+        self.instances.iter().find(|instance| instance.id() == instance_id)
+    }
+
+    pub fn get_instance_mut(&mut self, instance_id: InstanceId) -> Option<&mut InstanceRecord> {
+        self.instances.iter_mut().find(|instance| instance.id() == instance_id)
+    }
+
+    pub fn is_holder(&self, instance_id: InstanceId) -> bool {
+        self.route.holder.is_some_and(|holder| holder.instance_id == instance_id)
+    }
+
+    /// Returns `None` also for a holder that has exited but is not yet fenced.
+    pub fn get_holder(&self) -> Option<&InstanceRecord> {
+        self.get_instance(self.route.holder?.instance_id)
+    }
+
+    /// Returns the instance that is meant to hold the service next.
+    pub fn get_successor(&self) -> Option<&InstanceRecord> {
+        self.instances
+            .iter()
+            .find(|instance| instance.directive == Directive::Run && !self.is_holder(instance.id()))
+    }
+
+    /// Returns the move that is starting or granted.
+    pub fn get_active_move(&self) -> Option<&MoveRecord> {
+        self.moves.iter().find(|record| record.is_active())
+    }
+
+    /// Returns the earliest queued move, if only its time and the budgets can delay it.
+    pub fn get_admissible_move(&self) -> Option<&MoveRecord> {
+        let earliest = self.iter_moves(MovePhase::Queued).min_by_key(|record| record.queue_key());
+        earliest.filter(|_| self.is_idle())
+    }
+
+    /// Returns whether the service has a holder that could start a move.
+    pub fn is_idle(&self) -> bool {
+        self.route.holder.is_some()
+            && self.recovery.query.is_none()
+            && self.get_active_move().is_none()
+    }
+
+    pub fn iter_moves(&self, phase: MovePhase) -> impl Iterator<Item = &MoveRecord> {
+        self.moves.iter().filter(move |record| record.status.phase == phase)
+    }
+
+    /// Returns whether the old generation is fenced and the new one has no instance yet.
+    pub fn needs_first_instance(&self) -> bool {
+        !self.is_deleted
+            && self.route.holder.is_none()
+            && self.recovery.fence_version.is_none()
+            && self.get_successor().is_none()
+    }
+
+    /// Takes the transitions that follow from the record alone. It runs after every change.
+    pub fn reconcile(&mut self, cluster: &mut Cluster) {
+        self.advance_takeover(cluster);
+        self.finish_settled_moves(cluster);
+        let is_suspected =
+            self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster));
+        self.suspected_version =
+            is_suspected.then_some(self.suspected_version.unwrap_or(cluster.version));
+    }
+
+    /// Returns whether no agent would report the exit of `instance`.
+    pub fn is_unsupervised(&self, instance: &InstanceRecord, cluster: &Cluster) -> bool {
+        !self.has_agent() || cluster.hosts.get(&instance.host).is_none_or(|host| host.is_silent)
+    }
+}

@@ -1,0 +1,320 @@
+//! The life cycle of a move: queued, starting, granted, retiring, finished.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{
+    AddressState, Directive, Move, MoveMode, MoveOutcome, MovePhase, MoveRequest, OperationId,
+};
+use splice_proto::{
+    id::{Epoch, MoveId},
+    route::{Grant, Placement},
+};
+
+use super::{Location, ServiceRecord};
+use crate::state::Cluster;
+
+const DEFAULT_MAX_ATTEMPTS: u32 = 3;
+/// The delay before a retry is this, times the number of failed attempts.
+const RETRY_DELAY_MS: u64 = 100;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MoveRecord {
+    pub status: Move,
+    pub request: MoveRequest,
+    /// The move is not admitted before this time.
+    pub due_at_ms: u64,
+    /// The move is needed only while the holder is on this host.
+    pub evacuated_host: Option<String>,
+    /// The current attempt. `None` exactly while the move is queued.
+    pub attempt: Option<Attempt>,
+    /// The target hosts of failed attempts.
+    pub failed_hosts: Vec<String>,
+    pub is_cancelled: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Attempt {
+    pub source: Placement,
+    pub target: Placement,
+    /// Why control asked the source to abort a granted attempt.
+    pub target_failure: Option<String>,
+}
+
+/// The part of a new move that its operation determines.
+#[derive(Default)]
+pub(crate) struct MoveSchedule {
+    pub operation_id: Option<OperationId>,
+    pub delay_ms: u64,
+    pub evacuated_host: Option<String>,
+}
+
+impl MoveRecord {
+    pub fn id(&self) -> MoveId {
+        self.status.move_id
+    }
+
+    pub fn is_active(&self) -> bool {
+        matches!(self.status.phase, MovePhase::Starting | MovePhase::Granted)
+    }
+
+    pub fn queue_key(&self) -> (u64, MoveId) {
+        (self.due_at_ms, self.id())
+    }
+
+    pub fn target(&self) -> Option<Placement> {
+        self.attempt.as_ref().map(|attempt| attempt.target)
+    }
+
+    fn new(request: MoveRequest, schedule: MoveSchedule, cluster: &mut Cluster) -> Self {
+        cluster.last_move_id += 1;
+        let status = Move {
+            move_id: MoveId(cluster.last_move_id),
+            operation_id: schedule.operation_id,
+            service: request.service.clone(),
+            mode: request.mode,
+            phase: MovePhase::Queued,
+            outcome: None,
+            reason: None,
+            waiting_for: None,
+            attempt_count: 0,
+            source: None,
+            target: None,
+            epoch: None,
+            committed_version: None,
+            statistics: None,
+            is_source_freed: false,
+            requested_at_ms: cluster.time_ms,
+            admitted_at_ms: None,
+            granted_at_ms: None,
+            committed_at_ms: None,
+            finished_at_ms: None,
+        };
+        Self {
+            status,
+            request,
+            due_at_ms: cluster.time_ms.saturating_add(schedule.delay_ms),
+            evacuated_host: schedule.evacuated_host,
+            attempt: None,
+            failed_hosts: Vec::new(),
+            is_cancelled: false,
+        }
+    }
+}
+
+impl ServiceRecord {
+    pub fn get_move(&self, move_id: MoveId) -> Option<&MoveRecord> {
+        self.moves.iter().find(|record| record.id() == move_id)
+    }
+
+    pub fn get_move_mut(&mut self, move_id: MoveId) -> Option<&mut MoveRecord> {
+        self.moves.iter_mut().find(|record| record.id() == move_id)
+    }
+
+    /// Returns the move whose current attempt has the target epoch `epoch`.
+    pub fn find_move_by_epoch(&mut self, epoch: Epoch) -> Option<&mut MoveRecord> {
+        self.moves.iter_mut().find(|record| record.target().is_some_and(|to| to.epoch == epoch))
+    }
+
+    pub fn enqueue_move(
+        &mut self,
+        request: MoveRequest,
+        schedule: MoveSchedule,
+        cluster: &mut Cluster,
+    ) -> MoveId {
+        let record = MoveRecord::new(request, schedule, cluster);
+        let move_id = record.id();
+        self.moves.reserve_exact(1);
+        self.moves.push(record);
+        move_id
+    }
+
+    /// Queues a move to a new process, unless one is already due, in flight or being retried.
+    pub fn ensure_move_requested(&mut self, cluster: &mut Cluster) {
+        let is_requested = self.moves.iter().any(|MoveRecord { status, due_at_ms, .. }| {
+            status.mode == MoveMode::Move
+                && status.outcome.is_none()
+                && (status.attempt_count > 0 || *due_at_ms <= cluster.time_ms)
+        });
+        if !is_requested {
+            let request = MoveRequest { service: self.spec.name.clone(), ..MoveRequest::default() };
+            self.enqueue_move(request, MoveSchedule::default(), cluster);
+        }
+    }
+
+    /// Starts an attempt, unless `move_id` is not next in the queue or no address is free.
+    pub fn admit_move(
+        &mut self,
+        move_id: MoveId,
+        location: Location,
+        cluster: &mut Cluster,
+    ) -> Option<Placement> {
+        let request = &self.get_admissible_move().filter(|next| next.id() == move_id)?.request;
+        let source = self.route.holder?;
+        let target = match request.mode {
+            MoveMode::Move => self.add_instance(location, request.address, cluster)?,
+            MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
+        };
+        let instances = (self.describe_placement(source), self.describe_placement(target));
+        let MoveRecord { status, attempt, .. } = self.get_move_mut(move_id)?;
+        *attempt = Some(Attempt { source, target, target_failure: None });
+        (status.source, status.target) = instances;
+        status.phase = MovePhase::Starting;
+        status.epoch = Some(target.epoch);
+        status.attempt_count += 1;
+        status.waiting_for = None;
+        status.admitted_at_ms = Some(cluster.time_ms);
+        status.granted_at_ms = None;
+        Some(target)
+    }
+
+    /// Grants the attempt with the target epoch `epoch`, if it is starting.
+    pub fn grant_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
+        let target = self.get_active_move()?.target().filter(|target| target.epoch == epoch)?;
+        if self.route.pending.is_some() {
+            return None;
+        }
+        self.get_instance_mut(target.instance_id)?.may_be_active = true;
+        let described_target = self.describe_placement(target);
+        let record = self.find_move_by_epoch(epoch)?;
+        record.status.phase = MovePhase::Granted;
+        record.status.target = described_target;
+        record.status.granted_at_ms = Some(cluster.time_ms);
+        let (move_id, force) = (record.id(), record.request.force);
+        self.route.pending = Some(Grant { move_id, target, force, cancel_requested: false });
+        Some(())
+    }
+
+    /// Commits the new holder, if the pending grant has the target epoch `epoch`.
+    pub fn complete_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
+        let grant = self.route.pending.take_if(|grant| grant.target.epoch == epoch)?;
+        let source = self.route.holder.replace(grant.target)?;
+        self.holder_epoch = epoch;
+        let record = self.get_move_mut(grant.move_id)?;
+        record.status.phase = MovePhase::Retiring;
+        record.status.outcome = Some(MoveOutcome::Completed);
+        record.status.committed_version = Some(cluster.version);
+        record.status.committed_at_ms = Some(cluster.time_ms);
+        let target_failure = record.attempt.as_mut()?.target_failure.take();
+        self.previous_holder = record.status.source.clone();
+        if source.instance_id != grant.target.instance_id {
+            self.deactivate_instance(source.instance_id, Directive::Retire);
+            let is_running = self.get_holder().is_some_and(|holder| holder.may_be_active);
+            let holder_loss = (!is_running).then(|| target_failure.unwrap_or_default());
+            self.recovery.reset_after_move(holder_loss);
+        }
+        Some(())
+    }
+
+    /// Clears the pending grant, which its source will never release to.
+    pub fn abort_grant(
+        &mut self,
+        epoch: Epoch,
+        reason: String,
+        is_retryable: bool,
+        cluster: &mut Cluster,
+    ) {
+        if self.route.pending.take_if(|grant| grant.target.epoch == epoch).is_some() {
+            self.end_attempt(epoch, reason, is_retryable, cluster);
+        }
+    }
+
+    /// Gives up the attempt with the target epoch `epoch`.
+    ///
+    /// Only its source can end a granted attempt, because it may already have released.
+    pub fn abandon_attempt(
+        &mut self,
+        epoch: Epoch,
+        reason: String,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let record = self.find_move_by_epoch(epoch).filter(|record| record.is_active())?;
+        let attempt = record.attempt.as_mut()?;
+        if record.status.phase == MovePhase::Granted {
+            attempt.target_failure = Some(reason);
+            self.route.pending.as_mut()?.cancel_requested = true;
+            return Some(());
+        }
+        if record.request.mode == MoveMode::Readdress {
+            let instance_id = attempt.target.instance_id;
+            self.set_address_state(instance_id, epoch, AddressState::Removing);
+        }
+        self.end_attempt(epoch, reason, true, cluster)
+    }
+
+    pub fn cancel_move(&mut self, move_id: MoveId, cluster: &mut Cluster) -> Option<()> {
+        let reason = "cancelled by an operator".to_owned();
+        let record = self.get_move_mut(move_id)?;
+        record.is_cancelled = true;
+        match record.target() {
+            Some(target) => self.abandon_attempt(target.epoch, reason, cluster),
+            None => self.finish_move(move_id, MoveOutcome::Cancelled, Some(reason), cluster),
+        }
+    }
+
+    pub fn finish_move(
+        &mut self,
+        move_id: MoveId,
+        outcome: MoveOutcome,
+        reason: Option<String>,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let index = self.moves.iter().position(|record| record.id() == move_id)?;
+        let status = self.moves.remove(index).status;
+        self.moves.shrink_to_fit();
+        let reason = reason.or(status.reason);
+        cluster.archive_move(Move { outcome: Some(outcome), reason, ..status });
+        Some(())
+    }
+
+    /// Finishes the moves whose source is gone, and evacuations that another change has achieved.
+    pub(super) fn finish_settled_moves(&mut self, cluster: &mut Cluster) {
+        while let Some(index) = self.moves.iter().position(|record| self.is_settled(record)) {
+            self.moves[index].status.is_source_freed = self.moves[index].attempt.is_some();
+            self.finish_move(self.moves[index].id(), MoveOutcome::Completed, None, cluster);
+        }
+    }
+
+    fn is_settled(&self, record: &MoveRecord) -> bool {
+        match (&record.attempt, &record.evacuated_host) {
+            (Some(Attempt { source, .. }), _) if !record.is_active() => self
+                .get_instance(source.instance_id)
+                .is_none_or(|instance| instance.get_address(source.epoch).is_none()),
+            (None, Some(host)) => self.get_holder().is_some() && !self.is_running_on(host),
+            _ => false,
+        }
+    }
+
+    /// Returns whether the holder or its successor is on `host`.
+    pub fn is_running_on(&self, host: &str) -> bool {
+        self.instances
+            .iter()
+            .any(|instance| instance.directive == Directive::Run && instance.host == host)
+    }
+
+    /// Stops a target that can never activate, then requeues or finishes its move.
+    fn end_attempt(
+        &mut self,
+        epoch: Epoch,
+        reason: String,
+        is_retryable: bool,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let record = self.find_move_by_epoch(epoch)?;
+        let (move_id, attempt) = (record.id(), record.attempt.take()?);
+        if record.request.mode == MoveMode::Move {
+            record.failed_hosts.extend(record.status.target.as_ref().map(|to| to.host.clone()));
+            self.deactivate_instance(attempt.target.instance_id, Directive::Stop);
+        }
+        let record = self.get_move_mut(move_id)?;
+        let attempt_count = record.status.attempt_count;
+        let should_retry = (is_retryable || attempt.target_failure.is_some())
+            && attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        record.status.reason = attempt.target_failure.or(Some(reason));
+        record.status.phase = MovePhase::Queued;
+        record.due_at_ms = cluster.time_ms + RETRY_DELAY_MS * u64::from(attempt_count);
+        match (record.is_cancelled, should_retry) {
+            (true, _) => self.finish_move(move_id, MoveOutcome::Cancelled, None, cluster),
+            (false, false) => self.finish_move(move_id, MoveOutcome::Aborted, None, cluster),
+            (false, true) => Some(()),
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Reports from instances and agents. One that no longer applies changes nothing.
+
+use splice_api::{AddressState, AgentReport, Directive, HandoverStatistics, InstanceReport};
+use splice_proto::id::{Epoch, InstanceId};
+
+use super::ServiceRecord;
+use crate::state::Cluster;
+
+const MAX_REASON_BYTES: usize = 512;
+
+impl ServiceRecord {
+    pub fn handle_instance_report(
+        &mut self,
+        instance_id: InstanceId,
+        report: InstanceReport,
+        cluster: &mut Cluster,
+    ) {
+        match report {
+            InstanceReport::Ready { pid } => self.handle_ready(instance_id, pid, cluster),
+            InstanceReport::Released { epoch, statistics } => {
+                self.handle_released(instance_id, epoch, statistics, cluster);
+            }
+            InstanceReport::Aborted { epoch, reason, is_retryable } => {
+                if self.is_holder(instance_id) {
+                    self.abort_grant(epoch, truncate_reason(reason), is_retryable, cluster);
+                }
+            }
+            InstanceReport::Active { epoch } => self.handle_active(instance_id, epoch, cluster),
+            InstanceReport::Inactive { query } => {
+                if self.recovery.query.is_some_and(|open| open.instance_id == instance_id) {
+                    self.handle_inactive(query, cluster);
+                }
+            }
+            InstanceReport::Unbound { epoch } => self.handle_unbound(instance_id, epoch, cluster),
+            InstanceReport::RosterApplied { version } => {
+                if let Some(instance) = self.get_instance_mut(instance_id)
+                    && version < cluster.version
+                {
+                    instance.roster_version = instance.roster_version.max(version);
+                }
+            }
+            InstanceReport::MoveRequested => {
+                if self.is_holder(instance_id) {
+                    self.ensure_move_requested(cluster);
+                }
+            }
+            InstanceReport::Stopped { reason } if self.has_agent() => {
+                self.handle_stop(instance_id, reason, cluster);
+            }
+            InstanceReport::Stopped { reason } => self.handle_exit(instance_id, reason, cluster),
+        }
+    }
+
+    pub fn handle_agent_report(&mut self, host: &str, report: AgentReport, cluster: &mut Cluster) {
+        let instance = self.get_instance(report.instance_id());
+        let Some(instance) = instance.filter(|found| self.has_agent() && found.host == host) else {
+            return;
+        };
+        let is_adding = |epoch| {
+            instance.get_address(epoch).is_some_and(|found| found.state == AddressState::Adding)
+        };
+        match report {
+            AgentReport::AddressAdded { instance_id, epoch } if is_adding(epoch) => {
+                self.set_address_state(instance_id, epoch, AddressState::Assigned);
+                self.grant_move(epoch, cluster);
+            }
+            AgentReport::AddressFailed { epoch, reason, .. } if is_adding(epoch) => {
+                let reason = format!("host {host} could not add the address: {reason}");
+                self.abandon_attempt(epoch, truncate_reason(reason), cluster);
+            }
+            AgentReport::AddressAdded { .. } | AgentReport::AddressFailed { .. } => {}
+            AgentReport::AddressRemoved { instance_id, epoch } => {
+                self.free_addresses(instance_id, cluster, |assigned| {
+                    assigned.epoch == epoch && assigned.state == AddressState::Removing
+                });
+            }
+            AgentReport::Exited { instance_id, reason } => {
+                self.handle_exit(instance_id, reason, cluster);
+            }
+        }
+    }
+
+    /// Removes an instance whose process is gone, and frees its addresses.
+    pub fn handle_exit(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
+        self.handle_stop(instance_id, reason, cluster);
+        self.free_addresses(instance_id, cluster, |_| true);
+        self.instances.retain(|instance| instance.id() != instance_id);
+    }
+
+    fn handle_stop(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
+        if let Some(instance) = self.get_instance(instance_id)
+            && instance.directive == Directive::Run
+        {
+            let host = &instance.host;
+            let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
+            if self.is_holder(instance_id) {
+                self.recovery.holder_loss.get_or_insert(reason);
+            } else {
+                self.abandon_target(instance.first_placement.epoch, reason, cluster);
+            }
+        }
+        self.deactivate_instance(instance_id, Directive::Stop);
+    }
+
+    fn handle_ready(&mut self, instance_id: InstanceId, pid: u32, cluster: &Cluster) {
+        let instance = self.get_instance_mut(instance_id);
+        let Some(instance) = instance.filter(|instance| instance.pid.is_none()) else { return };
+        instance.pid = Some(pid);
+        if instance.directive != Directive::Run {
+            return;
+        }
+        instance.may_be_active = true;
+        let placement = instance.first_placement;
+        if self.route.holder.is_some() {
+            self.grant_move(placement.epoch, cluster);
+        } else {
+            self.route.holder = Some(placement);
+            self.holder_epoch = placement.epoch;
+            self.spec.host = None;
+            self.recovery.failed_host = None;
+            self.recovery.generation_started_at_ms = cluster.time_ms;
+        }
+    }
+
+    fn handle_released(
+        &mut self,
+        instance_id: InstanceId,
+        epoch: Epoch,
+        statistics: HandoverStatistics,
+        cluster: &Cluster,
+    ) {
+        if let Some(record) = self.find_move_by_epoch(epoch)
+            && let Some(attempt) = &record.attempt
+            && attempt.source.instance_id == instance_id
+        {
+            record.status.statistics = Some(statistics);
+            if attempt.target.instance_id != instance_id {
+                self.state_bytes = statistics.state_bytes;
+            }
+            self.complete_move(epoch, cluster);
+        }
+    }
+
+    fn handle_active(&mut self, instance_id: InstanceId, epoch: Epoch, cluster: &mut Cluster) {
+        if self.route.pending.is_some_and(|grant| grant.target.instance_id == instance_id) {
+            self.complete_move(epoch, cluster);
+        } else if self.is_unverified() && self.is_holder(instance_id) {
+            self.recovery.query = None;
+            if epoch != self.holder_epoch {
+                let reason = format!("the restored backup lacks the holder's epoch {epoch}");
+                self.take_over(reason, cluster);
+            }
+        }
+    }
+
+    /// `Unbound` may overtake the `Released` or `Aborted` report that it implies.
+    fn handle_unbound(&mut self, instance_id: InstanceId, epoch: Epoch, cluster: &mut Cluster) {
+        if let Some(grant) = self.route.pending
+            && grant.target.instance_id == instance_id
+            && self.is_holder(instance_id)
+        {
+            if epoch == self.holder_epoch {
+                self.complete_move(grant.target.epoch, cluster);
+            } else {
+                self.abort_grant(epoch, "the holder unbound the address".to_owned(), true, cluster);
+            }
+        }
+        if self.route.holder.is_none_or(|holder| holder.epoch != epoch) {
+            self.set_address_state(instance_id, epoch, AddressState::Removing);
+        }
+    }
+}
+
+fn truncate_reason(mut reason: String) -> String {
+    reason.truncate(reason.floor_char_boundary(MAX_REASON_BYTES));
+    reason
+}

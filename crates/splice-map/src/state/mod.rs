@@ -1,0 +1,186 @@
+//! The replicated state that belongs to no single service.
+
+mod allocator;
+mod group;
+mod history;
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use rand::{Rng, SeedableRng, rngs::ChaCha12Rng};
+use serde::{Deserialize, Serialize};
+use splice_api::{
+    AddressPolicy, AddressPool, ApiError, AuditEntry, ErrorCode, HostRegistration, Move,
+    MoveFailure, MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus,
+};
+use splice_proto::{
+    id::{LinkSecret, MapVersion, ServiceId},
+    route::GatewayRoster,
+};
+
+pub(crate) use self::{
+    allocator::Allocator,
+    group::{GatewayRecord, Group},
+    history::History,
+};
+use crate::Topic;
+
+const MAX_LISTED_FAILURES: usize = 100;
+
+/// Nodes, address pools, operations and history.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Cluster {
+    /// While a proposal is applied, these are its version and time.
+    pub version: MapVersion,
+    pub time_ms: u64,
+    pub last_move_id: u64,
+    /// Drawn by the first proposal.
+    pub quic_secret: Option<LinkSecret>,
+    pub hosts: BTreeMap<String, HostRecord>,
+    /// Has an entry for the pool of each host. No two overlap.
+    pub pools: BTreeMap<AddressPool, Allocator>,
+    pub groups: BTreeMap<String, Group>,
+    pub operations: BTreeMap<OperationId, Operation>,
+    pub policy: PolicyStatus,
+    pub history: History,
+    /// Seeded by the proposal that is being applied.
+    #[serde(skip)]
+    pub random: Random,
+    /// Collected for the proposal that is being applied.
+    #[serde(skip)]
+    pub topics: Vec<Topic>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HostRecord {
+    pub registration: HostRegistration,
+    pub is_cordoned: bool,
+    /// The agent's heartbeats stopped, so the host's instances must send their own.
+    pub is_silent: bool,
+}
+
+impl Cluster {
+    pub fn get_host(&self, name: &str) -> Result<&HostRecord, ApiError> {
+        self.hosts.get(name).ok_or_else(|| not_found_error("host", name))
+    }
+
+    /// Checks that an operator may ask for a new instance on the host.
+    pub fn check_schedulable(&self, name: &str) -> Result<(), ApiError> {
+        if self.get_host(name)?.is_cordoned {
+            return Err(ApiError::new(ErrorCode::Refused, format!("host {name} is cordoned")));
+        }
+        Ok(())
+    }
+
+    /// Returns the group name and the record of a registered gateway.
+    pub fn get_gateway(&self, name: &str) -> Result<(&str, &GatewayRecord), ApiError> {
+        self.iter_gateways()
+            .find(|(_, gateway)| gateway.peer.name == name)
+            .ok_or_else(|| not_found_error("gateway", name))
+    }
+
+    /// Iterates over the registered gateways, each with its group name.
+    pub fn iter_gateways(&self) -> impl Iterator<Item = (&str, &GatewayRecord)> {
+        self.groups.iter().flat_map(|(name, group)| {
+            group.iter_registered().map(move |gateway| (name.as_str(), gateway))
+        })
+    }
+
+    /// Returns the group, which is empty if no gateway ever registered in it.
+    pub fn get_group(&self, name: &str) -> &Group {
+        static EMPTY: Group = Group::new();
+        self.groups.get(name).unwrap_or(&EMPTY)
+    }
+
+    pub fn get_roster(&self, group: &str) -> GatewayRoster {
+        self.get_group(group).to_roster()
+    }
+
+    pub fn count_free_addresses(&self, pool: &AddressPool) -> u64 {
+        pool.address_count() - self.pools.get(pool).map_or(0, Allocator::allocated_count)
+    }
+
+    /// Returns `None` if the host is unknown or its pool is exhausted.
+    pub fn allocate_address(
+        &mut self,
+        host: &str,
+        policy: AddressPolicy,
+        service_id: ServiceId,
+        previous_address: Option<SocketAddr>,
+    ) -> Option<SocketAddr> {
+        let allocator = self.pools.get_mut(&self.hosts.get(host)?.registration.pool)?;
+        let address = allocator.select(policy, service_id, previous_address, &mut self.random)?;
+        allocator.reserve(address).then_some(address)
+    }
+
+    pub fn free_address(&mut self, host: &str, address: SocketAddr, service_id: ServiceId) {
+        if let Some(allocator) = self.get_allocator_mut(host) {
+            allocator.free(address, service_id);
+        }
+    }
+
+    pub fn get_allocator_mut(&mut self, host: &str) -> Option<&mut Allocator> {
+        self.pools.get_mut(&self.hosts.get(host)?.registration.pool)
+    }
+
+    pub fn record_audit(&mut self, actor: &str, action: String) {
+        let (version, committed_at_ms, actor) = (self.version, self.time_ms, actor.to_owned());
+        self.history.push_audit_entry(AuditEntry { version, committed_at_ms, actor, action });
+    }
+
+    /// Adds a move whose outcome is set to the history, and counts it in its operation.
+    pub fn archive_move(&mut self, mut status: Move) {
+        status.phase = MovePhase::Finished;
+        status.waiting_for = None;
+        status.finished_at_ms = Some(self.time_ms);
+        if let Some(operation) = status.operation_id.and_then(|id| self.operations.get_mut(&id)) {
+            match status.outcome {
+                Some(MoveOutcome::Completed) => operation.completed_count += 1,
+                Some(MoveOutcome::Cancelled) => operation.cancelled_count += 1,
+                _ => count_failure(operation, &status.service, status.reason.as_deref()),
+            }
+            if operation.finished_count() == operation.total_count {
+                operation.finished_at_ms = Some(self.time_ms);
+            }
+            self.topics.push(Topic::Operation(operation.operation_id));
+        }
+        self.topics.push(Topic::Move(status.move_id));
+        self.history.push_move(status);
+    }
+}
+
+pub(crate) fn count_failure(operation: &mut Operation, service: &str, reason: Option<&str>) {
+    operation.failed_count += 1;
+    if operation.failures.len() < MAX_LISTED_FAILURES {
+        let reason = reason.unwrap_or_default().to_owned();
+        operation.failures.push(MoveFailure { service: service.to_owned(), reason });
+    }
+}
+
+pub(crate) fn not_found_error(kind: &str, name: impl std::fmt::Display) -> ApiError {
+    ApiError::new(ErrorCode::NotFound, format!("{kind} {name} does not exist"))
+}
+
+/// Random draws that depend only on the ChaCha12 key stream, so that replicas built with
+/// different versions of `rand` agree.
+pub(crate) struct Random(ChaCha12Rng);
+
+impl Random {
+    pub fn from_seed(seed: [u8; 32]) -> Self {
+        Self(ChaCha12Rng::from_seed(seed))
+    }
+
+    pub fn draw_id(&mut self) -> u128 {
+        u128::from(self.0.next_u64()) << 64 | u128::from(self.0.next_u64())
+    }
+
+    /// Returns 0 if `bound` is 0.
+    pub fn draw_below(&mut self, bound: u64) -> u64 {
+        self.0.next_u64() % bound.max(1)
+    }
+}
+
+impl Default for Random {
+    fn default() -> Self {
+        Self::from_seed([0; 32])
+    }
+}

@@ -1,0 +1,162 @@
+//! The views of gateways, agents and instances.
+//!
+//! A watcher pulls: each call returns one event that brings it from `since` to the current
+//! version. A slow watcher therefore gets coalesced deltas and needs no queue.
+
+use ipnet::IpNet;
+use splice_api::{
+    AddressPool, AgentInstance, AgentView, ApiError, Directive, ErrorCode, GatewayGroup,
+    GatewayService, GatewayView, InstanceView, WatchEvent,
+};
+use splice_proto::{
+    id::{Epoch, InstanceId, MapVersion},
+    route::GatewayRoster,
+};
+
+use crate::{RouteMap, service::ServiceRecord, state::Group};
+
+impl RouteMap {
+    /// Returns the group of a registered gateway.
+    pub fn get_gateway_group(&self, name: &str) -> Result<&str, ApiError> {
+        self.cluster.get_gateway(name).map(|(group, _)| group)
+    }
+
+    /// Returns a gateway's next event, which is the same for every gateway of its group.
+    pub fn watch_gateway(
+        &self,
+        name: &str,
+        since: Option<MapVersion>,
+    ) -> Result<WatchEvent<GatewayView>, ApiError> {
+        let version = self.check_not_behind(since)?;
+        let group_name = self.get_gateway_group(name)?;
+        let group = self.cluster.get_group(group_name);
+        let mut view = GatewayView::default();
+        let Some(changes) =
+            since.and_then(|since| self.group_changes.get_changes(group_name, since))
+        else {
+            view.group = Some(self.describe_group(group));
+            view.services = (self.services.values())
+                .filter(|service| !service.is_deleted && service.spec.group_name() == group_name)
+                .map(|service| describe_gateway_service(service))
+                .collect();
+            return Ok(WatchEvent::Snapshot { version, view });
+        };
+        view.group = (Some(group.settings_version) > since).then(|| self.describe_group(group));
+        for service_id in changes {
+            match self.services.get(&service_id).filter(|service| !service.is_deleted) {
+                Some(service) => view.services.push(describe_gateway_service(service)),
+                None => view.removed_services.push(service_id),
+            }
+        }
+        Ok(build_delta(version, view))
+    }
+
+    /// Returns the next event of the agent of `host`.
+    pub fn watch_agent(
+        &self,
+        host: &str,
+        since: Option<MapVersion>,
+    ) -> Result<WatchEvent<AgentView>, ApiError> {
+        let version = self.check_not_behind(since)?;
+        self.cluster.get_host(host)?;
+        Ok(match since.and_then(|since| self.host_changes.get_changes(host, since)) {
+            Some(changes) => build_delta(version, self.build_agent_view(&changes)),
+            None => {
+                let instances = self.index.host_instances.get(host).into_iter().flatten();
+                WatchEvent::Snapshot { version, view: self.build_agent_view(instances) }
+            }
+        })
+    }
+
+    /// Returns an instance's next event. An instance that the map does not list must stop.
+    pub fn watch_instance(
+        &self,
+        instance_id: InstanceId,
+        since: Option<MapVersion>,
+    ) -> Result<WatchEvent<InstanceView>, ApiError> {
+        let version = self.check_not_behind(since)?;
+        let Some((service, instance)) = self.find_instance(instance_id) else {
+            let view = InstanceView {
+                route: None,
+                roster: GatewayRoster::default(),
+                directive: Directive::Stop,
+                activity_query: None,
+                propagated_epoch: Epoch::default(),
+                should_send_heartbeats: false,
+            };
+            return Ok(WatchEvent::Snapshot { version, view });
+        };
+        let group = self.cluster.get_group(service.spec.group_name());
+        if since >= Some(service.view_version.max(group.roster_version)) {
+            return Ok(WatchEvent::Keepalive { version });
+        }
+        let query = service.recovery.query.filter(|query| query.instance_id == instance_id);
+        let view = InstanceView {
+            route: Some(service.route.clone()),
+            roster: group.to_roster(),
+            directive: instance.directive,
+            activity_query: query.map(|query| query.version),
+            propagated_epoch: service.propagated_epoch,
+            should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
+        };
+        Ok(WatchEvent::Snapshot { version, view })
+    }
+
+    /// Returns the current version, unless the watcher has seen a later one.
+    fn check_not_behind(&self, since: Option<MapVersion>) -> Result<MapVersion, ApiError> {
+        let version = self.version();
+        match since {
+            Some(since) if since > version => Err(ApiError::new(
+                ErrorCode::Unavailable,
+                format!("this node has map version {version}, below the watcher's {since}"),
+            )),
+            _ => Ok(version),
+        }
+    }
+
+    fn describe_group(&self, group: &Group) -> GatewayGroup {
+        let networks = self.cluster.pools.keys().flat_map(AddressPool::to_networks).collect();
+        GatewayGroup {
+            peers: group.iter_registered().map(|gateway| gateway.peer.clone()).collect(),
+            private_networks: IpNet::aggregate(&networks),
+            quic_secret: self.cluster.quic_secret.expect("the first proposal draws the secret"),
+        }
+    }
+
+    fn build_agent_view<'a>(&self, ids: impl IntoIterator<Item = &'a InstanceId>) -> AgentView {
+        let mut view = AgentView::default();
+        for &instance_id in ids {
+            match self.find_instance(instance_id) {
+                Some((service, instance)) => view.instances.push(AgentInstance {
+                    instance_id,
+                    service_id: service.id(),
+                    service_name: service.spec.name.clone(),
+                    command: service.spec.command.clone(),
+                    environment: service.spec.environment.clone(),
+                    addresses: instance.addresses.clone(),
+                    directive: instance.directive,
+                    pid: instance.pid,
+                }),
+                None => view.removed_instances.push(instance_id),
+            }
+        }
+        view
+    }
+}
+
+fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
+    GatewayService {
+        name: service.spec.name.clone(),
+        listen: service.spec.listen.clone(),
+        route: service.route.clone(),
+        is_holder_suspected: service.suspected_version.is_some(),
+    }
+}
+
+fn build_delta<View: Default + PartialEq>(version: MapVersion, view: View) -> WatchEvent<View> {
+    if view == View::default() {
+        WatchEvent::Keepalive { version }
+    } else {
+        WatchEvent::Delta { version, view }
+    }
+}
