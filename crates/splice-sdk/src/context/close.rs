@@ -1,0 +1,172 @@
+//! Ending streams and connections.
+
+use splice_proto::frame::AbortReason;
+
+use super::{
+    Context,
+    table::{Framing, InputState, Leg, Notification},
+};
+use crate::{CloseReason, ConnectionId, StreamId, websocket::frame::encode_close};
+
+impl Context {
+    /// Ends the output of `stream` after its backlog; on a WebSocket, with a Close frame. Input
+    /// arrives until the client ends its side too.
+    pub fn finish(&mut self, stream: StreamId) {
+        self.finish_output(stream, None);
+        self.close_if_ended(stream);
+    }
+
+    /// Like [`finish`](Self::finish), but discards further input instead of waiting for its end.
+    pub fn close(&mut self, stream: StreamId) {
+        self.close_cleanly(stream, None, CloseReason::Finished);
+    }
+
+    /// Like [`close`](Self::close), with the status `code` and `reason` of the Close frame.
+    pub fn close_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
+        self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
+    }
+
+    /// Aborts `stream` and drops its backlog. The client sees a TCP reset, or the QUIC error `code`.
+    pub fn reset(&mut self, stream: StreamId, code: u64) {
+        self.assert_active();
+        self.abort_stream(stream, AbortReason::Service(code));
+    }
+
+    /// Closes `connection` cleanly once all of its streams have ended.
+    pub fn finish_connection(&mut self, connection: ConnectionId) {
+        if let Some((state, tunnel)) = self.find_connection(connection) {
+            tunnel.finish_stream(state.leg.stream);
+        }
+    }
+
+    /// Closes `connection` at once with the QUIC error `code`. Undelivered output is lost.
+    pub fn close_connection(&mut self, connection: ConnectionId, code: u64) {
+        self.assert_active();
+        self.abort_connection(connection, AbortReason::Service(code));
+    }
+
+    /// Aborts every stream and connection.
+    pub(crate) fn abort_all(&mut self, reason: AbortReason) {
+        let connections = self.table.connections.keys().map(|connection| connection.0);
+        let ids: Vec<_> = connections.chain(self.table.streams.keys().map(|id| id.0)).collect();
+        for id in ids {
+            self.abort_by_number(id, reason);
+        }
+    }
+
+    /// Aborts the stream or connection with the number `id`.
+    pub(crate) fn abort_by_number(&mut self, id: u64, reason: AbortReason) {
+        self.abort_stream(StreamId(id), reason);
+        self.abort_connection(ConnectionId(id), reason);
+    }
+
+    pub(super) fn abort_stream(&mut self, stream: StreamId, reason: AbortReason) {
+        if let Some((state, tunnel)) = self.table.find_stream(&mut self.holder, stream)
+            && tunnel.backlog_size(state.leg.stream) > 0
+        {
+            // Removal alone would deliver the backlog of a stream that has finished.
+            tunnel.abort_stream(state.leg.stream, reason);
+        }
+        self.remove_stream(stream, reason, reason.into());
+    }
+
+    pub(super) fn close_if_ended(&mut self, stream: StreamId) {
+        if let Some(state) = self.table.streams.get(&stream)
+            && !state.is_sending
+            && state.input_state == InputState::Ended
+        {
+            let reason = state.stop_code.map_or(CloseReason::Finished, CloseReason::ClientReset);
+            self.close_cleanly(stream, None, reason);
+        }
+    }
+
+    /// Removes `stream` so that the client still gets all output, and then a clean end.
+    pub(super) fn close_cleanly(
+        &mut self,
+        stream: StreamId,
+        websocket_status: Option<(u16, &str)>,
+        reason: CloseReason,
+    ) {
+        self.finish_output(stream, websocket_status);
+        if let Some((state, tunnel)) = self.find_stream(stream) {
+            tunnel.finish_stream(state.leg.stream);
+            tunnel.stop_receiving(state.leg.stream, 0);
+            self.remove_stream(stream, AbortReason::Service(0), reason);
+        }
+    }
+
+    /// Removes `connection`. Its remaining streams fail with `abort_reason`.
+    pub(super) fn remove_connection(
+        &mut self,
+        connection: ConnectionId,
+        abort_reason: AbortReason,
+        reason: CloseReason,
+    ) {
+        let Some(state) = self.table.connections.remove(&connection) else { return };
+        self.remove_leg(state.leg, abort_reason);
+        for stream in state.streams {
+            self.abort_stream(stream, abort_reason);
+        }
+        self.table.notifications.push_back(Notification::ConnectionClosed(connection, reason));
+    }
+
+    fn abort_connection(&mut self, connection: ConnectionId, reason: AbortReason) {
+        self.remove_connection(connection, reason, reason.into());
+    }
+
+    /// A WebSocket's FIN waits for the removal of the stream, because many clients stop sending
+    /// as soon as they see it.
+    fn finish_output(&mut self, stream: StreamId, websocket_status: Option<(u16, &str)>) {
+        let Some((state, tunnel)) = self.find_stream(stream) else { return };
+        if !std::mem::take(&mut state.is_sending) {
+            return;
+        }
+        if let Framing::WebSocket { close_code, .. } = state.framing {
+            let (code, reason) = websocket_status.unwrap_or((close_code, ""));
+            let mut frame = Vec::new();
+            encode_close(code, reason, &mut frame);
+            // An overflow resets the stream at the gateway.
+            let _ = tunnel.send_data(state.leg.stream, &frame);
+        } else {
+            tunnel.finish_stream(state.leg.stream);
+        }
+    }
+
+    /// The gateway gets `abort_reason` if a direction is still open. The service gets `reason`.
+    fn remove_stream(&mut self, stream: StreamId, abort_reason: AbortReason, reason: CloseReason) {
+        let Some(mut state) = self.table.remove_stream(stream) else { return };
+        self.remove_leg(state.leg, abort_reason);
+        self.request_bytes -= state.framing.request_bytes();
+        if let Framing::WebSocket { decoder, .. } = &mut state.framing {
+            decoder.clear(&mut self.reassembly_pool);
+        }
+        if !matches!(state.framing, Framing::Handshake(_)) {
+            self.table.notifications.push_back(Notification::StreamClosed(stream, reason));
+        }
+    }
+
+    fn remove_leg(&mut self, leg: Leg, abort_reason: AbortReason) {
+        if let Some(tunnel) = self.holder.tunnel_mut(leg.tunnel) {
+            tunnel.remove_stream(leg.stream, abort_reason);
+        }
+    }
+}
+
+impl From<AbortReason> for CloseReason {
+    fn from(reason: AbortReason) -> Self {
+        match reason {
+            AbortReason::Client(code) => Self::ClientReset(code),
+            AbortReason::ClientTimeout => Self::ClientReset(0),
+            AbortReason::Service(_) | AbortReason::Takeover | AbortReason::ServiceDeleted => {
+                Self::ServiceReset
+            }
+            AbortReason::ClientProtocol => Self::ProtocolError,
+            AbortReason::BacklogOverflow | AbortReason::BudgetExhausted => Self::BacklogOverflow,
+            AbortReason::OffsetMismatch => Self::OffsetMismatch,
+            AbortReason::LinkProtocol
+            | AbortReason::UnknownTunnel
+            | AbortReason::GatewayLost
+            | AbortReason::GatewayShutdown => Self::GatewayLost,
+        }
+    }
+}

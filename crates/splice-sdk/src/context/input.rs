@@ -1,0 +1,207 @@
+//! Delivers a stream's bytes to the service: as they are, as an HTTP request, or as messages.
+
+use std::mem;
+
+use bytes::Buf;
+use splice_proto::frame::MAX_PAYLOAD_SIZE;
+
+use super::{
+    Context,
+    table::{Framing, InputState},
+};
+use crate::{
+    HttpRequest, HttpResponse, Message, Service, StreamId,
+    websocket::{
+        decoder::Decoded,
+        frame::{FrameError, Opcode, encode_frame, parse_close_code, parse_text},
+    },
+};
+
+impl Context {
+    #[inline]
+    pub(super) fn receive_data(
+        &mut self,
+        service: &mut impl Service,
+        stream: StreamId,
+        mut data: &[u8],
+    ) {
+        self.deliver_input(service, stream, &mut data);
+        if !data.is_empty()
+            && let Some(state) = self.table.streams.get_mut(&stream)
+        {
+            state.unread_input.get_or_insert_default().extend_from_slice(data);
+        }
+    }
+
+    /// Delivers as much of the unread input as the service takes, and then the end of the stream.
+    pub(super) fn deliver_unread_input(&mut self, service: &mut impl Service, stream: StreamId) {
+        let Some(state) = self.table.streams.get_mut(&stream) else { return };
+        let mut unread_input = state.unread_input.take();
+        if let Some(buffer) = &mut unread_input {
+            let mut rest = &buffer[..];
+            self.deliver_input(service, stream, &mut rest);
+            let consumed_bytes = buffer.len() - rest.len();
+            buffer.advance(consumed_bytes);
+        }
+        let Some(state) = self.table.streams.get_mut(&stream) else { return };
+        state.unread_input = unread_input.filter(|buffer| !buffer.is_empty());
+        if state.input_state != InputState::Finishing
+            || state.is_paused
+            || state.unread_input.is_some()
+        {
+            return;
+        }
+        match &state.framing {
+            Framing::Handshake(_) => self.close(stream),
+            Framing::WebSocket { decoder, .. } if !decoder.is_idle() => {
+                self.fail_websocket(stream, FrameError::Protocol("stream ended inside a message"));
+            }
+            _ => self.deliver_finish(service, stream),
+        }
+    }
+
+    /// Advances `input` until it is empty, or the stream is closed, paused or short of memory.
+    #[inline]
+    fn deliver_input(&mut self, service: &mut impl Service, stream: StreamId, input: &mut &[u8]) {
+        while !input.is_empty()
+            && let Some((state, tunnel)) = self.table.find_stream(&mut self.holder, stream)
+            && !state.is_paused
+            && state.unread_input.is_none()
+        {
+            let input_bytes = input.len();
+            match &mut state.framing {
+                _ if state.input_state == InputState::Ended => {
+                    state.consume_input(tunnel, mem::take(input).len());
+                }
+                Framing::Bytes => {
+                    let data;
+                    (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_SIZE));
+                    state.consume_input(tunnel, data.len());
+                    service.handle_data(self, stream, data);
+                }
+                Framing::Handshake(prefix) => {
+                    let prefix = mem::take(prefix);
+                    self.read_request(service, stream, prefix, input);
+                }
+                Framing::WebSocket { decoder, .. } => {
+                    let decoded =
+                        decoder.decode(input, &mut self.payload_buffer, &mut self.reassembly_pool);
+                    state.is_overdue &= !decoder.is_idle();
+                    state.consume_input(tunnel, input_bytes - input.len());
+                    match decoded {
+                        Ok(Decoded::Complete(opcode)) => {
+                            self.deliver_frame(service, stream, opcode)
+                        }
+                        Ok(Decoded::NeedsInput) => {}
+                        Ok(Decoded::NeedsSpace) => {
+                            self.table.space_waiters.insert(stream);
+                            return;
+                        }
+                        Err(error) => self.fail_websocket(stream, error),
+                    }
+                }
+            }
+        }
+    }
+
+    fn deliver_finish(&mut self, service: &mut impl Service, stream: StreamId) {
+        if let Some(state) = self.table.streams.get_mut(&stream) {
+            state.input_state = InputState::Ended;
+            service.handle_finish(self, stream);
+            self.close_if_ended(stream);
+        }
+    }
+
+    /// Continues the HTTP request that began with `head`, and answers it once it is complete.
+    fn read_request(
+        &mut self,
+        service: &mut impl Service,
+        stream: StreamId,
+        mut head: Vec<u8>,
+        input: &mut &[u8],
+    ) {
+        let prefix_bytes = head.len();
+        self.request_bytes -= prefix_bytes;
+        head.extend_from_slice(input);
+        let response = match HttpRequest::parse(&head) {
+            Ok(Some((request, request_bytes))) => {
+                self.skip_input(stream, input, request_bytes.saturating_sub(prefix_bytes));
+                service.handle_request(self, stream, &request).encode(Some(&request))
+            }
+            Ok(None) if self.request_bytes + head.len() <= self.request_limit_bytes => {
+                self.skip_input(stream, input, input.len());
+                self.request_bytes += head.len();
+                self.set_framing(stream, Framing::Handshake(head));
+                return;
+            }
+            Ok(None) => HttpResponse::error(503, "too many incomplete requests").encode(None),
+            Err(refusal) => refusal.encode(None),
+        };
+        self.send_raw(stream, &response.bytes);
+        if !response.is_upgrade {
+            self.close(stream);
+        } else if self.set_framing(stream, Framing::websocket()) {
+            service.handle_open(self, stream);
+        }
+    }
+
+    fn skip_input(&mut self, stream: StreamId, input: &mut &[u8], byte_count: usize) {
+        *input = &input[byte_count..];
+        if let Some((state, tunnel)) = self.find_stream(stream) {
+            state.consume_input(tunnel, byte_count);
+        }
+    }
+
+    /// Returns `false` if the stream is closed.
+    fn set_framing(&mut self, stream: StreamId, framing: Framing) -> bool {
+        self.table.streams.get_mut(&stream).map(|state| state.framing = framing).is_some()
+    }
+
+    #[inline]
+    fn deliver_frame(&mut self, service: &mut impl Service, stream: StreamId, opcode: Opcode) {
+        let payload = mem::take(&mut self.payload_buffer);
+        if let Err(error) = self.deliver_payload(service, stream, opcode, &payload) {
+            self.fail_websocket(stream, error);
+        }
+        self.payload_buffer = payload;
+    }
+
+    #[inline]
+    fn deliver_payload(
+        &mut self,
+        service: &mut impl Service,
+        stream: StreamId,
+        opcode: Opcode,
+        payload: &[u8],
+    ) -> Result<(), FrameError> {
+        match opcode {
+            Opcode::Binary => service.handle_message(self, stream, Message::Binary(payload)),
+            Opcode::Text => {
+                service.handle_message(self, stream, Message::Text(parse_text(payload)?))
+            }
+            Opcode::Ping => {
+                let mut pong = Vec::new();
+                encode_frame(Opcode::Pong, payload, &mut pong);
+                self.send_raw(stream, &pong);
+            }
+            Opcode::Close => {
+                let code = parse_close_code(payload)?;
+                if let Some(state) = self.table.streams.get_mut(&stream)
+                    && let Framing::WebSocket { decoder, close_code } = &mut state.framing
+                {
+                    *close_code = code;
+                    decoder.clear(&mut self.reassembly_pool);
+                }
+                self.deliver_finish(service, stream);
+            }
+            Opcode::Pong | Opcode::Continuation => {}
+        }
+        Ok(())
+    }
+
+    fn fail_websocket(&mut self, stream: StreamId, error: FrameError) {
+        tracing::debug!(%stream, %error, "closing WebSocket");
+        let status = (error.close_code(), &*error.to_string());
+        self.close_cleanly(stream, Some(status), error.close_reason());
+    }
+}

@@ -1,0 +1,242 @@
+//! The sans-I/O half of the SDK: it turns tunnel events into [`Service`](crate::Service) calls,
+//! and the service's calls into tunnel frames.
+
+mod checkpoint;
+mod close;
+mod dispatch;
+mod input;
+mod output;
+mod table;
+
+use std::{
+    io,
+    os::fd::{AsRawFd, BorrowedFd},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use mio::{Interest, Registry, unix::SourceFd};
+use splice_api::Launch;
+use splice_proto::{holder::Holder, tunnel::Tunnel};
+use table::{Notification, StreamState, StreamTable};
+
+use crate::{
+    Activation, ClientInfo, ConnectionId, Error, InstanceInfo, Offsets, Options, StreamId,
+    StreamInfo,
+    runtime::token::EventSource,
+    timers::Timers,
+    transfer::{
+        parts::{PartCopier, push_part},
+        record::RecordWriter,
+    },
+    websocket::decoder::ReassemblyPool,
+};
+
+const LONG_TURN_DURATION: Duration = Duration::from_millis(100);
+
+/// A service's access to its clients, its timers and the move in progress.
+///
+/// A call that names a closed stream or connection does nothing.
+///
+/// # Panics
+/// Calls that change a stream, a connection or a timer panic unless [`is_active`](Self::is_active)
+/// is true. It always is in the handlers of client events and timers.
+pub struct Context {
+    /// The tunnels know each stream by the number of its `StreamId` or `ConnectionId`.
+    pub(crate) holder: Holder<u64>,
+    pub(crate) now: Instant,
+    pub(crate) service_phase: ServicePhase,
+    /// `Some` from the start of a move until its checkpoint is taken.
+    pub(crate) part_copier: Option<PartCopier>,
+    /// Records for the other instance of a move.
+    pub(crate) record_writer: RecordWriter,
+    pub(crate) failure: Option<Error>,
+    pub(crate) options: Options,
+    pub(crate) registry: Registry,
+    instance: InstanceInfo,
+    table: StreamTable,
+    timers: Timers,
+    reassembly_pool: ReassemblyPool,
+    /// Bytes of incomplete HTTP requests, and their limit.
+    request_bytes: usize,
+    request_limit_bytes: usize,
+    next_sweep: Instant,
+    /// Scratch space for one decoded WebSocket message.
+    payload_buffer: Vec<u8>,
+    output_scratch: output::Scratch,
+}
+
+/// What the service was last told. Link input can activate or thaw the holder, and the service
+/// must learn of that before the first event.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum ServicePhase {
+    /// A target that has not restored a checkpoint.
+    Empty,
+    Staged(Activation),
+    Serving,
+    Frozen,
+}
+
+impl Context {
+    /// Describes this instance.
+    pub fn instance(&self) -> &InstanceInfo {
+        &self.instance
+    }
+
+    /// Returns the time at which the current turn of the event loop began.
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    /// Returns whether the instance holds the service and is not frozen for a move.
+    pub fn is_active(&self) -> bool {
+        self.holder.is_running()
+    }
+
+    /// Describes an open stream.
+    pub fn stream_info(&self, stream: StreamId) -> Option<StreamInfo> {
+        self.table.streams.get(&stream).map(|state| state.info)
+    }
+
+    /// Describes an open QUIC or WebTransport connection.
+    pub fn connection_info(&self, connection: ConnectionId) -> Option<ClientInfo> {
+        self.table.connections.get(&connection).map(|state| state.client)
+    }
+
+    /// Returns the byte counts of an open stream.
+    pub fn offsets(&self, stream: StreamId) -> Option<Offsets> {
+        let state = self.table.streams.get(&stream)?;
+        let sent = self.holder.tunnel(state.leg.tunnel)?.offsets(state.leg.stream)?.sent;
+        Some(Offsets { received: state.consumed_offset, sent })
+    }
+
+    /// Delivers no input of `stream` until [`resume_reading`](Self::resume_reading), also after a
+    /// move. Flow control then stops the client.
+    pub fn pause_reading(&mut self, stream: StreamId) {
+        if let Some((state, _)) = self.find_stream(stream) {
+            state.is_paused = true;
+        }
+    }
+
+    /// Continues to deliver the input of `stream`, after the current handler has returned.
+    pub fn resume_reading(&mut self, stream: StreamId) {
+        if self.find_stream(stream).is_some_and(|(state, _)| std::mem::take(&mut state.is_paused)) {
+            self.table.notifications.push_back(Notification::Readable(stream));
+        }
+    }
+
+    /// Calls `handle_timer` once, `delay` after [`now`](Self::now), on whichever instance holds
+    /// the service then. It replaces an earlier timer with the same `key`.
+    pub fn set_timer(&mut self, key: u64, delay: Duration) {
+        self.assert_active();
+        self.timers.set(key, self.now, delay);
+    }
+
+    pub fn cancel_timer(&mut self, key: u64) {
+        self.assert_active();
+        self.timers.cancel(key);
+    }
+
+    /// Reports that a [part](crate::Service::list_parts) was changed, added or removed.
+    #[inline]
+    pub fn mark_dirty(&mut self, part_key: u64) {
+        if let Some(copier) = &mut self.part_copier {
+            copier.mark_dirty(part_key);
+        }
+    }
+
+    /// Sends a part, or its removal, to the target of the move that is being prepared.
+    ///
+    /// It replaces `list_parts` and `snapshot_part` for state that lives outside the event loop.
+    pub fn copy_part(&mut self, key: u64, part: Option<&[u8]>) {
+        if self.part_copier.is_some() {
+            push_part(&mut self.record_writer, key, part);
+        }
+    }
+
+    /// Returns the bytes of [`copy_part`](Self::copy_part) that wait for the network.
+    pub fn copy_backlog_bytes(&self) -> usize {
+        self.record_writer.backlog_bytes()
+    }
+
+    /// Calls `handle_io` with `key` whenever `descriptor` becomes readable or writable
+    /// (edge-triggered), until it is closed.
+    pub fn register_io(&mut self, descriptor: BorrowedFd<'_>, key: u32) -> io::Result<()> {
+        let source = &mut SourceFd(&descriptor.as_raw_fd());
+        let token = EventSource::Service(key).into();
+        self.registry.register(source, token, Interest::READABLE | Interest::WRITABLE)
+    }
+
+    /// Stops the instance after the current turn. [`run`](crate::run) returns `error`.
+    pub fn fail(&mut self, error: impl Into<Error>) {
+        self.failure.get_or_insert(error.into());
+    }
+
+    pub(crate) fn new(launch: &Launch, options: Options, registry: Registry) -> Self {
+        let now = Instant::now();
+        let settings = options.create_settings();
+        let framing_bytes = settings.budget.driver.limit();
+        let Launch { generation, placement, is_move_target, .. } = *launch;
+        let mut holder =
+            Holder::new(Arc::new(settings), generation, placement, is_move_target, now);
+        holder.handle_roster(&launch.roster);
+        Self {
+            holder,
+            now,
+            service_phase: if is_move_target {
+                ServicePhase::Empty
+            } else {
+                ServicePhase::Staged(Activation::Fresh)
+            },
+            part_copier: None,
+            record_writer: RecordWriter::default(),
+            failure: None,
+            registry,
+            instance: InstanceInfo {
+                service_name: launch.service_name.clone(),
+                host: launch.host.clone(),
+                instance_id: placement.instance_id,
+                generation: generation.0,
+                epoch: placement.epoch.0,
+            },
+            table: StreamTable::default(),
+            timers: Timers::default(),
+            reassembly_pool: ReassemblyPool::new(
+                options.message_limit_bytes,
+                framing_bytes / 8 * 7,
+            ),
+            request_bytes: 0,
+            request_limit_bytes: framing_bytes / 8,
+            next_sweep: now + dispatch::SWEEP_INTERVAL,
+            payload_buffer: Vec::new(),
+            output_scratch: output::Scratch::default(),
+            options,
+        }
+    }
+
+    pub(crate) fn set_time(&mut self, now: Instant) {
+        self.now = now;
+        self.holder.handle_time(now);
+    }
+
+    /// Lets the holder notice that the process was paused within this turn. It then discards
+    /// input, because the service may have been taken over.
+    #[inline]
+    pub(crate) fn detect_pause(&mut self, now: Instant) {
+        if now - self.now > LONG_TURN_DURATION {
+            self.set_time(now);
+        }
+    }
+
+    #[inline]
+    fn find_stream(&mut self, stream: StreamId) -> Option<(&mut StreamState, &mut Tunnel<u64>)> {
+        self.assert_active();
+        self.table.find_stream(&mut self.holder, stream)
+    }
+
+    /// A change after the checkpoint would be lost silently, so it is a bug in the service.
+    #[inline]
+    fn assert_active(&self) {
+        assert!(self.is_active(), "Context was changed while the instance is not active");
+    }
+}

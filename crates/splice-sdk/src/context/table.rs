@@ -1,0 +1,175 @@
+//! What the SDK knows about each stream and connection. All of it travels in the checkpoint.
+
+use std::collections::VecDeque;
+
+use bytes::BytesMut;
+use indexmap::IndexSet;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+use splice_proto::{
+    holder::Holder,
+    id::{self, TunnelId},
+    tunnel::Tunnel,
+};
+
+use crate::{
+    ClientInfo, CloseReason, ConnectionId, Direction, StreamId, StreamInfo,
+    websocket::{decoder::Decoder, frame::CLOSE_NORMAL},
+};
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct StreamTable {
+    last_id: u64,
+    pub(super) streams: FxHashMap<StreamId, StreamState>,
+    pub(super) connections: FxHashMap<ConnectionId, ConnectionState>,
+    /// Events that arose inside a handler, or while the service took none.
+    pub(super) notifications: VecDeque<Notification>,
+    /// Streams whose next message waits for reassembly space, oldest first.
+    pub(super) space_waiters: IndexSet<StreamId>,
+}
+
+/// The backend leg of a stream or connection.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Leg {
+    pub(super) tunnel: TunnelId,
+    pub(super) stream: id::StreamId,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct StreamState {
+    pub(super) leg: Leg,
+    pub(super) info: StreamInfo,
+    pub(super) framing: Framing,
+    pub(super) input_state: InputState,
+    /// Input that could not be delivered yet. Its credit is not returned, which bounds it.
+    pub(super) unread_input: Option<Box<BytesMut>>,
+    /// The offset of the first byte of `unread_input`.
+    pub(super) consumed_offset: u64,
+    pub(super) is_paused: bool,
+    pub(super) is_sending: bool,
+    /// The code of the client's QUIC `STOP_SENDING`.
+    pub(super) stop_code: Option<u64>,
+    /// The last sweep found the current request or message incomplete.
+    pub(super) is_overdue: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Framing {
+    Bytes,
+    /// Holds the start of the HTTP request. The service does not know the stream yet.
+    Handshake(Vec<u8>),
+    /// `close_code` is the status of the Close frame that ends the output.
+    WebSocket {
+        decoder: Decoder,
+        close_code: u16,
+    },
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) enum InputState {
+    Open,
+    /// The end of the stream follows `unread_input`.
+    Finishing,
+    /// The service was told of the end. Further bytes are discarded.
+    Ended,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct ConnectionState {
+    pub(super) leg: Leg,
+    pub(super) client: ClientInfo,
+    pub(super) streams: SmallVec<[StreamId; 2]>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(super) enum Notification {
+    Readable(StreamId),
+    StreamClosed(StreamId, CloseReason),
+    ConnectionClosed(ConnectionId, CloseReason),
+}
+
+impl Framing {
+    pub(super) fn websocket() -> Self {
+        Self::WebSocket { decoder: Decoder::default(), close_code: CLOSE_NORMAL }
+    }
+
+    pub(super) fn request_bytes(&self) -> usize {
+        if let Self::Handshake(prefix) = self { prefix.len() } else { 0 }
+    }
+
+    pub(super) fn reassembly_bytes(&self) -> usize {
+        if let Self::WebSocket { decoder, .. } = self { decoder.reserved_bytes() } else { 0 }
+    }
+}
+
+impl StreamState {
+    /// Returns whether the service may send, and if so whether its messages need framing.
+    #[inline]
+    pub(super) fn get_output_framing(&self) -> Option<bool> {
+        match self.framing {
+            Framing::Bytes if self.is_sending => Some(false),
+            Framing::WebSocket { .. } if self.is_sending => Some(true),
+            _ => None,
+        }
+    }
+
+    /// Returns the credit of `byte_count` bytes of input to the gateway.
+    #[inline]
+    pub(super) fn consume_input(&mut self, tunnel: &mut Tunnel<u64>, byte_count: usize) {
+        self.consumed_offset += byte_count as u64;
+        tunnel.consume_input(self.leg.stream, byte_count);
+    }
+}
+
+impl StreamTable {
+    pub(super) fn allocate_id(&mut self) -> u64 {
+        self.last_id += 1;
+        self.last_id
+    }
+
+    pub(super) fn insert_stream(
+        &mut self,
+        id: StreamId,
+        leg: Leg,
+        info: StreamInfo,
+        framing: Framing,
+    ) {
+        if let Some(connection) = info.connection.and_then(|id| self.connections.get_mut(&id)) {
+            connection.streams.push(id);
+        }
+        let is_receiving = info.direction != Direction::SendOnly;
+        let state = StreamState {
+            leg,
+            info,
+            framing,
+            input_state: if is_receiving { InputState::Open } else { InputState::Ended },
+            unread_input: None,
+            consumed_offset: 0,
+            is_paused: false,
+            is_sending: info.direction != Direction::ReceiveOnly,
+            stop_code: None,
+            is_overdue: false,
+        };
+        self.streams.insert(id, state);
+    }
+
+    pub(super) fn remove_stream(&mut self, id: StreamId) -> Option<StreamState> {
+        let state = self.streams.remove(&id)?;
+        if let Some(parent) = state.info.connection.and_then(|id| self.connections.get_mut(&id)) {
+            parent.streams.retain(|stream| *stream != id);
+        }
+        Some(state)
+    }
+
+    #[inline]
+    pub(super) fn find_stream<'a>(
+        &'a mut self,
+        holder: &'a mut Holder<u64>,
+        id: StreamId,
+    ) -> Option<(&'a mut StreamState, &'a mut Tunnel<u64>)> {
+        let state = self.streams.get_mut(&id)?;
+        let tunnel = holder.tunnel_mut(state.leg.tunnel)?;
+        Some((state, tunnel))
+    }
+}

@@ -1,0 +1,57 @@
+//! The settings of an instance.
+
+use std::time::Duration;
+
+use splice_proto::{budget::Budget, settings::Settings};
+
+/// The settings of an instance. Build them as `Options { field, ..Options::default() }`.
+#[derive(Debug, Clone)]
+pub struct Options {
+    /// A stream is reset when more output than this waits for its client.
+    pub backlog_limit_bytes: usize,
+    /// The largest WebSocket message that a client may send.
+    pub message_limit_bytes: usize,
+    /// Bounds the payload that the SDK buffers for all streams together.
+    pub memory_budget_bytes: usize,
+    /// A move is aborted when its pause lasts this long.
+    pub freeze_timeout: Duration,
+    /// How long the holder waits to be moved after SIGTERM before it resets its clients.
+    pub termination_timeout: Duration,
+    /// Delivers `ws` and `wss` connections as plain bytes, the upgrade request included.
+    pub raw_websocket: bool,
+    /// Refuses moves with this reason. A forced move resets every stream and starts the target
+    /// without state. Readdressing is not affected.
+    pub move_refusal: Option<String>,
+    /// Sends one snapshot ahead of the pause, and in the pause only the chunks that changed.
+    ///
+    /// That takes the network's bandwidth out of the pause with no change to the service. It is
+    /// off because the extra snapshot blocks the event loop, and the pause still serializes all
+    /// state. Turn it on for snapshots of several MiB that cannot be split into parts and cross a
+    /// slow network. See `journal/large-state.md`.
+    pub chunk_differences: bool,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            backlog_limit_bytes: (4 << 20) + (64 << 10),
+            message_limit_bytes: 1 << 20,
+            memory_budget_bytes: 1 << 30,
+            freeze_timeout: Duration::from_secs(1),
+            termination_timeout: Duration::from_secs(25),
+            raw_websocket: false,
+            move_refusal: None,
+            chunk_differences: false,
+        }
+    }
+}
+
+impl Options {
+    pub(crate) fn create_settings(&self) -> Settings {
+        Settings {
+            max_backlog: self.backlog_limit_bytes,
+            freeze_timeout: self.freeze_timeout,
+            ..Settings::new(Budget::for_instance(self.memory_budget_bytes))
+        }
+    }
+}

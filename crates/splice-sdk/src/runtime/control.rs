@@ -1,0 +1,142 @@
+//! The thread that talks to the control nodes, so that the event loop never waits for them.
+
+use std::{
+    sync::{Arc, mpsc},
+    thread,
+    time::Duration,
+};
+
+use splice_api::{
+    HEARTBEAT_INTERVAL, InstanceHeartbeat, InstanceReport, InstanceView, WatchEvent, path,
+};
+use splice_client::{ControlClient, Reporter};
+use splice_identity::Credentials;
+use tokio::{
+    signal::unix::{Signal, SignalKind, signal},
+    sync::{oneshot, watch},
+    time::{sleep, timeout},
+};
+
+use super::{
+    RunError,
+    launch::{Admission, obtain_admission},
+};
+
+/// How long a stopping instance tries to deliver its last reports.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) enum ControlEvent {
+    View(Box<InstanceView>),
+    Terminate,
+}
+
+/// The event loop's handle to the control thread. Dropping it ends the thread.
+pub(super) struct Control {
+    pub(super) credentials: Credentials,
+    events: mpsc::Receiver<ControlEvent>,
+    /// Held until the end of the turn, because waking the thread must not lengthen a pause.
+    queued_reports: Vec<InstanceReport>,
+    reporter: Reporter<InstanceReport>,
+    runtime: tokio::runtime::Handle,
+    _stop_sender: oneshot::Sender<()>,
+}
+
+impl Control {
+    /// Waits for the instance's admission, and starts the thread. It wakes `waker` on each event.
+    pub(super) fn start(waker: Arc<mio::Waker>) -> Result<(Self, Admission), RunError> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        let handle = runtime.handle().clone();
+        let _guard = handle.enter();
+        let mut terminate = signal(SignalKind::terminate())?;
+        let admission = runtime.block_on(async {
+            tokio::select! {
+                admission = obtain_admission() => admission,
+                _ = terminate.recv() => Err(RunError::Join("SIGTERM arrived first".into())),
+            }
+        })?;
+        let file = &admission.file;
+        let credentials = Credentials::from_pem(
+            &file.ca_certificate_pem,
+            &file.certificate_chain_pem,
+            &file.private_key_pem,
+        )
+        .map_err(|error| RunError::Launch(format!("invalid instance credentials: {error}")))?;
+        let client = ControlClient::new(file.control_addresses.clone(), &credentials);
+        let reporter = client.spawn_reporter(path::INSTANCE_REPORTS);
+        let (event_sender, events) = mpsc::channel();
+        runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+        runtime.spawn(forward_events(client, terminate, event_sender, waker));
+        let (_stop_sender, stop_receiver) = oneshot::channel();
+        thread::Builder::new()
+            .name("splice-control".into())
+            .spawn(move || runtime.block_on(stop_receiver))?;
+        let (queued_reports, runtime) = (Vec::new(), handle.clone());
+        Ok((
+            Self { credentials, events, queued_reports, reporter, runtime, _stop_sender },
+            admission,
+        ))
+    }
+
+    pub(super) fn poll_event(&self) -> Option<ControlEvent> {
+        self.events.try_recv().ok()
+    }
+
+    pub(super) fn queue_report(&mut self, report: InstanceReport) {
+        self.queued_reports.push(report);
+    }
+
+    pub(super) fn send_reports(&mut self) {
+        for report in self.queued_reports.drain(..) {
+            self.reporter.send_report(report);
+        }
+    }
+
+    /// Waits, for a bounded time, until every report is committed.
+    pub(super) fn flush_reports(&mut self) {
+        self.send_reports();
+        let flush = async { timeout(FLUSH_TIMEOUT, self.reporter.flush()).await };
+        if self.runtime.block_on(flush).is_err() {
+            tracing::warn!("no control node took the last reports within {FLUSH_TIMEOUT:?}");
+        }
+    }
+}
+
+async fn forward_events(
+    client: ControlClient,
+    mut terminate: Signal,
+    sender: mpsc::Sender<ControlEvent>,
+    waker: Arc<mio::Waker>,
+) {
+    let mut views = client.watch::<InstanceView>(path::INSTANCE_WATCH);
+    let (heartbeat_switch, is_enabled) = watch::channel(false);
+    tokio::spawn(send_heartbeats(client, is_enabled));
+    loop {
+        let event = tokio::select! {
+            _ = terminate.recv() => ControlEvent::Terminate,
+            event = views.next_event() => match event {
+                Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
+                    heartbeat_switch.send_replace(view.should_send_heartbeats);
+                    ControlEvent::View(Box::new(view))
+                }
+                Ok(WatchEvent::Keepalive { .. }) => continue,
+                Err(error) => {
+                    tracing::warn!(%error, "control refused the instance's watch");
+                    continue;
+                }
+            },
+        };
+        if sender.send(event).is_err() || waker.wake().is_err() {
+            return;
+        }
+    }
+}
+
+async fn send_heartbeats(client: ControlClient, mut is_enabled: watch::Receiver<bool>) {
+    let client = client.with_timeout(2 * HEARTBEAT_INTERVAL);
+    while is_enabled.wait_for(|&is_enabled| is_enabled).await.is_ok() {
+        let request = client.post(path::INSTANCE_HEARTBEAT).json(&InstanceHeartbeat::default());
+        if let (Err(error), ()) = tokio::join!(request.send::<()>(), sleep(HEARTBEAT_INTERVAL)) {
+            tracing::debug!(%error, "cannot send a heartbeat");
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Obtains the instance's identity: from an agent's launch file, or with a join token.
+
+use std::{
+    env,
+    fmt::Display,
+    fs,
+    net::{SocketAddr, ToSocketAddrs},
+    path::Path,
+    time::Duration,
+};
+
+use mio::net::TcpListener;
+use splice_api::{
+    ErrorCode, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchResponse,
+    path,
+};
+use splice_client::ControlClient;
+use splice_identity::SigningRequest;
+
+use super::{RunError, acceptor::bind_listener};
+
+const JOIN_TOKEN_VARIABLE: &str = "SPLICE_JOIN_TOKEN";
+const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A committed launch, with the listener on its private address.
+pub(super) struct Admission {
+    pub(super) file: LaunchFile,
+    pub(super) listener: TcpListener,
+    pub(super) has_agent: bool,
+}
+
+pub(super) async fn obtain_admission() -> Result<Admission, RunError> {
+    if let Some(path) = env::var_os(LAUNCH_FILE_VARIABLE) {
+        let path = Path::new(&path);
+        let file = read_launch_file(path).map_err(|error| {
+            RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
+        })?;
+        let listener = bind_listener(file.launch.placement.private_address)?;
+        Ok(Admission { file, listener, has_agent: true })
+    } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
+        join_cluster(token.trim().to_owned()).await
+    } else {
+        Err(RunError::Launch(format!(
+            "neither {LAUNCH_FILE_VARIABLE} nor {JOIN_TOKEN_VARIABLE} is set; start this program \
+             with `splice service create NAME --listen URL -- COMMAND`"
+        )))
+    }
+}
+
+fn read_launch_file(path: &Path) -> crate::Result<LaunchFile> {
+    let file: LaunchFile = serde_json::from_slice(&fs::read(path)?)?;
+    match file.format_version {
+        LAUNCH_FILE_VERSION => Ok(file),
+        version => {
+            Err(format!("format_version is {version}, expected {LAUNCH_FILE_VERSION}").into())
+        }
+    }
+}
+
+async fn join_cluster(token: String) -> Result<Admission, RunError> {
+    let control_addresses = parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
+    let ca_certificate_pem =
+        parse_variable("SPLICE_CA_FILE", None, |path| fs::read_to_string(path))?;
+    let listener =
+        bind_listener(parse_variable("SPLICE_PRIVATE_ADDRESS", None, parse_private_address)?)?;
+    let private_address = listener.local_addr()?;
+    let SigningRequest { csr_pem, private_key_pem } =
+        SigningRequest::generate().map_err(|error| RunError::Join(error.into()))?;
+    let host = env::var("SPLICE_HOST").or_else(|_| env::var("HOSTNAME"));
+    let request = JoinRequest {
+        token,
+        csr_pem,
+        private_address,
+        host: host.unwrap_or_else(|_| "unnamed".to_owned()),
+        replace_holder: parse_variable("SPLICE_REPLACE_HOLDER", Some("false"), str::parse)?,
+    };
+    let LaunchResponse { launch, certificate_chain_pem } =
+        wait_for_vacancy(&control_addresses, &ca_certificate_pem, &request)
+            .await
+            .map_err(|error| RunError::Join(error.into()))?;
+    let file = LaunchFile {
+        format_version: LAUNCH_FILE_VERSION,
+        launch,
+        control_addresses,
+        ca_certificate_pem,
+        certificate_chain_pem,
+        private_key_pem,
+    };
+    Ok(Admission { file, listener, has_agent: false })
+}
+
+/// Repeats `request` until the service needs an instance.
+async fn wait_for_vacancy(
+    control_addresses: &[SocketAddr],
+    ca_certificate_pem: &str,
+    request: &JoinRequest,
+) -> Result<LaunchResponse, splice_client::Error> {
+    let client = ControlClient::new_anonymous(control_addresses.to_vec(), ca_certificate_pem)?;
+    loop {
+        match client.post(path::JOIN).json(request).send_until_served().await {
+            Err(error) if error.code() == Some(ErrorCode::NoVacancy) => {
+                tokio::time::sleep(JOIN_RETRY_INTERVAL).await;
+            }
+            result => return result,
+        }
+    }
+}
+
+fn parse_variable<T, E: Display>(
+    name: &str,
+    default: Option<&str>,
+    parse: impl FnOnce(&str) -> Result<T, E>,
+) -> Result<T, RunError> {
+    let value = env::var(name).ok().or(default.map(str::to_owned)).ok_or_else(|| {
+        RunError::Launch(format!("{name} must be set together with {JOIN_TOKEN_VARIABLE}"))
+    })?;
+    parse(&value).map_err(|error| RunError::Launch(format!("invalid {name}={value:?}: {error}")))
+}
+
+fn parse_private_address(text: &str) -> crate::Result<SocketAddr> {
+    let address: SocketAddr = text.parse()?;
+    if address.ip().is_unspecified() {
+        return Err("gateways cannot dial a wildcard address".into());
+    }
+    Ok(address)
+}
+
+fn resolve_addresses(list: &str) -> std::io::Result<Vec<SocketAddr>> {
+    let mut addresses = Vec::new();
+    for address in list.split(',') {
+        addresses.extend(address.trim().to_socket_addrs()?);
+    }
+    Ok(addresses)
+}

@@ -1,0 +1,130 @@
+//! The sockets of the links to gateways.
+
+use std::{io, time::Instant};
+
+use mio::event::Event;
+use rustc_hash::FxHashMap;
+use splice_io::{Read, ReadBuffer, Stream};
+use splice_proto::{holder::Holder, id::LinkId};
+
+use crate::{Context, Service};
+
+/// Bytes read from one link in one turn, and encoded for it at a time.
+const BATCH_BYTES: usize = 64 * 1024;
+
+#[derive(Default)]
+pub(super) struct Links {
+    sockets: FxHashMap<LinkId, LinkSocket>,
+    write_buffer: Vec<u8>,
+}
+
+struct LinkSocket {
+    stream: Stream,
+    /// The start of an incomplete message.
+    partial_input: Vec<u8>,
+    /// Output that the socket did not accept.
+    blocked_output: Vec<u8>,
+}
+
+impl Links {
+    pub(super) fn insert(&mut self, link: LinkId, stream: Stream) {
+        let socket = LinkSocket { stream, partial_input: Vec::new(), blocked_output: Vec::new() };
+        self.sockets.insert(link, socket);
+    }
+
+    pub(super) fn remove(&mut self, link: LinkId) {
+        self.sockets.remove(&link);
+    }
+
+    pub(super) fn handle_event(&mut self, link: LinkId, event: &Event) {
+        if let Some(socket) = self.sockets.get_mut(&link) {
+            socket.stream.handle_event(event);
+        }
+    }
+
+    pub(super) fn has_input(&self) -> bool {
+        self.sockets.values().any(|socket| socket.stream.is_readable())
+    }
+
+    /// Reads one batch from each link and delivers its events.
+    pub(super) fn read_input(
+        &mut self,
+        buffer: &mut ReadBuffer,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) {
+        self.sockets.retain(|&link, socket| {
+            let result = socket.read_input(link, buffer, service, context);
+            keep_link(link, result, &mut context.holder)
+        });
+    }
+
+    /// Writes until each link has no output or a full socket.
+    pub(super) fn write_output(&mut self, holder: &mut Holder<u64>) {
+        self.sockets.retain(|&link, socket| {
+            let result = socket.write_output(link, &mut self.write_buffer, holder);
+            keep_link(link, result, holder)
+        });
+    }
+}
+
+impl LinkSocket {
+    fn read_input(
+        &mut self,
+        link: LinkId,
+        buffer: &mut ReadBuffer,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> io::Result<()> {
+        if !self.stream.is_readable() {
+            return Ok(());
+        }
+        let mut input = match self.stream.read(buffer, BATCH_BYTES)? {
+            Read::Data(input) => input,
+            Read::Blocked => return Ok(()),
+            Read::End => return Err(io::ErrorKind::UnexpectedEof.into()),
+        };
+        let mut joined_input = std::mem::take(&mut self.partial_input);
+        if !joined_input.is_empty() {
+            joined_input.extend_from_slice(input);
+            input = &joined_input;
+        }
+        context.detect_pause(Instant::now());
+        context.dispatch_link_input(service, link, &mut input);
+        self.partial_input = input.to_vec();
+        Ok(())
+    }
+
+    fn write_output(
+        &mut self,
+        link: LinkId,
+        buffer: &mut Vec<u8>,
+        holder: &mut Holder<u64>,
+    ) -> io::Result<()> {
+        while self.stream.is_writable()
+            && self.stream.flush()?
+            && (!self.blocked_output.is_empty() || holder.has_output(link))
+        {
+            buffer.clear();
+            buffer.extend(std::mem::take(&mut self.blocked_output));
+            if buffer.is_empty() {
+                holder.write_output(link, buffer, BATCH_BYTES);
+            }
+            let written_bytes = self.stream.write(buffer)?;
+            self.blocked_output = buffer[written_bytes..].to_vec();
+            if written_bytes == 0 {
+                break;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Reports a failed link to `holder`, and returns whether the link stays.
+fn keep_link(link: LinkId, result: io::Result<()>, holder: &mut Holder<u64>) -> bool {
+    if let Err(error) = &result {
+        tracing::debug!(%link, %error, "link closed");
+        holder.handle_link_closed(link);
+    }
+    result.is_ok()
+}

@@ -1,0 +1,136 @@
+//! The trait that a service implements.
+
+use std::task::Poll;
+
+use crate::{
+    Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Result,
+    StopReason, StreamId,
+};
+
+/// A single-threaded event handler whose state and connections can move to another process.
+///
+/// Handlers never nest, and a move happens between two of them. A handler that blocks delays
+/// every client; run slow work on another thread and return its result by a
+/// [`Mailbox`](crate::Mailbox).
+#[allow(unused_variables)]
+pub trait Service {
+    /// Serializes all state that is not in [parts](Self::list_parts). Clients are stalled
+    /// meanwhile. The move may still be aborted, so the service must remain usable.
+    fn snapshot(&mut self) -> Result<Vec<u8>>;
+
+    /// Loads a [`snapshot`](Self::snapshot) on the target, after all parts. An error aborts the
+    /// move, and the source continues.
+    fn restore(&mut self, snapshot: &[u8]) -> Result;
+
+    /// This instance now holds the service. No client event precedes this one.
+    fn handle_activate(&mut self, context: &mut Context, activation: Activation) {}
+
+    /// This instance will never serve again. It is the last call.
+    fn handle_stop(&mut self, reason: StopReason) {}
+
+    /// Answers the HTTP request that starts a `ws` or `wss` connection. An upgrade is followed by
+    /// [`handle_open`](Self::handle_open); any other response closes the connection.
+    fn handle_request(
+        &mut self,
+        context: &mut Context,
+        stream: StreamId,
+        request: &HttpRequest<'_>,
+    ) -> HttpResponse {
+        HttpResponse::upgrade()
+    }
+
+    /// A client opened `stream`.
+    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {}
+
+    /// The next bytes of a TCP, TLS or QUIC stream arrived.
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {}
+
+    /// A complete WebSocket message arrived.
+    fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message<'_>) {}
+
+    /// The client half-closed `stream`, or sent a WebSocket Close frame. The service may send
+    /// until it calls [`Context::finish`], which the default does at once.
+    fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
+        context.finish(stream);
+    }
+
+    /// `stream` ended. Called once for each open stream, whichever side opened or closed it.
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {}
+
+    /// The [backlog](Context::backlog_bytes) of `stream` drained.
+    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {}
+
+    /// A QUIC or WebTransport client connected.
+    fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {}
+
+    /// `connection` ended. Its streams were closed before.
+    fn handle_connection_close(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        reason: CloseReason,
+    ) {
+    }
+
+    /// A datagram arrived.
+    fn handle_datagram(&mut self, context: &mut Context, connection: ConnectionId, data: &[u8]) {}
+
+    /// The [timer](Context::set_timer) `key` expired.
+    fn handle_timer(&mut self, context: &mut Context, key: u64) {}
+
+    /// Returns the keys of the state that is copied ahead of the pause, while clients are served.
+    ///
+    /// Call [`Context::mark_dirty`] whenever a part is changed, added or removed. Keep each part
+    /// under about 256 KiB, because the event loop waits while one is serialized.
+    fn list_parts(&self) -> Vec<u64> {
+        Vec::new()
+    }
+
+    /// Appends the part `key` to `output`. Returns `false` if the part no longer exists.
+    fn snapshot_part(&mut self, key: u64, output: &mut Vec<u8>) -> Result<bool> {
+        Ok(false)
+    }
+
+    /// Replaces the part `key` on the target, or removes it if `part` is `None`.
+    fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
+        Err(format!("received part {key}, but the service does not implement restore_part").into())
+    }
+
+    /// Runs before the instance reports that it is ready, and may block.
+    ///
+    /// This method and those below serve state that lives outside the event loop. They also run
+    /// while the instance is not [active](Context::is_active).
+    fn handle_start(&mut self, context: &mut Context) -> Result {
+        Ok(())
+    }
+
+    /// The descriptor [registered](Context::register_io) as `key` became readable or writable.
+    fn handle_io(&mut self, context: &mut Context, key: u32) {}
+
+    /// The event loop is about to sleep. Flush batched writes here.
+    fn handle_turn_end(&mut self, context: &mut Context) {}
+
+    /// A move began. [`Context::copy_part`] works from now on.
+    fn handle_prepare(&mut self, context: &mut Context) {}
+
+    /// Polled on each turn of the event loop until the service has copied enough ahead.
+    fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// Polled on each turn from the start of the pause until the service has finished its work in
+    /// progress. Events are queued meanwhile, and travel in the checkpoint; the service may still
+    /// send. [`snapshot`](Self::snapshot) follows at once.
+    fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// Polled on the target before it reads more parts, and after [`restore`](Self::restore),
+    /// until the service has applied everything that it was given.
+    fn poll_restore(&mut self, context: &mut Context) -> Poll<Result> {
+        Poll::Ready(Ok(()))
+    }
+
+    /// The move that [`handle_prepare`](Self::handle_prepare) announced was aborted.
+    fn handle_abort(&mut self, context: &mut Context) {}
+}

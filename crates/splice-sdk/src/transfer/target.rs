@@ -1,0 +1,150 @@
+//! The target's steps of a state transfer: receive, restore, stage.
+
+use splice_io::ReadBuffer;
+use splice_proto::id::Epoch;
+
+use super::{
+    Channel,
+    difference::apply_difference,
+    record::{FORMAT_VERSION, Kind, MAX_PAYLOAD_BYTES, Record},
+};
+use crate::{Activation, Context, Result, Service, context::ServicePhase};
+
+#[derive(Default)]
+pub(crate) struct Target {
+    step: Step,
+    base_snapshot: Vec<u8>,
+    /// `Synced` is due once the service has applied the parts so far.
+    is_sync_pending: bool,
+    is_service_busy: bool,
+}
+
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
+enum Step {
+    #[default]
+    AwaitingHello,
+    AwaitingTunnels,
+    AwaitingStreams,
+    AwaitingSnapshot,
+    Restoring(Activation),
+    Staged,
+    /// The source has been told, and further records are ignored.
+    Failed,
+}
+
+impl Target {
+    pub(crate) fn has_work(&self, channel: &Channel) -> bool {
+        !self.is_service_busy && channel.is_readable()
+    }
+
+    /// Applies one read's records, unless the service is still busy with earlier ones, and answers.
+    pub(crate) fn advance(
+        &mut self,
+        channel: &mut Channel,
+        buffer: &mut ReadBuffer,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result {
+        if !self.is_service_busy {
+            let result =
+                channel.read_records(buffer, |record| self.apply_record(record, service, context));
+            self.check_result(result, context)?;
+        }
+        let result = self.poll_service(service, context);
+        self.check_result(result, context)?;
+        channel.write_records(&mut context.record_writer)
+    }
+
+    /// Answers `Synced` or `Staged` once the service has applied what it was given.
+    fn poll_service(&mut self, service: &mut impl Service, context: &mut Context) -> Result {
+        self.is_service_busy = false;
+        if matches!(self.step, Step::Staged | Step::Failed) {
+            return Ok(());
+        }
+        if service.poll_restore(context)?.is_pending() {
+            self.is_service_busy = true;
+        } else if let Step::Restoring(activation) = self.step {
+            self.step = Step::Staged;
+            context.service_phase = ServicePhase::Staged(activation);
+            context.record_writer.push(Kind::Staged, 0, &[]);
+        } else if std::mem::take(&mut self.is_sync_pending) {
+            context.record_writer.push(Kind::Synced, 0, &[]);
+        }
+        Ok(())
+    }
+
+    /// Tells the source of the first failure, which makes it abort. Closing the channel at that
+    /// point could discard the reason. A staged target stays staged: it may have been released.
+    fn check_result(&mut self, result: Result, context: &mut Context) -> Result {
+        match result {
+            Err(error) if !matches!(self.step, Step::Staged | Step::Failed) => {
+                tracing::warn!(%error, "cannot restore the checkpoint");
+                self.step = Step::Failed;
+                context.record_writer.push(Kind::Failed, 0, error.to_string().as_bytes());
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
+    fn apply_record(
+        &mut self,
+        Record { kind, key, payload }: Record<'_>,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result {
+        let epoch = context.holder.placement().epoch;
+        match (kind, self.step) {
+            (_, Step::Failed) => {}
+            (Kind::Hello, Step::AwaitingHello) => {
+                check_hello(key, payload, epoch)?;
+                self.step = Step::AwaitingTunnels;
+            }
+            (Kind::Part | Kind::PartRemoved, Step::AwaitingTunnels | Step::AwaitingSnapshot) => {
+                service.restore_part(key, (kind == Kind::Part).then_some(payload))?;
+            }
+            (Kind::Base, Step::AwaitingTunnels) if self.base_snapshot.len() < MAX_PAYLOAD_BYTES => {
+                self.base_snapshot.extend_from_slice(payload);
+            }
+            (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
+            (Kind::Tunnels, Step::AwaitingTunnels) => {
+                context.holder.restore_checkpoint(payload)?;
+                self.step = Step::AwaitingStreams;
+            }
+            (Kind::Streams, Step::AwaitingStreams) => {
+                context.restore_streams(payload)?;
+                self.step = Step::AwaitingSnapshot;
+            }
+            (Kind::Snapshot, Step::AwaitingSnapshot) => {
+                service.restore(payload)?;
+                self.step = Step::Restoring(Activation::Moved);
+            }
+            (Kind::Difference, Step::AwaitingSnapshot) => {
+                service.restore(&apply_difference(&self.base_snapshot, payload)?)?;
+                self.step = Step::Restoring(Activation::Moved);
+            }
+            (Kind::NoSnapshot, Step::AwaitingSnapshot) => {
+                context.discard_service_events();
+                self.step = Step::Restoring(Activation::Fresh);
+            }
+            (Kind::Release, Step::Staged) => context.holder.handle_release(epoch),
+            (kind, step) => {
+                return Err(
+                    format!("checkpoint record {kind:?} is not valid in step {step:?}").into()
+                );
+            }
+        }
+        Ok(())
+    }
+}
+
+fn check_hello(version: u64, payload: &[u8], epoch: Epoch) -> Result {
+    if version != FORMAT_VERSION {
+        Err(format!("checkpoint format {version} is not supported; expected {FORMAT_VERSION}")
+            .into())
+    } else if payload != epoch.0.to_le_bytes() {
+        Err(format!("the checkpoint is not for epoch {epoch}").into())
+    } else {
+        Ok(())
+    }
+}

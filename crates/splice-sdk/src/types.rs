@@ -1,0 +1,219 @@
+//! The plain data types of the public API.
+
+use std::{fmt, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::InstanceId;
+
+/// An error of service code.
+pub type Error = Box<dyn std::error::Error + Send + Sync>;
+
+/// The result of a fallible [`Service`](crate::Service) method.
+pub type Result<T = (), E = Error> = std::result::Result<T, E>;
+
+/// Identifies a TCP, TLS or WebSocket connection, or one QUIC stream.
+///
+/// It stays the same across moves and is not reused within a generation.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct StreamId(pub u64);
+
+/// Identifies a QUIC or WebTransport connection. It never equals the number of a [`StreamId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ConnectionId(pub u64);
+
+/// The protocol of a client's connection to the gateway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Tcp,
+    Tls,
+    Ws,
+    Wss,
+    Quic,
+    WebTransport,
+}
+
+/// The directions in which a stream carries bytes, from the service's side.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Bidirectional,
+    ReceiveOnly,
+    SendOnly,
+}
+
+/// How a client reached the gateway.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClientInfo {
+    pub protocol: Protocol,
+    /// The client's address when it connected.
+    pub client_address: SocketAddr,
+    /// The address that the client dialled.
+    pub public_address: SocketAddr,
+}
+
+/// The immutable properties of a stream.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StreamInfo {
+    pub client: ClientInfo,
+    /// The QUIC connection that carries the stream, if any.
+    pub connection: Option<ConnectionId>,
+    pub direction: Direction,
+}
+
+/// Byte counts of a stream since it opened, WebSocket handshake and framing included.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offsets {
+    /// Bytes that were delivered to the service or consumed by WebSocket framing.
+    pub received: u64,
+    /// Bytes that were sent, the backlog included.
+    pub sent: u64,
+}
+
+/// A WebSocket message. On other streams both variants are plain bytes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Message<'a> {
+    Text(&'a str),
+    Binary(&'a [u8]),
+}
+
+/// Why a stream or connection ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CloseReason {
+    /// Both directions ended cleanly.
+    Finished,
+    /// The client aborted or vanished. The value is the QUIC error code, or 0.
+    ClientReset(u64),
+    /// The service reset the stream or closed its connection.
+    ServiceReset,
+    /// The output that waited for the client exceeded the backlog limit or the memory budget.
+    BacklogOverflow,
+    /// The client violated the WebSocket protocol.
+    ProtocolError,
+    /// A WebSocket message exceeded [`Options::message_limit_bytes`](crate::Options).
+    MessageTooLarge,
+    /// The gateway and the instance disagreed on a stream offset.
+    OffsetMismatch,
+    /// The client's gateway was removed, or stayed unreachable for the tunnel timeout.
+    GatewayLost,
+}
+
+/// How an instance came to hold its service.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Activation {
+    /// It starts without state or streams.
+    Fresh,
+    /// It continues from the restored state of the previous holder.
+    Moved,
+}
+
+/// Why an instance stops.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum StopReason {
+    /// Another instance continues the service.
+    Moved,
+    /// The service was deleted or taken over, or this is the target of an aborted move.
+    Retired,
+    /// The process was told to terminate and the service could not be moved.
+    Terminated,
+}
+
+/// Describes the running instance.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InstanceInfo {
+    pub service_name: String,
+    pub host: String,
+    pub instance_id: InstanceId,
+    pub generation: u64,
+    /// The epoch of the instance's first placement.
+    pub epoch: u64,
+}
+
+impl Protocol {
+    /// Returns whether the protocol is `ws` or `wss`.
+    pub fn is_websocket(self) -> bool {
+        matches!(self, Self::Ws | Self::Wss)
+    }
+}
+
+impl<'a> Message<'a> {
+    /// Returns the payload.
+    pub fn as_bytes(&self) -> &'a [u8] {
+        match *self {
+            Self::Text(text) => text.as_bytes(),
+            Self::Binary(bytes) => bytes,
+        }
+    }
+}
+
+impl<'a> From<&'a str> for Message<'a> {
+    fn from(text: &'a str) -> Self {
+        Self::Text(text)
+    }
+}
+
+impl<'a> From<&'a String> for Message<'a> {
+    fn from(text: &'a String) -> Self {
+        Self::Text(text)
+    }
+}
+
+impl<'a> From<&'a [u8]> for Message<'a> {
+    fn from(bytes: &'a [u8]) -> Self {
+        Self::Binary(bytes)
+    }
+}
+
+impl<'a, const LENGTH: usize> From<&'a [u8; LENGTH]> for Message<'a> {
+    fn from(bytes: &'a [u8; LENGTH]) -> Self {
+        Self::Binary(bytes)
+    }
+}
+
+impl<'a> From<&'a Vec<u8>> for Message<'a> {
+    fn from(bytes: &'a Vec<u8>) -> Self {
+        Self::Binary(bytes)
+    }
+}
+
+impl CloseReason {
+    /// Returns whether the stream ended without an error.
+    pub fn is_clean(self) -> bool {
+        self == Self::Finished
+    }
+
+    /// Returns the variant's name in snake case, for logs and metric labels.
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Finished => "finished",
+            Self::ClientReset(_) => "client_reset",
+            Self::ServiceReset => "service_reset",
+            Self::BacklogOverflow => "backlog_overflow",
+            Self::ProtocolError => "protocol_error",
+            Self::MessageTooLarge => "message_too_large",
+            Self::OffsetMismatch => "offset_mismatch",
+            Self::GatewayLost => "gateway_lost",
+        }
+    }
+}
+
+impl fmt::Display for CloseReason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.name())
+    }
+}
+
+impl fmt::Display for StreamId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl fmt::Display for ConnectionId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
