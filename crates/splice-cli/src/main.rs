@@ -20,6 +20,9 @@ struct Arguments {
 enum Command {
     /// Run a host agent.
     Agent(splice_agent::command::AgentArguments),
+    /// Run an example service.
+    #[command(subcommand)]
+    Example(splice_examples::command::ExampleArguments),
     /// Print a shell completion script.
     Completions { shell: Shell },
 }
@@ -37,6 +40,7 @@ fn main() -> ExitCode {
 fn run_command(arguments: Arguments) -> anyhow::Result<()> {
     match arguments.command {
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
+        Command::Example(arguments) => splice_examples::command::run_example(arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }

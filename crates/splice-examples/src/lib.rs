@@ -1,0 +1,6 @@
+//! Example services, written on the public SDK alone.
+
+mod chat;
+pub mod command;
+mod ledger;
+mod lines;
