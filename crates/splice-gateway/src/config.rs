@@ -3,12 +3,14 @@
 use std::{
     net::{IpAddr, SocketAddr},
     num::NonZeroUsize,
-    path::PathBuf,
+    path::{Path, PathBuf},
     thread,
 };
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use splice_identity::CredentialFiles;
+use splice_node::NodeConfig;
 
 /// QUIC connection ids carry the worker index in one byte.
 const MAX_WORKER_COUNT: usize = 256;
@@ -17,14 +19,10 @@ const MAX_WORKER_COUNT: usize = 256;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    /// The name in this gateway's cluster certificate.
-    pub name: String,
     /// The gateway serves only the services of this group.
     #[serde(default = "get_default_group")]
     pub group: String,
     pub control_addresses: Vec<SocketAddr>,
-    /// Holds the cluster CA and this gateway's cluster certificate and key.
-    pub credentials_directory: PathBuf,
     /// What `0.0.0.0` and `[::]` mean in a listen URL. A family without an entry uses all of the
     /// machine's addresses.
     #[serde(default)]
@@ -44,6 +42,11 @@ pub struct Config {
     /// Budget for all buffered payload, in MiB.
     #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
+    /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
+    pub link_proxy: Option<SocketAddr>,
+    /// The cluster certificate, which also gives the gateway its name.
+    #[serde(default)]
+    pub credentials: CredentialFiles,
     /// Certificates for TLS and QUIC clients. The first is the fallback for unknown server names.
     #[serde(default)]
     pub certificates: Vec<CertificateFiles>,
@@ -89,8 +92,6 @@ pub struct Timeouts {
     pub linger_ms: u64,
     /// Silence after which a link is dialled again.
     pub link_ms: u64,
-    /// Time without a link after which a tunnel's connections are reset.
-    pub tunnel_ms: u64,
     /// After SIGTERM, how long the gateway still accepts clients while it reports not ready.
     pub shutdown_delay_ms: u64,
     /// After SIGTERM, when the remaining connections are reset.
@@ -99,16 +100,12 @@ pub struct Timeouts {
 
 impl Config {
     /// Returns a configuration with every optional field at its default.
-    pub fn new(
-        name: String,
-        control_addresses: Vec<SocketAddr>,
-        credentials_directory: PathBuf,
-    ) -> Self {
+    pub fn new(control_addresses: Vec<SocketAddr>) -> Self {
         Self {
-            name,
             group: get_default_group(),
             control_addresses,
-            credentials_directory,
+            credentials: CredentialFiles::default(),
+            link_proxy: None,
             public_ips: Vec::new(),
             bind_wildcard: false,
             reuse_port: false,
@@ -140,7 +137,6 @@ impl Config {
             ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
             ("timeouts.linger_ms", timeouts.linger_ms, 1..=HOUR_MS),
             ("timeouts.link_ms", timeouts.link_ms, 100..=HOUR_MS),
-            ("timeouts.tunnel_ms", timeouts.tunnel_ms, timeouts.link_ms..=HOUR_MS),
             (
                 "timeouts.shutdown_ms",
                 timeouts.shutdown_ms,
@@ -156,6 +152,16 @@ impl Config {
     pub fn get_worker_count(&self) -> usize {
         let count_cores = || thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.worker_count.map_or_else(|| count_cores().min(MAX_WORKER_COUNT), NonZeroUsize::get)
+    }
+}
+
+impl NodeConfig for Config {
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.credentials = self.credentials.resolve_paths(directory);
+        for files in &mut self.certificates {
+            files.certificate_file = directory.join(&files.certificate_file);
+            files.key_file = directory.join(&files.key_file);
+        }
     }
 }
 
@@ -177,8 +183,7 @@ impl Default for Timeouts {
             connect_ms: 10_000,
             keepalive_ms: 60_000,
             linger_ms: 60_000,
-            link_ms: 5_000,
-            tunnel_ms: 60_000,
+            link_ms: 6_000,
             shutdown_delay_ms: 0,
             shutdown_ms: 30_000,
         }

@@ -1,0 +1,130 @@
+//! The certificates that clients see, and their live reload.
+
+use std::{
+    fs,
+    path::Path,
+    sync::{Arc, LazyLock},
+};
+
+use anyhow::{Context, Result, ensure};
+use parking_lot::{Mutex, RwLock};
+use rustls::{
+    client::verify_server_name,
+    crypto::{CryptoProvider, aws_lc_rs},
+    pki_types::{CertificateDer, PrivateKeyDer, ServerName, pem::PemObject},
+    server::{ClientHello, ParsedCertificate, ResolvesServerCert},
+    sign::CertifiedKey,
+};
+
+use crate::CertificateFiles;
+
+const MAX_FILE_BYTES: u64 = 1 << 20;
+
+/// The algorithms of client legs.
+pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
+    LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
+
+/// Selects the first certificate that covers the server name, or else the first of all.
+#[derive(Debug)]
+pub(crate) struct Certificates(Vec<Slot>);
+
+#[derive(Debug)]
+struct Slot {
+    files: CertificateFiles,
+    /// The last valid pair.
+    current: RwLock<Certificate>,
+    /// Keeps a persistent failure from being logged at each reload.
+    last_error: Mutex<Option<String>>,
+}
+
+#[derive(Debug)]
+struct Certificate {
+    key: Arc<CertifiedKey>,
+    expiry_timestamp: i64,
+    is_within_validity: bool,
+}
+
+impl Certificates {
+    pub(crate) fn load(pairs: &[CertificateFiles]) -> Result<Self> {
+        let load_slot = |files: &CertificateFiles| {
+            let current = RwLock::new(load_certificate(files)?);
+            Ok(Slot { files: files.clone(), current, last_error: Mutex::default() })
+        };
+        pairs.iter().map(load_slot).collect::<Result<_>>().map(Self)
+    }
+
+    /// Reads every pair again by path, which follows swapped symbolic links whatever their
+    /// timestamps. Returns the number of pairs that are invalid and were therefore not installed.
+    pub(crate) fn reload_files(&self) -> usize {
+        let mut invalid_count = 0;
+        for slot in &self.0 {
+            let error = slot.reload_files().err().map(|error| format!("{error:#}"));
+            let mut last_error = slot.last_error.lock();
+            if error.is_some() && error != *last_error {
+                tracing::error!(error, "keeping the last valid public certificate");
+            }
+            invalid_count += usize::from(error.is_some());
+            *last_error = error;
+        }
+        invalid_count
+    }
+
+    /// Returns the Unix time at which the first certificate expires.
+    pub(crate) fn get_earliest_expiry(&self) -> Option<i64> {
+        self.0.iter().map(|slot| slot.current.read().expiry_timestamp).min()
+    }
+}
+
+impl ResolvesServerCert for Certificates {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let mut keys = self.0.iter().map(|slot| slot.current.read().key.clone());
+        (hello.server_name().filter(|_| self.0.len() > 1))
+            .and_then(|name| ServerName::try_from(name).ok())
+            .and_then(|name| keys.clone().find(|key| covers_name(key, &name)))
+            .or_else(|| keys.next())
+    }
+}
+
+impl Slot {
+    fn reload_files(&self) -> Result<()> {
+        let certificate = load_certificate(&self.files)?;
+        let file = self.files.certificate_file.display();
+        ensure!(certificate.is_within_validity, "{file} is expired or not valid yet");
+        if certificate.key.cert != self.current.read().key.cert {
+            tracing::info!(%file, "reloaded a public certificate");
+            *self.current.write() = certificate;
+        }
+        Ok(())
+    }
+}
+
+fn covers_name(key: &CertifiedKey, name: &ServerName) -> bool {
+    let leaf = key.end_entity_cert().and_then(ParsedCertificate::try_from);
+    leaf.and_then(|leaf| verify_server_name(&leaf, name)).is_ok()
+}
+
+fn load_certificate(files: &CertificateFiles) -> Result<Certificate> {
+    let (chain_pem, key_pem) = (read_file(&files.certificate_file)?, read_file(&files.key_file)?);
+    parse_certificate(&chain_pem, &key_pem).with_context(|| {
+        let (chain_file, key_file) = (files.certificate_file.display(), files.key_file.display());
+        format!("{chain_file} and {key_file} are not a PEM certificate chain and its private key")
+    })
+}
+
+fn parse_certificate(chain_pem: &[u8], key_pem: &[u8]) -> Result<Certificate> {
+    let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<_, _>>()?;
+    let key = CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_slice(key_pem)?, &PROVIDER)?;
+    let validity =
+        x509_parser::parse_x509_certificate(key.end_entity_cert()?)?.1.validity().clone();
+    Ok(Certificate {
+        key: Arc::new(key),
+        expiry_timestamp: validity.not_after.timestamp(),
+        is_within_validity: validity.is_valid(),
+    })
+}
+
+fn read_file(path: &Path) -> Result<Vec<u8>> {
+    let size = fs::metadata(path).map_or(0, |metadata| metadata.len());
+    ensure!(size <= MAX_FILE_BYTES, "{} exceeds {MAX_FILE_BYTES} bytes", path.display());
+    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+}

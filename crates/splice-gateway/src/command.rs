@@ -1,0 +1,30 @@
+//! The `splice gateway` command.
+
+use anyhow::{Result, ensure};
+use splice_identity::{Credentials, Identity};
+use splice_node::{init_logging, load_config};
+
+use crate::{Config, certificates::Certificates, control};
+
+/// The arguments of `splice gateway`.
+pub type GatewayArguments = splice_node::NodeArguments;
+
+/// Runs a gateway until it has shut down after SIGTERM or SIGINT.
+pub fn run_gateway(arguments: GatewayArguments) -> Result<()> {
+    init_logging(arguments.log_format);
+    let config: Config = load_config(&arguments.config)?;
+    config.validate()?;
+    let credentials = Credentials::load(&config.credentials)?;
+    let identity = credentials.identity();
+    ensure!(
+        matches!(identity, Identity::Gateway { .. }),
+        "credentials.certificate_file names {identity}, which is not a gateway"
+    );
+    let certificates = Certificates::load(&config.certificates)?;
+    if arguments.check {
+        println!("{} is valid", arguments.config.display());
+        return Ok(());
+    }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(control::run_control_thread(config, credentials, certificates))
+}

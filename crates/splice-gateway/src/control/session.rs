@@ -1,0 +1,185 @@
+//! The gateway's session with the control plane: registration, watch and heartbeats.
+
+use std::{
+    cell::{Cell, RefCell},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+use splice_api::{
+    Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayView,
+    HEARTBEAT_INTERVAL, WatchEvent, path,
+};
+use splice_client::ControlClient;
+use splice_identity::Identity;
+use splice_node::Readiness;
+use splice_proto::id::Incarnation;
+use tokio::time::{sleep, timeout};
+
+use super::routes::Routes;
+use crate::shared::Shared;
+
+const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
+
+/// How far the process is from its exit.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Lifecycle {
+    Running,
+    /// Not ready, but still accepting while load balancers react.
+    Terminating,
+    Draining,
+}
+
+/// The state of the control thread. No borrow of it spans an `await`.
+pub(super) struct Session {
+    shared: Arc<Shared>,
+    client: ControlClient,
+    readiness: Readiness,
+    routes: RefCell<Routes>,
+    /// The registration under which the current map was read.
+    incarnation: Cell<Option<Incarnation>>,
+    is_drain_requested: Cell<bool>,
+    lifecycle: Cell<Lifecycle>,
+    pub(super) last_event_time: Cell<Instant>,
+}
+
+impl Session {
+    pub(super) fn new(shared: Arc<Shared>, client: ControlClient, readiness: Readiness) -> Self {
+        Self {
+            routes: RefCell::new(Routes::new(shared.clone())),
+            shared,
+            client,
+            readiness,
+            incarnation: Cell::new(None),
+            is_drain_requested: Cell::new(false),
+            lifecycle: Cell::new(Lifecycle::Running),
+            last_event_time: Cell::new(Instant::now()),
+        }
+    }
+
+    pub(super) fn set_lifecycle(&self, lifecycle: Lifecycle) {
+        self.lifecycle.set(lifecycle);
+        self.update_admission();
+    }
+
+    /// Follows the map, and registers again after each removal. Returns only with an error.
+    pub(super) async fn follow_map(&self) -> Result<()> {
+        loop {
+            let registration = GatewayRegistration {
+                group: Some(self.shared.config.group.clone()),
+                forwarding_address: None,
+            };
+            let request = self.client.post(path::GATEWAY_REGISTER).json(&registration);
+            let committed: Committed =
+                request.send_until_served().await.context("cannot register the gateway")?;
+            let incarnation = Incarnation(committed.version.0);
+            tracing::info!(%incarnation, "registered the gateway");
+            self.watch_until_removed(incarnation).await?;
+            tracing::warn!(%incarnation, "the control plane removed the gateway's registration");
+        }
+    }
+
+    /// Sends a heartbeat at each interval, and as soon as the workers have applied an urgent change.
+    pub(super) async fn send_heartbeats(&self) {
+        loop {
+            let Some(heartbeat) = self.build_heartbeat() else {
+                self.shared.version_applied.notified().await;
+                continue;
+            };
+            let request = self.client.post(path::GATEWAY_HEARTBEAT).json(&heartbeat);
+            if let Err(error) = request.timeout(HEARTBEAT_TIMEOUT).send::<()>().await {
+                tracing::debug!(%error, "cannot send a heartbeat");
+            }
+            sleep(MIN_HEARTBEAT_INTERVAL).await;
+            let is_confirmation_due = || {
+                let urgent_version = self.routes.borrow().urgent_version;
+                heartbeat.applied_version < urgent_version.min(self.shared.get_applied_version())
+            };
+            let wait_for_urgent_change = async {
+                while !is_confirmation_due() {
+                    self.shared.version_applied.notified().await;
+                }
+            };
+            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_urgent_change).await;
+        }
+    }
+
+    /// A new watch starts with a linearizable snapshot, so it contains every fencing commit that
+    /// precedes the registration.
+    async fn watch_until_removed(&self, incarnation: Incarnation) -> Result<()> {
+        let mut watch = self.client.watch::<GatewayView>(path::GATEWAY_WATCH);
+        loop {
+            let event = match watch.next_event().await {
+                Ok(event) => event,
+                Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(()),
+                Err(error) => {
+                    tracing::warn!(%error, "the control plane refused the watch");
+                    continue;
+                }
+            };
+            self.last_event_time.set(Instant::now());
+            let version = event.version();
+            let delta = match event {
+                WatchEvent::Snapshot { view, .. } => self.routes.borrow().convert_snapshot(view),
+                WatchEvent::Delta { view, .. } => view,
+                WatchEvent::Keepalive { .. } => GatewayView::default(),
+            };
+            if let Some(group) = &delta.group
+                && !self.apply_group(group, incarnation)?
+            {
+                return Ok(());
+            }
+            self.routes.borrow_mut().apply_delta(delta, version, incarnation);
+            self.incarnation.set(Some(incarnation));
+            self.update_admission();
+        }
+    }
+
+    /// Returns whether `incarnation` is still registered.
+    fn apply_group(&self, group: &GatewayGroup, incarnation: Incarnation) -> Result<bool> {
+        let identity = self.shared.credentials.identity();
+        let is_own_name = |own: &str| matches!(identity, Identity::Gateway { name } if name == own);
+        let Some(peer) = group.peers.iter().find(|peer| is_own_name(&peer.name)) else {
+            return Ok(false);
+        };
+        // Registering again would make the two processes remove each other without end.
+        ensure!(
+            peer.incarnation <= incarnation,
+            "another process registered as gateway {}",
+            peer.name
+        );
+        self.is_drain_requested.set(peer.is_draining);
+        Ok(peer.incarnation == incarnation)
+    }
+
+    fn update_admission(&self) {
+        let (lifecycle, has_map) = (self.lifecycle.get(), self.incarnation.get().is_some());
+        let is_accepting =
+            has_map && !self.is_drain_requested.get() && lifecycle != Lifecycle::Draining;
+        let listeners = &mut self.routes.borrow_mut().listeners;
+        listeners.set_accepting(is_accepting, &self.shared);
+        listeners.reconcile_sockets(&self.shared);
+        match lifecycle {
+            Lifecycle::Running if is_accepting => self.readiness.set_ready(),
+            Lifecycle::Running => self.readiness.set_not_ready("draining"),
+            _ => self.readiness.set_not_ready("shutting down"),
+        }
+    }
+
+    fn build_heartbeat(&self) -> Option<GatewayHeartbeat> {
+        let (shared, routes) = (&self.shared, self.routes.borrow());
+        Some(GatewayHeartbeat {
+            incarnation: self.incarnation.get()?,
+            applied_version: shared.get_applied_version(),
+            connection_count: shared.balancer.count_connections() as u64,
+            link_count: shared.metrics.links.get() as u64,
+            available_link_count: Some(shared.descriptors.count_available() as u64),
+            budget_used_bytes: shared.settings.budget.used() as u64,
+            budget_limit_bytes: shared.settings.budget.limit() as u64,
+            listen_errors: routes.listeners.list_errors(),
+            reachable_suspects: routes.list_reachable_suspects(),
+        })
+    }
+}

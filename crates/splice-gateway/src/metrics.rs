@@ -1,0 +1,99 @@
+//! Prometheus metrics. No label names a service, an instance or an address.
+
+use std::sync::atomic::AtomicU64;
+
+use prometheus_client::{
+    metrics::{
+        counter::Counter,
+        family::Family,
+        gauge::Gauge,
+        histogram::{Histogram, exponential_buckets},
+    },
+    registry::Registry,
+};
+
+/// Counters with one label.
+pub(crate) type LabelledCounter = Family<[(&'static str, &'static str); 1], Counter>;
+
+/// Defines [`Metrics`]. A field's name is the metric's name, and its doc comment the help text.
+macro_rules! define_metrics {
+    (@value) => { Default::default() };
+    (@value $value:expr) => { $value };
+    ($(#[doc = $help:literal] $name:ident: $kind:ty $(= $value:expr)?,)*) => {
+        /// Handles of all metrics.
+        pub(crate) struct Metrics {
+            $(#[doc = $help] pub(crate) $name: $kind,)*
+        }
+
+        impl Default for Metrics {
+            fn default() -> Self {
+                Self { $($name: define_metrics!(@value $($value)?),)* }
+            }
+        }
+
+        impl Metrics {
+            pub(crate) fn build_registry(&self) -> Registry {
+                let mut registry = Registry::with_prefix("splice_gateway");
+                $(registry.register(
+                    stringify!($name),
+                    $help.trim().trim_end_matches('.'),
+                    self.$name.clone(),
+                );)*
+                registry
+            }
+        }
+    };
+}
+
+define_metrics! {
+    /// Client connections that have finished their handshake.
+    connections: Gauge,
+    /// Client connections that were opened to a service, by protocol.
+    opens: LabelledCounter,
+    /// Client connections that ended or were refused, by reason.
+    closes: LabelledCounter,
+    /// Closes that the rate limit kept out of the log.
+    suppressed_close_logs: Counter,
+    /// Client TLS handshakes in progress.
+    handshakes: Gauge,
+    /// Links to instances, including standby links and dials in progress.
+    links: Gauge,
+    /// Dials and links that failed, by reason.
+    link_failures: LabelledCounter,
+    /// Plaintext bytes read from links.
+    link_received_bytes: Counter,
+    /// Plaintext bytes written to links.
+    link_sent_bytes: Counter,
+    /// Batches of frames written to links.
+    link_writes: Counter,
+    /// Moves and readdresses that tunnels followed.
+    moves: Counter,
+    /// The source's freeze plus the time until the target answered, for each tunnel that moved.
+    stall_seconds: Histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 16)),
+    /// Payload bytes that are buffered or promised as credit.
+    budget_used_bytes: Gauge,
+    /// The highest sample of the used budget.
+    budget_peak_bytes: Gauge,
+    /// The payload budget.
+    budget_limit_bytes: Gauge,
+    /// Descriptors that remain, the reserve for links included.
+    available_descriptors: Gauge,
+    /// Time that workers spent outside their wait for events.
+    worker_busy_seconds: Counter<f64, AtomicU64>,
+    /// Services in this gateway's group.
+    services: Gauge,
+    /// Public addresses that could not be bound.
+    listen_errors: Gauge,
+    /// The map version that every worker has applied.
+    map_version: Gauge,
+    /// Time since a control node with a quorum last confirmed the map.
+    map_age_seconds: Gauge<f64, AtomicU64>,
+    /// 1 if the map has not been confirmed for several keepalive intervals.
+    map_stale: Gauge,
+    /// 1 if the gateway accepts no new clients.
+    draining: Gauge,
+    /// Unix time at which the first public certificate expires.
+    public_certificate_expiry_timestamp_seconds: Gauge,
+    /// Public certificate pairs on disk that cannot be used.
+    invalid_public_certificates: Gauge,
+}

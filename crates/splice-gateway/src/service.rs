@@ -1,0 +1,132 @@
+//! What all threads know about a service: its latest route, and the workers that carry it.
+
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
+    time::Instant,
+};
+
+use parking_lot::Mutex;
+use splice_proto::{id::ServiceId, route::Route};
+
+/// A service may use one more worker, and so one more link, for each this many connections.
+const CONNECTIONS_PER_TUNNEL: usize = 256;
+
+/// One service of this gateway's group.
+pub(crate) struct Service {
+    pub(crate) id: ServiceId,
+    pub(crate) name: String,
+    /// `None` once the service is deleted.
+    route: Mutex<Option<Route>>,
+    /// The workers that have carried its connections. Reusing them reuses their links.
+    worker_indexes: Mutex<Vec<usize>>,
+    connection_count: AtomicUsize,
+    /// About when the holder last sent anything, unless its link has failed since.
+    pub(crate) last_holder_input: Mutex<Option<Instant>>,
+}
+
+/// Assigns connections to workers, and counts them.
+pub(crate) struct Balancer {
+    connection_counts: Vec<Arc<AtomicUsize>>,
+}
+
+/// One connection's assignment to a worker. It is counted until this is dropped.
+pub(crate) struct Lease {
+    pub(crate) service: Arc<Service>,
+    pub(crate) worker_index: usize,
+    worker_connection_count: Arc<AtomicUsize>,
+}
+
+impl Service {
+    pub(crate) fn new(name: String, route: Route) -> Self {
+        Self {
+            id: route.service_id,
+            name,
+            route: Mutex::new(Some(route)),
+            worker_indexes: Mutex::default(),
+            connection_count: AtomicUsize::new(0),
+            last_holder_input: Mutex::default(),
+        }
+    }
+
+    /// Returns whether any [`Lease`] of this service exists.
+    pub(crate) fn has_connections(&self) -> bool {
+        self.connection_count.load(Relaxed) > 0
+    }
+
+    pub(crate) fn get_route(&self) -> Option<Route> {
+        self.route.lock().clone()
+    }
+
+    pub(crate) fn set_route(&self, route: Option<Route>) {
+        *self.route.lock() = route;
+    }
+}
+
+impl Balancer {
+    pub(crate) fn new(worker_count: usize) -> Self {
+        Self { connection_counts: (0..worker_count).map(|_| Arc::default()).collect() }
+    }
+
+    pub(crate) fn count_connections(&self) -> usize {
+        self.connection_counts.iter().map(|count| count.load(Relaxed)).sum()
+    }
+
+    /// Selects the least loaded of the workers that `service` may use.
+    pub(crate) fn assign_worker(&self, service: &Arc<Service>) -> Lease {
+        let get_load = |index: &usize| self.connection_counts[*index].load(Relaxed);
+        let tunnel_limit =
+            1 + service.connection_count.fetch_add(1, Relaxed) / CONNECTIONS_PER_TUNNEL;
+        let mut indexes = service.worker_indexes.lock();
+        if indexes.len() < tunnel_limit {
+            let unused = (0..self.connection_counts.len()).filter(|index| !indexes.contains(index));
+            let additional_index = unused.min_by_key(get_load);
+            indexes.extend(additional_index);
+        }
+        let candidates = indexes.iter().copied().take(tunnel_limit);
+        let worker_index = candidates.min_by_key(get_load).expect("worker_count is at least 1");
+        let worker_connection_count = self.connection_counts[worker_index].clone();
+        worker_connection_count.fetch_add(1, Relaxed);
+        Lease { service: service.clone(), worker_index, worker_connection_count }
+    }
+}
+
+impl Drop for Lease {
+    fn drop(&mut self) {
+        self.service.connection_count.fetch_sub(1, Relaxed);
+        self.worker_connection_count.fetch_sub(1, Relaxed);
+    }
+}
+
+#[cfg(test)]
+pub(crate) mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    pub(crate) fn create_service(id: u128) -> Arc<Service> {
+        let route = Route {
+            service_id: ServiceId(id),
+            version: Default::default(),
+            generation: Default::default(),
+            holder: None,
+            pending: None,
+        };
+        Arc::new(Service::new(format!("service-{id}"), route))
+    }
+
+    #[test]
+    fn only_a_large_service_uses_several_workers() {
+        for (connection_count, expected_worker_count) in [(256, 1), (257, 2), (10_000, 4)] {
+            let (balancer, service) = (Balancer::new(4), create_service(1));
+            let leases: Vec<_> =
+                (0..connection_count).map(|_| balancer.assign_worker(&service)).collect();
+            assert_eq!(balancer.count_connections(), connection_count);
+            let indexes: BTreeSet<_> = leases.into_iter().map(|lease| lease.worker_index).collect();
+            assert_eq!(indexes.len(), expected_worker_count);
+            assert_eq!(balancer.count_connections(), 0);
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! Relays between one client's socket and its tunnel stream.
+
+use std::{
+    io::{self, IoSlice},
+    mem,
+};
+
+use splice_io::{Read, ReadBuffer, Stream};
+use splice_proto::{frame::AbortReason, id::StreamId, tunnel::Tunnel};
+
+use super::{
+    NewClient,
+    new_client::Details,
+    output::{Backlog, Chain},
+};
+use crate::{backend::ServiceKey, worker::Leg};
+
+/// The most that one client is read in one turn, so that a busy client cannot starve the others.
+const READ_QUANTUM: usize = 128 << 10;
+const MAX_BACKLOG_SLICE_COUNT: usize = 32;
+
+/// An established client leg.
+pub(super) struct Client {
+    pub(super) stream: Stream,
+    pub(super) service: ServiceKey,
+    /// `None` once the tunnel no longer has the stream.
+    pub(super) stream_id: Option<StreamId>,
+    /// Output from this turn's link input. It follows `backlog`.
+    pub(super) staged: Option<Chain>,
+    backlog: Option<Box<Backlog>>,
+    /// Bytes that `stream` accepted but still holds as ciphertext. Their credit is withheld.
+    unflushed_len: u32,
+    pub(super) input_state: InputState,
+    pub(super) output_state: OutputState,
+    pub(super) has_error_event: bool,
+    pub(super) is_queued: bool,
+    pub(super) details: Box<Details>,
+}
+
+/// The direction from the client to the service.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum InputState {
+    Open,
+    /// The service takes no more input. Unread input would turn the close into a reset.
+    Discarding,
+    Ended,
+}
+
+/// The direction from the service to the client.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum OutputState {
+    Open,
+    /// The FIN follows the buffered output.
+    Finishing,
+    Finished,
+    /// A reset follows the output that the socket accepts at once.
+    Aborted(AbortReason),
+}
+
+impl Client {
+    pub(super) fn new(client: NewClient, service: ServiceKey, stream_id: StreamId) -> Self {
+        Self {
+            stream: client.stream,
+            service,
+            stream_id: Some(stream_id),
+            staged: None,
+            backlog: None,
+            unflushed_len: 0,
+            input_state: InputState::Open,
+            output_state: OutputState::Open,
+            has_error_event: false,
+            is_queued: false,
+            details: client.details,
+        }
+    }
+
+    /// Writes the backlog and `staged`, then reads once.
+    #[inline]
+    pub(super) fn relay_bytes(
+        &mut self,
+        staged: &mut [IoSlice],
+        tunnel: Option<&mut Tunnel<Leg>>,
+        buffer: &mut ReadBuffer,
+    ) -> io::Result<()> {
+        let flushed_len = self.write_output(staged)?;
+        if let Some((tunnel, id)) = tunnel.zip(self.stream_id) {
+            if flushed_len > 0 {
+                tunnel.consume_input(id, flushed_len);
+            }
+            if self.input_state == InputState::Open && self.stream.is_readable() {
+                self.read_input(tunnel, id, buffer)?;
+            }
+        }
+        if self.input_state == InputState::Discarding {
+            match self.stream.read(buffer, READ_QUANTUM)? {
+                Read::Data(_) => self.is_queued = true,
+                Read::Blocked => {}
+                Read::End => self.input_state = InputState::Ended,
+            }
+        }
+        // A client that is not being read learns of a reset or a keepalive timeout only here.
+        if !self.is_queued && mem::take(&mut self.has_error_event) {
+            self.stream.check_error()?;
+        }
+        Ok(())
+    }
+
+    /// Returns the bytes that have not reached the client's kernel.
+    pub(super) fn count_undelivered_bytes(&self) -> usize {
+        let chunks = self.backlog.iter().flat_map(|backlog| backlog.list_chunks());
+        chunks.map(<[u8]>::len).sum::<usize>() + self.stream.get_unacknowledged_len().unwrap_or(0)
+    }
+
+    /// Reads no more than the stream's credit, so a stalled service pauses the client by TCP flow
+    /// control. Sets `is_queued` if more can be read.
+    fn read_input(
+        &mut self,
+        tunnel: &mut Tunnel<Leg>,
+        id: StreamId,
+        buffer: &mut ReadBuffer,
+    ) -> io::Result<()> {
+        let capacity = tunnel.poll_send_capacity(id);
+        match self.stream.read(buffer, capacity.min(READ_QUANTUM))? {
+            Read::Data(data) => {
+                tunnel.send_data(id, data).map_err(io::Error::other)?;
+                self.is_queued = self.stream.is_readable();
+            }
+            Read::Blocked => {}
+            Read::End => {
+                self.input_state = InputState::Ended;
+                tunnel.finish_stream(id);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the number of payload bytes that have left this process.
+    fn write_output(&mut self, mut staged: &mut [IoSlice]) -> io::Result<usize> {
+        let mut accepted_len = self.write_backlog()?;
+        if self.backlog.is_none() && !staged.is_empty() {
+            let written_len = self.stream.write_vectored(staged)?;
+            IoSlice::advance_slices(&mut staged, written_len);
+            accepted_len += written_len;
+        }
+        if !staged.is_empty() {
+            let backlog = self.backlog.get_or_insert_default();
+            staged.iter().for_each(|slice| backlog.push_bytes(slice));
+            // One write takes a limited number of slices, so the socket may still have space.
+            accepted_len += self.write_backlog()?;
+        }
+        self.unflushed_len += accepted_len as u32;
+        if self.output_state == OutputState::Finishing
+            && self.backlog.is_none()
+            && self.stream.finish()?
+        {
+            self.output_state = OutputState::Finished;
+        }
+        Ok(if self.stream.flush()? { mem::take(&mut self.unflushed_len) as usize } else { 0 })
+    }
+
+    fn write_backlog(&mut self) -> io::Result<usize> {
+        let mut accepted_len = 0;
+        while let Some(backlog) = self.backlog.as_mut().filter(|_| self.stream.is_writable()) {
+            let chunks = backlog.list_chunks().take(MAX_BACKLOG_SLICE_COUNT);
+            let written_len =
+                self.stream.write_vectored(&chunks.map(IoSlice::new).collect::<Vec<_>>())?;
+            backlog.remove_prefix(written_len);
+            self.backlog.take_if(|backlog| backlog.is_empty());
+            accepted_len += written_len;
+        }
+        Ok(accepted_len)
+    }
+}

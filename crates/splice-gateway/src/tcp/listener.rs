@@ -1,0 +1,55 @@
+//! Public TCP listening sockets.
+
+use std::{
+    io,
+    net::{Shutdown, SocketAddr},
+    time::Duration,
+};
+
+use mio::net::TcpListener;
+use socket2::{Domain, SockRef, Socket, Type};
+use splice_io::socket::{ClientOptions, configure_client};
+
+use crate::{descriptors::DescriptorPermit, shared::Shared};
+
+/// The kernel lowers it to `net.core.somaxconn`.
+const BACKLOG: i32 = 65_535;
+
+/// A listening socket. The control thread binds it, and one worker accepts from it.
+pub(crate) struct Listener {
+    pub(super) socket: TcpListener,
+    pub(super) address: SocketAddr,
+    _permit: DescriptorPermit,
+}
+
+impl Listener {
+    pub(crate) fn bind(address: SocketAddr, shared: &Shared) -> io::Result<Self> {
+        let config = &shared.config;
+        let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
+        socket.set_reuse_address(true)?;
+        socket.set_reuse_port(config.reuse_port)?;
+        if address.is_ipv6() {
+            socket.set_only_v6(true)?;
+        }
+        if config.bind_wildcard {
+            // Only TPROXY needs this option. It needs CAP_NET_ADMIN, and covers both families.
+            let _ = socket.set_ip_transparent_v4(true);
+        }
+        let options = ClientOptions {
+            receive_buffer_bytes: config.limits.client_socket_buffer_bytes,
+            send_buffer_bytes: config.limits.client_socket_buffer_bytes,
+            keepalive_interval: Duration::from_millis(config.timeouts.keepalive_ms),
+        };
+        configure_client(&socket, &options)?;
+        socket.bind(&address.into())?;
+        socket.listen(BACKLOG)?;
+        let socket = TcpListener::from_std(socket.into());
+        Ok(Self { socket, address, _permit: shared.descriptors.acquire_reserved() })
+    }
+
+    /// Frees the address at once, before the worker has dropped the socket.
+    pub(crate) fn stop_listening(&self) {
+        // It fails only if the socket does not listen.
+        let _ = SockRef::from(&self.socket).shutdown(Shutdown::Read);
+    }
+}
