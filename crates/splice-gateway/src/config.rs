@@ -23,6 +23,9 @@ pub struct Config {
     #[serde(default = "get_default_group")]
     pub group: String,
     pub control_addresses: Vec<SocketAddr>,
+    /// Holds only a lock file, which proves that the last process of this gateway has exited.
+    #[serde(default = "get_default_data_directory")]
+    pub data_directory: PathBuf,
     /// What `0.0.0.0` and `[::]` mean in a listen URL. A family without an entry uses all of the
     /// machine's addresses.
     #[serde(default)]
@@ -106,6 +109,7 @@ impl Config {
             control_addresses,
             credentials: CredentialFiles::default(),
             link_proxy: None,
+            data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
             bind_wildcard: false,
             reuse_port: false,
@@ -157,6 +161,7 @@ impl Config {
 
 impl NodeConfig for Config {
     fn resolve_paths(&mut self, directory: &Path) {
+        self.data_directory = directory.join(&self.data_directory);
         self.credentials = self.credentials.resolve_paths(directory);
         for files in &mut self.certificates {
             files.certificate_file = directory.join(&files.certificate_file);
@@ -192,6 +197,10 @@ impl Default for Timeouts {
 
 fn get_default_group() -> String {
     "default".to_owned()
+}
+
+fn get_default_data_directory() -> PathBuf {
+    "data".into()
 }
 
 fn get_default_buffer_mib() -> usize {

@@ -1,6 +1,7 @@
 //! The control thread: starts the workers, follows the route map, and shuts down.
 
 mod listeners;
+mod process_lock;
 mod routes;
 mod session;
 
@@ -13,6 +14,7 @@ use std::{
 
 use anyhow::Result;
 use mio::Poll;
+use process_lock::ProcessLock;
 use session::{Lifecycle, Session};
 use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
@@ -38,6 +40,7 @@ pub(crate) async fn run_control_thread(
     credentials: Credentials,
     certificates: Certificates,
 ) -> Result<()> {
+    let lock = ProcessLock::acquire(&config.data_directory)?;
     let mut signal = ShutdownSignal::install()?;
     let polls =
         (0..config.get_worker_count()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
@@ -63,7 +66,7 @@ pub(crate) async fn run_control_thread(
 
     let session = Session::new(shared.clone(), client, readiness);
     let result = tokio::select! {
-        result = session.follow_map() => result,
+        result = session.follow_map(lock.id) => result,
         () = session.send_heartbeats() => Ok(()),
         () = sample_gauges(&session, &shared) => Ok(()),
         () = drain_after_signal(&mut signal, &session, &shared) => Ok(()),

@@ -27,8 +27,6 @@ pub(super) struct Routes {
     suspects: HashSet<ServiceId>,
     private_networks: Arc<[IpNet]>,
     pub(super) listeners: Listeners,
-    /// The last version that changed a generation or a listen URL, whose confirmation is awaited.
-    pub(super) urgent_version: MapVersion,
 }
 
 impl Routes {
@@ -39,7 +37,6 @@ impl Routes {
             suspects: HashSet::new(),
             private_networks: Arc::default(),
             listeners: Listeners::default(),
-            urgent_version: MapVersion::default(),
         }
     }
 
@@ -64,14 +61,10 @@ impl Routes {
             self.private_networks = group.private_networks.into();
         }
         let mut changed_services = view.removed_services;
-        let mut is_urgent = !changed_services.is_empty();
         changed_services.iter().for_each(|id| self.remove_service(*id));
         for entry in view.services {
             changed_services.push(entry.route.service_id);
-            is_urgent |= self.update_service(entry);
-        }
-        if is_urgent {
-            self.urgent_version = version;
+            self.update_service(entry);
         }
         self.shared.metrics.services.set(self.services.len() as i64);
         let private_networks = self.private_networks.clone();
@@ -100,16 +93,11 @@ impl Routes {
         }
     }
 
-    /// Returns whether the generation or the listen URLs changed.
-    fn update_service(&mut self, entry: GatewayService) -> bool {
-        let (id, generation) = (entry.route.service_id, entry.route.generation);
+    fn update_service(&mut self, entry: GatewayService) {
+        let id = entry.route.service_id;
         let (service, previous_urls) = (self.services.remove(&id)).unwrap_or_else(|| {
             (Arc::new(Service::new(entry.name, entry.route.clone())), Vec::new())
         });
-        let is_urgent = previous_urls != entry.listen
-            || service
-                .get_route()
-                .is_none_or(|route| route.generation != generation || route.holder.is_none());
         service.set_route(Some(entry.route));
         self.replace_urls(&service, &previous_urls, &entry.listen);
         self.services.insert(id, (service, entry.listen));
@@ -118,7 +106,6 @@ impl Routes {
         } else {
             self.suspects.remove(&id);
         }
-        is_urgent
     }
 
     fn replace_urls(

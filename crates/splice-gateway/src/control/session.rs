@@ -21,7 +21,7 @@ use super::routes::Routes;
 use crate::shared::Shared;
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
-const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(5);
+const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How far the process is from its exit.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -65,10 +65,11 @@ impl Session {
     }
 
     /// Follows the map, and registers again after each removal. Returns only with an error.
-    pub(super) async fn follow_map(&self) -> Result<()> {
+    pub(super) async fn follow_map(&self, lock_id: u64) -> Result<()> {
         loop {
             let registration = GatewayRegistration {
                 group: Some(self.shared.config.group.clone()),
+                lock_id: Some(lock_id),
                 forwarding_address: None,
             };
             let request = self.client.post(path::GATEWAY_REGISTER).json(&registration);
@@ -81,7 +82,7 @@ impl Session {
         }
     }
 
-    /// Sends a heartbeat at each interval, and as soon as the workers have applied an urgent change.
+    /// Sends a heartbeat at each interval, and as soon as the workers have applied a change.
     pub(super) async fn send_heartbeats(&self) {
         loop {
             let Some(heartbeat) = self.build_heartbeat() else {
@@ -93,16 +94,12 @@ impl Session {
                 tracing::debug!(%error, "cannot send a heartbeat");
             }
             sleep(MIN_HEARTBEAT_INTERVAL).await;
-            let is_confirmation_due = || {
-                let urgent_version = self.routes.borrow().urgent_version;
-                heartbeat.applied_version < urgent_version.min(self.shared.get_applied_version())
-            };
-            let wait_for_urgent_change = async {
-                while !is_confirmation_due() {
+            let wait_for_change = async {
+                while self.shared.get_applied_version() == heartbeat.applied_version {
                     self.shared.version_applied.notified().await;
                 }
             };
-            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_urgent_change).await;
+            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
         }
     }
 
