@@ -9,6 +9,8 @@ use crate::{Gateway, Host, Move, Operation, PolicyStatus, Service};
 
 /// The upper limit of [`WaitQuery::wait_ms`]. Larger values are clamped.
 pub const MAX_WAIT_MS: u64 = 30_000;
+/// The actor of the audit entries that name what a restore skipped.
+pub const RESTORE_ACTOR: &str = "restore";
 
 /// Acknowledges a durable write.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,12 +1,13 @@
 //! The `splice` binary. It parses the command line and calls the crate that owns the command.
 
-use std::{
-    io::{self, Write},
-    process::ExitCode,
-};
+mod operator;
 
-use clap::{CommandFactory, Parser, Subcommand};
+use std::process::ExitCode;
+
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
+
+use crate::operator::{GatewayCommand, OperatorCommand, OperatorOptions, run_operator_command};
 
 /// Moves live services between hosts without dropping their connections.
 #[derive(Parser)]
@@ -14,21 +15,34 @@ use clap_complete::Shell;
 struct Arguments {
     #[command(subcommand)]
     command: Command,
+    #[command(flatten)]
+    options: OperatorOptions,
 }
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a gateway, or list, drain and remove gateways.
+    #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+    Gateway {
+        #[command(subcommand)]
+        command: Option<GatewayCommand>,
+        #[command(flatten)]
+        node: Option<splice_gateway::command::GatewayArguments>,
+    },
     /// Run a host agent.
     Agent(splice_agent::command::AgentArguments),
     /// Run an example service.
     #[command(subcommand)]
     Example(splice_examples::command::ExampleArguments),
+    #[command(flatten)]
+    Operator(OperatorCommand),
     /// Print a shell completion script.
     Completions { shell: Shell },
 }
 
 fn main() -> ExitCode {
-    match run_command(Arguments::parse()) {
+    let matches = build_parser().get_matches();
+    match run_command(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
@@ -37,16 +51,35 @@ fn main() -> ExitCode {
     }
 }
 
-fn run_command(arguments: Arguments) -> anyhow::Result<()> {
-    match arguments.command {
+fn build_parser() -> clap::Command {
+    operator::add_operator_options(Arguments::command())
+}
+
+fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> {
+    match command {
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
         Command::Example(arguments) => splice_examples::command::run_example(arguments),
+        Command::Gateway { command: None, node } => {
+            splice_gateway::command::run_gateway(node.expect("clap requires --config"))
+        }
+        Command::Gateway { command: Some(command), .. } => {
+            run_operator_command(&options, OperatorCommand::Gateway(command))
+        }
+        Command::Operator(command) => run_operator_command(&options, command),
         Command::Completions { shell } => print_completions(shell),
     }
 }
 
 fn print_completions(shell: Shell) -> anyhow::Result<()> {
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Arguments::command(), "splice", &mut script);
-    Ok(io::stdout().write_all(&script)?)
+    clap_complete::generate(shell, &mut build_parser(), "splice", &mut script);
+    operator::write_stdout(&script)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn parser_definition_is_consistent() {
+        super::build_parser().debug_assert();
+    }
 }

@@ -4,7 +4,7 @@
 //! route. One that it lacks is added, and keeps its holder only if that holder confirms that it is
 //! still active at the same epoch.
 
-use splice_api::{AddressState, ApiError, ErrorCode, PolicyUpdate};
+use splice_api::{AddressState, ApiError, ErrorCode, PolicyUpdate, RESTORE_ACTOR};
 use splice_proto::id::{Epoch, Generation, MapVersion};
 
 use super::check_range;
@@ -103,7 +103,7 @@ impl RouteMap {
 
     fn record_if_skipped(&mut self, subject: &str, result: Result<(), ApiError>) {
         if let Err(error) = result {
-            self.cluster.record_audit("restore", format!("skip {subject}: {error}"));
+            self.cluster.record_audit(RESTORE_ACTOR, format!("skip {subject}: {error}"));
         }
     }
 }

@@ -1,0 +1,159 @@
+//! `splice member`, `splice backup`, `splice restore` and `splice audit`.
+
+use std::{
+    fs::{self, File},
+    io::Write,
+    net::SocketAddr,
+    path::{Path, PathBuf},
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use clap::Subcommand;
+use serde_json::json;
+use splice_api::{
+    AddMemberRequest, AuditEntry, AuditQuery, Committed, Member, Status,
+    path::{self, fill_parameter},
+};
+use splice_proto::id::MapVersion;
+
+use super::{
+    output::{ProgressReporter, format_optional, format_table},
+    parse::parse_name,
+    session::{Progress, Session},
+};
+
+const DEFAULT_RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Subcommand)]
+pub enum ClusterCommand {
+    /// List, add and remove control nodes.
+    #[command(subcommand)]
+    Member(MemberCommand),
+    /// Write a consistent snapshot of the route map to a file. It holds secrets.
+    Backup { file: PathBuf },
+    /// Merge a backup into the cluster. No version, epoch or generation goes backward.
+    Restore {
+        file: PathBuf,
+        /// Return without waiting until every service has a holder.
+        #[arg(long)]
+        no_wait: bool,
+    },
+    /// Show recent control changes, and who made them.
+    Audit {
+        /// Only the changes after this map version.
+        #[arg(long, value_name = "VERSION")]
+        since: Option<u64>,
+        /// Show only this many of the newest.
+        #[arg(long, value_name = "COUNT", default_value_t = 100)]
+        limit: usize,
+    },
+}
+
+#[derive(Subcommand)]
+pub enum MemberCommand {
+    /// List the control nodes.
+    List,
+    /// Add a running control node. It votes once it has caught up.
+    Add {
+        /// The name in the node's certificate.
+        #[arg(value_parser = parse_name)]
+        name: String,
+        /// The IP:PORT on which it listens.
+        address: SocketAddr,
+    },
+    /// Remove a control node.
+    Remove {
+        /// The node's name.
+        #[arg(value_parser = parse_name)]
+        name: String,
+    },
+}
+
+pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<()> {
+    let Session { client, output, .. } = session;
+    match command {
+        ClusterCommand::Member(command) => {
+            let request = match command {
+                MemberCommand::List => client.get(path::MEMBERS),
+                MemberCommand::Add { name, address } => {
+                    client.post(path::MEMBERS).json(&AddMemberRequest { name, address })
+                }
+                MemberCommand::Remove { name } => client.delete(fill_parameter(path::MEMBER, name)),
+            };
+            output.print_response(request, format_members).await
+        }
+        ClusterCommand::Backup { file } => {
+            let backup = client.get(path::BACKUP).send_for_bytes().await?;
+            let (file_name, byte_count) = (file.display().to_string(), backup.len());
+            write_atomically(&file, &backup)
+                .with_context(|| format!("cannot write {file_name}"))?;
+            let document = json!({ "file": file_name, "byte_count": byte_count });
+            output.print(&document, |_| format!("wrote {byte_count} bytes to {file_name}"))
+        }
+        ClusterCommand::Restore { file, no_wait } => restore_backup(session, &file, no_wait).await,
+        ClusterCommand::Audit { since, limit } => {
+            let query = AuditQuery { since: since.map(MapVersion), limit: Some(limit) };
+            output.print_response(client.get(path::AUDIT).query(&query), format_audit).await
+        }
+    }
+}
+
+pub fn format_members(members: Vec<Member>) -> String {
+    let rows = members.into_iter().map(|member| {
+        let role = if member.is_voter { "voter" } else { "learner" };
+        [member.name, member.address.to_string(), role.to_owned(), format_optional(member.log_lag)]
+    });
+    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG"], rows)
+}
+
+async fn restore_backup(session: &Session, file: &Path, no_wait: bool) -> Result<()> {
+    let backup = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let committed: Committed = session.client.post(path::RESTORE).bytes(backup).send().await?;
+    let version = committed.version;
+    let query = AuditQuery { since: Some(MapVersion(version.0 - 1)), limit: None };
+    for entry in session.client.get(path::AUDIT).query(&query).send::<Vec<AuditEntry>>().await? {
+        if entry.version == version && entry.actor == splice_api::RESTORE_ACTOR {
+            eprintln!("warning: {}", entry.action);
+        }
+    }
+    if !no_wait {
+        wait_for_holders(session).await.context("the backup is restored")?;
+    }
+    session.output.print(&committed, |_| format!("restored at map version {version}"))
+}
+
+async fn wait_for_holders(session: &Session) -> Result<()> {
+    let mut progress = ProgressReporter::new();
+    let poll = async || {
+        let status: Status = session.client.get(path::STATUS).send().await?;
+        let (total_count, count) = (status.service_count, status.unavailable_service_count);
+        if count == 0 {
+            return Ok(Progress::Done(()));
+        }
+        progress.update((total_count - count).into(), total_count.into(), "services have a holder");
+        Ok(Progress::WaitingFor(format!("{count} services to get a holder; see `splice status`")))
+    };
+    session.wait_with_default_timeout(DEFAULT_RESTORE_TIMEOUT, poll).await
+}
+
+/// Replaces `file` durably, with mode 0600. A failure leaves an earlier backup intact.
+fn write_atomically(file: &Path, contents: &[u8]) -> Result<()> {
+    let file = std::path::absolute(file)?;
+    anyhow::ensure!(file.is_file() || !file.exists(), "it is not a regular file");
+    let directory = file.parent().context("it has no parent directory")?;
+    let mut temporary_file = tempfile::NamedTempFile::new_in(directory)?;
+    temporary_file.write_all(contents)?;
+    temporary_file.as_file().sync_all()?;
+    temporary_file.persist(&file)?;
+    Ok(File::open(directory)?.sync_all()?)
+}
+
+fn format_audit(entries: Vec<AuditEntry>) -> String {
+    let rows = entries.into_iter().map(|entry| {
+        let time = UNIX_EPOCH + Duration::from_millis(entry.committed_at_ms);
+        let time = humantime::format_rfc3339_millis(time).to_string();
+        [entry.version.to_string(), time, entry.actor, entry.action]
+    });
+    format_table(["VERSION", "TIME", "ACTOR", "ACTION"], rows)
+}

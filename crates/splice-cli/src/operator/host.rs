@@ -1,0 +1,106 @@
+//! `splice host`.
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+use splice_api::{
+    EvacuateRequest, ForceQuery, Host, Operation,
+    path::{self, fill_parameter},
+};
+
+use super::{
+    operation::{OperationOptions, start_operation},
+    output::{format_node_state, format_optional, format_table},
+    parse::parse_name,
+    session::Session,
+};
+
+#[derive(Subcommand)]
+pub enum HostCommand {
+    /// List the hosts with their load.
+    List,
+    /// Cordon a host and move every service off it. Ctrl-C cancels the remaining moves.
+    Evacuate {
+        #[command(flatten)]
+        host: HostName,
+        #[command(flatten)]
+        options: OperationOptions,
+    },
+    /// Start no new instances on a host.
+    Cordon(HostName),
+    /// Allow new instances on a host again, and cancel its evacuation.
+    Uncordon(HostName),
+    /// Remove a host whose agent has stopped.
+    Remove {
+        #[command(flatten)]
+        host: HostName,
+        /// Assert that its remaining instances have exited, so that their takeovers proceed.
+        #[arg(long)]
+        force: bool,
+    },
+}
+
+#[derive(Args)]
+pub struct HostName {
+    /// The host's name.
+    #[arg(value_name = "HOST", value_parser = parse_name)]
+    name: String,
+}
+
+pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> {
+    let Session { client, output, .. } = session;
+    match command {
+        HostCommand::List => output.print_response(client.get(path::HOSTS), format_hosts).await,
+        HostCommand::Evacuate { host, options } => {
+            let body = EvacuateRequest {
+                address: options.request.address,
+                force: options.force,
+                max_concurrent_moves: options.concurrency,
+                dry_run: options.dry_run,
+            };
+            let request = client.post(fill_parameter(path::HOST_EVACUATE, host.name)).json(&body);
+            start_operation(session, request, options.request.no_wait).await
+        }
+        HostCommand::Cordon(HostName { name }) => {
+            let request = client.put(fill_parameter(path::HOST_CORDON, &name));
+            session.commit(request, format!("cordoned host {name}")).await
+        }
+        HostCommand::Uncordon(HostName { name }) => {
+            cancel_evacuations(session, &name).await?;
+            let request = client.delete(fill_parameter(path::HOST_CORDON, &name));
+            session.commit(request, format!("uncordoned host {name}")).await
+        }
+        HostCommand::Remove { host: HostName { name }, force } => {
+            let request = client.delete(fill_parameter(path::HOST, &name));
+            session
+                .commit(request.query(&ForceQuery { force }), format!("removed host {name}"))
+                .await
+        }
+    }
+}
+
+pub fn format_hosts(hosts: Vec<Host>) -> String {
+    let header = ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL"];
+    let rows = hosts.into_iter().map(|host| {
+        [
+            host.name,
+            format_node_state(host.is_live, host.is_cordoned.then_some("cordoned")),
+            host.service_count.to_string(),
+            host.move_count.to_string(),
+            format_optional(host.load.map(|load| format!("{}%", load.cpu_percent))),
+            host.free_address_count.to_string(),
+            host.pool.to_string(),
+        ]
+    });
+    format_table(header, rows)
+}
+
+async fn cancel_evacuations(session: &Session, host: &str) -> Result<()> {
+    let operations: Vec<Operation> = session.client.get(path::OPERATIONS).send().await?;
+    for operation in operations {
+        if operation.host.as_deref() == Some(host) && operation.finished_at_ms.is_none() {
+            let cancel_path = fill_parameter(path::OPERATION_CANCEL, operation.operation_id);
+            session.client.post(cancel_path).send::<Operation>().await?;
+        }
+    }
+    Ok(())
+}

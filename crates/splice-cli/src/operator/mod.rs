@@ -1,0 +1,87 @@
+//! Operator commands. Each is a thin client of the control API.
+
+mod cluster;
+mod gateway;
+mod host;
+mod moves;
+mod operation;
+mod output;
+mod parse;
+mod reshuffle;
+mod service;
+mod session;
+mod status;
+
+use anyhow::Result;
+use clap::{Args, Subcommand};
+
+use self::session::Session;
+pub use self::{gateway::GatewayCommand, output::write_stdout, session::OperatorOptions};
+
+#[derive(Subcommand)]
+pub enum OperatorCommand {
+    /// Show nodes, map lag, budgets, moves in flight and what each waits for.
+    Status,
+    /// Create, inspect, change and delete services.
+    #[command(subcommand)]
+    Service(service::ServiceCommand),
+    /// Move a service to a new process, with its state and connections.
+    Move(moves::MoveArguments),
+    /// Give a service's process a new private address.
+    Readdress(moves::ReaddressArguments),
+    /// Move all services, or a selection, once. `reshuffle policy` makes it recur.
+    Reshuffle(reshuffle::ReshuffleArguments),
+    /// Inspect and cancel single moves.
+    #[command(subcommand)]
+    Moves(moves::MovesCommand),
+    /// Inspect, await and cancel reshuffles and evacuations.
+    #[command(subcommand)]
+    Operation(operation::OperationCommand),
+    /// List, evacuate, cordon and remove hosts.
+    #[command(subcommand)]
+    Host(host::HostCommand),
+    #[command(flatten)]
+    Cluster(cluster::ClusterCommand),
+    #[command(skip)]
+    Gateway(gateway::GatewayCommand),
+}
+
+/// Lets [`OperatorOptions`] also follow the name of an operator command, or of its subcommands.
+///
+/// Declaring them global on the root would add them to node and benchmark commands too.
+pub fn add_operator_options(command: clap::Command) -> clap::Command {
+    let options = OperatorOptions::augment_args(clap::Command::new("options"));
+    let add_options = |command: clap::Command| {
+        command.args(options.get_arguments().map(|option| option.clone().global(true)))
+    };
+    command.mut_subcommands(|subcommand| match subcommand.get_name() {
+        "gateway" => subcommand.mut_subcommands(add_options),
+        name if OperatorCommand::has_subcommand(name) => add_options(subcommand),
+        _ => subcommand,
+    })
+}
+
+/// Runs one operator command.
+pub fn run_operator_command(options: &OperatorOptions, command: OperatorCommand) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let session = Session::new(options)?;
+        let result = dispatch_command(&session, command).await;
+        result.inspect_err(|error| session.output.print_error(error))
+    })
+}
+
+async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result<()> {
+    match command {
+        OperatorCommand::Status => status::print_status(session).await,
+        OperatorCommand::Service(command) => service::run_command(session, command).await,
+        OperatorCommand::Move(arguments) => moves::run_move(session, arguments).await,
+        OperatorCommand::Readdress(arguments) => moves::run_readdress(session, arguments).await,
+        OperatorCommand::Reshuffle(arguments) => reshuffle::run_command(session, arguments).await,
+        OperatorCommand::Moves(command) => moves::run_command(session, command).await,
+        OperatorCommand::Operation(command) => operation::run_command(session, command).await,
+        OperatorCommand::Host(command) => host::run_command(session, command).await,
+        OperatorCommand::Cluster(command) => cluster::run_command(session, command).await,
+        OperatorCommand::Gateway(command) => gateway::run_command(session, command).await,
+    }
+}

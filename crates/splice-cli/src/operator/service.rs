@@ -1,0 +1,301 @@
+//! `splice service`.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use clap::{Args, Subcommand};
+use splice_api::{
+    Committed, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service, ServiceSpec,
+    ServiceUpdate, VersionQuery,
+    path::{self, fill_parameter},
+};
+use splice_proto::id::MapVersion;
+
+use super::{
+    output::{format_optional, format_table},
+    parse::{parse_key_value, parse_name, parse_seconds, to_milliseconds},
+    session::{LONG_POLL_WAIT, Progress, Session},
+};
+
+const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(60);
+/// A command that fails to start this many times in a row is reported as broken.
+const MAX_START_FAILURES: u32 = 4;
+
+#[derive(Subcommand)]
+pub enum ServiceCommand {
+    /// Register a service, start it, and wait until clients can connect on every live gateway.
+    Create(CreateArguments),
+    /// Show one service.
+    Get(ServiceName),
+    /// List all services.
+    List,
+    /// Replace parts of a definition. A new command or environment applies from the next move.
+    Update {
+        #[command(flatten)]
+        definition: Definition,
+        /// Fail unless the service has this version.
+        #[arg(long, value_name = "VERSION")]
+        expected_version: Option<u64>,
+    },
+    /// Replace a hung holder with an empty instance. Its connections are reset and its state is lost.
+    Restart(ServiceName),
+    /// Stop a service and remove it. Its connections are reset.
+    Delete {
+        #[command(flatten)]
+        service: ServiceName,
+        /// Fail unless the service has this version.
+        #[arg(long, value_name = "VERSION")]
+        expected_version: Option<u64>,
+    },
+    /// Print a new token with which an orchestrator starts instances of an external service.
+    Token {
+        #[command(flatten)]
+        service: ServiceName,
+        /// Let the token expire after this time.
+        #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+        lifetime: Option<Duration>,
+    },
+    /// Revoke all join tokens of a service. Running instances continue.
+    RevokeTokens(ServiceName),
+}
+
+#[derive(Args)]
+pub struct ServiceName {
+    /// The service's name.
+    #[arg(value_parser = parse_name)]
+    pub name: String,
+}
+
+#[derive(Args)]
+pub struct Definition {
+    #[command(flatten)]
+    service: ServiceName,
+    /// SCHEME://IP:PORT[?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic or
+    /// webtransport. The IP 0.0.0.0 means each gateway's own public address.
+    #[arg(long, value_name = "URL", num_args = 1..)]
+    listen: Vec<ListenUrl>,
+    /// An environment variable for the command.
+    #[arg(long = "env", value_name = "KEY=VALUE", value_parser = parse_key_value)]
+    environment: Vec<(String, String)>,
+    /// A label by which reshuffles can select the service.
+    #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_key_value)]
+    labels: Vec<(String, String)>,
+    /// The program that agents start, and its arguments.
+    #[arg(last = true)]
+    command: Vec<String>,
+}
+
+#[derive(Args)]
+#[command(mut_arg("listen", |listen| listen.required(true)))]
+#[command(mut_arg("command", |command| command.required_unless_present("external")))]
+pub struct CreateArguments {
+    #[command(flatten)]
+    definition: Definition,
+    /// The host of the first instance. By default, the least loaded one.
+    #[arg(long)]
+    host: Option<String>,
+    /// The gateway group that serves the service.
+    #[arg(long)]
+    group: Option<String>,
+    /// An orchestrator starts the instances, with a join token and no agent.
+    #[arg(long, conflicts_with_all = ["command", "host", "environment"])]
+    external: bool,
+    /// Return once the service is registered.
+    #[arg(long)]
+    no_wait: bool,
+}
+
+pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<()> {
+    let Session { client, output, .. } = session;
+    match command {
+        ServiceCommand::Create(arguments) => create_service(session, arguments).await,
+        ServiceCommand::Get(ServiceName { name }) => {
+            let request = client.get(fill_parameter(path::SERVICE, name));
+            output.print_response(request, |service| format_service(&service)).await
+        }
+        ServiceCommand::List => {
+            output.print_response(client.get(path::SERVICES), format_services).await
+        }
+        ServiceCommand::Update { definition, expected_version } => {
+            update_service(session, definition, expected_version.map(MapVersion)).await
+        }
+        ServiceCommand::Restart(ServiceName { name }) => {
+            client.post(fill_parameter(path::SERVICE_RESTART, &name)).send::<Service>().await?;
+            let service = wait_for_start(session, &name).await?;
+            check_started(&service)?;
+            print_when_served(session, &service).await
+        }
+        ServiceCommand::Delete { service: ServiceName { name }, expected_version } => {
+            let committed =
+                delete_service(session, &name, expected_version.map(MapVersion)).await?;
+            output.print(&committed, |_| format!("deleted service {name}"))
+        }
+        ServiceCommand::Token { service, lifetime } => {
+            let request = client
+                .post(fill_parameter(path::SERVICE_JOIN_TOKENS, service.name))
+                .json(&JoinTokenRequest { lifetime_ms: lifetime.map(to_milliseconds) });
+            output.print_response(request, |JoinToken { token }| token).await
+        }
+        ServiceCommand::RevokeTokens(ServiceName { name }) => {
+            let request = client.delete(fill_parameter(path::SERVICE_JOIN_TOKENS, &name));
+            session.commit(request, format!("revoked the join tokens of service {name}")).await
+        }
+    }
+}
+
+pub fn format_services(services: Vec<Service>) -> String {
+    let header = ["SERVICE", "HOST", "ADDRESS", "GENERATION", "EPOCH", "LISTEN", "WAITING FOR"];
+    let rows = services.into_iter().map(|service| {
+        [
+            service.name,
+            format_optional(service.holder.as_ref().map(|holder| &holder.host)),
+            format_optional(service.holder.map(|holder| holder.private_address)),
+            service.generation.to_string(),
+            service.epoch.to_string(),
+            format_listen_urls(&service.listen),
+            format_optional(service.waiting_for),
+        ]
+    });
+    format_table(header, rows)
+}
+
+async fn create_service(session: &Session, arguments: CreateArguments) -> Result<()> {
+    let CreateArguments { definition, host, group, external, no_wait } = arguments;
+    let spec = ServiceSpec {
+        name: definition.service.name,
+        listen: definition.listen,
+        command: resolve_program(definition.command)?,
+        environment: definition.environment.into_iter().collect(),
+        labels: definition.labels.into_iter().collect(),
+        group,
+        host,
+    };
+    let service = session.client.post(path::SERVICES).json(&spec).send().await?;
+    if external || no_wait {
+        return session.output.print(&service, format_service);
+    }
+    let service = wait_for_start(session, &spec.name).await?;
+    if service.epoch.0 == 0 {
+        // It never had a holder, so nothing is lost, and a corrected command can reuse the name.
+        delete_service(session, &service.name, Some(service.version)).await?;
+    }
+    check_started(&service)?;
+    print_when_served(session, &service).await
+}
+
+async fn update_service(
+    session: &Session,
+    definition: Definition,
+    expected_version: Option<MapVersion>,
+) -> Result<()> {
+    let update = ServiceUpdate {
+        listen: collect_unless_empty(definition.listen),
+        command: collect_unless_empty(resolve_program(definition.command)?),
+        environment: collect_unless_empty(definition.environment),
+        labels: collect_unless_empty(definition.labels),
+        expected_version,
+    };
+    let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
+    print_when_served(session, &request.json(&update).send().await?).await
+}
+
+async fn delete_service(
+    session: &Session,
+    name: &str,
+    expected_version: Option<MapVersion>,
+) -> Result<Committed> {
+    let request = session.client.delete(fill_parameter(path::SERVICE, name));
+    Ok(request.query(&VersionQuery { expected_version }).send().await?)
+}
+
+/// Waits until the service has a holder, or its command has failed repeatedly.
+async fn wait_for_start(session: &Session, name: &str) -> Result<Service> {
+    let request = session.client.get(fill_parameter(path::SERVICE, name)).wait(LONG_POLL_WAIT);
+    let poll = async || {
+        let service: Service = request.send().await?;
+        Ok(match &service.waiting_for {
+            Some(reason) if service.failure_count < MAX_START_FAILURES => {
+                Progress::WaitingFor(reason.clone())
+            }
+            _ => Progress::Done(service),
+        })
+    };
+    let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
+    result.with_context(|| format!("service {name} is registered but has no holder"))
+}
+
+fn check_started(service: &Service) -> Result<()> {
+    if service.holder.is_none() {
+        let Service { name, failure_count, last_failure, .. } = service;
+        let reason = format_optional(last_failure.as_ref());
+        bail!("service {name} failed to start {failure_count} times: {reason}");
+    }
+    Ok(())
+}
+
+/// Prints the service once every live gateway of its group has applied its version.
+async fn print_when_served(session: &Session, service: &Service) -> Result<()> {
+    let request = session.client.get(path::GATEWAYS);
+    let poll = async || check_gateways(service, request.send().await?);
+    let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
+    result.with_context(|| format!("service {} is registered but not served", service.name))?;
+    session.output.print(service, format_service)
+}
+
+fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progress<()>> {
+    gateways.retain(|gateway| gateway.is_live && gateway.group == service.group);
+    if gateways.is_empty() {
+        eprintln!("warning: group {} has no live gateway, so no client can connect", service.group);
+    }
+    for Gateway { name, load, .. } in gateways {
+        let Some(load) = load.filter(|load| load.applied_version >= service.version) else {
+            let reason = format!("gateway {name} to apply map version {}", service.version);
+            return Ok(Progress::WaitingFor(reason));
+        };
+        let mut errors = load.listen_errors.iter();
+        if let Some(error) = errors.find(|error| error.service_id == service.service_id) {
+            bail!("gateway {name}: {}", error.message);
+        }
+    }
+    Ok(Progress::Done(()))
+}
+
+/// Makes a relative program path absolute, because agents have another working directory.
+fn resolve_program(mut command: Vec<String>) -> Result<Vec<String>> {
+    if let Some(program) = command.first_mut().filter(|program| program.contains('/')) {
+        *program = std::path::absolute(&program)?.to_string_lossy().into_owned();
+    }
+    Ok(command)
+}
+
+fn collect_unless_empty<T, Collection: FromIterator<T>>(items: Vec<T>) -> Option<Collection> {
+    (!items.is_empty()).then(|| items.into_iter().collect())
+}
+
+fn format_service(service: &Service) -> String {
+    let labels: Vec<_> =
+        service.labels.iter().map(|(key, value)| format!("{key}={value}")).collect();
+    let fields = [
+        ("version", service.version.to_string()),
+        ("generation", service.generation.to_string()),
+        ("epoch", service.epoch.to_string()),
+        ("holder", format_optional(service.holder.as_ref().map(format_instance))),
+        ("target", service.target.as_ref().map(format_instance).unwrap_or_default()),
+        ("waiting for", service.waiting_for.clone().unwrap_or_default()),
+        ("last failure", service.last_failure.clone().unwrap_or_default()),
+        ("listen", format_listen_urls(&service.listen)),
+        ("group", service.group.clone()),
+        ("labels", labels.join(" ")),
+        ("command", service.command.join(" ")),
+    ];
+    let rows = fields.into_iter().filter(|(_, value)| !value.is_empty());
+    format_table(["name", &service.name], rows.map(|(key, value)| [key.to_owned(), value]))
+}
+
+pub fn format_instance(Instance { host, private_address, pid, .. }: &Instance) -> String {
+    format!("{host} ({private_address}, pid {})", format_optional(*pid))
+}
+
+fn format_listen_urls(urls: &[ListenUrl]) -> String {
+    urls.iter().map(ListenUrl::to_string).collect::<Vec<_>>().join(" ")
+}

@@ -1,0 +1,51 @@
+//! `splice status`.
+
+use anyhow::Result;
+use splice_api::{Status, path};
+
+use super::{
+    cluster::format_members, gateway::format_gateways, host::format_hosts, moves::format_moves,
+    operation::format_operations, reshuffle::format_policy, service::format_services,
+    session::Session,
+};
+
+const MAX_SECTION_ROWS: usize = 50;
+
+pub async fn print_status(session: &Session) -> Result<()> {
+    session.output.print_response(session.client.get(path::STATUS), format_status).await
+}
+
+fn format_status(mut status: Status) -> String {
+    // The nodes that need attention must survive truncation.
+    status.hosts.sort_by_key(|host| (host.is_live, !host.is_cordoned));
+    status.gateways.sort_by_key(|gateway| (gateway.is_live, !gateway.is_draining));
+    [
+        format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),
+        format!(
+            "services: {}, of which {} without a holder\n",
+            status.service_count, status.unavailable_service_count
+        ),
+        format!(
+            "moves: {} in flight (budget {}), {} queued\n",
+            status.active_move_count, status.max_active_moves, status.queued_move_count
+        ),
+        format_policy(status.reshuffle_policy) + "\n",
+        format_section(status.members, format_members, "member list"),
+        format_section(status.gateways, format_gateways, "gateway list"),
+        format_section(status.hosts, format_hosts, "host list"),
+        format_section(status.unavailable_services, format_services, "service list"),
+        format_section(status.operations, format_operations, "operation list"),
+        format_section(status.moves, format_moves, "moves list --unfinished"),
+    ]
+    .concat()
+}
+
+fn format_section<T>(mut rows: Vec<T>, format_rows: fn(Vec<T>) -> String, command: &str) -> String {
+    if rows.is_empty() {
+        return String::new();
+    }
+    let is_truncated = rows.len() > MAX_SECTION_ROWS;
+    rows.truncate(MAX_SECTION_ROWS);
+    let footer = is_truncated.then(|| format!("... see `splice {command}` for the rest\n"));
+    format!("\n{}{}", format_rows(rows), footer.unwrap_or_default())
+}
