@@ -57,6 +57,8 @@ pub struct Config {
     pub limits: Limits,
     #[serde(default)]
     pub timeouts: Timeouts,
+    #[serde(default)]
+    pub quic: QuicOptions,
 }
 
 /// A PEM certificate chain and its PEM private key. Both are reloaded when they change.
@@ -101,6 +103,19 @@ pub struct Timeouts {
     pub shutdown_ms: u64,
 }
 
+/// Options of QUIC and WebTransport.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct QuicOptions {
+    /// The private UDP address to which other gateways forward packets. Default: a free port of
+    /// the address that reaches the first control node.
+    pub forwarding_address: Option<SocketAddr>,
+    /// Bidirectional streams that one client may have open.
+    pub max_bidirectional_streams: u16,
+    /// Unidirectional streams that one client may have open. HTTP/3 itself needs three.
+    pub max_unidirectional_streams: u16,
+}
+
 impl Config {
     /// Returns a configuration with every optional field at its default.
     pub fn new(control_addresses: Vec<SocketAddr>) -> Self {
@@ -119,6 +134,7 @@ impl Config {
             certificates: Vec::new(),
             limits: Limits::default(),
             timeouts: Timeouts::default(),
+            quic: QuicOptions::default(),
         }
     }
 
@@ -177,6 +193,16 @@ impl Default for Limits {
             reserved_descriptors: None,
             client_socket_buffer_bytes: 64 * 1024,
             close_logs_per_s: 100,
+        }
+    }
+}
+
+impl Default for QuicOptions {
+    fn default() -> Self {
+        Self {
+            forwarding_address: None,
+            max_bidirectional_streams: 256,
+            max_unidirectional_streams: 256,
         }
     }
 }

@@ -14,10 +14,11 @@ mod descriptors;
 mod directory;
 mod mailbox;
 mod metrics;
+mod quic;
 mod service;
 mod shared;
 mod tcp;
 mod token;
 mod worker;
 
-pub use config::{CertificateFiles, Config, Limits, Timeouts};
+pub use config::{CertificateFiles, Config, Limits, QuicOptions, Timeouts};

@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 use crate::{
+    quic,
     tcp::{AcceptedSocket, Listener, NewClient},
     token::Source,
 };
@@ -19,6 +20,7 @@ pub(crate) enum Message {
     RemoveListener(Arc<Listener>),
     Handshake(AcceptedSocket),
     Client(NewClient),
+    Quic(quic::Message),
     /// Reset every connection and end the thread.
     Stop,
 }

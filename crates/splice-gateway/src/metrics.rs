@@ -56,6 +56,16 @@ define_metrics! {
     suppressed_close_logs: Counter,
     /// Client TLS handshakes in progress.
     handshakes: Gauge,
+    /// Client QUIC handshakes in progress.
+    quic_handshakes: Gauge,
+    /// QUIC clients that had to prove their address with a Retry.
+    quic_retries: Counter,
+    /// QUIC packets passed to another worker.
+    quic_transferred_packets: Counter,
+    /// QUIC packets passed to another gateway.
+    quic_forwarded_packets: Counter,
+    /// QUIC packets dropped at a limit or because sending failed.
+    quic_dropped_packets: Counter,
     /// Links to instances, including standby links and dials in progress.
     links: Gauge,
     /// Dials and links that failed, by reason.

@@ -15,7 +15,8 @@ use tokio::sync::Notify;
 
 use crate::{
     Config, certificates::Certificates, close_log::CloseLog, descriptors::Descriptors,
-    directory::Directory, mailbox::Mailbox, metrics::Metrics, service::Balancer, tcp::TlsConfigs,
+    directory::Directory, mailbox::Mailbox, metrics::Metrics, quic, service::Balancer,
+    tcp::TlsConfigs,
 };
 
 /// A silent link is pinged after this fraction of its timeout.
@@ -33,6 +34,7 @@ pub(crate) struct Shared {
     pub(crate) balancer: Balancer,
     pub(crate) descriptors: Descriptors,
     pub(crate) mailboxes: Vec<Mailbox>,
+    pub(crate) quic_sockets: quic::Sockets,
     pub(crate) metrics: Metrics,
     pub(crate) close_log: CloseLog,
     /// Notified each time a worker has applied a map update.
@@ -73,6 +75,7 @@ impl Shared {
                 worker_count,
             ),
             mailboxes,
+            quic_sockets: quic::Sockets::new(&config)?,
             close_log: CloseLog::spawn(limits.close_logs_per_s, &metrics)?,
             metrics,
             version_applied: Notify::new(),

@@ -13,6 +13,8 @@ pub(crate) enum Source {
     Link(usize),
     Listener(usize),
     Handshake(usize),
+    QuicListener(usize),
+    QuicForwarding,
     Mailbox,
 }
 
@@ -34,6 +36,8 @@ impl From<Source> for Token {
             Source::Link(index) => (1, index),
             Source::Listener(index) => (2, index),
             Source::Handshake(index) => (3, index),
+            Source::QuicListener(index) => (4, index),
+            Source::QuicForwarding => (5, 0),
             Source::Mailbox => (7, 0),
         };
         Self(index << KIND_BITS | kind)
@@ -48,6 +52,8 @@ impl From<Token> for Source {
             1 => Self::Link(index),
             2 => Self::Listener(index),
             3 => Self::Handshake(index),
+            4 => Self::QuicListener(index),
+            5 => Self::QuicForwarding,
             _ => Self::Mailbox,
         }
     }

@@ -9,13 +9,14 @@ use std::{
 
 use mio::{Events, Poll, Registry, event::Event};
 use splice_proto::{
-    frame::AbortReason,
+    frame::{AbortReason, StreamKind},
     tunnel::{self, Tunnel},
 };
 
 use crate::{
     backend::{Backend, Frontend, LinkInput, Notice, ServiceKey},
     mailbox::Message,
+    quic,
     shared::Shared,
     tcp::{Acceptor, Clients, Handshakes},
     token::Source,
@@ -30,6 +31,7 @@ const MAX_HANDSHAKE_SLICE: Duration = Duration::from_millis(2);
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Leg {
     Tcp(u32),
+    Quic(quic::Leg),
 }
 
 /// What client legs need from their worker.
@@ -57,6 +59,7 @@ pub(crate) struct Worker {
 /// The established client legs.
 struct Legs {
     tcp: Clients,
+    quic: quic::Frontend,
 }
 
 impl Worker {
@@ -68,7 +71,10 @@ impl Worker {
             poll,
             acceptor: Acceptor::default(),
             handshakes: Handshakes::default(),
-            legs: Legs { tcp: Clients::new(link_input.as_bytes()) },
+            legs: Legs {
+                tcp: Clients::new(link_input.as_bytes()),
+                quic: quic::Frontend::new(worker_index, &registry, &shared)?,
+            },
             link_input,
             has_messages: false,
             context: Context { now: Instant::now(), worker_index, registry, shared, backend },
@@ -89,6 +95,7 @@ impl Worker {
             }
             self.context.now = Instant::now();
             self.context.backend.start_turn(self.context.now);
+            self.legs.quic.start_turn(self.context.now);
             // Events only mark their owners, so no index is reused while events still name it.
             events.iter().for_each(|event| self.handle_event(event));
             if mem::take(&mut self.has_messages) {
@@ -104,6 +111,7 @@ impl Worker {
         let now = self.context.now;
         let deadlines = [
             self.legs.tcp.get_deadline(now),
+            self.legs.quic.get_deadline(now),
             self.context.backend.get_deadline(),
             self.acceptor.get_deadline(now),
             self.handshakes.get_deadline(now),
@@ -117,6 +125,8 @@ impl Worker {
             Source::Link(index) => self.context.backend.handle_event(index, event),
             Source::Listener(index) => self.acceptor.handle_event(index),
             Source::Handshake(index) => self.handshakes.handle_event(index, event),
+            Source::QuicListener(index) => self.legs.quic.handle_listener_event(index),
+            Source::QuicForwarding => self.legs.quic.handle_forwarding_event(),
             Source::Mailbox => self.has_messages = true,
         }
     }
@@ -138,7 +148,9 @@ impl Worker {
                 }
                 Message::Handshake(socket) => self.handshakes.add_socket(socket, context),
                 Message::Client(client) => self.legs.tcp.add_client(client, context),
+                Message::Quic(message) => self.legs.quic.handle_message(message, context),
                 Message::Stop => {
+                    self.legs.quic.close_all(AbortReason::GatewayShutdown, context);
                     self.legs.tcp.close_all(AbortReason::GatewayShutdown, context);
                     return false;
                 }
@@ -153,18 +165,23 @@ impl Worker {
         legs.handle_notices(context);
         self.acceptor.accept_clients(&mut self.handshakes, &mut legs.tcp, context);
         legs.tcp.serve_clients(link_input.as_bytes(), context);
+        legs.quic.serve_clients(context);
         context.backend.write_links(legs);
         legs.handle_notices(context);
     }
 
     /// Handshakes cost a hundred times as much as a message, so they run last and in a time slice.
     fn advance_handshakes(&mut self) {
-        if self.context.backend.has_due_handshakes() || self.handshakes.has_due_handshakes() {
+        if self.context.backend.has_due_handshakes()
+            || self.handshakes.has_due_handshakes()
+            || self.legs.quic.has_due_handshakes()
+        {
             let now = Instant::now();
             let end =
                 now + (now - self.context.now).clamp(MIN_HANDSHAKE_SLICE, MAX_HANDSHAKE_SLICE);
             self.context.backend.advance_handshakes(end);
             self.handshakes.advance_handshakes(end, &mut self.legs.tcp, &mut self.context);
+            self.legs.quic.advance_handshakes(end, &mut self.context);
         }
         self.handshakes.expire_handshakes(&self.context);
     }
@@ -179,6 +196,7 @@ impl Legs {
                     for leg in legs {
                         match leg {
                             Leg::Tcp(index) => self.tcp.abort_client(index, reason),
+                            Leg::Quic(leg) => self.quic.abort_client(leg, reason),
                         }
                     }
                 }
@@ -197,6 +215,12 @@ impl Frontend for Legs {
     ) {
         use tunnel::Event::*;
         match event {
+            Opened { kind: StreamKind::Substream { connection, .. }, .. }
+                if let Some(&Leg::Quic(leg)) = tunnel.context(connection)
+                    && leg.is_connection() =>
+            {
+                self.quic.handle_tunnel_event(leg, &event, tunnel)
+            }
             Opened { stream, .. } => drop(tunnel.remove_stream(stream, AbortReason::LinkProtocol)),
             Data { stream, .. }
             | Datagram { connection: stream, .. }
@@ -206,6 +230,7 @@ impl Frontend for Legs {
             | Aborted { stream, .. }
             | Writable { stream } => match tunnel.context(stream) {
                 Some(&Leg::Tcp(index)) => self.tcp.handle_tunnel_event(index, event),
+                Some(&Leg::Quic(leg)) => self.quic.handle_tunnel_event(leg, &event, tunnel),
                 None => {}
             },
         }

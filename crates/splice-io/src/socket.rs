@@ -8,7 +8,8 @@ use std::{io, os::fd::AsFd, time::Duration};
 use libc::c_int;
 use socket2::{SockRef, TcpKeepalive};
 
-use crate::syscalls::set_tcp_option;
+pub use crate::syscalls::attach_steering_program;
+use crate::syscalls::set_integer_option;
 
 // Options of Linux 6.15 and later.
 const TCP_RTO_MAX_MS: c_int = 44;
@@ -59,7 +60,9 @@ pub fn configure_link(socket: &impl AsFd) -> io::Result<()> {
     options.set_tcp_notsent_lowat(LINK_UNSENT_LIMIT)?;
     for (option, values) in LINK_TIMERS {
         // A kernel without the option rejects every value and keeps its default timer.
-        let _ = values.iter().any(|&value| set_tcp_option(socket.as_fd(), option, value).is_ok());
+        let _ = values.iter().any(|&value| {
+            set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, option, value).is_ok()
+        });
     }
     Ok(())
 }

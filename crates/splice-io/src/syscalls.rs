@@ -8,14 +8,32 @@ use std::{
 
 use libc::c_int;
 
-/// Sets the integer `option` of level `IPPROTO_TCP`.
-pub(crate) fn set_tcp_option(socket: BorrowedFd, option: c_int, value: c_int) -> io::Result<()> {
-    let value_len = size_of::<c_int>() as libc::socklen_t;
-    let value_pointer = (&raw const value).cast();
-    // SAFETY: `value_pointer` addresses `value_len` readable bytes for the duration of the call.
-    check_status(unsafe {
-        libc::setsockopt(socket.as_raw_fd(), libc::IPPROTO_TCP, option, value_pointer, value_len)
-    })
+/// Sets the integer `option` of `level`.
+pub(crate) fn set_integer_option(
+    socket: BorrowedFd,
+    level: c_int,
+    option: c_int,
+    value: c_int,
+) -> io::Result<()> {
+    set_option(socket, level, option, &value)
+}
+
+/// Has the classic BPF `program` select, by index, the socket of `socket`'s `SO_REUSEPORT` group
+/// that receives each packet. Sockets are indexed in the order in which they were bound.
+pub fn attach_steering_program(
+    socket: BorrowedFd,
+    program: &[libc::sock_filter],
+) -> io::Result<()> {
+    let len = program.len().try_into().map_err(|_| io::ErrorKind::InvalidInput)?;
+    let program = libc::sock_fprog { len, filter: program.as_ptr().cast_mut() };
+    set_option(socket, libc::SOL_SOCKET, libc::SO_ATTACH_REUSEPORT_CBPF, &program)
+}
+
+fn set_option<T>(socket: BorrowedFd, level: c_int, option: c_int, value: &T) -> io::Result<()> {
+    let (pointer, value_len) =
+        (std::ptr::from_ref(value).cast(), size_of::<T>() as libc::socklen_t);
+    // SAFETY: `pointer` addresses `value_len` bytes for the whole call, and the kernel only reads.
+    check_status(unsafe { libc::setsockopt(socket.as_raw_fd(), level, option, pointer, value_len) })
 }
 
 /// Returns the number of bytes in the send queue that the peer has not acknowledged.

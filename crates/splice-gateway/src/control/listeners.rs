@@ -9,7 +9,7 @@ use std::{
 use splice_api::{ListenError, ListenUrl};
 use splice_proto::id::ServiceId;
 
-use crate::{directory::to_wildcard, mailbox::Message, shared::Shared, tcp::Listener};
+use crate::{directory::to_wildcard, mailbox::Message, quic, shared::Shared, tcp::Listener};
 
 /// Keeps a heartbeat small when a port that thousands of services share cannot be bound.
 const MAX_REPORTED_ERROR_COUNT: usize = 256;
@@ -42,6 +42,9 @@ enum State {
     #[default]
     Unbound,
     Failed(String),
+    Udp {
+        _listener: Arc<quic::Listener>,
+    },
     Tcp {
         listener: Arc<Listener>,
         worker_index: usize,
@@ -121,7 +124,7 @@ impl Listeners {
 
     fn bind_socket(&mut self, key: SocketKey, shared: &Shared) -> std::io::Result<State> {
         if key.is_udp {
-            return Err(std::io::ErrorKind::Unsupported.into());
+            return Ok(State::Udp { _listener: quic::bind_listener(key.address, shared)? });
         }
         let listener = Arc::new(Listener::bind(key.address, shared)?);
         self.bind_count += 1;

@@ -18,7 +18,7 @@ use splice_proto::id::Incarnation;
 use tokio::time::{sleep, timeout};
 
 use super::routes::Routes;
-use crate::shared::Shared;
+use crate::{quic, shared::Shared};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
@@ -70,7 +70,7 @@ impl Session {
             let registration = GatewayRegistration {
                 group: Some(self.shared.config.group.clone()),
                 lock_id: Some(lock_id),
-                forwarding_address: None,
+                forwarding_address: self.shared.quic_sockets.get_forwarding_address(),
             };
             let request = self.client.post(path::GATEWAY_REGISTER).json(&registration);
             let committed: Committed =
@@ -147,6 +147,7 @@ impl Session {
             "another process registered as gateway {}",
             peer.name
         );
+        quic::publish_group(group, incarnation, &self.shared);
         self.is_drain_requested.set(peer.is_draining);
         Ok(peer.incarnation == incarnation)
     }

@@ -20,6 +20,9 @@ pub(crate) struct TlsConfigs {
     by_alpn: Mutex<HashMap<Vec<u8>, Arc<ServerConfig>>>,
 }
 
+/// A QUIC URL without `alpn` accepts any identifier, so clients choose the keys of the cache.
+const MAX_CACHED_CONFIG_COUNT: usize = 4096;
+
 impl TlsConfigs {
     pub(crate) fn new(certificates: Arc<Certificates>) -> Result<Self, rustls::Error> {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
@@ -32,19 +35,23 @@ impl TlsConfigs {
         Ok(Self { without_alpn: Arc::new(config), by_alpn: Mutex::default() })
     }
 
-    pub(super) fn get_config(&self, alpn: Option<&[u8]>) -> Arc<ServerConfig> {
+    pub(crate) fn get_config(&self, alpn: Option<&[u8]>) -> Arc<ServerConfig> {
         let Some(alpn) = alpn else { return self.without_alpn.clone() };
         let build_config = || {
             let mut config = ServerConfig::clone(&self.without_alpn);
             config.alpn_protocols = vec![alpn.to_vec()];
             Arc::new(config)
         };
-        self.by_alpn.lock().entry(alpn.to_vec()).or_insert_with(build_config).clone()
+        let mut configs = self.by_alpn.lock();
+        if configs.len() >= MAX_CACHED_CONFIG_COUNT {
+            configs.clear();
+        }
+        configs.entry(alpn.to_vec()).or_insert_with(build_config).clone()
     }
 }
 
 /// Parses the ClientHello at the start of `input`, or returns `None` if it is incomplete.
-pub(super) fn parse_hello(input: &[u8]) -> io::Result<Option<Accepted>> {
+pub(crate) fn parse_hello(input: &[u8]) -> io::Result<Option<Accepted>> {
     let (mut acceptor, mut unread) = (Acceptor::default(), input);
     while acceptor.read_tls(&mut unread)? > 0 {
         if let Some(hello) = acceptor.accept().map_err(|(error, _)| io::Error::other(error))? {

@@ -15,6 +15,6 @@ mod output;
 pub(crate) use acceptor::{AcceptedSocket, Acceptor};
 pub(crate) use clients::Clients;
 pub(crate) use handshakes::Handshakes;
-pub(crate) use hello::TlsConfigs;
+pub(crate) use hello::{TlsConfigs, parse_hello};
 pub(crate) use listener::Listener;
 pub(crate) use new_client::NewClient;

@@ -1,0 +1,221 @@
+//! Turns Initial packets into connections: flood limits, routing and the start of the handshake.
+
+use std::{sync::Arc, time::Instant};
+
+use prometheus_client::metrics::gauge::Gauge;
+use quinn_proto::{ConnectionId, DatagramEvent, Incoming};
+use splice_api::Scheme;
+use splice_proto::frame::{ConnectionInfo, Protocol};
+
+use super::{
+    Frontend, Message,
+    client::Client,
+    hello::Hello,
+    ingress::Datagram,
+    listener::{Listener, Path},
+    session::Session,
+    window::FlowControl,
+};
+use crate::{
+    close_log::{CloseReason, CloseRecord},
+    directory::Transport,
+    service::Lease,
+    shared::Shared,
+    worker::Context,
+};
+
+/// Past this fraction of `limits.max_handshakes`, a client must first prove its address.
+const RETRY_THRESHOLD_DIVISOR: usize = 8;
+
+/// A routed connection attempt, on its way to the worker that owns the service.
+pub(crate) struct Admission {
+    listener: Arc<Listener>,
+    path: Path,
+    /// The datagrams of the ClientHello.
+    packets: Vec<Vec<u8>>,
+    alpn: Option<Vec<u8>>,
+    pub(super) info: Box<ConnectionInfo>,
+    pub(super) scheme: Scheme,
+    pub(super) lease: Lease,
+    pub(super) permit: HandshakePermit,
+}
+
+/// Counts one unfinished handshake until it is dropped.
+pub(super) struct HandshakePermit(Gauge);
+
+impl Drop for HandshakePermit {
+    fn drop(&mut self) {
+        self.0.dec();
+    }
+}
+
+impl Admission {
+    /// Returns `None` if no listen URL matches.
+    fn new(
+        hello: Hello,
+        packets: Vec<Vec<u8>>,
+        datagram: &Datagram,
+        shared: &Shared,
+    ) -> Option<Self> {
+        let Path { client_address, public_address, .. } = datagram.path;
+        let protocols: Vec<_> = hello.protocols.iter().map(Vec::as_slice).collect();
+        let server_name = hello.server_name;
+        let found = shared.directory.find_service(
+            Transport::Quic,
+            public_address,
+            server_name.as_deref(),
+            &protocols,
+        )?;
+        let info = Box::new(ConnectionInfo {
+            protocol: if found.scheme == Scheme::Quic {
+                Protocol::Quic
+            } else {
+                Protocol::WebTransport
+            },
+            client_address,
+            public_address,
+            server_name,
+            alpn: found.alpn.as_deref().map(|alpn| String::from_utf8_lossy(alpn).into()),
+            path: None,
+            origin: None,
+        });
+        shared.metrics.quic_handshakes.inc();
+        Some(Self {
+            listener: datagram.listener.clone(),
+            path: datagram.path,
+            packets,
+            alpn: found.alpn,
+            info,
+            scheme: found.scheme,
+            lease: shared.balancer.assign_worker(&found.service),
+            permit: HandshakePermit(shared.metrics.quic_handshakes.clone()),
+        })
+    }
+}
+
+impl Frontend {
+    pub(crate) fn has_due_handshakes(&self) -> bool {
+        !self.admissions.is_empty()
+    }
+
+    /// Starts queued handshakes until `end`, and at least one.
+    pub(crate) fn advance_handshakes(&mut self, end: Instant, context: &mut Context) {
+        while let Some(admission) = self.admissions.pop_front() {
+            self.start_handshake(*admission, context);
+            if Instant::now() >= end {
+                break;
+            }
+        }
+    }
+
+    /// Handles an Initial for the unknown connection `id`.
+    pub(super) fn admit_attempt(
+        &mut self,
+        incoming: Incoming,
+        id: ConnectionId,
+        datagram: &Datagram,
+        context: &Context,
+    ) {
+        let shared = &context.shared;
+        let Some(incoming) = self.enforce_limits(incoming, datagram, shared) else { return };
+        let Some((hello, packets)) = self.router.add_initial(id, datagram.packet, context.now)
+        else {
+            return self.endpoint.ignore(incoming);
+        };
+        let Some(admission) = Admission::new(hello, packets, datagram, shared) else {
+            shared
+                .close_log
+                .record(CloseRecord::new(CloseReason::NoService, datagram.path.client_address));
+            return self.refuse_attempt(incoming, datagram, shared);
+        };
+        self.endpoint.ignore(incoming);
+        let worker_index = admission.lease.worker_index;
+        datagram.listener.first_worker_index.get_or_init(|| worker_index);
+        self.router.record_worker(id, worker_index, context.now);
+        if worker_index == self.worker_index {
+            self.admissions.push_back(Box::new(admission));
+        } else {
+            Message::Admit(Box::new(admission)).send(worker_index, shared);
+        }
+    }
+
+    /// Returns `incoming` if the attempt may proceed.
+    fn enforce_limits(
+        &mut self,
+        incoming: Incoming,
+        datagram: &Datagram,
+        shared: &Shared,
+    ) -> Option<Incoming> {
+        let limit = shared.config.limits.max_handshakes;
+        let handshake_count = shared.metrics.quic_handshakes.get() as usize;
+        let attempt_count = handshake_count + self.router.count_incomplete_hellos();
+        if !shared.is_accepting() {
+            match self.roster.find_successor().filter(|_| shared.config.reuse_port) {
+                Some(successor) => {
+                    self.endpoint.ignore(incoming);
+                    self.forward_to_gateway(successor, datagram, shared);
+                }
+                None => self.refuse_attempt(incoming, datagram, shared),
+            }
+        } else if attempt_count >= limit / RETRY_THRESHOLD_DIVISOR
+            && !incoming.remote_address_validated()
+        {
+            let retry = self.endpoint.retry(incoming, &mut self.send_buffer);
+            self.send_transmit(
+                datagram.listener,
+                &retry.expect("an unvalidated attempt had no Retry"),
+                shared,
+            );
+            shared.metrics.quic_retries.inc();
+        } else if handshake_count >= limit {
+            // The client retransmits.
+            self.endpoint.ignore(incoming);
+            shared.metrics.quic_dropped_packets.inc();
+        } else {
+            return Some(incoming);
+        }
+        None
+    }
+
+    fn refuse_attempt(&mut self, incoming: Incoming, datagram: &Datagram, shared: &Shared) {
+        let refusal = self.endpoint.refuse(incoming, &mut self.send_buffer);
+        self.send_transmit(datagram.listener, &refusal, shared);
+    }
+
+    fn start_handshake(&mut self, admission: Admission, context: &mut Context) {
+        let (now, shared) = (context.now, &context.shared);
+        let mut attempt = None;
+        for packet in &admission.packets {
+            // The endpoint buffers the later packets with the first.
+            if let Some(DatagramEvent::NewConnection(incoming)) =
+                self.decode_packet(&admission.path, packet, now)
+            {
+                attempt = Some(incoming);
+            }
+        }
+        let Some(incoming) = attempt else { return };
+        let config = self.settings.build_server_config(admission.alpn.as_deref(), shared);
+        let listener = admission.listener.clone();
+        match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
+            Ok((handle, quic)) => {
+                let flow_control = FlowControl::new(&shared.settings.budget.driver, now);
+                let session =
+                    Session::new(quic, flow_control, admission.scheme == Scheme::WebTransport);
+                self.clients.insert(
+                    handle.0,
+                    Client::new(handle.0, session, admission, context),
+                    listener,
+                );
+                self.serve_client(handle.0, context);
+            }
+            Err(error) => {
+                if let Some(response) = error.response {
+                    self.send_transmit(&listener, &response, shared);
+                }
+                let record =
+                    CloseRecord::new(CloseReason::HandshakeFailed, admission.path.client_address);
+                shared.close_log.record(record.with_detail(error.cause));
+            }
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! The life cycle of one QUIC client. It performs no I/O.
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use quinn_proto::Dir;
+use splice_api::Scheme;
+use splice_proto::{
+    frame::{AbortReason, ConnectionInfo, StreamKind},
+    id::StreamId,
+    tunnel::{Event as TunnelEvent, OpenError},
+};
+
+use super::{
+    Leg, Tunnel,
+    admission::{Admission, HandshakePermit},
+    session::{Event, Session},
+    substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
+};
+use crate::{
+    Timeouts,
+    backend::ServiceKey,
+    close_log::{CloseReason, CloseRecord},
+    service::Lease,
+    worker::Context,
+};
+
+/// How long the last datagrams, and the answer to the end of a WebTransport session, may take.
+const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+
+enum Phase {
+    Handshaking(
+        Box<ConnectionInfo>,
+        #[expect(dead_code, reason = "counts until dropped")] HandshakePermit,
+    ),
+    /// Waiting for a tunnel that accepts the connection.
+    Waiting(Box<ConnectionInfo>),
+    Open(StreamId),
+    /// Gone from the tunnel. QUIC may still be exchanging its last packets.
+    Closed,
+}
+
+pub(super) struct Client {
+    pub(super) session: Session,
+    pub(super) service: ServiceKey,
+    index: u32,
+    phase: Phase,
+    streams: Substreams,
+    /// When the phase times out. An open connection has one only after either side has closed.
+    deadline: Option<Instant>,
+    /// A datagram that the tunnel's log had no space for. Later ones wait in QUIC's queue.
+    held_datagram: Option<Bytes>,
+    /// The client closed cleanly. What it sent before is still relayed.
+    is_client_closed: bool,
+    /// The service closed cleanly. What it sent before is still relayed.
+    is_service_closed: bool,
+    /// A close that is not logged yet.
+    close_record: Option<Box<CloseRecord>>,
+    lease: Lease,
+    scheme: Scheme,
+    start_time: Instant,
+}
+
+impl Client {
+    pub(super) fn new(
+        index: usize,
+        session: Session,
+        admission: Admission,
+        context: &mut Context,
+    ) -> Self {
+        Self {
+            session,
+            service: context.backend.attach(&admission.lease),
+            index: index as u32,
+            phase: Phase::Handshaking(admission.info, admission.permit),
+            streams: Substreams::default(),
+            deadline: Some(compute_deadline(context, |timeouts| timeouts.handshake_ms)),
+            held_datagram: None,
+            is_client_closed: false,
+            is_service_closed: false,
+            close_record: None,
+            lease: admission.lease,
+            scheme: admission.scheme,
+            start_time: context.now,
+        }
+    }
+
+    pub(super) fn get_deadline(&mut self) -> Option<Instant> {
+        self.session.quic.poll_timeout().into_iter().chain(self.deadline).min()
+    }
+
+    /// Returns whether nothing remains to be relayed or sent.
+    pub(super) fn is_done(&self) -> bool {
+        matches!(self.phase, Phase::Closed) && self.session.quic.is_drained()
+    }
+
+    /// Relays what the client sent. Returns `false` if part of it waits for the tunnel, in which
+    /// case the caller retries.
+    pub(super) fn relay_input(&mut self, context: &mut Context) -> bool {
+        while let Some(event) = self.session.poll_event() {
+            self.handle_client_event(event, context);
+        }
+        self.open_connection(context);
+        let is_complete = match self.phase {
+            Phase::Open(connection) => self.relay_queues(connection, context),
+            Phase::Waiting(_) => false,
+            Phase::Handshaking(..) | Phase::Closed => true,
+        };
+        if self.deadline.is_some_and(|deadline| deadline <= context.now) {
+            self.handle_deadline(context);
+        }
+        self.log_close(context);
+        is_complete
+    }
+
+    /// Applies an event of the connection, or of the substream `stream_key`.
+    pub(super) fn handle_tunnel_event(
+        &mut self,
+        stream_key: Option<usize>,
+        event: &TunnelEvent,
+        tunnel: &mut Tunnel,
+        now: Instant,
+    ) {
+        let legs = &mut Legs { session: &mut self.session, tunnel };
+        if let Some(key) = stream_key {
+            return self.streams.handle_tunnel_event(key, event, legs);
+        }
+        let reason = match *event {
+            TunnelEvent::Datagram { data, .. } => return self.session.send_datagram(data),
+            TunnelEvent::Opened {
+                stream,
+                kind: StreamKind::Substream { is_bidirectional, .. },
+            } => {
+                if self.streams.add_service_stream(self.index, legs, stream, is_bidirectional) {
+                    return;
+                }
+                AbortReason::BacklogOverflow
+            }
+            TunnelEvent::Finished { .. } | TunnelEvent::Stopped { .. } => {
+                self.is_service_closed = true;
+                return;
+            }
+            TunnelEvent::Reset { code, .. } => AbortReason::Service(code),
+            TunnelEvent::Aborted { reason, .. } => reason,
+            _ => return,
+        };
+        self.abort(reason.into(), None, Some(tunnel), now);
+    }
+
+    /// Fails the connection on both legs. `tunnel` is `None` if it was lost.
+    pub(super) fn abort(
+        &mut self,
+        reason: CloseReason,
+        detail: Option<String>,
+        tunnel: Option<&mut Tunnel>,
+        now: Instant,
+    ) {
+        let (abort_reason, code) = match reason {
+            CloseReason::Aborted(reason) => (reason, get_error_code(reason)),
+            _ => (AbortReason::ClientTimeout, GATEWAY_ERROR_CODE),
+        };
+        let streams = std::mem::take(&mut self.streams);
+        match (&self.phase, tunnel) {
+            // Only a session that ended cleanly still has an open connection.
+            (Phase::Closed, _) => return self.session.close(now, 0, ""),
+            (&Phase::Open(connection), Some(tunnel)) => {
+                streams.abort_streams(tunnel, abort_reason);
+                tunnel.remove_stream(connection, abort_reason);
+            }
+            _ => {}
+        }
+        self.session.close(now, code, reason.as_str());
+        self.enter_closed_phase(reason, detail);
+    }
+
+    /// Fails the connection and logs that.
+    pub(super) fn fail(
+        &mut self,
+        reason: CloseReason,
+        detail: Option<String>,
+        context: &mut Context,
+    ) {
+        self.abort(reason, detail, context.backend.get_tunnel(self.service), context.now);
+        self.log_close(context);
+    }
+
+    fn handle_client_event(&mut self, event: Event, context: &mut Context) {
+        let is_handshaking = matches!(self.phase, Phase::Handshaking(..));
+        let (reason, detail) = match event {
+            Event::Connected => return self.finish_handshake(context),
+            Event::Opened(id) => {
+                self.session.raise_stream_limit(id.dir(), &context.shared.config.quic);
+                return self.streams.queue_client_stream(id);
+            }
+            Event::DatagramReceived => return,
+            Event::Closed(0) if matches!(self.phase, Phase::Waiting(_) | Phase::Open(_)) => {
+                self.is_client_closed = true;
+                return;
+            }
+            Event::Closed(code) => (AbortReason::Client(code), None),
+            Event::TimedOut => (AbortReason::ClientTimeout, None),
+            Event::Failed(detail) => (AbortReason::ClientProtocol, Some(detail)),
+            stream_event => {
+                if let Some(tunnel) = context.backend.get_tunnel(self.service) {
+                    let legs = &mut Legs { session: &mut self.session, tunnel };
+                    self.streams.handle_client_event(&stream_event, legs);
+                }
+                return;
+            }
+        };
+        let reason = if is_handshaking { CloseReason::HandshakeFailed } else { reason.into() };
+        self.fail(reason, detail, context);
+    }
+
+    fn finish_handshake(&mut self, context: &Context) {
+        if let Phase::Handshaking(info, _) = &self.phase {
+            self.phase = Phase::Waiting(info.clone());
+            for direction in [Dir::Bi, Dir::Uni] {
+                self.session.raise_stream_limit(direction, &context.shared.config.quic);
+            }
+            self.deadline = Some(compute_deadline(context, |timeouts| timeouts.connect_ms));
+        }
+    }
+
+    fn open_connection(&mut self, context: &mut Context) {
+        let Phase::Waiting(info) = &mut self.phase else { return };
+        if context.backend.is_deleted(self.service) {
+            return self.fail(AbortReason::ServiceDeleted.into(), None, context);
+        }
+        let Some(tunnel) = context.backend.get_tunnel(self.service) else { return };
+        if let Some(request) = self.session.take_request() {
+            (info.path, info.origin) = (Some(request.path), request.origin);
+        }
+        match tunnel
+            .open_stream(StreamKind::Connection(info.clone()), Leg::for_connection(self.index))
+        {
+            Ok(connection) => {
+                (self.phase, self.deadline) = (Phase::Open(connection), None);
+                self.session.confirm();
+                context
+                    .shared
+                    .metrics
+                    .opens
+                    .get_or_create(&[("protocol", self.scheme.as_str())])
+                    .inc();
+            }
+            Err(OpenError::LogFull | OpenError::BudgetExhausted) => {}
+            Err(error @ OpenError::TextTooLong) => {
+                self.fail(CloseReason::HandshakeFailed, Some(error.to_string()), context);
+            }
+        }
+    }
+
+    /// Relays new streams and datagrams, and completes a clean close. Returns whether the tunnel
+    /// accepted everything.
+    fn relay_queues(&mut self, connection: StreamId, context: &mut Context) -> bool {
+        let now = context.now;
+        let is_closing = self.is_client_closed || self.is_service_closed;
+        let has_progressed = self.session.adjust_windows(self.streams.blocked_count, now);
+        if is_closing && (has_progressed || self.deadline.is_none()) {
+            self.deadline = Some(compute_deadline(context, |timeouts| timeouts.linger_ms));
+        }
+        self.held_datagram = self.held_datagram.take().or_else(|| self.session.receive_datagram());
+        if !is_closing && self.held_datagram.is_none() && !self.streams.has_queued_client_streams()
+        {
+            return true;
+        }
+        let Some(tunnel) = context.backend.get_tunnel(self.service) else { return false };
+        let legs = &mut Legs { session: &mut self.session, tunnel };
+        let is_complete = self.is_service_closed || {
+            while self
+                .held_datagram
+                .as_ref()
+                .is_some_and(|data| legs.tunnel.send_datagram(connection, data))
+            {
+                self.held_datagram = legs.session.receive_datagram();
+            }
+            self.streams.open_client_streams(self.index, legs, connection)
+                && self.held_datagram.is_none()
+        };
+        let has_ended = match self.is_client_closed {
+            true => self.streams.end_drained_streams(legs) && is_complete,
+            false => self.is_service_closed && self.streams.end_if_delivered(legs),
+        };
+        if has_ended {
+            self.finish(connection, tunnel, now);
+        }
+        is_complete
+    }
+
+    fn finish(&mut self, connection: StreamId, tunnel: &mut Tunnel, now: Instant) {
+        tunnel.finish_stream(connection);
+        tunnel.stop_receiving(connection, 0);
+        tunnel.remove_stream(connection, AbortReason::Client(0));
+        self.enter_closed_phase(CloseReason::Finished, None);
+        if self.is_client_closed {
+            self.session.close(now, 0, "");
+        } else {
+            self.session.finish();
+            self.deadline = Some(now + SESSION_CLOSE_TIMEOUT);
+        }
+    }
+
+    fn handle_deadline(&mut self, context: &mut Context) {
+        self.deadline = None;
+        let reason = match self.phase {
+            Phase::Handshaking(..) => CloseReason::HandshakeTimeout,
+            Phase::Waiting(_) => CloseReason::ConnectTimeout,
+            Phase::Open(_) | Phase::Closed => CloseReason::LingerTimeout,
+        };
+        self.fail(reason, None, context);
+    }
+
+    fn enter_closed_phase(&mut self, reason: CloseReason, detail: Option<String>) {
+        let stream = match std::mem::replace(&mut self.phase, Phase::Closed) {
+            Phase::Open(connection) => Some(connection),
+            _ => None,
+        };
+        let client_address = self.session.quic.remote_address();
+        self.close_record = Some(Box::new(CloseRecord {
+            stream,
+            detail,
+            ..CloseRecord::new(reason, client_address)
+        }));
+        self.deadline = None;
+    }
+
+    fn log_close(&mut self, context: &Context) {
+        if let Some(record) = self.close_record.take() {
+            context.shared.close_log.record(CloseRecord {
+                service: Some(self.lease.service.clone()),
+                scheme: Some(self.scheme),
+                duration: Some(context.now - self.start_time),
+                backend: context.backend.get_status(self.service),
+                ..*record
+            });
+        }
+    }
+}
+
+fn compute_deadline(context: &Context, select_timeout_ms: fn(&Timeouts) -> u64) -> Instant {
+    context.now + Duration::from_millis(select_timeout_ms(&context.shared.config.timeouts))
+}

@@ -1,0 +1,126 @@
+//! Passes packets to the gateway that holds their connection. That gateway answers the client
+//! directly, from the public address that both share.
+//!
+//! An envelope is a 32-byte HMAC, then the version and [`Path`] in postcard, then the packet.
+
+use std::net::SocketAddr;
+
+use aws_lc_rs::hmac;
+use splice_api::GatewayPeer;
+use splice_proto::id::Incarnation;
+
+use super::{connection_id::GatewayId, listener::Path};
+
+const ENVELOPE_VERSION: u8 = 1;
+const TAG_LEN: usize = 32;
+
+/// The gateways of this gateway's group.
+#[derive(Default)]
+pub(crate) struct Roster {
+    pub(super) own_incarnation: Incarnation,
+    pub(super) peers: Vec<GatewayPeer>,
+}
+
+/// What to do with a packet whose connection this gateway does not have.
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Owner {
+    /// No gateway has it, so a stateless reset is safe.
+    Nobody,
+    Peer(SocketAddr),
+    /// A gateway that this one cannot reach may have it. All gateways share the reset key, so a
+    /// stateless reset would end a live connection.
+    Unknown,
+}
+
+impl Roster {
+    pub(super) fn find_owner(&self, gateway_id: GatewayId) -> Owner {
+        if gateway_id == to_gateway_id(self.own_incarnation) {
+            return Owner::Nobody;
+        }
+        if let Some(peer) =
+            self.peers.iter().find(|peer| to_gateway_id(peer.incarnation) == gateway_id)
+        {
+            return peer.forwarding_address.map_or(Owner::Unknown, Owner::Peer);
+        }
+        let newest = self.peers.iter().map(|peer| peer.incarnation).max().unwrap_or_default();
+        let is_newer = gateway_id.wrapping_sub(to_gateway_id(newest)).cast_signed() > 0;
+        if is_newer { Owner::Unknown } else { Owner::Nobody }
+    }
+
+    /// Returns the process that replaces this one in an upgrade: the newest on the same machine.
+    pub(super) fn find_successor(&self) -> Option<SocketAddr> {
+        let own = self.peers.iter().find(|peer| peer.incarnation == self.own_incarnation)?;
+        let get_ip = |peer: &GatewayPeer| Some(peer.forwarding_address?.ip());
+        (self.peers.iter())
+            .filter(|peer| peer.incarnation > own.incarnation && !peer.is_draining)
+            .filter(|peer| get_ip(peer) == get_ip(own))
+            .max_by_key(|peer| peer.incarnation)?
+            .forwarding_address
+    }
+}
+
+pub(super) fn to_gateway_id(incarnation: Incarnation) -> GatewayId {
+    incarnation.0 as GatewayId
+}
+
+pub(super) fn seal_envelope(key: &hmac::Key, path: &Path, packet: &[u8]) -> Vec<u8> {
+    let mut body = postcard::to_vec(&(ENVELOPE_VERSION, path)).expect("a path is serializable");
+    body.extend_from_slice(packet);
+    [hmac::sign(key, &body).as_ref(), &body].concat()
+}
+
+pub(super) fn open_envelope<'a>(key: &hmac::Key, envelope: &'a [u8]) -> Option<(Path, &'a [u8])> {
+    let (tag, body) = envelope.split_at_checked(TAG_LEN)?;
+    hmac::verify(key, body, tag).ok()?;
+    postcard::take_from_bytes(body.strip_prefix(&[ENVELOPE_VERSION])?).ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn create_peer(incarnation: u64, forwarding_address: &str) -> GatewayPeer {
+        GatewayPeer {
+            name: format!("gateway-{incarnation}"),
+            incarnation: Incarnation(incarnation),
+            forwarding_address: forwarding_address.parse().ok(),
+            is_draining: false,
+        }
+    }
+
+    #[test]
+    fn only_ids_of_this_or_a_removed_gateway_allow_a_reset() {
+        let peers = vec![
+            create_peer(10, "127.0.0.1:1"),
+            create_peer(20, "127.0.0.1:2"),
+            create_peer(30, ""),
+        ];
+        let roster = Roster { own_incarnation: Incarnation(10), peers };
+        let peer_address = "127.0.0.1:2".parse().unwrap();
+        let expected = [
+            Owner::Nobody,
+            Owner::Nobody,
+            Owner::Peer(peer_address),
+            Owner::Unknown,
+            Owner::Unknown,
+        ];
+        assert_eq!([10, 15, 20, 30, 31].map(|id| roster.find_owner(id)), expected);
+        assert_eq!(roster.find_successor(), Some(peer_address));
+    }
+
+    proptest! {
+        #[test]
+        fn envelope_opens_only_unmodified(packet: Vec<u8>, index: prop::sample::Index, mask in 1..=255_u8) {
+            let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
+            let [client_address, public_address] = ["[::1]:5", "[::1]:443"].map(|text| text.parse().unwrap());
+            let path = Path { client_address, public_address, ecn_bits: 2 };
+            let mut envelope = seal_envelope(&key, &path, &packet);
+            prop_assert_eq!(open_envelope(&key, &envelope), Some((path, &packet[..])));
+            prop_assert_eq!(open_envelope(&key, &packet), None);
+            *index.get_mut(&mut envelope) ^= mask;
+            prop_assert_eq!(open_envelope(&key, &envelope), None);
+        }
+    }
+}

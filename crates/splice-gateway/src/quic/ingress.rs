@@ -1,0 +1,241 @@
+//! Reads datagrams and delivers each to its connection, on whichever worker or gateway it is.
+
+use std::{
+    mem,
+    net::SocketAddr,
+    sync::{Arc, Weak},
+    time::Instant,
+};
+
+use quinn_proto::{ConnectionId, DatagramEvent};
+use splice_proto::budget::Reservation;
+
+use super::{
+    Frontend, Message,
+    connection_id::{decode_worker_index, get_destination_id, has_long_header},
+    forwarding::{Owner, open_envelope, seal_envelope},
+    listener::{Batch, Listener, Path},
+};
+use crate::{shared::Shared, token::Source, worker::Context};
+
+/// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
+const MAX_BATCH_COUNT: usize = 4;
+const MAX_ENVELOPE_COUNT: usize = 128;
+/// Longer datagrams are dropped. Clients are told a limit of 1,472 bytes.
+const MAX_DATAGRAM_LEN: usize = 2048;
+const MAX_ID_LEN: usize = 20;
+
+/// One UDP datagram from a client.
+pub(super) struct Datagram<'a> {
+    pub(super) listener: &'a Arc<Listener>,
+    pub(super) path: Path,
+    pub(super) packet: &'a [u8],
+    hop: Hop,
+}
+
+/// How far a datagram has been routed. It only advances, which prevents loops.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Hop {
+    FromClient,
+    FromGateway,
+    /// A router sent it to the worker that has its connection.
+    Final,
+}
+
+/// A datagram on its way to another worker.
+pub(crate) struct Transfer {
+    listener: Arc<Listener>,
+    path: Path,
+    packet: Vec<u8>,
+    hop: Hop,
+    _reservation: Reservation,
+}
+
+impl Frontend {
+    pub(super) fn add_listener(&mut self, listener: Weak<Listener>, context: &Context) {
+        self.listeners.retain(|_, listener| listener.strong_count() > 0);
+        let Some(live_listener) = listener.upgrade() else { return };
+        let token = Source::QuicListener(self.listeners.insert(listener)).into();
+        if let Err(error) = live_listener.register(self.worker_index, &context.registry, token) {
+            tracing::error!(address = %live_listener.address, %error, "cannot poll a QUIC socket");
+        }
+    }
+
+    pub(super) fn read_sockets(&mut self, context: &mut Context) {
+        if self.is_forwarding_socket_readable {
+            self.read_envelopes(context);
+        }
+        if self.readable_listeners.is_empty() {
+            return;
+        }
+        let mut batch = self.batch.take().unwrap_or_default();
+        let mut indexes = mem::take(&mut self.readable_listeners);
+        indexes.sort_unstable();
+        indexes.dedup();
+        indexes.retain(|&index| self.read_listener(index, &mut batch, context));
+        (self.batch, self.readable_listeners) = (Some(batch), indexes);
+    }
+
+    pub(super) fn handle_transfer(&mut self, transfer: &Transfer, context: &Context) {
+        let Transfer { listener, path, packet, hop, .. } = transfer;
+        self.route_datagram(Datagram { listener, path: *path, packet, hop: *hop }, context);
+    }
+
+    /// Passes `packet` to the endpoint. A response is left in `send_buffer`.
+    pub(super) fn decode_packet(
+        &mut self,
+        path: &Path,
+        packet: &[u8],
+        now: Instant,
+    ) -> Option<DatagramEvent> {
+        self.send_buffer.clear();
+        let (public_ip, ecn) = (Some(path.public_address.ip()), path.get_ecn());
+        // Each packet gets its own allocation, so unread data retains no other packet's bytes.
+        self.endpoint.handle(
+            now,
+            path.client_address,
+            public_ip,
+            ecn,
+            packet.into(),
+            &mut self.send_buffer,
+        )
+    }
+
+    pub(super) fn forward_to_gateway(
+        &self,
+        address: SocketAddr,
+        datagram: &Datagram,
+        shared: &Shared,
+    ) {
+        let envelope =
+            seal_envelope(&self.settings.forwarding_key, &datagram.path, datagram.packet);
+        match shared.quic_sockets.forwarding_socket.send_to(&envelope, address) {
+            Ok(_) => shared.metrics.quic_forwarded_packets.inc(),
+            Err(_) => shared.metrics.quic_dropped_packets.inc(),
+        };
+    }
+
+    /// Returns whether the listener may have more datagrams for this worker.
+    fn read_listener(&mut self, index: usize, batch: &mut Batch, context: &mut Context) -> bool {
+        let Some(listener) = self.listeners.get(index).and_then(Weak::upgrade) else {
+            return false;
+        };
+        let has_more = (0..MAX_BATCH_COUNT).all(|_| {
+            let is_full = listener.receive_batch(self.worker_index, batch);
+            for (path, packet) in batch.iter_datagrams(listener.address) {
+                self.route_datagram(
+                    Datagram { listener: &listener, path, packet, hop: Hop::FromClient },
+                    context,
+                );
+            }
+            self.serve_due_clients(context);
+            is_full
+        });
+        let Some(reader_index) = listener.find_better_reader(self.worker_index) else {
+            return has_more;
+        };
+        // Deregistering fails only if the socket is not registered.
+        let _ = listener.deregister(self.worker_index, &context.registry);
+        Message::Listen(self.listeners.remove(index)).send(reader_index, &context.shared);
+        false
+    }
+
+    fn read_envelopes(&mut self, context: &Context) {
+        let sockets = &context.shared.quic_sockets;
+        let mut buffer = [0; 2 * MAX_DATAGRAM_LEN];
+        self.is_forwarding_socket_readable = (0..MAX_ENVELOPE_COUNT).all(|_| {
+            let Ok(envelope_len) = sockets.forwarding_socket.recv(&mut buffer) else {
+                return false;
+            };
+            if let Some((path, packet)) =
+                open_envelope(&self.settings.forwarding_key, &buffer[..envelope_len])
+                && let Some(listener) = &sockets.find_listener(path.public_address)
+            {
+                self.route_datagram(
+                    Datagram { listener, path, packet, hop: Hop::FromGateway },
+                    context,
+                );
+            }
+            true
+        });
+    }
+
+    fn route_datagram(&mut self, mut datagram: Datagram, context: &Context) {
+        let packet = datagram.packet;
+        let Some(id) = get_destination_id(packet).filter(|id| id.len() <= MAX_ID_LEN) else {
+            return;
+        };
+        if packet.len() > MAX_DATAGRAM_LEN {
+            return;
+        }
+        if datagram.hop != Hop::Final {
+            let mut worker_index = decode_worker_index(packet, context.shared.mailboxes.len());
+            if has_long_header(packet) {
+                self.router.remove_expired(context.now);
+                if let Some(assigned_index) = self.router.find_worker(&ConnectionId::new(id)) {
+                    (worker_index, datagram.hop) = (Some(assigned_index), Hop::Final);
+                }
+            }
+            if let Some(worker_index) = worker_index.filter(|&index| index != self.worker_index) {
+                return transfer_to_worker(worker_index, &datagram, &context.shared);
+            }
+        }
+        match self.decode_packet(&datagram.path, packet, context.now) {
+            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+                if let Some(client) = self.clients.mark_due(handle.0) {
+                    client.session.flow_control.unread_len += packet.len();
+                    client.session.quic.handle_event(event);
+                }
+            }
+            event => self.handle_unknown_id(ConnectionId::new(id), event, &datagram, context),
+        }
+    }
+
+    fn handle_unknown_id(
+        &mut self,
+        id: ConnectionId,
+        event: Option<DatagramEvent>,
+        datagram: &Datagram,
+        context: &Context,
+    ) {
+        let gateway_id = self.settings.id_codec.decode_gateway_id(datagram.packet);
+        let owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
+        let mut is_owned = datagram.hop == Hop::Final;
+        if let (&Owner::Peer(address), Hop::FromClient) = (&owner, datagram.hop) {
+            self.forward_to_gateway(address, datagram, &context.shared);
+            is_owned = true;
+        }
+        match event {
+            Some(DatagramEvent::NewConnection(incoming)) if is_owned => {
+                self.endpoint.ignore(incoming)
+            }
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.admit_attempt(incoming, id, datagram, context)
+            }
+            // The response to a short header is a stateless reset.
+            Some(DatagramEvent::Response(response))
+                if owner == Owner::Nobody || has_long_header(datagram.packet) =>
+            {
+                self.send_transmit(datagram.listener, &response, &context.shared);
+            }
+            _ => {}
+        }
+    }
+}
+
+fn transfer_to_worker(worker_index: usize, datagram: &Datagram, shared: &Shared) {
+    let mut reservation = shared.quic_sockets.transfer_pool.create_reservation();
+    if !reservation.try_grow(size_of::<Transfer>() + datagram.packet.len()) {
+        shared.metrics.quic_dropped_packets.inc();
+        return;
+    }
+    let transfer = Transfer {
+        listener: datagram.listener.clone(),
+        path: datagram.path,
+        packet: datagram.packet.to_vec(),
+        hop: datagram.hop,
+        _reservation: reservation,
+    };
+    shared.metrics.quic_transferred_packets.inc();
+    Message::Transfer(Box::new(transfer)).send(worker_index, shared);
+}

@@ -1,0 +1,253 @@
+//! Public UDP sockets.
+
+use std::{
+    io::{self, IoSliceMut},
+    net::SocketAddr,
+    os::fd::{AsFd, AsRawFd},
+    sync::OnceLock,
+};
+
+use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET};
+use mio::{Interest, Registry, Token, unix::SourceFd};
+use quinn_proto::{EcnCodepoint, Transmit};
+use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
+use serde::{Deserialize, Serialize};
+use socket2::{Domain, Socket, Type};
+use splice_io::socket::attach_steering_program;
+
+use super::connection_id::{LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET};
+use crate::{
+    descriptors::{DescriptorPermit, Descriptors},
+    metrics::Metrics,
+};
+
+/// Requested size of each socket buffer. `net.core.rmem_max` and `wmem_max` cap it.
+const SOCKET_BUFFER_LEN: usize = 4 << 20;
+/// Keeps a segmented send of full-size packets below the 64 KiB limit of a UDP datagram.
+const MAX_SEGMENT_COUNT: usize = 44;
+/// Holds the largest batch that receive offload coalesces. The odd number of cache lines keeps
+/// the slots in different cache sets.
+const SLOT_LEN: usize = (1024 + 25) * 64;
+
+/// Where a datagram came from and how it arrived.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Path {
+    pub(super) client_address: SocketAddr,
+    /// The address that the client dialled. Replies come from it.
+    pub(super) public_address: SocketAddr,
+    pub(super) ecn_bits: u8,
+}
+
+impl Path {
+    pub(super) fn get_ecn(&self) -> Option<EcnCodepoint> {
+        EcnCodepoint::from_bits(self.ecn_bits)
+    }
+}
+
+/// The sockets of one address. They close together, once the address is unbound and its last
+/// connection has ended, because closing one would renumber the others.
+pub(crate) struct Listener {
+    pub(super) address: SocketAddr,
+    /// One for each worker, or one that a single worker reads and all write.
+    sockets: Vec<(Socket, UdpSocketState, DescriptorPermit)>,
+    /// The worker of the first connection. It usually carries all connections of the address.
+    pub(super) first_worker_index: OnceLock<usize>,
+}
+
+impl Listener {
+    pub(super) fn bind(
+        address: SocketAddr,
+        socket_count: usize,
+        is_port_shared: bool,
+        descriptors: &Descriptors,
+    ) -> io::Result<Self> {
+        // A trial without `SO_REUSEPORT` detects another process on the address.
+        let program = match bind_socket(address, false) {
+            Ok(_) => build_steering_program(socket_count).to_vec(),
+            // Its sockets make the indexes unpredictable. An index out of range selects the
+            // kernel's hash, and workers then pass misdirected packets to each other.
+            Err(_) if is_port_shared => {
+                vec![libc::sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: u32::MAX }]
+            }
+            Err(error) => return Err(error),
+        };
+        let reuse_port = is_port_shared || socket_count > 1;
+        let mut sockets = Vec::new();
+        for _ in 0..socket_count {
+            let (socket, state) = bind_socket(address, reuse_port)?;
+            sockets.push((socket, state, descriptors.acquire_reserved()));
+        }
+        if reuse_port && let Err(error) = attach_steering_program(sockets[0].0.as_fd(), &program) {
+            tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
+        }
+        Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
+    }
+
+    /// Returns the worker that should read a single socket instead of `reader_index`, if any.
+    pub(super) fn find_better_reader(&self, reader_index: usize) -> Option<usize> {
+        let first_index = *self.first_worker_index.get()?;
+        (self.sockets.len() == 1 && first_index != reader_index).then_some(first_index)
+    }
+
+    pub(super) fn register(
+        &self,
+        worker_index: usize,
+        registry: &Registry,
+        token: Token,
+    ) -> io::Result<()> {
+        let descriptor = self.get_socket(worker_index).0.as_raw_fd();
+        registry.register(&mut SourceFd(&descriptor), token, Interest::READABLE)
+    }
+
+    pub(super) fn deregister(&self, worker_index: usize, registry: &Registry) -> io::Result<()> {
+        registry.deregister(&mut SourceFd(&self.get_socket(worker_index).0.as_raw_fd()))
+    }
+
+    /// Fills `batch` with one system call. Returns whether more datagrams may be queued.
+    pub(super) fn receive_batch(&self, worker_index: usize, batch: &mut Batch) -> bool {
+        let (socket, state) = self.get_socket(worker_index);
+        let mut chunks = batch.buffer.chunks_mut(SLOT_LEN);
+        let mut slots: [_; BATCH_SIZE] =
+            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
+        batch.len = state.recv(socket.into(), &mut slots, &mut batch.metadata).unwrap_or(0);
+        batch.len == BATCH_SIZE
+    }
+
+    /// Sends and clears `contents`, as `transmit` describes. To QUIC, a failure is a lost packet.
+    pub(super) fn send(
+        &self,
+        worker_index: usize,
+        transmit: &Transmit,
+        contents: &mut Vec<u8>,
+        metrics: &Metrics,
+    ) {
+        let (socket, state) = self.get_socket(worker_index);
+        let transmit = quinn_udp::Transmit {
+            destination: transmit.destination,
+            ecn: transmit.ecn.and_then(|ecn| quinn_udp::EcnCodepoint::from_bits(ecn as u8)),
+            contents: &contents[..transmit.size],
+            segment_size: transmit.segment_size,
+            src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
+        };
+        if state.try_send(socket.into(), &transmit).is_err() {
+            metrics.quic_dropped_packets.inc();
+        }
+        contents.clear();
+    }
+
+    /// Returns how many packets one call of [`Self::send`] can carry.
+    pub(super) fn get_segment_limit(&self, worker_index: usize) -> usize {
+        self.get_socket(worker_index).1.max_gso_segments().min(MAX_SEGMENT_COUNT)
+    }
+
+    fn get_socket(&self, worker_index: usize) -> (&Socket, &UdpSocketState) {
+        let (socket, state, _) = self.sockets.get(worker_index).unwrap_or(&self.sockets[0]);
+        (socket, state)
+    }
+}
+
+/// The datagrams of one receive call.
+pub(super) struct Batch {
+    buffer: Box<[u8]>,
+    metadata: [RecvMeta; BATCH_SIZE],
+    len: usize,
+}
+
+impl Default for Batch {
+    fn default() -> Self {
+        let buffer = vec![0; BATCH_SIZE * SLOT_LEN].into();
+        Self { buffer, metadata: [RecvMeta::default(); BATCH_SIZE], len: 0 }
+    }
+}
+
+impl Batch {
+    pub(super) fn iter_datagrams(
+        &self,
+        bound_address: SocketAddr,
+    ) -> impl Iterator<Item = (Path, &[u8])> {
+        let slots = self.metadata[..self.len].iter().zip(self.buffer.chunks(SLOT_LEN));
+        slots.flat_map(move |(metadata, slot)| {
+            let public_ip = metadata.dst_ip.unwrap_or(bound_address.ip());
+            let path = Path {
+                client_address: metadata.addr,
+                public_address: SocketAddr::new(public_ip, bound_address.port()),
+                ecn_bits: metadata.ecn.map_or(0, |ecn| ecn as u8),
+            };
+            slot[..metadata.len].chunks(metadata.stride.max(1)).map(move |packet| (path, packet))
+        })
+    }
+}
+
+fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<(Socket, UdpSocketState)> {
+    let socket = create_socket(address)?;
+    socket.set_reuse_port(reuse_port)?;
+    if address.is_ipv6() {
+        socket.set_only_v6(true)?;
+        // Allows replies from an AnyIP address. IPv4 needs no option for that.
+        socket.set_freebind_v6(address.ip().is_unspecified())?;
+    }
+    if address.ip().is_unspecified() {
+        // Only TPROXY needs this option, and it fails without `CAP_NET_ADMIN`.
+        let _ = match address {
+            SocketAddr::V4(_) => socket.set_ip_transparent_v4(true),
+            SocketAddr::V6(_) => socket.set_ip_transparent_v6(true),
+        };
+    }
+    let state = UdpSocketState::new((&socket).into())?;
+    socket.bind(&address.into())?;
+    Ok((socket, state))
+}
+
+/// Returns an unbound non-blocking UDP socket for the family of `address`.
+pub(super) fn create_socket(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    socket.set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
+    socket.set_send_buffer_size(SOCKET_BUFFER_LEN)?;
+    Ok(socket)
+}
+
+/// Returns a classic BPF program that computes `connection_id::decode_worker_index`.
+fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 7] {
+    let instructions = [
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0),
+        (BPF_JMP | BPF_JSET, 2, LONG_HEADER_BIT.into()),
+        (BPF_LD | BPF_B | BPF_ABS, 0, SHORT_HEADER_ID_OFFSET),
+        (BPF_JMP | BPF_JA, 0, 1),
+        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET),
+        (BPF_ALU | BPF_MOD, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0),
+    ];
+    instructions.map(|(code, jt, k)| libc::sock_filter {
+        code: code as u16,
+        jt,
+        jf: 0,
+        k: k as u32,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{net::UdpSocket, time::Duration};
+
+    use super::{super::connection_id::decode_worker_index, *};
+
+    #[test]
+    fn kernel_steers_packets_to_the_worker_in_their_connection_id() {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let descriptors = Descriptors::new(1024, None, 3);
+        let listener = Listener::bind(address, 3, false, &descriptors).unwrap();
+        assert!(Listener::bind(address, 3, false, &descriptors).is_err());
+        let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
+        (0..3).for_each(|index| listener.register(index, poll.registry(), Token(index)).unwrap());
+        let (client, mut batch) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Batch::default());
+        for header in [&[0x40][..], &[0xc0, 0, 0, 0, 1, 8]] {
+            for id_byte in 0..=255 {
+                let packet = [header, &[id_byte; 20]].concat();
+                client.send_to(&packet, address).unwrap();
+                poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
+                listener.receive_batch(decode_worker_index(&packet, 3).unwrap(), &mut batch);
+                assert_eq!(batch.iter_datagrams(address).next().unwrap().1, packet);
+            }
+        }
+    }
+}

@@ -1,0 +1,331 @@
+//! A client's streams and datagrams, on raw QUIC or on WebTransport.
+
+use std::time::Instant;
+
+use bytes::Bytes;
+use quinn_proto::{
+    Connection, ConnectionError, Dir, ReadError, StreamEvent, StreamId, Transmit,
+    TransportErrorCode, VarInt,
+};
+use web_transport_proto::{error_from_http3, error_to_http3};
+
+use super::{
+    settings::DATAGRAM_QUEUE_LEN,
+    webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, Request, WebTransport},
+    window::FlowControl,
+};
+use crate::QuicOptions;
+
+/// What quinn reports as the space of an empty datagram queue.
+const EMPTY_DATAGRAM_QUEUE_SPACE: usize = DATAGRAM_QUEUE_LEN - size_of::<quinn_proto::Datagram>();
+
+#[derive(Debug, PartialEq, Eq)]
+pub(super) enum Event {
+    /// The handshake is complete, including WebTransport's request.
+    Connected,
+    /// The client opened a stream. It may already be readable or stopped.
+    Opened(StreamId),
+    Readable(StreamId),
+    Writable(StreamId),
+    /// The client acknowledged a stream's last byte and its FIN.
+    Delivered(StreamId),
+    /// The client sent `STOP_SENDING`.
+    Stopped(StreamId),
+    /// The client allows more streams.
+    StreamsAvailable,
+    DatagramReceived,
+    /// The client closed the session with this application code. Zero is a clean close.
+    Closed(u64),
+    TimedOut,
+    Failed(String),
+}
+
+/// How the client ended a stream.
+#[derive(Debug, Clone, Copy)]
+pub(super) enum InputEnd {
+    Finished,
+    Reset(u64),
+}
+
+pub(super) struct Session {
+    pub(super) quic: Connection,
+    pub(super) flow_control: FlowControl,
+    uses_webtransport: bool,
+    is_finishing: bool,
+    /// Present from the end of the QUIC handshake.
+    webtransport: Option<Box<WebTransport>>,
+}
+
+impl Session {
+    pub(super) fn new(
+        quic: Connection,
+        flow_control: FlowControl,
+        uses_webtransport: bool,
+    ) -> Self {
+        Self { quic, flow_control, uses_webtransport, is_finishing: false, webtransport: None }
+    }
+
+    pub(super) fn poll_event(&mut self) -> Option<Event> {
+        loop {
+            let event = match self.quic.poll() {
+                Some(event) => self.convert_event(event),
+                None => {
+                    let mut streams = self.quic.streams();
+                    let id = streams.accept(Dir::Bi).or_else(|| streams.accept(Dir::Uni))?;
+                    match &mut self.webtransport {
+                        Some(webtransport) => webtransport.handle_opened(&mut self.quic, id),
+                        None => Some(Event::Opened(id)),
+                    }
+                }
+            };
+            if event.is_some() {
+                return event;
+            }
+        }
+    }
+
+    pub(super) fn take_request(&mut self) -> Option<Request> {
+        self.webtransport.as_mut()?.take_request()
+    }
+
+    /// Tells a WebTransport client that the service has its session.
+    pub(super) fn confirm(&mut self) {
+        if let Some(webtransport) = &mut self.webtransport {
+            webtransport.confirm(&mut self.quic);
+        }
+    }
+
+    /// See [`FlowControl::adjust_windows`].
+    pub(super) fn adjust_windows(&mut self, blocked_count: usize, now: Instant) -> bool {
+        self.flow_control.adjust_windows(&mut self.quic, blocked_count, now)
+    }
+
+    /// Appends the next packets to the empty `buffer`, at most `max_count` of them.
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Instant,
+        max_count: usize,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        if self.is_finishing
+            && self.quic.datagrams().send_buffer_space() == EMPTY_DATAGRAM_QUEUE_SPACE
+        {
+            self.is_finishing = false;
+            match &mut self.webtransport {
+                Some(webtransport) => webtransport.finish(&mut self.quic),
+                None => self.close(now, 0, ""),
+            }
+        }
+        self.quic.poll_transmit(now, max_count, buffer)
+    }
+
+    /// Keeps the client's stream limit at four times its open streams or more, up to the maximum.
+    pub(super) fn raise_stream_limit(&mut self, direction: Dir, options: &QuicOptions) {
+        let max_count = match direction {
+            Dir::Bi => options.max_bidirectional_streams,
+            Dir::Uni => options.max_unidirectional_streams,
+        };
+        // A browser fails a stream that it cannot open at once.
+        let needed_count = if self.uses_webtransport {
+            u64::MAX
+        } else {
+            4 * self.quic.streams().remote_open_streams(direction)
+        };
+        let count = needed_count.min(max_count.into());
+        if count > self.quic.max_concurrent_streams(direction) {
+            self.quic.set_max_concurrent_streams(direction, VarInt::from_u32(count as u32));
+        }
+    }
+
+    /// Returns `None` while the client allows no further stream.
+    pub(super) fn open_stream(&mut self, direction: Dir) -> Option<StreamId> {
+        let id = self.quic.streams().open(direction)?;
+        if let Some(webtransport) = &mut self.webtransport {
+            webtransport.start_stream(&mut self.quic, id);
+        }
+        Some(id)
+    }
+
+    /// Passes up to `limit` bytes to `handle_data`. Returns the stream's end if it came before
+    /// the limit, or if it is next and `limit` is zero.
+    pub(super) fn read(
+        &mut self,
+        id: StreamId,
+        limit: usize,
+        mut handle_data: impl FnMut(&[u8]),
+    ) -> Option<InputEnd> {
+        let handle_data = |data: &[u8]| {
+            self.flow_control.read_len += data.len();
+            handle_data(data);
+        };
+        Some(match read_stream(&mut self.quic, id, limit, handle_data)? {
+            InputEnd::Reset(code) => InputEnd::Reset(self.decode_error(code)),
+            end => end,
+        })
+    }
+
+    /// Writes a prefix of `data` and returns its length. [`Event::Writable`] or
+    /// [`Event::Stopped`] follows a short write.
+    pub(super) fn write(&mut self, id: StreamId, data: &[u8]) -> usize {
+        let mut written_len = 0;
+        // quinn reports writability only after a write that accepted nothing.
+        while written_len < data.len()
+            && self.flush_header(id)
+            && let Ok(accepted_len) = self.quic.send_stream(id).write(&data[written_len..])
+        {
+            written_len += accepted_len;
+        }
+        self.flow_control.written_len += written_len;
+        written_len
+    }
+
+    /// Returns whether the FIN is queued. If not, [`Event::Writable`] follows.
+    pub(super) fn finish_stream(&mut self, id: StreamId) -> bool {
+        self.flush_header(id) && self.quic.send_stream(id).finish().is_ok()
+    }
+
+    /// Sends `RESET_STREAM`, unless the stream's output has already ended.
+    pub(super) fn reset_stream(&mut self, id: StreamId, code: u64) {
+        if let Some(webtransport) = &mut self.webtransport {
+            webtransport.discard_output(id);
+        }
+        let code = self.encode_error(code);
+        let _ = self.quic.send_stream(id).reset(code);
+    }
+
+    /// Sends `STOP_SENDING`, unless the stream's input has already ended.
+    pub(super) fn stop_stream(&mut self, id: StreamId, code: u64) {
+        let code = self.encode_error(code);
+        let _ = self.quic.recv_stream(id).stop(code);
+    }
+
+    /// Returns the code of the client's `STOP_SENDING`.
+    pub(super) fn get_stop_code(&mut self, id: StreamId) -> Option<u64> {
+        let code = self.quic.send_stream(id).stopped().ok()??;
+        Some(self.decode_error(code.into()))
+    }
+
+    pub(super) fn receive_datagram(&mut self) -> Option<Bytes> {
+        let mut datagrams = std::iter::from_fn(|| self.quic.datagrams().recv());
+        match &self.webtransport {
+            Some(webtransport) => datagrams.find_map(|bytes| webtransport.decode_datagram(bytes)),
+            None => datagrams.next(),
+        }
+    }
+
+    /// Queues a datagram, which displaces the oldest if the queue is full. It is dropped if
+    /// `payload` exceeds the path's limit or the client takes no datagrams.
+    pub(super) fn send_datagram(&mut self, payload: &[u8]) {
+        let datagram = match &self.webtransport {
+            Some(webtransport) => webtransport.encode_datagram(payload),
+            None => Bytes::copy_from_slice(payload),
+        };
+        let _ = self.quic.datagrams().send(datagram, true);
+    }
+
+    /// Closes cleanly, after the queued datagrams. WebTransport's connection stays until the client
+    /// answers with [`Event::Closed`], because a browser reports an earlier close as an error.
+    pub(super) fn finish(&mut self) {
+        self.is_finishing = true;
+    }
+
+    /// Closes the QUIC connection at once. Any `code` but zero is a failure.
+    pub(super) fn close(&mut self, now: Instant, code: u64, reason: &'static str) {
+        let code = match (self.uses_webtransport, code) {
+            (true, 0) => H3_NO_ERROR.into(),
+            (true, _) => H3_INTERNAL_ERROR.into(),
+            (false, _) => self.encode_error(code),
+        };
+        self.quic.close(now, code, reason.into());
+    }
+
+    fn convert_event(&mut self, event: quinn_proto::Event) -> Option<Event> {
+        match event {
+            quinn_proto::Event::Connected if self.uses_webtransport => {
+                self.webtransport = WebTransport::start(&mut self.quic).map(Box::new);
+                let message = "HTTP/3 client allows no control stream";
+                self.webtransport.is_none().then(|| Event::Failed(message.into()))
+            }
+            quinn_proto::Event::Connected => Some(Event::Connected),
+            quinn_proto::Event::ConnectionLost { reason } => Some(self.convert_close(reason)),
+            quinn_proto::Event::Stream(event) => self.convert_stream_event(event),
+            quinn_proto::Event::DatagramReceived => Some(Event::DatagramReceived),
+            quinn_proto::Event::HandshakeDataReady | quinn_proto::Event::DatagramsUnblocked => None,
+        }
+    }
+
+    fn convert_stream_event(&mut self, event: StreamEvent) -> Option<Event> {
+        match event {
+            StreamEvent::Opened { .. } => None,
+            StreamEvent::Readable { id } => match &mut self.webtransport {
+                Some(webtransport) => webtransport.handle_readable(&mut self.quic, id),
+                None => Some(Event::Readable(id)),
+            },
+            StreamEvent::Writable { id } => self.flush_header(id).then_some(Event::Writable(id)),
+            StreamEvent::Finished { id } => Some(Event::Delivered(id)),
+            StreamEvent::Stopped { id, .. } => Some(Event::Stopped(id)),
+            StreamEvent::Available { .. } => Some(Event::StreamsAvailable),
+        }
+    }
+
+    fn convert_close(&self, reason: ConnectionError) -> Event {
+        match reason {
+            ConnectionError::ApplicationClosed(close)
+                if self.uses_webtransport && close.error_code == H3_NO_ERROR.into() =>
+            {
+                Event::Closed(0)
+            }
+            ConnectionError::ApplicationClosed(close) => Event::Closed(close.error_code.into()),
+            ConnectionError::ConnectionClosed(close)
+                if close.error_code == TransportErrorCode::NO_ERROR =>
+            {
+                Event::Closed(0)
+            }
+            ConnectionError::TimedOut => Event::TimedOut,
+            error => Event::Failed(error.to_string()),
+        }
+    }
+
+    fn flush_header(&mut self, id: StreamId) -> bool {
+        self.webtransport.as_mut().is_none_or(|session| session.flush_output(&mut self.quic, id))
+    }
+
+    /// Clamps `code` to the protocol's range: 62 bits, or 32 on WebTransport.
+    fn encode_error(&self, code: u64) -> VarInt {
+        let code = match self.uses_webtransport {
+            true => error_to_http3(code.try_into().unwrap_or(u32::MAX)),
+            false => code,
+        };
+        VarInt::from_u64(code).unwrap_or(VarInt::MAX)
+    }
+
+    fn decode_error(&self, code: u64) -> u64 {
+        error_from_http3(code).filter(|_| self.uses_webtransport).map_or(code, u64::from)
+    }
+}
+
+/// Reads like [`Session::read`], but leaves the code of a reset as it is on the wire.
+pub(super) fn read_stream(
+    quic: &mut Connection,
+    id: StreamId,
+    mut limit: usize,
+    mut handle_data: impl FnMut(&[u8]),
+) -> Option<InputEnd> {
+    let mut stream = quic.recv_stream(id);
+    // Dropping `chunks` queues the window updates.
+    let mut chunks = stream.read(true).ok()?;
+    loop {
+        match chunks.next(limit) {
+            Ok(Some(chunk)) if !chunk.bytes.is_empty() => {
+                handle_data(&chunk.bytes);
+                limit -= chunk.bytes.len();
+                if limit == 0 {
+                    return None;
+                }
+            }
+            Ok(Some(_)) | Err(ReadError::Blocked) => return None,
+            Ok(None) => return Some(InputEnd::Finished),
+            Err(ReadError::Reset(code)) => return Some(InputEnd::Reset(code.into())),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! quinn's configuration, and the keys that the gateways of a group share.
+
+use std::{
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use aws_lc_rs::{hkdf, hmac};
+use quinn_proto::{
+    ConnectionId, Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt,
+    crypto::{Keys, ServerConfig as _, rustls::QuicServerConfig},
+};
+use rustls::server::ResolvesServerCertUsingSni;
+
+use super::{
+    QUIC_VERSION,
+    connection_id::IdCodec,
+    window::{BASE_WINDOW, STREAM_WINDOW},
+};
+use crate::{Config, certificates::PROVIDER, shared::Shared};
+
+/// Bytes of datagrams that a connection queues in each direction. Past it, the oldest are dropped.
+pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
+/// quinn allocates for each stream that a client may open, so the limit starts low and grows.
+const INITIAL_STREAM_LIMIT: u16 = 14;
+/// Lets each worker reset 10,000 clients of a crashed predecessor per second.
+const MIN_RESET_INTERVAL: Duration = Duration::from_micros(100);
+/// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
+const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+
+/// One worker's configuration.
+pub(super) struct Settings {
+    pub(super) id_codec: IdCodec,
+    pub(super) forwarding_key: hmac::Key,
+    reset_key: hmac::Key,
+    server_config: ServerConfig,
+}
+
+impl Settings {
+    /// Derives the keys from `secret` and the group's name. They outlive a restart, so the new
+    /// process can reset the clients of the old one.
+    pub(super) fn new(secret: u128, worker_index: usize, shared: &Shared) -> Self {
+        let derive_key = |purpose: &str| {
+            let salt = format!("splice quic {purpose} {}", shared.config.group);
+            hkdf::Salt::new(hkdf::HKDF_SHA256, salt.as_bytes()).extract(&secret.to_be_bytes())
+        };
+        let derive_hmac_key = |purpose| {
+            let key = derive_key(purpose);
+            hmac::Key::from(
+                key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
+            )
+        };
+        let crypto = build_crypto_config(shared.tls_configs.get_config(None));
+        let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
+        server_config.transport_config(Arc::new(build_transport_config(&shared.config)));
+        let id_codec = IdCodec {
+            key: derive_hmac_key("connection-id"),
+            gateway_id: Arc::default(),
+            worker_index,
+            worker_count: shared.mailboxes.len(),
+        };
+        let (forwarding_key, reset_key) = (derive_hmac_key("forwarding"), derive_hmac_key("reset"));
+        Self { id_codec, forwarding_key, reset_key, server_config }
+    }
+
+    pub(super) fn create_endpoint(&self) -> Endpoint {
+        let id_codec = self.id_codec.clone();
+        let mut config = EndpointConfig::new(Arc::new(self.reset_key.clone()));
+        config
+            .cid_generator(move || Box::new(id_codec.clone()))
+            .supported_versions(vec![QUIC_VERSION])
+            .min_reset_interval(MIN_RESET_INTERVAL);
+        Endpoint::new(Arc::new(config), Some(Arc::new(self.server_config.clone())), true, None)
+    }
+
+    /// Returns the configuration of a connection that negotiates `alpn`.
+    pub(super) fn build_server_config(
+        &self,
+        alpn: Option<&[u8]>,
+        shared: &Shared,
+    ) -> Arc<ServerConfig> {
+        let mut config = self.server_config.clone();
+        config.crypto = build_crypto_config(shared.tls_configs.get_config(alpn));
+        Arc::new(config)
+    }
+}
+
+/// Returns the keys of the Initial packets that a client sends to `id`.
+pub(super) fn derive_initial_keys(id: &ConnectionId) -> Keys {
+    static CONFIG: LazyLock<Arc<QuicServerConfig>> = LazyLock::new(|| {
+        let config = rustls::ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_safe_default_protocol_versions()
+            .expect("the default provider supports the default versions")
+            .with_no_client_auth()
+            .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
+        build_crypto_config(Arc::new(config))
+    });
+    CONFIG.initial_keys(QUIC_VERSION, id).expect("quinn supports QUIC version 1")
+}
+
+fn build_crypto_config(tls_config: Arc<rustls::ServerConfig>) -> Arc<QuicServerConfig> {
+    Arc::new(tls_config.try_into().expect("the provider has TLS13_AES_128_GCM_SHA256"))
+}
+
+fn build_transport_config(config: &Config) -> TransportConfig {
+    let idle_timeout = 2 * Duration::from_millis(config.timeouts.keepalive_ms);
+    let mut transport = TransportConfig::default();
+    transport
+        .max_concurrent_bidi_streams(
+            config.quic.max_bidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
+        )
+        .max_concurrent_uni_streams(
+            config.quic.max_unidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
+        )
+        .stream_receive_window(VarInt::from_u32(STREAM_WINDOW as u32))
+        .receive_window(VarInt::from_u32(BASE_WINDOW as u32))
+        .send_window(BASE_WINDOW as u64)
+        .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))
+        .datagram_send_buffer_size(DATAGRAM_QUEUE_LEN)
+        .max_idle_timeout(idle_timeout.try_into().ok())
+        .keep_alive_interval(Some((idle_timeout / 4).min(MAX_KEEPALIVE_INTERVAL)));
+    transport
+}

@@ -1,0 +1,159 @@
+//! Connection-level flow control windows that grow only as far as a shared pool backs them.
+
+use std::{
+    mem::take,
+    time::{Duration, Instant},
+};
+
+use quinn_proto::{Connection, VarInt};
+use splice_proto::budget::{Pool, Reservation};
+
+/// The window that every connection has in each direction without drawing on the pool.
+pub(super) const BASE_WINDOW: usize = 32 * 1024;
+/// quinn cannot change a stream's window, so the connection's window is the effective limit.
+pub(super) const STREAM_WINDOW: usize = 512 * 1024;
+const MAX_WINDOW: usize = 4 * STREAM_WINDOW;
+
+/// A window that takes longer than this to pass through returns to [`BASE_WINDOW`].
+const SHRINK_AFTER: Duration = Duration::from_secs(2);
+/// A window that passes through within this many round trips limits throughput.
+const GROWTH_ROUND_TRIPS: u32 = 4;
+/// Allowance for scheduling delay on paths with a shorter round trip.
+const MIN_ROUND_TRIP: Duration = Duration::from_millis(2);
+
+/// The windows of one connection, and its traffic since the last [`Self::adjust_windows`].
+pub(super) struct FlowControl {
+    receive_window: Window,
+    send_window: Window,
+    pub(super) read_len: usize,
+    pub(super) written_len: usize,
+    /// Upper bound on the unread input: packet bytes since it was last zero, less those read.
+    pub(super) unread_len: usize,
+}
+
+impl FlowControl {
+    pub(super) fn new(pool: &Pool, now: Instant) -> Self {
+        let [receive_window, send_window] = [(); 2].map(|()| Window::new(pool, now));
+        Self { receive_window, send_window, read_len: 0, written_len: 0, unread_len: 0 }
+    }
+
+    /// Resizes the windows, given that `blocked_count` streams wait for tunnel credit. Returns
+    /// whether any byte was read or written since the last call.
+    pub(super) fn adjust_windows(
+        &mut self,
+        quic: &mut Connection,
+        blocked_count: usize,
+        now: Instant,
+    ) -> bool {
+        let (read_len, written_len) = (take(&mut self.read_len), take(&mut self.written_len));
+        if written_len > 0 && self.send_window.record_transfer(written_len, now, quic.rtt()) {
+            quic.set_send_window(self.send_window.size as u64);
+        }
+        let window = &mut self.receive_window;
+        let mut is_resized = read_len > 0 && window.record_transfer(read_len, now, quic.rtt());
+        self.unread_len =
+            if blocked_count == 0 { 0 } else { self.unread_len.saturating_sub(read_len) };
+        if self.unread_len > window.size / 2 {
+            // Blocked streams must not take the credit of the connection's other streams.
+            is_resized |= window.grow(blocked_count * STREAM_WINDOW + STREAM_WINDOW / 2);
+        }
+        if is_resized {
+            quic.set_receive_window(VarInt::from_u32(window.size as u32));
+        }
+        read_len + written_len > 0
+    }
+}
+
+/// One direction's window.
+struct Window {
+    size: usize,
+    /// Bytes drawn from the pool. Credit cannot be withdrawn, so after a shrink they stay reserved
+    /// until as many have passed through. The window does not grow meanwhile, which also avoids
+    /// quinn's leak of credit when a shrunk window grows before that point.
+    reservation: Reservation,
+    period_start: Instant,
+    /// Bytes that passed through since `period_start`.
+    period_len: usize,
+}
+
+impl Window {
+    fn new(pool: &Pool, now: Instant) -> Self {
+        Self {
+            size: BASE_WINDOW,
+            reservation: pool.create_reservation(),
+            period_start: now,
+            period_len: 0,
+        }
+    }
+
+    /// Records `len` bytes that passed through. Returns whether the size changed.
+    fn record_transfer(&mut self, len: usize, now: Instant, rtt: Duration) -> bool {
+        self.period_len += len;
+        if self.is_shrinking() {
+            if self.period_len >= self.reservation.size() {
+                self.reservation.shrink(self.period_len);
+            }
+            return false;
+        }
+        let elapsed = now - self.period_start;
+        let is_slow = elapsed > SHRINK_AFTER;
+        if !is_slow && self.period_len < self.size {
+            return false;
+        }
+        (self.period_start, self.period_len) = (now, 0);
+        if is_slow {
+            return std::mem::replace(&mut self.size, BASE_WINDOW) != BASE_WINDOW;
+        }
+        elapsed < rtt.max(MIN_ROUND_TRIP) * GROWTH_ROUND_TRIPS && self.grow(STREAM_WINDOW)
+    }
+
+    /// Doubles the size, up to `limit`, if the pool allows. Returns whether the size changed.
+    fn grow(&mut self, limit: usize) -> bool {
+        let increase = self.size.min(limit.min(MAX_WINDOW).saturating_sub(self.size));
+        let can_grow = increase > 0 && !self.is_shrinking() && self.reservation.try_grow(increase);
+        if can_grow {
+            self.size += increase;
+        }
+        can_grow
+    }
+
+    fn is_shrinking(&self) -> bool {
+        self.reservation.size() > self.size - BASE_WINDOW
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const RTT: Duration = Duration::from_millis(10);
+
+    fn saturate_window(window: &mut Window, now: Instant) {
+        while window.record_transfer(window.size, now, RTT) {}
+    }
+
+    #[test]
+    fn windows_share_the_pool_and_return_it_on_drop() {
+        let (pool, now) = (Pool::new(3 * BASE_WINDOW), Instant::now());
+        let (mut first, mut second) = (Window::new(&pool, now), Window::new(&pool, now));
+        saturate_window(&mut first, now);
+        saturate_window(&mut second, now);
+        assert_eq!((first.size, second.size), (4 * BASE_WINDOW, BASE_WINDOW));
+        drop(first);
+        saturate_window(&mut second, now);
+        assert_eq!(second.size, 4 * BASE_WINDOW);
+    }
+
+    #[test]
+    fn shrunk_window_keeps_its_reservation_until_the_credit_is_used() {
+        let (pool, now) = (Pool::new(BASE_WINDOW), Instant::now());
+        let mut window = Window::new(&pool, now);
+        saturate_window(&mut window, now);
+        let later = now + 2 * SHRINK_AFTER;
+        assert!(window.record_transfer(1, later, RTT));
+        assert_eq!(window.size, BASE_WINDOW);
+        assert_eq!(pool.used(), BASE_WINDOW);
+        window.record_transfer(BASE_WINDOW, later, RTT);
+        assert_eq!(pool.used(), 0);
+    }
+}
