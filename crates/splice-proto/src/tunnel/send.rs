@@ -120,13 +120,6 @@ impl<T> Tunnel<T> {
         self.streams.get(&id).map_or(0, Stream::backlog_size)
     }
 
-    /// Sets the backlog size above which a stream is aborted, at most 4 GiB.
-    pub fn set_backlog_limit(&mut self, id: StreamId, limit: usize) {
-        if let Some(stream) = self.streams.get_mut(&id) {
-            stream.backlog_limit = Some(u32::try_from(limit).unwrap_or(u32::MAX));
-        }
-    }
-
     /// Moves backlogs into the log, and returns events that no link input carries.
     pub(crate) fn poll_event(&mut self) -> Option<Event<'static>> {
         while let Some(stream) = self.overflowed.pop() {
@@ -170,8 +163,7 @@ impl<T> Tunnel<T> {
         let stream = stream.ok_or(SendError::Closed)?;
         let (logged, rest) = data.split_at(data.len().min(stream.send_capacity(&self.writer)));
         stream.log_data(id, logged, &mut self.writer);
-        let limit = stream.backlog_limit.map_or(self.settings.max_backlog, |limit| limit as usize);
-        if !rest.is_empty() && stream.backlog_size() + rest.len() > limit {
+        if stream.backlog_size() + rest.len() > self.settings.max_backlog {
             self.abort_for_overflow(id);
             return Err(SendError::BacklogOverflow);
         }

@@ -32,8 +32,6 @@ pub(super) struct Stream<T> {
     /// Never empty. A checkpoint stores backlogs separately, to keep buffers shared.
     #[serde(skip)]
     pub backlog: Option<Box<Backlog>>,
-    /// Overrides `Settings::max_backlog`.
-    pub backlog_limit: Option<u32>,
     pub is_receiving: bool,
     /// Bytes delivered to the driver so far.
     pub receive_offset: u64,
@@ -73,7 +71,6 @@ impl<T> Stream<T> {
             is_blocked: false,
             is_queued: false,
             backlog: None,
-            backlog_limit: None,
             is_receiving: directions.can_receive,
             receive_offset: 0,
             window,
