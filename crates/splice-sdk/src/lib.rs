@@ -34,6 +34,8 @@ mod mailbox;
 mod options;
 mod runtime;
 mod service;
+#[cfg(test)]
+mod tests;
 mod timers;
 mod transfer;
 mod types;

@@ -63,6 +63,17 @@ pub trait Service {
     /// A QUIC or WebTransport client connected.
     fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {}
 
+    /// Follows `handle_connection_open` for WebTransport, with the path and `Origin` header of the
+    /// request. Refuse a client with [`Context::close_connection`].
+    fn handle_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        path: &str,
+        origin: Option<&str>,
+    ) {
+    }
+
     /// `connection` ended. Its streams were closed before.
     fn handle_connection_close(
         &mut self,

@@ -59,8 +59,7 @@ impl Context {
             self.abort_overdue_streams();
         }
         if std::mem::take(&mut self.reassembly_pool.has_freed_space) {
-            let waiters = self.table.space_waiters.drain(..);
-            self.table.notifications.extend(waiters.map(Notification::Readable));
+            self.table.retry_waiting_streams();
         }
         self.dispatch_notifications(service);
         while let Some((tunnel, event)) = self.holder.poll_event() {
@@ -113,7 +112,7 @@ impl Context {
                 service.handle_datagram(self, connection, data);
             }
             Event::Opened { stream, kind: StreamKind::Connection(info) } => {
-                self.accept_connection(service, Leg { tunnel, stream }, convert_client_info(&info));
+                self.accept_connection(service, Leg { tunnel, stream }, &info);
             }
             Event::Opened {
                 stream,
@@ -138,13 +137,22 @@ impl Context {
         Some(())
     }
 
-    fn accept_connection(&mut self, service: &mut impl Service, leg: Leg, client: ClientInfo) {
+    fn accept_connection(
+        &mut self,
+        service: &mut impl Service,
+        leg: Leg,
+        request: &ConnectionInfo,
+    ) {
+        let client = convert_client_info(request);
         let id = self.assign_id(leg);
         let info = StreamInfo { client, connection: None, direction: Direction::Bidirectional };
         if matches!(client.protocol, Protocol::Quic | Protocol::WebTransport) {
             let state = ConnectionState { leg, client, streams: Default::default() };
             self.table.connections.insert(ConnectionId(id), state);
             service.handle_connection_open(self, ConnectionId(id));
+            if let Some(path) = &request.path {
+                service.handle_session(self, ConnectionId(id), path, request.origin.as_deref());
+            }
         } else if client.protocol.is_websocket() && !self.options.raw_websocket {
             self.table.insert_stream(StreamId(id), leg, info, Framing::Handshake(Vec::new()));
         } else {
@@ -226,7 +234,7 @@ impl Context {
     fn abort_overdue_streams(&mut self) {
         self.next_sweep = self.now + SWEEP_INTERVAL;
         self.output_scratch = Default::default();
-        let has_waiters = !self.table.space_waiters.is_empty();
+        let has_waiters = !self.table.waiting_streams.is_empty() && !self.is_input_paused;
         let mut overdue_streams = Vec::new();
         for (&stream, state) in &mut self.table.streams {
             let is_incomplete = matches!(state.framing, Framing::Handshake(_))

@@ -68,6 +68,10 @@ impl Context {
             && !state.is_paused
             && state.unread_input.is_none()
         {
+            if self.is_input_paused {
+                self.table.waiting_streams.insert(stream);
+                return;
+            }
             let input_bytes = input.len();
             match &mut state.framing {
                 _ if state.input_state == InputState::Ended => {
@@ -94,7 +98,7 @@ impl Context {
                         }
                         Ok(Decoded::NeedsInput) => {}
                         Ok(Decoded::NeedsSpace) => {
-                            self.table.space_waiters.insert(stream);
+                            self.table.waiting_streams.insert(stream);
                             return;
                         }
                         Err(error) => self.fail_websocket(stream, error),

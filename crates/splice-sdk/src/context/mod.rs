@@ -56,6 +56,7 @@ pub struct Context {
     instance: InstanceInfo,
     table: StreamTable,
     timers: Timers,
+    is_input_paused: bool,
     reassembly_pool: ReassemblyPool,
     /// Bytes of incomplete HTTP requests, and their limit.
     request_bytes: usize,
@@ -122,6 +123,14 @@ impl Context {
     pub fn resume_reading(&mut self, stream: StreamId) {
         if self.find_stream(stream).is_some_and(|(state, _)| std::mem::take(&mut state.is_paused)) {
             self.table.notifications.push_back(Notification::Readable(stream));
+        }
+    }
+
+    /// Pauses or resumes reading on all streams at once, independently of
+    /// [`pause_reading`](Self::pause_reading). It may be called in any phase, and a move resets it.
+    pub fn set_input_paused(&mut self, is_paused: bool) {
+        if std::mem::replace(&mut self.is_input_paused, is_paused) && !is_paused {
+            self.table.retry_waiting_streams();
         }
     }
 
@@ -201,6 +210,7 @@ impl Context {
             },
             table: StreamTable::default(),
             timers: Timers::default(),
+            is_input_paused: false,
             reassembly_pool: ReassemblyPool::new(
                 options.message_limit_bytes,
                 framing_bytes / 8 * 7,

@@ -25,8 +25,8 @@ pub(super) struct StreamTable {
     pub(super) connections: FxHashMap<ConnectionId, ConnectionState>,
     /// Events that arose inside a handler, or while the service took none.
     pub(super) notifications: VecDeque<Notification>,
-    /// Streams whose next message waits for reassembly space, oldest first.
-    pub(super) space_waiters: IndexSet<StreamId>,
+    /// Streams whose input waits for reassembly space or for `set_input_paused`, oldest first.
+    pub(super) waiting_streams: IndexSet<StreamId>,
 }
 
 /// The backend leg of a stream or connection.
@@ -152,6 +152,10 @@ impl StreamTable {
             is_overdue: false,
         };
         self.streams.insert(id, state);
+    }
+
+    pub(super) fn retry_waiting_streams(&mut self) {
+        self.notifications.extend(self.waiting_streams.drain(..).map(Notification::Readable));
     }
 
     pub(super) fn remove_stream(&mut self, id: StreamId) -> Option<StreamState> {

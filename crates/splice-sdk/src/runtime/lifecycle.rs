@@ -82,6 +82,7 @@ impl<S: Service> EventLoop<S> {
         };
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_route(route);
+        self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions();
         if view.roster.version > self.lifecycle.roster_version {
             self.lifecycle.roster_version = view.roster.version;

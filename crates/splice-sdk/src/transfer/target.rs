@@ -56,7 +56,11 @@ impl Target {
     }
 
     /// Answers `Synced` or `Staged` once the service has applied what it was given.
-    fn poll_service(&mut self, service: &mut impl Service, context: &mut Context) -> Result {
+    pub(crate) fn poll_service(
+        &mut self,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result {
         self.is_service_busy = false;
         if matches!(self.step, Step::Staged | Step::Failed) {
             return Ok(());
@@ -87,7 +91,7 @@ impl Target {
         }
     }
 
-    fn apply_record(
+    pub(crate) fn apply_record(
         &mut self,
         Record { kind, key, payload }: Record<'_>,
         service: &mut impl Service,

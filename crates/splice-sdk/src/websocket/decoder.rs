@@ -198,7 +198,7 @@ impl Partial {
 }
 
 #[cfg(test)]
-mod tests {
+pub(crate) mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
@@ -211,7 +211,7 @@ mod tests {
         ReassemblyPool::new(LIMIT_BYTES, LIMIT_BYTES)
     }
 
-    fn encode_client_frame(is_final: bool, opcode: Opcode, payload: &[u8]) -> Vec<u8> {
+    pub(crate) fn encode_client_frame(is_final: bool, opcode: Opcode, payload: &[u8]) -> Vec<u8> {
         let mask = [0x37, 0xfa, 0x21, 0x3d];
         let mut frame = Vec::new();
         crate::websocket::frame::encode_frame(opcode, payload, &mut frame);

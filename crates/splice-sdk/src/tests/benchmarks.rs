@@ -1,0 +1,60 @@
+//! The SDK's own CPU cost, without TLS or system calls:
+//! `cargo test --release -p splice-sdk benchmarks -- --ignored --nocapture --test-threads 1`.
+
+use std::time::{Duration, Instant};
+
+use super::harness::{Harness, restore_checkpoint};
+use crate::{
+    Options, StreamId,
+    websocket::{decoder::tests::encode_client_frame, frame::Opcode},
+};
+
+const CONNECTION_COUNTS: [usize; 2] = [2_000, 100_000];
+const MESSAGE_COUNT: usize = 1 << 20;
+const BATCH_SIZE: usize = 32;
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_message_cost() {
+    for connection_count in CONNECTION_COUNTS {
+        let mut harness = Harness::new(Options::default());
+        let clients: Vec<_> = (0..connection_count).map(|_| harness.connect_websocket()).collect();
+        let frame = encode_client_frame(true, Opcode::Binary, &[0; 128]);
+        harness.instance_duration = Duration::ZERO;
+        for index in 1..=MESSAGE_COUNT {
+            let client = clients[crc32fast::hash(&index.to_le_bytes()) as usize % clients.len()];
+            harness.tunnel().send_data(client, &frame).unwrap();
+            if index % BATCH_SIZE == 0 {
+                harness.exchange_frames();
+            }
+        }
+        let echo = harness.instance_duration / MESSAGE_COUNT as u32;
+        let received = clients.iter().map(|&client| harness.take_received(client).len());
+        assert_eq!(received.sum::<usize>(), MESSAGE_COUNT * 132);
+
+        let start_time = Instant::now();
+        harness.context.broadcast((1..=connection_count as u64).map(StreamId), &[0; 128]);
+        let broadcast = start_time.elapsed() / connection_count as u32;
+        println!("{connection_count} connections: {echo:?} per echo, {broadcast:?} per recipient");
+    }
+}
+
+#[test]
+#[ignore = "benchmark"]
+fn measure_checkpoint_cost() {
+    for connection_count in CONNECTION_COUNTS {
+        let mut harness = Harness::new(Options::default());
+        for _ in 0..connection_count {
+            harness.connect_websocket();
+        }
+        let start_time = Instant::now();
+        let (checkpoint, mut target) = harness.freeze_source();
+        let encode = start_time.elapsed();
+        restore_checkpoint(&checkpoint, &mut target).unwrap();
+        let restore = start_time.elapsed() - encode;
+        let sizes: Vec<_> = checkpoint.iter().map(|(kind, bytes)| (kind, bytes.len())).collect();
+        println!(
+            "{connection_count} connections: encode {encode:?}, restore {restore:?}, {sizes:?}"
+        );
+    }
+}

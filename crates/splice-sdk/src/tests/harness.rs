@@ -1,0 +1,268 @@
+//! One gateway and one instance, joined by an in-memory link.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use splice_api::Launch;
+use splice_proto::{
+    budget::Budget,
+    follower::{self, Follower},
+    frame::{ConnectionInfo, GatewayProcess, Protocol, StreamKind},
+    id::{
+        self, Epoch, Generation, Incarnation, InstanceId, LinkId, LinkSecret, MapVersion, MoveId,
+        ServiceId,
+    },
+    route::{GatewayRoster, Grant, Placement, Route},
+    settings::Settings,
+    tunnel::{Event, Tunnel},
+};
+
+use crate::{
+    CloseReason, ConnectionId, Context, Message, Options, Result, Service, StreamId,
+    transfer::{
+        record::{FORMAT_VERSION, Kind, Record},
+        target::Target,
+    },
+};
+
+pub(super) const UPGRADE_REQUEST: &[u8] = b"GET / HTTP/1.1\r\nUpgrade: websocket\r\n\
+    Connection: Upgrade\r\nSec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\n\
+    Sec-WebSocket-Version: 13\r\n\r\n";
+
+pub(super) type Checkpoint = Vec<(Kind, Vec<u8>)>;
+
+/// Echoes its input, and records what else happens.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Echo {
+    pub(super) events: Vec<String>,
+}
+
+impl Service for Echo {
+    fn snapshot(&mut self) -> Result<Vec<u8>> {
+        Ok(postcard::to_vec(self)?)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result {
+        *self = postcard::from_bytes(snapshot)?;
+        Ok(())
+    }
+
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        context.send(stream, data);
+    }
+
+    fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message) {
+        context.send(stream, message);
+    }
+
+    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.events.push(format!("stream {stream} {reason}"));
+    }
+
+    fn handle_connection_close(&mut self, _: &mut Context, id: ConnectionId, reason: CloseReason) {
+        self.events.push(format!("connection {id} {reason}"));
+    }
+}
+
+/// What the gateway has received for one stream.
+#[derive(Debug, Default)]
+pub(super) struct Client {
+    pub(super) received: Vec<u8>,
+    pub(super) is_finished: bool,
+    pub(super) is_aborted: bool,
+}
+
+pub(super) struct Harness {
+    pub(super) service: Echo,
+    pub(super) context: Context,
+    pub(super) clients: BTreeMap<id::StreamId, Client>,
+    /// Time spent in the instance during [`Self::exchange_frames`].
+    pub(super) instance_duration: Duration,
+    follower: Follower<()>,
+    /// The link's id at the gateway and at the instance.
+    link: (LinkId, LinkId),
+    route: Route,
+}
+
+impl Harness {
+    pub(super) fn new(options: Options) -> Self {
+        let mut context = create_context(1, options);
+        let route = Route {
+            service_id: ServiceId(1),
+            version: MapVersion(1),
+            generation: Generation(1),
+            holder: Some(create_placement(1)),
+            pending: None,
+        };
+        context.holder.handle_route(&route);
+        let settings = Arc::new(Settings::new(Budget::for_instance(1 << 30)));
+        let gateway = GatewayProcess { boot_id: 1, incarnation: Incarnation(1) };
+        let mut harness = Self {
+            follower: Follower::new(settings, gateway, Arc::new([]), &route, context.now),
+            service: Echo::default(),
+            context,
+            clients: BTreeMap::new(),
+            instance_duration: Duration::ZERO,
+            link: Default::default(),
+            route,
+        };
+        harness.exchange_frames();
+        harness
+    }
+
+    pub(super) fn tunnel(&mut self) -> &mut Tunnel<()> {
+        self.follower.tunnel_mut().unwrap()
+    }
+
+    pub(super) fn connect_client(&mut self, protocol: Protocol) -> id::StreamId {
+        self.open_stream(StreamKind::Connection(Box::new(ConnectionInfo {
+            protocol,
+            client_address: ([192, 0, 2, 1], 50_000).into(),
+            public_address: ([192, 0, 2, 2], 443).into(),
+            server_name: None,
+            alpn: None,
+            path: None,
+            origin: None,
+        })))
+    }
+
+    /// Connects, upgrades, and discards the 101 response.
+    pub(super) fn connect_websocket(&mut self) -> id::StreamId {
+        let stream = self.connect_client(Protocol::Ws);
+        self.send_data(stream, UPGRADE_REQUEST);
+        assert!(self.take_received(stream).starts_with(b"HTTP/1.1 101"));
+        stream
+    }
+
+    pub(super) fn open_stream(&mut self, kind: StreamKind) -> id::StreamId {
+        let stream = self.tunnel().open_stream(kind, ()).unwrap();
+        self.exchange_frames();
+        stream
+    }
+
+    pub(super) fn send_data(&mut self, stream: id::StreamId, data: &[u8]) {
+        self.tunnel().send_data(stream, data).unwrap();
+        self.exchange_frames();
+    }
+
+    pub(super) fn take_received(&mut self, stream: id::StreamId) -> Vec<u8> {
+        std::mem::take(&mut self.clients.entry(stream).or_default().received)
+    }
+
+    /// Advances the clock in steps that keep the link alive.
+    pub(super) fn advance_time(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.context.set_time(self.context.now + Duration::from_secs(1));
+            self.follower.handle_timeout(self.context.now);
+            self.exchange_frames();
+        }
+    }
+
+    /// Runs both sides until neither has output.
+    pub(super) fn exchange_frames(&mut self) {
+        while let Some(action) = self.follower.poll_action() {
+            if let follower::Action::Dial { link, placement } = action {
+                self.follower.handle_link_established(
+                    link,
+                    placement.instance_id,
+                    self.context.now,
+                );
+                self.link = (link, self.context.holder.accept_link("gateway".into()));
+            }
+        }
+        loop {
+            let (mut upstream, mut downstream) = (Vec::new(), Vec::new());
+            while self.follower.poll_event().is_some() {}
+            self.follower.write_output(self.link.0, &mut upstream, usize::MAX);
+            let start_time = std::time::Instant::now();
+            self.context.dispatch_resumption(&mut self.service);
+            self.context.dispatch_link_input(&mut self.service, self.link.1, &mut &upstream[..]);
+            self.context.dispatch_local_events(&mut self.service);
+            self.context.holder.write_output(self.link.1, &mut downstream, usize::MAX);
+            self.instance_duration += start_time.elapsed();
+            self.receive_at_gateway(&downstream);
+            if upstream.is_empty() && downstream.is_empty() {
+                return;
+            }
+        }
+    }
+
+    /// Freezes the instance, and returns its checkpoint and an empty target.
+    pub(super) fn freeze_source(&mut self) -> (Checkpoint, Context) {
+        let epoch = self.context.holder.placement().epoch.0 + 1;
+        let target = create_placement(epoch);
+        // The gateway allows no redirect and so vetoes. It follows the route instead.
+        self.route.pending =
+            Some(Grant { move_id: MoveId(epoch), target, force: true, cancel_requested: false });
+        self.context.holder.handle_route(&self.route);
+        self.exchange_frames();
+        let checkpoint = vec![
+            (Kind::Hello, epoch.to_le_bytes().to_vec()),
+            (Kind::Tunnels, self.context.freeze_holder(target.epoch).unwrap()),
+            (Kind::Streams, self.context.encode_streams().unwrap()),
+            (Kind::Snapshot, self.service.snapshot().unwrap()),
+        ];
+        (checkpoint, create_context(epoch, self.context.options.clone()))
+    }
+
+    pub(super) fn move_service(&mut self) {
+        let (checkpoint, mut target) = self.freeze_source();
+        self.service = restore_checkpoint(&checkpoint, &mut target).unwrap();
+        self.context = target;
+        self.route.holder = self.route.pending.take().map(|grant| grant.target);
+        self.context.holder.handle_route(&self.route);
+        self.follower.handle_route(&self.route, self.context.now);
+        self.exchange_frames();
+    }
+
+    fn receive_at_gateway(&mut self, mut input: &[u8]) {
+        while let Some(event) = self.follower.poll_input(self.link.0, &mut input, self.context.now)
+        {
+            match event {
+                Event::Data { stream, data } => {
+                    self.clients.entry(stream).or_default().received.extend_from_slice(data);
+                    self.tunnel().consume_input(stream, data.len());
+                }
+                Event::Finished { stream } => {
+                    self.clients.entry(stream).or_default().is_finished = true
+                }
+                Event::Aborted { stream, .. } => {
+                    self.clients.entry(stream).or_default().is_aborted = true
+                }
+                _ => {}
+            }
+        }
+    }
+}
+
+pub(super) fn restore_checkpoint(checkpoint: &Checkpoint, context: &mut Context) -> Result<Echo> {
+    let (mut service, mut target) = (Echo::default(), Target::default());
+    for (kind, payload) in checkpoint {
+        let record = Record { kind: *kind, key: FORMAT_VERSION, payload };
+        target.apply_record(record, &mut service, context)?;
+    }
+    target.poll_service(&mut service, context)?;
+    Ok(service)
+}
+
+fn create_placement(epoch: u64) -> Placement {
+    Placement {
+        epoch: Epoch(epoch),
+        instance_id: InstanceId(epoch.into()),
+        private_address: ([127, 0, 0, 1], 1).into(),
+        link_secret: LinkSecret(epoch.into()),
+    }
+}
+
+fn create_context(epoch: u64, options: Options) -> Context {
+    let launch = Launch {
+        service_name: "echo".into(),
+        service_id: ServiceId(1),
+        host: "host".into(),
+        generation: Generation(1),
+        placement: create_placement(epoch),
+        is_move_target: epoch > 1,
+        roster: GatewayRoster::default(),
+    };
+    Context::new(&launch, options, mio::Poll::new().unwrap().registry().try_clone().unwrap())
+}

@@ -1,0 +1,6 @@
+//! Tests of the SDK against a real gateway state machine, without sockets.
+
+mod benchmarks;
+mod checkpoints;
+mod harness;
+mod streams;
