@@ -89,13 +89,6 @@ impl Context {
             .map_or(0, |tunnel| tunnel.backlog_size(state.leg.stream))
     }
 
-    /// Overrides [`Options::backlog_limit_bytes`](crate::Options) for `stream`.
-    pub fn set_backlog_limit(&mut self, stream: StreamId, limit_bytes: usize) {
-        if let Some((state, tunnel)) = self.find_stream(stream) {
-            tunnel.set_backlog_limit(state.leg.stream, limit_bytes);
-        }
-    }
-
     /// Sends `bytes` without framing.
     pub(super) fn send_raw(&mut self, stream: StreamId, bytes: &[u8]) {
         if let Some((state, tunnel)) = self.find_stream(stream)
