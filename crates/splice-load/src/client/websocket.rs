@@ -1,0 +1,158 @@
+//! The client side of WebSocket (RFC 6455), as a stream of binary payload. Unlike a library's
+//! client it keeps no buffer per connection, and lets a write be split inside a frame header.
+
+use bytes::BufMut;
+
+/// The sample key of RFC 6455 section 1.3, and the server's answer to it.
+const KEY: &str = "dGhlIHNhbXBsZSBub25jZQ==";
+const ACCEPT: &str = "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=";
+const MAX_RESPONSE_LEN: usize = 4_096;
+/// Below the SDK's message limit. A longer payload is sent as several messages.
+const MAX_MESSAGE_LEN: usize = 512 * 1024;
+const NORMAL_CLOSURE: [u8; 2] = 1_000u16.to_be_bytes();
+
+const FINAL_FRAGMENT: u8 = 0x80;
+const MASKED: u8 = 0x80;
+const CONTINUATION: u8 = 0;
+const BINARY: u8 = 2;
+const CLOSE: u8 = 8;
+const PING: u8 = 9;
+const PONG: u8 = 10;
+
+pub fn encode_upgrade_request(host: &str) -> String {
+    format!(
+        "GET / HTTP/1.1\r\nHost: {host}\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n\
+         Sec-WebSocket-Key: {KEY}\r\nSec-WebSocket-Version: 13\r\n\r\n"
+    )
+}
+
+pub fn encode_binary(payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
+    let mut frames = Vec::with_capacity(payload.len() + 14);
+    payload.chunks(MAX_MESSAGE_LEN).for_each(|part| append_frame(BINARY, part, mask, &mut frames));
+    frames
+}
+
+pub fn encode_close(mask: [u8; 4]) -> Vec<u8> {
+    let mut frame = Vec::new();
+    append_frame(CLOSE, &NORMAL_CLOSURE, mask, &mut frame);
+    frame
+}
+
+fn append_frame(opcode: u8, payload: &[u8], mask: [u8; 4], output: &mut Vec<u8>) {
+    output.put_u8(FINAL_FRAGMENT | opcode);
+    let (len_code, extension_len) = match payload.len() {
+        len @ ..126 => (len as u8, 0),
+        ..0x1_0000 => (126, 2),
+        _ => (127, 8),
+    };
+    output.put_u8(MASKED | len_code);
+    output.put_slice(&(payload.len() as u64).to_be_bytes()[8 - extension_len..]);
+    output.put_slice(&mask);
+    output.extend(payload.iter().enumerate().map(|(index, byte)| byte ^ mask[index % 4]));
+}
+
+/// What the server sent.
+#[derive(Debug, PartialEq, Eq)]
+pub enum Item<'a> {
+    Upgraded,
+    Payload(&'a [u8]),
+    /// A Close frame with status 1000.
+    Close,
+}
+
+/// Parses a server's response and frames incrementally.
+#[derive(Debug, Default)]
+pub struct Decoder {
+    is_upgraded: bool,
+    /// An incomplete response, frame header or control frame.
+    prefix: Vec<u8>,
+    remaining_payload_len: usize,
+}
+
+impl Decoder {
+    /// Consumes `input` up to the end of the next item. Returns `None` once all is consumed.
+    pub fn decode_item<'a>(&mut self, input: &mut &'a [u8]) -> Result<Option<Item<'a>>, String> {
+        while !input.is_empty() {
+            if self.remaining_payload_len > 0 {
+                let payload;
+                (payload, *input) = input.split_at(self.remaining_payload_len.min(input.len()));
+                self.remaining_payload_len -= payload.len();
+                return Ok(Some(Item::Payload(payload)));
+            }
+            self.prefix.extend(input.split_off_first());
+            let item = if self.is_upgraded { self.parse_frame() } else { self.parse_response() }?;
+            if item.is_some() {
+                self.prefix = Vec::new();
+                return Ok(item);
+            }
+        }
+        Ok(None)
+    }
+
+    fn parse_response(&mut self) -> Result<Option<Item<'static>>, String> {
+        if !self.prefix.ends_with(b"\r\n\r\n") && self.prefix.len() < MAX_RESPONSE_LEN {
+            return Ok(None);
+        }
+        let response = String::from_utf8_lossy(&self.prefix);
+        if !response.starts_with("HTTP/1.1 101 ") || !response.contains(ACCEPT) {
+            return Err(format!(
+                "upgrade refused: {}",
+                response.lines().next().unwrap_or_default()
+            ));
+        }
+        self.is_upgraded = true;
+        Ok(Some(Item::Upgraded))
+    }
+
+    fn parse_frame(&mut self) -> Result<Option<Item<'static>>, String> {
+        let [first, len_code, remainder @ ..] = self.prefix.as_slice() else { return Ok(None) };
+        match (first & !FINAL_FRAGMENT, *len_code, remainder.len()) {
+            (BINARY | CONTINUATION, ..126, _) => self.remaining_payload_len = (*len_code).into(),
+            (BINARY | CONTINUATION, 126, 2) | (BINARY | CONTINUATION, 127, 8) => {
+                self.remaining_payload_len =
+                    remainder.iter().fold(0, |len, &byte| len << 8 | usize::from(byte));
+            }
+            (BINARY | CONTINUATION, 126 | 127, _) => return Ok(None),
+            (CLOSE | PING | PONG, ..126, len) if len < (*len_code).into() => return Ok(None),
+            (CLOSE, ..126, _) if remainder.starts_with(&NORMAL_CLOSURE) => {
+                return Ok(Some(Item::Close));
+            }
+            (PING | PONG, ..126, _) => {}
+            _ => return Err(format!("unexpected WebSocket frame {:02x?}", self.prefix)),
+        }
+        self.prefix.clear();
+        Ok(None)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn frames_decode_alike_in_any_chunks(chunk_len in 1..400usize) {
+            let response = format!("HTTP/1.1 101 OK\r\nSec-WebSocket-Accept: {ACCEPT}\r\n\r\n");
+            let frames = [&[0x82, 1, 7, 0x89, 0, 0x82, 126, 1, 0][..], &[7; 256], &[0x88, 2, 3, 232]];
+            let input = [response.as_bytes(), &frames.concat()].concat();
+            let (mut decoder, mut payload, mut others) = (Decoder::default(), Vec::new(), Vec::new());
+            for mut chunk in input.chunks(chunk_len) {
+                while let Some(item) = decoder.decode_item(&mut chunk).unwrap() {
+                    match item {
+                        Item::Payload(part) => payload.extend_from_slice(part),
+                        other => others.push(other),
+                    }
+                }
+            }
+            prop_assert_eq!((payload, others), (vec![7; 257], vec![Item::Upgraded, Item::Close]));
+        }
+
+        #[test]
+        fn arbitrary_input_does_not_panic(input: Vec<u8>, is_upgraded: bool) {
+            let (mut decoder, mut input) = (Decoder { is_upgraded, ..Decoder::default() }, &input[..]);
+            while let Ok(Some(_)) = decoder.decode_item(&mut input) {}
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! The `bench client` and `bench service` commands.
+
+use std::net::{SocketAddr, ToSocketAddrs};
+
+use anyhow::{Context, Result};
+
+/// The roles that generate and answer a benchmark's traffic.
+#[derive(Debug, clap::Subcommand)]
+pub enum LoadCommand {
+    /// Runs one client process of a benchmark.
+    Client {
+        /// The address of the driver's coordinator.
+        #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+        coordinator: SocketAddr,
+    },
+    /// Runs the test service of a benchmark. An agent starts it.
+    Service {
+        /// The address of the driver's coordinator.
+        #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+        coordinator: SocketAddr,
+        /// The index of the service in the run's plan.
+        #[arg(long)]
+        index: u16,
+    },
+}
+
+/// Runs `command` until its part of the benchmark is over.
+pub fn run_load(command: LoadCommand) -> Result<()> {
+    match command {
+        LoadCommand::Client { coordinator } => crate::client::run_client(coordinator),
+        LoadCommand::Service { coordinator, index } => {
+            anyhow::bail!("service {index} of {coordinator} needs the SDK")
+        }
+    }
+}
+
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.next().context("the name has no address")
+}

@@ -1,0 +1,107 @@
+//! The coordinator's sockets.
+
+use std::net::SocketAddr;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::sync::mpsc::{self, UnboundedSender};
+
+use super::state::{PeerId, SharedState};
+use crate::telemetry::read_monotonic_clock;
+use crate::telemetry::wire::{self, Assignment, Directive, PROTOCOL_VERSION, PeerMessage};
+
+/// All targets of a storm register at once.
+const LISTEN_BACKLOG: u32 = 4_096;
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.set_nodelay(true)?;
+    socket.bind(address)?;
+    socket.listen(LISTEN_BACKLOG)
+}
+
+pub async fn accept_peers(listener: TcpListener, state: SharedState) {
+    loop {
+        match listener.accept().await {
+            // Faults kill peers, so an error on one connection is not an error of the run.
+            Ok((socket, _)) => drop(tokio::spawn(serve_peer(socket, state.clone()))),
+            Err(_) => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,
+        }
+    }
+}
+
+async fn serve_peer(mut socket: TcpStream, state: SharedState) -> Result<()> {
+    let (reader, mut writer) = socket.split();
+    let mut reader = BufReader::new(reader);
+    let (sender, mut directives) = mpsc::unbounded_channel();
+    let registration = match read_message(&mut reader).await? {
+        PeerMessage::Register { protocol_version: PROTOCOL_VERSION, role } => {
+            state.lock().add_peer(role, sender.clone())
+        }
+        _ => Err(format!("expected a registration of protocol version {PROTOCOL_VERSION}")),
+    };
+    let (peer, assignment) = match registration {
+        Ok(registration) => registration,
+        Err(reason) => {
+            writer.write_all(&wire::encode_frame(&Err::<Assignment, _>(&reason))).await?;
+            bail!(reason);
+        }
+    };
+    let write_directives = async {
+        writer.write_all(&wire::encode_frame(&Ok::<_, String>(assignment))).await?;
+        let mut batch = Vec::new();
+        while directives.recv_many(&mut batch, usize::MAX).await > 0 {
+            let frames: Vec<u8> = batch.drain(..).flat_map(|it| wire::encode_frame(&it)).collect();
+            writer.write_all(&frames).await?;
+        }
+        Ok(())
+    };
+    let result = tokio::select! {
+        biased;
+        result = write_directives => result,
+        result = read_messages(&mut reader, peer, &sender, &state) => result,
+    };
+    state.lock().remove_peer(peer);
+    result
+}
+
+/// Handles a peer's messages until its final report.
+async fn read_messages(
+    reader: &mut (impl AsyncRead + Unpin),
+    peer: PeerId,
+    sender: &UnboundedSender<Directive>,
+    state: &SharedState,
+) -> Result<()> {
+    loop {
+        match read_message(reader).await? {
+            PeerMessage::Ping { sent_at } => {
+                sender
+                    .send(Directive::Pong { sent_at, coordinator_time: read_monotonic_clock() })?;
+                // The pong leaves before the report behind the ping is processed.
+                tokio::task::yield_now().await;
+            }
+            PeerMessage::Host(host) => state.lock().set_host(peer, host),
+            PeerMessage::Handover(phase) => state.lock().handle_handover(peer, phase),
+            PeerMessage::Report(report) => {
+                let is_final = report.is_final;
+                state.lock().handle_report(peer, *report);
+                if is_final {
+                    return Ok(());
+                }
+            }
+            PeerMessage::Register { .. } => bail!("the peer registered twice"),
+        }
+    }
+}
+
+async fn read_message(reader: &mut (impl AsyncRead + Unpin)) -> Result<PeerMessage> {
+    let mut prefix = [0; 4];
+    reader.read_exact(&mut prefix).await?;
+    let mut body = wire::allocate_frame_body(prefix)?;
+    reader.read_exact(&mut body).await?;
+    wire::decode_frame_body(&body)
+}
