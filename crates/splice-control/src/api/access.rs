@@ -1,0 +1,83 @@
+//! Who may make a call.
+
+use std::{fmt, sync::Arc, time::SystemTime};
+
+use splice_api::{ApiError, ErrorCode};
+use splice_identity::{CertificateInfo, Identity, Role};
+use splice_proto::id::{InstanceId, ServiceId};
+
+/// The verified client certificate of a connection, if it has one.
+#[derive(Clone)]
+pub(crate) struct Caller(pub Option<Arc<CertificateInfo>>);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Access {
+    /// The handler checks a token.
+    Token,
+    AnyRole,
+    Role(Role),
+}
+
+impl Caller {
+    /// Returns the caller's identity. It checks expiry, since a connection can outlive a certificate.
+    pub(super) fn get_identity(&self) -> Result<&Identity, ApiError> {
+        let message = match &self.0 {
+            Some(certificate) if SystemTime::now() <= certificate.expires_at => {
+                return Ok(&certificate.identity);
+            }
+            Some(certificate) => format!("the certificate of {} has expired", certificate.identity),
+            None => "this call needs a client certificate".into(),
+        };
+        Err(ApiError::new(ErrorCode::Unauthenticated, message))
+    }
+
+    pub(super) fn authorize(&self, access: Access) -> Result<(), ApiError> {
+        match access {
+            Access::Token => Ok(()),
+            Access::Role(role) if self.get_identity()?.role() != role => {
+                let message = format!("this call needs the {role} role, but the caller is {self}");
+                Err(ApiError::new(ErrorCode::Forbidden, message))
+            }
+            _ => self.get_identity().map(drop),
+        }
+    }
+
+    pub(super) fn get_instance(&self) -> Result<(ServiceId, InstanceId), ApiError> {
+        match self.get_identity()? {
+            Identity::Instance { service_id, instance_id } => Ok((*service_id, *instance_id)),
+            _ => Err(ApiError::new(ErrorCode::Forbidden, format!("{self} is not an instance"))),
+        }
+    }
+
+    /// Returns the name of a node or an operator.
+    pub(super) fn get_name(&self) -> Result<String, ApiError> {
+        match self.get_identity()? {
+            Identity::Control { name }
+            | Identity::Gateway { name }
+            | Identity::Agent { name }
+            | Identity::Operator { name } => Ok(name.clone()),
+            Identity::Instance { .. } => {
+                Err(ApiError::new(ErrorCode::Forbidden, format!("{self} has no name")))
+            }
+        }
+    }
+}
+
+impl fmt::Display for Caller {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.0 {
+            Some(certificate) => certificate.identity.fmt(formatter),
+            None => formatter.write_str("anonymous"),
+        }
+    }
+}
+
+impl fmt::Display for Access {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Token => formatter.write_str("token"),
+            Self::AnyRole => formatter.write_str("any"),
+            Self::Role(role) => role.fmt(formatter),
+        }
+    }
+}

@@ -1,0 +1,102 @@
+//! Certificates and join tokens. A node signs only for what the committed map lists.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use splice_api::{
+    ApiError, Committed, ErrorCode, JoinRequest, JoinToken, JoinTokenRequest, Launch,
+    LaunchRequest, LaunchResponse, RenewalRequest, RenewalResponse,
+};
+use splice_identity::Identity;
+use splice_map::Command;
+use splice_proto::id::{InstanceId, ServiceId};
+
+use super::{
+    body::{Json, NoBody},
+    call::{Call, JsonResult},
+};
+
+pub(super) async fn launch_instance(
+    call: Call,
+    request: LaunchRequest,
+) -> JsonResult<LaunchResponse> {
+    let host = call.caller.get_name()?;
+    let launch = call.consensus.read_map().await?.get_launch(&host, request.instance_id)?;
+    sign_launch(&call, launch, &request.csr_pem)
+}
+
+pub(super) async fn create_join_token(
+    mut call: Call,
+    request: JoinTokenRequest,
+) -> JsonResult<JoinToken> {
+    // A repeated key would acknowledge a new token whose hash was never stored.
+    call.idempotency_key = None;
+    let token = hex::encode(rand::random::<[u8; 32]>());
+    let command = Command::AddJoinToken {
+        service: call.parameter.clone(),
+        token_hash: hash_text(&token),
+        lifetime_ms: request.lifetime_ms,
+    };
+    call.write::<Committed>(command).await?;
+    Ok(Json::new(&JoinToken { token }))
+}
+
+pub(super) async fn revoke_join_tokens(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::RevokeJoinTokens { service: call.parameter.clone() }).await
+}
+
+pub(super) async fn join_service(
+    mut call: Call,
+    request: JoinRequest,
+) -> JsonResult<LaunchResponse> {
+    // Otherwise a repeated key could certify a second process as the same instance.
+    let csr_hash = hex::encode(hash_text(&request.csr_pem));
+    call.idempotency_key = call.idempotency_key.map(|key| key + &csr_hash);
+    let JoinRequest { token, csr_pem, private_address, host, replace_holder } = request;
+    let token_hash = hash_text(&token);
+    let now_ms = crate::leader::get_unix_time_ms();
+    call.consensus.read_map().await?.check_join(&token_hash, replace_holder, now_ms)?;
+    // A request that cannot be signed must not take the vacancy.
+    let placeholder = Identity::Instance { service_id: ServiceId(0), instance_id: InstanceId(0) };
+    call.node.certificates.sign_request(&csr_pem, &placeholder)?;
+    let command = Command::Join { token_hash, private_address, host, replace_holder };
+    sign_launch(&call, call.write::<Launch>(command).await?.decode()?, &csr_pem)
+}
+
+pub(super) async fn renew_certificate(
+    call: Call,
+    request: RenewalRequest,
+) -> JsonResult<RenewalResponse> {
+    let identity = call.caller.get_identity()?;
+    let map = call.consensus.read_map().await?;
+    let is_registered = match identity {
+        Identity::Operator { .. } => true,
+        // Control nodes sign their own certificates.
+        Identity::Control { .. } => false,
+        Identity::Gateway { name } => map.get_gateway_group(name).is_ok(),
+        Identity::Agent { name } => map.watch_agent(name, Some(map.version())).is_ok(),
+        Identity::Instance { service_id, instance_id } => {
+            map.get_instance_service(*instance_id) == Some(*service_id)
+        }
+    };
+    drop(map);
+    if !is_registered {
+        return Err(ApiError::new(
+            ErrorCode::Forbidden,
+            format!("the map does not list {identity}"),
+        ));
+    }
+    let certificate_chain_pem = call.node.certificates.sign_request(&request.csr_pem, identity)?;
+    Ok(Json::new(&RenewalResponse { certificate_chain_pem }))
+}
+
+fn hash_text(text: &str) -> [u8; 32] {
+    digest(&SHA256, text.as_bytes()).as_ref().try_into().expect("SHA-256 has 32 bytes")
+}
+
+fn sign_launch(call: &Call, launch: Launch, csr_pem: &str) -> JsonResult<LaunchResponse> {
+    let identity = Identity::Instance {
+        service_id: launch.service_id,
+        instance_id: launch.placement.instance_id,
+    };
+    let certificate_chain_pem = call.node.certificates.sign_request(csr_pem, &identity)?;
+    Ok(Json::new(&LaunchResponse { launch, certificate_chain_pem }))
+}

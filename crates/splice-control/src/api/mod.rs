@@ -1,0 +1,130 @@
+//! The HTTP API: the table of endpoints, by the role that may call them.
+
+use std::sync::Arc;
+
+use axum::{Router, extract::Request, http::StatusCode, response::Response};
+use splice_api::{ApiError, ErrorCode, path};
+use splice_identity::Role;
+use utoipa::openapi::{HttpMethod, OpenApi};
+
+use self::{
+    access::Access,
+    body::build_error_response,
+    registry::{Endpoint, Registry},
+};
+use crate::node::Node;
+
+mod access;
+mod body;
+mod call;
+mod cluster;
+mod issuance;
+mod moves;
+mod nodes;
+mod peer;
+mod registry;
+mod services;
+mod watch;
+
+pub(crate) use access::Caller;
+pub(crate) use body::encode_json;
+
+/// Returns the OpenAPI document of the control API.
+pub fn build_openapi_document() -> OpenApi {
+    register_endpoints().finish().1
+}
+
+pub(crate) fn build_router(node: Arc<Node>) -> Router {
+    let (router, _) = register_endpoints().finish();
+    router
+        .merge(peer::build_router())
+        .fallback(reject_unknown_call)
+        .method_not_allowed_fallback(async |request: Request| {
+            (StatusCode::METHOD_NOT_ALLOWED, reject_unknown_call(request).await)
+        })
+        .with_state(node)
+}
+
+async fn reject_unknown_call(request: Request) -> Response {
+    let message = format!("the API has no call {} {}", request.method(), request.uri().path());
+    build_error_response(ApiError::new(ErrorCode::NotFound, message))
+}
+
+macro_rules! build_registry {
+    ($($access:expr => { $($method:ident $path:ident $handler:path, $summary:literal;)* })*) => {{
+        let mut registry = Registry::new();
+        $(
+            registry.access = $access;
+            $(registry.add(Endpoint(HttpMethod::$method, path::$path, $summary), $handler);)*
+        )*
+        registry
+    }};
+}
+
+fn register_endpoints() -> Registry {
+    build_registry! {
+        Access::Role(Role::Operator) => {
+            Get SERVICES services::list_services, "List services";
+            Post SERVICES services::create_service, "Create a service";
+            Get SERVICE services::get_service, "Get a service, or wait for its holder";
+            Patch SERVICE services::update_service, "Change a service's definition";
+            Delete SERVICE services::delete_service, "Delete a service";
+            Post SERVICE_RESTART services::restart_service, "Start a new generation, with resets";
+            Post SERVICE_JOIN_TOKENS issuance::create_join_token, "Create a join token";
+            Delete SERVICE_JOIN_TOKENS issuance::revoke_join_tokens, "Revoke all join tokens";
+
+            Get MOVES moves::list_moves, "List unfinished and recent moves";
+            Post MOVES moves::request_move, "Queue a move or readdress";
+            Get MOVE moves::get_move, "Get a move, or wait until it is finished";
+            Post MOVE_CANCEL moves::cancel_move, "Cancel a move";
+            Post MOVE_BATCHES moves::request_batch, "Queue many moves in one commit";
+            Post RESHUFFLES moves::request_reshuffle, "Move each selected service once";
+            Get RESHUFFLE_POLICY moves::get_policy, "Get the recurring reshuffle";
+            Put RESHUFFLE_POLICY moves::set_policy, "Set or end the recurring reshuffle";
+            Get OPERATIONS moves::list_operations, "List batches, reshuffles and evacuations";
+            Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";
+            Post OPERATION_CANCEL moves::cancel_operation, "Cancel an operation";
+            Post HOST_EVACUATE moves::evacuate_host, "Cordon a host and move its services";
+
+            Get HOSTS nodes::list_hosts, "List hosts";
+            Delete HOST nodes::remove_host, "Remove a host whose instances have exited";
+            Put HOST_CORDON nodes::cordon_host, "Place no new instances on a host";
+            Delete HOST_CORDON nodes::uncordon_host, "Place instances on a host again";
+            Get GATEWAYS nodes::list_gateways, "List gateways";
+            Delete GATEWAY nodes::remove_gateway, "Remove a gateway that has exited";
+            Put GATEWAY_DRAIN nodes::start_drain, "Stop a gateway from accepting clients";
+            Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
+
+            Get STATUS cluster::get_status, "Get the state of the cluster";
+            Get AUDIT cluster::list_audit, "List recent changes and who made them";
+            Get MEMBERS cluster::list_members, "List control nodes";
+            Post MEMBERS cluster::add_member, "Add a control node";
+            Delete MEMBER cluster::remove_member, "Remove a control node";
+            Get BACKUP cluster::get_backup, "Get a snapshot of the map";
+            Post RESTORE cluster::restore_backup, "Restore a backup";
+        }
+        Access::Role(Role::Gateway) => {
+            Post GATEWAY_REGISTER nodes::register_gateway, "Register a new incarnation";
+            Get GATEWAY_WATCH watch::watch_gateway, "Watch the routes of the gateway's group";
+            Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
+        }
+        Access::Role(Role::Agent) => {
+            Post AGENT_REGISTER nodes::register_host, "Register the host";
+            Get AGENT_WATCH watch::watch_agent, "Watch the host's instances";
+            Post AGENT_HEARTBEAT nodes::record_agent_heartbeat, "Report liveness and load";
+            Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";
+            Post AGENT_LAUNCH issuance::launch_instance, "Get a committed launch's certificate";
+        }
+        Access::Role(Role::Instance) => {
+            Get INSTANCE_WATCH watch::watch_instance, "Watch the instance's route";
+            Post INSTANCE_HEARTBEAT nodes::record_instance_heartbeat, "Report liveness";
+            Post INSTANCE_REPORTS nodes::commit_instance_reports, "Report handover steps";
+        }
+        Access::AnyRole => {
+            Post CERTIFICATE_RENEWAL issuance::renew_certificate, "Renew the caller's certificate";
+        }
+        Access::Token => {
+            Post JOIN issuance::join_service, "Start an instance with a join token";
+        }
+    }
+}

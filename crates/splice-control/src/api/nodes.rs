@@ -1,0 +1,97 @@
+//! Calls about hosts, gateways and instances: by operators, and by those nodes themselves.
+
+use splice_api::{
+    AgentHeartbeat, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
+    GatewayRegistration, Host, HostRegistration, InstanceHeartbeat, InstanceReport,
+};
+use splice_map::Command;
+
+use super::{
+    body::NoBody,
+    call::{Call, JsonResult},
+};
+use crate::leader::LeaderRequest;
+
+pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
+    call.call_leader(LeaderRequest::ListHosts).await
+}
+
+pub(super) async fn remove_host(call: Call<ForceQuery>, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::RemoveHost { name: call.parameter.clone(), force: call.query.force }).await
+}
+
+pub(super) async fn cordon_host(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::CordonHost { name: call.parameter.clone(), is_cordoned: true }).await
+}
+
+pub(super) async fn uncordon_host(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::CordonHost { name: call.parameter.clone(), is_cordoned: false }).await
+}
+
+pub(super) async fn list_gateways(call: Call, _: NoBody) -> JsonResult<Vec<Gateway>> {
+    call.call_leader(LeaderRequest::ListGateways).await
+}
+
+pub(super) async fn remove_gateway(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::RemoveGateway { name: call.parameter.clone() }).await
+}
+
+pub(super) async fn start_drain(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::DrainGateway { name: call.parameter.clone(), is_draining: true }).await
+}
+
+pub(super) async fn end_drain(call: Call, _: NoBody) -> JsonResult<Committed> {
+    call.write(Command::DrainGateway { name: call.parameter.clone(), is_draining: false }).await
+}
+
+pub(super) async fn register_gateway(
+    call: Call,
+    registration: GatewayRegistration,
+) -> JsonResult<Committed> {
+    call.write(Command::RegisterGateway { name: call.caller.get_name()?, registration }).await
+}
+
+pub(super) async fn register_host(
+    call: Call,
+    registration: HostRegistration,
+) -> JsonResult<Committed> {
+    call.write(Command::RegisterHost { name: call.caller.get_name()?, registration }).await
+}
+
+pub(super) async fn record_gateway_heartbeat(
+    call: Call,
+    heartbeat: GatewayHeartbeat,
+) -> JsonResult<()> {
+    call.call_leader(LeaderRequest::GatewayHeartbeat(call.caller.get_name()?, heartbeat)).await
+}
+
+pub(super) async fn record_agent_heartbeat(
+    call: Call,
+    heartbeat: AgentHeartbeat,
+) -> JsonResult<()> {
+    call.call_leader(LeaderRequest::AgentHeartbeat(call.caller.get_name()?, heartbeat)).await
+}
+
+pub(super) async fn record_instance_heartbeat(
+    call: Call,
+    heartbeat: InstanceHeartbeat,
+) -> JsonResult<()> {
+    let (_, instance_id) = call.caller.get_instance()?;
+    call.call_leader(LeaderRequest::InstanceHeartbeat(instance_id, heartbeat)).await
+}
+
+pub(super) async fn commit_agent_reports(
+    call: Call,
+    reports: Vec<AgentReport>,
+) -> JsonResult<Committed> {
+    let host = call.caller.get_name()?;
+    call.propose_command(Command::AgentReports { host, reports }, None).await
+}
+
+pub(super) async fn commit_instance_reports(
+    call: Call,
+    reports: Vec<InstanceReport>,
+) -> JsonResult<Committed> {
+    let (_, instance_id) = call.caller.get_instance()?;
+    call.propose_command(Command::InstanceReports { instance_id, reports }, None).await
+}

@@ -1,0 +1,111 @@
+//! The calls that only control nodes make.
+
+use std::sync::Arc;
+
+use axum::{
+    Extension, Router,
+    body::Body,
+    extract::State,
+    response::IntoResponse,
+    routing::{MethodRouter, post},
+};
+use openraft::raft::{VoteRequest, VoteResponse};
+use serde::{Serialize, de::DeserializeOwned};
+use splice_api::{ApiError, ErrorCode};
+use splice_identity::Role;
+
+use super::{
+    access::{Access, Caller},
+    body::{MAX_BACKUP_BYTES, build_error_response, read_body},
+};
+use crate::{
+    consensus::{Consensus, build_internal_error},
+    node::Node,
+    raft::{MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse, transport},
+    storage::record::{decode_record, encode_record},
+};
+
+pub(super) fn build_router() -> Router<Arc<Node>> {
+    let probe = serve_record(async |node, ()| Ok(node.get_report()));
+    let leader = serve_record(async |node, request| {
+        Ok(node.get_consensus()?.handle_leader_request(request).await)
+    });
+    let append = serve_member(async |consensus, request| {
+        consensus
+            .raft
+            .append_entries(request)
+            .await
+            .map(AppendResponse::from)
+            .map_err(build_internal_error)
+    });
+    let transfer = serve_member(async |consensus, request| {
+        consensus.raft.handle_transfer_leader(request).await.map_err(build_internal_error)
+    });
+    let snapshot =
+        serve_member(async |consensus, (vote, last_log_id, last_membership, snapshot)| {
+            let snapshot =
+                Snapshot { meta: SnapshotMeta { last_log_id, last_membership }, snapshot };
+            consensus.raft.install_full_snapshot(vote, snapshot).await.map_err(build_internal_error)
+        });
+    Router::new()
+        .route(transport::PROBE_PATH, probe)
+        .route(transport::LEADER_PATH, leader)
+        .route(transport::APPEND_PATH, append)
+        .route(transport::TRANSFER_PATH, transfer)
+        .route(transport::SNAPSHOT_PATH, snapshot)
+        .route(transport::VOTE_PATH, serve_member(handle_vote::<false>))
+        .route(transport::PRE_VOTE_PATH, serve_member(handle_vote::<true>))
+}
+
+async fn handle_vote<const IS_PRE_VOTE: bool>(
+    consensus: Arc<Consensus>,
+    request: VoteRequest<Types>,
+) -> Result<VoteResponse<Types>, ApiError> {
+    if request.last_log_id < consensus.election_floor {
+        let message = format!("last_log_id {:?} is below the election floor", request.last_log_id);
+        return Err(ApiError::new(ErrorCode::Refused, message));
+    }
+    let raft = &consensus.raft;
+    let result = if IS_PRE_VOTE { raft.pre_vote(request).await } else { raft.vote(request).await };
+    result.map_err(build_internal_error)
+}
+
+/// Serves a request that is addressed to one member id.
+fn serve_member<Request, Response, Output>(
+    handler: impl Fn(Arc<Consensus>, Request) -> Output + Copy + Send + Sync + 'static,
+) -> MethodRouter<Arc<Node>>
+where
+    Request: DeserializeOwned + Send + 'static,
+    Response: Serialize,
+    Output: Future<Output = Result<Response, ApiError>> + Send,
+{
+    serve_record(move |node, (member_id, request): (MemberId, Request)| async move {
+        let consensus = node.get_consensus()?;
+        if member_id != *consensus.raft.node_id() {
+            return Err(ApiError::new(
+                ErrorCode::NotFound,
+                format!("this node is not member {member_id}"),
+            ));
+        }
+        handler(consensus.clone(), request).await
+    })
+}
+
+fn serve_record<Request, Response, Output>(
+    handler: impl Fn(Arc<Node>, Request) -> Output + Copy + Send + Sync + 'static,
+) -> MethodRouter<Arc<Node>>
+where
+    Request: DeserializeOwned + Send + 'static,
+    Response: Serialize,
+    Output: Future<Output = Result<Response, ApiError>> + Send,
+{
+    post(move |State(node), Extension(caller): Extension<Caller>, body: Body| async move {
+        let result = async {
+            caller.authorize(Access::Role(Role::Control))?;
+            let request = decode_record(&read_body(body, 2 * MAX_BACKUP_BYTES).await?)
+                .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
+            Ok(encode_record(&handler(node, request).await?))
+        };
+        result.await.map_or_else(build_error_response, IntoResponse::into_response)
+    })
+}

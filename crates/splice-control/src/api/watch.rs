@@ -1,0 +1,128 @@
+//! Watch streams. A stream holds only the last version that it sent, and reads the next event when
+//! the connection can take it. So a slow watcher has no queue and delays no other.
+
+use std::{convert::Infallible, marker::PhantomData, sync::Arc};
+
+use axum::body::Body;
+use bytes::Bytes;
+use futures_util::{StreamExt, future::select_all, stream};
+use splice_api::{
+    AgentView, ApiError, GatewayView, InstanceView, WATCH_KEEPALIVE_INTERVAL, WatchEvent,
+    WatchQuery,
+};
+use splice_map::Topic;
+use splice_proto::id::{InstanceId, MapVersion};
+use tokio::time::{Instant, timeout_at};
+
+use super::{
+    body::{JsonLines, NoBody},
+    call::Call,
+};
+use crate::{
+    feed::{Feed, Update, encode_line},
+    metrics::GaugeGuard,
+    replica::Subscription,
+};
+
+type WatchResult<View> = Result<JsonLines<WatchEvent<View>>, ApiError>;
+
+enum Source {
+    Gateway { name: String, feed: Arc<Feed> },
+    Agent { host: String },
+    Instance(InstanceId),
+}
+
+struct Watcher {
+    call: Call<WatchQuery>,
+    source: Source,
+    subscriptions: Vec<Subscription>,
+    /// The map's version after the linearizable read that opened the stream.
+    opening_version: MapVersion,
+    /// Every change that the stream has not sent will signal a subscription.
+    is_current: bool,
+    keepalive_at: Instant,
+    _count: GaugeGuard,
+}
+
+pub(super) async fn watch_gateway(call: Call<WatchQuery>, _: NoBody) -> WatchResult<GatewayView> {
+    let name = call.caller.get_name()?;
+    let group = call.consensus.read_map().await?.get_gateway_group(&name)?.to_owned();
+    let feed = call.node.feeds.get_feed(&group);
+    open_stream(call, Source::Gateway { name, feed }, [Topic::Group(group)]).await
+}
+
+pub(super) async fn watch_agent(call: Call<WatchQuery>, _: NoBody) -> WatchResult<AgentView> {
+    let host = call.caller.get_name()?;
+    call.consensus.wait_for_barrier().await?;
+    open_stream(call, Source::Agent { host: host.clone() }, [Topic::Host(host)]).await
+}
+
+pub(super) async fn watch_instance(call: Call<WatchQuery>, _: NoBody) -> WatchResult<InstanceView> {
+    let (service_id, instance_id) = call.caller.get_instance()?;
+    call.consensus.wait_for_barrier().await?;
+    open_stream(call, Source::Instance(instance_id), [Topic::Service(service_id), Topic::Roster])
+        .await
+}
+
+/// Reads the first event before it answers, so that a failure gets an error status.
+async fn open_stream<View>(
+    call: Call<WatchQuery>,
+    source: Source,
+    topics: impl IntoIterator<Item = Topic>,
+) -> WatchResult<View> {
+    let replica = call.consensus.replica.clone();
+    let mut watcher = Watcher {
+        subscriptions: topics.into_iter().map(|topic| replica.subscribe(topic)).collect(),
+        opening_version: replica.map.read().await.version(),
+        is_current: false,
+        keepalive_at: Instant::now(),
+        _count: GaugeGuard::new(&call.node.metrics.watchers),
+        call,
+        source,
+    };
+    let first_lines = watcher.wait_for_lines().await?;
+    let later_lines = stream::unfold(watcher, |mut watcher| async move {
+        Some((stream::iter(watcher.wait_for_lines().await.ok()?), watcher))
+    });
+    let lines = stream::iter(first_lines).chain(later_lines.flatten());
+    Ok(JsonLines(Body::from_stream(lines.map(Ok::<_, Infallible>)), PhantomData))
+}
+
+impl Watcher {
+    async fn wait_for_lines(&mut self) -> Result<Vec<Bytes>, ApiError> {
+        loop {
+            if self.is_current {
+                let changes =
+                    self.subscriptions.iter_mut().map(|topic| Box::pin(topic.wait_for_change()));
+                let _ = timeout_at(self.keepalive_at, select_all(changes)).await;
+            }
+            self.call.consensus.check_quorum()?;
+            self.call.caller.get_identity()?;
+            let Update { mut lines, version, is_current } = self.read_update().await?;
+            self.call.query.since = Some(version);
+            self.is_current = is_current;
+            if lines.is_empty() && is_current && Instant::now() >= self.keepalive_at {
+                lines.push(encode_line(&WatchEvent::<()>::Keepalive { version }));
+            }
+            if !lines.is_empty() {
+                self.keepalive_at = Instant::now() + WATCH_KEEPALIVE_INTERVAL;
+                return Ok(lines);
+            }
+        }
+    }
+
+    async fn read_update(&self) -> Result<Update, ApiError> {
+        let (replica, since) = (&self.call.consensus.replica, self.call.query.since);
+        match &self.source {
+            Source::Gateway { name, feed } => {
+                feed.read_update(replica, name, since, self.opening_version).await
+            }
+            Source::Agent { host } => {
+                replica.map.read().await.watch_agent(host, since).map(Update::from)
+            }
+            Source::Instance(id) => {
+                replica.map.read().await.watch_instance(*id, since).map(Update::from)
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+//! The configuration file of a control node.
+
+use std::{
+    net::SocketAddr,
+    path::{Path, PathBuf},
+};
+
+use anyhow::ensure;
+use serde::{Deserialize, Serialize};
+use splice_identity::{CredentialFiles, DEFAULT_LIFETIME};
+use splice_map::SchedulerConfig;
+use splice_node::NodeConfig;
+
+/// The settings of one control node. Its name is the one in its certificate.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The socket for the API and for Raft.
+    pub listen_address: SocketAddr,
+    /// The address that other control nodes dial. `None` means `listen_address`.
+    pub advertised_address: Option<SocketAddr>,
+    /// The control nodes to ask for admission when the data directory is empty.
+    pub control_addresses: Vec<SocketAddr>,
+    /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
+    pub metrics_address: Option<SocketAddr>,
+    pub data_directory: PathBuf,
+    /// Holds the high-water mark. It must never be restored together with `data_directory`.
+    pub mark_directory: PathBuf,
+    pub intermediate_certificate_file: PathBuf,
+    pub intermediate_key_file: PathBuf,
+    /// The lifetime of the certificates that this node signs.
+    pub certificate_lifetime_s: u64,
+    /// A follower starts an election after 1.5 to 2 times this much silence from the leader.
+    pub election_timeout_ms: u64,
+    /// Log entries between snapshots. The log keeps at most 1.5 times as many.
+    pub snapshot_interval_entries: u64,
+    /// `None` means one per core, from 2 to 8.
+    pub worker_count: Option<usize>,
+    pub credentials: CredentialFiles,
+    pub scheduler: SchedulerConfig,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            listen_address: ([127, 0, 0, 1], 7400).into(),
+            advertised_address: None,
+            control_addresses: Vec::new(),
+            metrics_address: None,
+            data_directory: "data".into(),
+            mark_directory: "/dev/shm".into(),
+            intermediate_certificate_file: "intermediate.pem".into(),
+            intermediate_key_file: "intermediate-key.pem".into(),
+            certificate_lifetime_s: DEFAULT_LIFETIME.as_secs(),
+            election_timeout_ms: 600,
+            snapshot_interval_entries: 20_000,
+            worker_count: None,
+            credentials: CredentialFiles::default(),
+            scheduler: SchedulerConfig::default(),
+        }
+    }
+}
+
+impl NodeConfig for Config {
+    fn resolve_paths(&mut self, directory: &Path) {
+        self.credentials = self.credentials.resolve_paths(directory);
+        for path in [
+            &mut self.data_directory,
+            &mut self.mark_directory,
+            &mut self.intermediate_certificate_file,
+            &mut self.intermediate_key_file,
+        ] {
+            *path = directory.join(&path);
+        }
+    }
+}
+
+impl Config {
+    pub(crate) fn get_advertised_address(&self) -> SocketAddr {
+        self.advertised_address.unwrap_or(self.listen_address)
+    }
+
+    pub(crate) fn validate(&self) -> anyhow::Result<()> {
+        let address = self.get_advertised_address();
+        ensure!(
+            !address.ip().is_unspecified() && address.port() != 0,
+            "other nodes cannot dial {address}: set advertised_address"
+        );
+        ensure!(
+            !self.mark_directory.starts_with(&self.data_directory),
+            "mark_directory {:?} must be outside data_directory {:?}",
+            self.mark_directory,
+            self.data_directory
+        );
+        for (key, value, range) in [
+            ("election_timeout_ms", self.election_timeout_ms, 60..=60_000),
+            ("snapshot_interval_entries", self.snapshot_interval_entries, 10..=10_000_000),
+            ("certificate_lifetime_s", self.certificate_lifetime_s, 3..=315_360_000),
+            ("worker_count", self.worker_count.unwrap_or(1) as u64, 1..=1024),
+        ] {
+            ensure!(range.contains(&value), "{key} is {value}, outside the range {range:?}");
+        }
+        Ok(())
+    }
+}

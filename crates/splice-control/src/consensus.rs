@@ -1,0 +1,219 @@
+//! A running Raft member: it routes requests to the leader and makes reads linearizable.
+
+use std::{fmt::Display, net::SocketAddr, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use openraft::{async_runtime::WatchReceiver, metrics::RaftMetrics};
+use splice_api::{ApiError, ErrorCode};
+use splice_map::RouteMap;
+use tokio::{
+    sync::{RwLockReadGuard, mpsc, oneshot, watch},
+    time::{sleep, timeout},
+};
+
+use crate::{
+    leader::{LeaderRequest, LeaderState},
+    node::Node,
+    raft::{
+        LogId, MemberId, Raft, Types, build_raft_config,
+        transport::{Connector, LEADER_PATH, PeerClient},
+    },
+    replica::Replica,
+    startup::AcceptedDisk,
+    storage::{LogStore, MarkFile, StateMachine},
+};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// The longest wait for this node to apply what the leader has committed.
+const APPLY_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_QUEUED_READS: usize = 65_536;
+
+type BarrierWaiter = oneshot::Sender<Result<(), ApiError>>;
+
+pub(crate) struct Consensus {
+    pub name: String,
+    pub raft: Raft,
+    pub log: LogStore,
+    pub replica: Arc<Replica>,
+    pub connector: Connector,
+    pub leader_state: LeaderState,
+    /// The node votes for no candidate, itself included, whose log ends below this.
+    pub election_floor: Option<LogId>,
+    pub election_timeout: Duration,
+    leader_client: parking_lot::Mutex<Option<Arc<PeerClient>>>,
+    barrier_queue: mpsc::Sender<BarrierWaiter>,
+    /// The result of the latest read barrier.
+    quorum: watch::Sender<Result<(), ApiError>>,
+}
+
+pub(crate) fn build_internal_error(error: impl Display) -> ApiError {
+    ApiError::new(ErrorCode::Internal, error.to_string())
+}
+
+pub(crate) fn build_unavailable_error(error: impl Display) -> ApiError {
+    ApiError::new(ErrorCode::Unavailable, error.to_string())
+}
+
+impl Consensus {
+    pub async fn start(node: &Node, disk: AcceptedDisk) -> anyhow::Result<Arc<Self>> {
+        let AcceptedDisk { database, election_floor } = disk;
+        let member_id = database.header.member_id;
+        let mark =
+            MarkFile::create(&node.certificates.mark_file, &database.header, election_floor)?;
+        let log = LogStore::start(database, mark, node.metrics.disk_commit_seconds.clone())?;
+        let replica = Arc::new(Replica::default());
+        let machine = StateMachine::open(&node.config.data_directory, replica.clone()).await?;
+        let config = Arc::new(build_raft_config(&node.config));
+        let raft =
+            Raft::new(member_id, config, node.connector.clone(), log.clone(), machine).await?;
+        let (barrier_queue, waiters) = mpsc::channel(MAX_QUEUED_READS);
+        let consensus = Arc::new(Self {
+            name: node.certificates.node_name.clone(),
+            raft,
+            log,
+            replica,
+            connector: node.connector.clone(),
+            leader_state: LeaderState::default(),
+            election_floor,
+            election_timeout: Duration::from_millis(node.config.election_timeout_ms),
+            leader_client: parking_lot::Mutex::default(),
+            barrier_queue,
+            quorum: watch::Sender::new(Err(build_unavailable_error(
+                "the node has not yet reached a leader",
+            ))),
+        });
+        tokio::spawn(consensus.clone().serve_barriers(waiters));
+        Ok(consensus)
+    }
+
+    pub fn get_raft_metrics(&self) -> RaftMetrics<Types> {
+        self.raft.metrics().borrow_watched().clone()
+    }
+
+    /// Returns the map with every write that was acknowledged before this call.
+    pub async fn read_map(&self) -> Result<RwLockReadGuard<'_, RouteMap>, ApiError> {
+        self.wait_for_barrier().await?;
+        Ok(self.replica.map.read().await)
+    }
+
+    /// Waits until this node has applied every write that was acknowledged before this call.
+    pub async fn wait_for_barrier(&self) -> Result<(), ApiError> {
+        let (sender, receiver) = oneshot::channel();
+        self.barrier_queue.send(sender).await.map_err(build_unavailable_error)?;
+        receiver.await.map_err(build_unavailable_error)?
+    }
+
+    /// Fails if the latest read barrier failed.
+    pub fn check_quorum(&self) -> Result<(), ApiError> {
+        self.quorum.borrow().clone()
+    }
+
+    pub async fn wait_for_quorum_loss(&self) -> ApiError {
+        let _ = self.quorum.subscribe().wait_for(Result::is_err).await;
+        build_unavailable_error(format!("control node {:?} lost its quorum", self.name))
+    }
+
+    /// Has the leader handle `request`, and returns JSON. It repeats the request through one election.
+    pub async fn call_leader(&self, request: LeaderRequest) -> Result<Bytes, ApiError> {
+        let call_timeout = self.election_timeout * 4 + request.get_extra_timeout();
+        let mut last_failure = "the leader did not answer".to_owned();
+        let attempts = async {
+            loop {
+                let leader = self.find_leader();
+                let attempt = async {
+                    match self.send_request(leader, &request).await {
+                        Err(error) if error.code == ErrorCode::Unavailable => {
+                            last_failure = error.message
+                        }
+                        result => return Some(result),
+                    }
+                    sleep(RETRY_INTERVAL).await;
+                    None
+                };
+                tokio::select! {
+                    biased;
+                    result = attempt => if let Some(result) = result { return result },
+                    () = self.wait_for_leader_change(leader) => {}
+                }
+            }
+        };
+        timeout(call_timeout, attempts).await.unwrap_or_else(|_| {
+            let name = &self.name;
+            Err(build_unavailable_error(format!(
+                "control node {name:?} timed out after {call_timeout:?}: {last_failure}"
+            )))
+        })
+    }
+
+    fn find_leader(&self) -> Option<(MemberId, SocketAddr)> {
+        let metrics = self.raft.server_metrics();
+        let metrics = metrics.borrow_watched();
+        let leader_id = metrics.current_leader?;
+        Some((leader_id, metrics.membership_config.get_node(&leader_id)?.address))
+    }
+
+    /// Polls, because Raft's metrics change with each heartbeat and would wake every request.
+    async fn wait_for_leader_change(&self, leader: Option<(MemberId, SocketAddr)>) {
+        while self.find_leader() == leader {
+            sleep(RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn send_request(
+        &self,
+        leader: Option<(MemberId, SocketAddr)>,
+        request: &LeaderRequest,
+    ) -> Result<Bytes, ApiError> {
+        match leader {
+            None => Err(build_unavailable_error("no quorum has elected a leader")),
+            Some((id, _)) if id == *self.raft.node_id() => {
+                Box::pin(self.handle_leader_request(request.clone())).await
+            }
+            Some((_, address)) => {
+                let result =
+                    self.get_leader_client(address).call(LEADER_PATH, request, Duration::MAX).await;
+                result.map_err(|error| {
+                    build_unavailable_error(format!("no quorum: leader {address} failed: {error}"))
+                })?
+            }
+        }
+    }
+
+    fn get_leader_client(&self, address: SocketAddr) -> Arc<PeerClient> {
+        let mut client = self.leader_client.lock();
+        client.take_if(|client| client.address != address);
+        client.get_or_insert_with(|| Arc::new(self.connector.create_client(address))).clone()
+    }
+
+    /// Answers all waiting reads with one ReadIndex round, which starts after each of them did.
+    /// Rounds go on without reads too, to notice the loss of the quorum.
+    async fn serve_barriers(self: Arc<Self>, mut queue: mpsc::Receiver<BarrierWaiter>) {
+        let mut waiters: Vec<BarrierWaiter> = Vec::new();
+        loop {
+            let result = self.run_barrier().await;
+            self.quorum
+                .send_if_modified(|quorum| std::mem::replace(quorum, result.clone()) != result);
+            if result.is_err() {
+                waiters.extend(std::iter::from_fn(|| queue.try_recv().ok()));
+            }
+            for waiter in waiters.drain(..) {
+                let _ = waiter.send(result.clone());
+            }
+            let _ = timeout(QUORUM_CHECK_INTERVAL, queue.recv_many(&mut waiters, MAX_QUEUED_READS))
+                .await;
+        }
+    }
+
+    async fn run_barrier(&self) -> Result<(), ApiError> {
+        let reply = self.call_leader(LeaderRequest::GetReadIndex).await?;
+        let index = serde_json::from_slice(&reply).map_err(build_internal_error)?;
+        let wait = self.raft.wait(Some(APPLY_TIMEOUT));
+        wait.applied_index_at_least(Some(index), "").await.map(drop).map_err(|_| {
+            build_unavailable_error(format!(
+                "control node {:?} has not yet applied log index {index}",
+                self.name
+            ))
+        })
+    }
+}

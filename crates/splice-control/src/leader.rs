@@ -1,0 +1,243 @@
+//! What only the leader does: it appends proposals, confirms reads, and runs the scheduler.
+
+use std::time::{Duration, SystemTime};
+
+use bytes::Bytes;
+use futures_util::StreamExt;
+use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
+use serde::{Deserialize, Serialize};
+use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat};
+use splice_map::{Command, Proposal, RouteMap, Scheduler, SchedulerConfig};
+use splice_proto::id::InstanceId;
+use tokio::{
+    sync::{MappedMutexGuard, Mutex, MutexGuard, Notify},
+    time::sleep,
+};
+
+use crate::{
+    Peer,
+    api::encode_json,
+    consensus::{Consensus, build_internal_error, build_unavailable_error},
+    raft::{EncodedProposal, MemberId, Types},
+    storage::record::encode_record,
+};
+
+const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
+
+/// A request that any node passes to the leader. Each is safe to repeat.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum LeaderRequest {
+    GetReadIndex,
+    Propose {
+        actor: String,
+        idempotency_key: Option<String>,
+        command: Box<Command>,
+    },
+    GatewayHeartbeat(String, GatewayHeartbeat),
+    AgentHeartbeat(String, AgentHeartbeat),
+    InstanceHeartbeat(InstanceId, InstanceHeartbeat),
+    GetStatus,
+    ListHosts,
+    ListGateways,
+    ListMembers,
+    AddMember {
+        actor: String,
+        peer: Peer,
+    },
+    RemoveMember {
+        actor: String,
+        name: String,
+    },
+    /// A member without a usable disk asks to be a learner under a new id.
+    Rejoin(MemberId, Peer),
+    /// A running member asks to be the only voter with its name.
+    Promote(MemberId, Peer),
+}
+
+impl LeaderRequest {
+    /// Returns the time that the request may need beyond an election.
+    pub fn get_extra_timeout(&self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Propose { command, .. } if matches!(**command, Command::Restore { .. }) => 60,
+            Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
+            Self::Propose { .. } => 2,
+            _ => 0,
+        })
+    }
+}
+
+/// State that is not replicated.
+#[derive(Default)]
+pub(crate) struct LeaderState {
+    /// Present while this node leads. Lock it before the map.
+    scheduler: Mutex<Option<Scheduler>>,
+    gateway_heartbeat: Notify,
+    /// Serializes membership changes.
+    pub membership_lock: Mutex<()>,
+}
+
+pub(crate) fn get_unix_time_ms() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
+}
+
+pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>) -> ApiError {
+    match error {
+        RaftError::APIError(error) => build_unavailable_error(format!("no quorum: {error}")),
+        RaftError::Fatal(error) => {
+            build_internal_error(format!("the control node failed: {error}"))
+        }
+    }
+}
+
+pub(crate) fn encode_proposal(
+    actor: String,
+    idempotency_key: Option<String>,
+    command: Command,
+) -> EncodedProposal {
+    let proposal = Proposal {
+        time_ms: get_unix_time_ms(),
+        seed: rand::random(),
+        actor,
+        idempotency_key,
+        command,
+    };
+    EncodedProposal(encode_record(&proposal).into())
+}
+
+impl Consensus {
+    /// Returns the JSON response to `request`, or `ErrorCode::Unavailable` unless this node leads.
+    pub async fn handle_leader_request(&self, request: LeaderRequest) -> Result<Bytes, ApiError> {
+        let now_ms = get_unix_time_ms();
+        let json = match request {
+            LeaderRequest::GetReadIndex => encode_json(&self.confirm_leadership().await?),
+            LeaderRequest::Propose { actor, idempotency_key, command } => {
+                self.commit_proposal(encode_proposal(actor, idempotency_key, *command)).await?
+            }
+            LeaderRequest::GatewayHeartbeat(name, heartbeat) => {
+                self.lock_scheduler().await?.record_gateway_heartbeat(&name, heartbeat, now_ms);
+                self.leader_state.gateway_heartbeat.notify_one();
+                encode_json(&())
+            }
+            LeaderRequest::AgentHeartbeat(host, heartbeat) => encode_json(
+                &self.lock_scheduler().await?.record_agent_heartbeat(&host, heartbeat, now_ms),
+            ),
+            LeaderRequest::InstanceHeartbeat(id, heartbeat) => encode_json(
+                &self.lock_scheduler().await?.record_instance_heartbeat(id, heartbeat, now_ms),
+            ),
+            LeaderRequest::GetStatus => {
+                self.read_scheduler(|scheduler, map| {
+                    scheduler.get_status(map, now_ms, self.name.clone(), self.list_members())
+                })
+                .await?
+            }
+            LeaderRequest::ListHosts => {
+                self.read_scheduler(|scheduler, map| scheduler.list_hosts(map, now_ms)).await?
+            }
+            LeaderRequest::ListGateways => {
+                self.read_scheduler(|scheduler, map| scheduler.list_gateways(map, now_ms)).await?
+            }
+            LeaderRequest::ListMembers => self.read_scheduler(|_, _| self.list_members()).await?,
+            LeaderRequest::AddMember { actor, peer } => {
+                encode_json(&self.add_member(&actor, &peer).await?)
+            }
+            LeaderRequest::RemoveMember { actor, name } => {
+                encode_json(&self.remove_member(&actor, &name).await?)
+            }
+            LeaderRequest::Rejoin(id, peer) => encode_json(&self.rejoin_member(id, &peer).await?),
+            LeaderRequest::Promote(id, peer) => encode_json(&self.promote_member(id, &peer).await?),
+        };
+        Ok(json.into())
+    }
+
+    /// Confirms with a quorum that this node leads, and returns the read index once it is applied.
+    pub async fn confirm_leadership(&self) -> Result<u64, ApiError> {
+        Ok(self
+            .raft
+            .ensure_linearizable(ReadPolicy::ReadIndex)
+            .await
+            .map_err(convert_raft_error)?
+            .index())
+    }
+
+    /// Returns the JSON reply to `proposal` once it is durable on a quorum and applied.
+    pub async fn commit_proposal(&self, proposal: EncodedProposal) -> Result<Vec<u8>, ApiError> {
+        let response = self.raft.client_write(proposal).await.map_err(convert_raft_error)?;
+        Ok(response.data.expect("the state machine answers each proposal")?.to_json())
+    }
+
+    /// Runs a new scheduler in each term that this node leads. It knows no heartbeats, and counts
+    /// silence from its own start, which gives every node a grace period.
+    pub async fn run_scheduler(&self, config: &SchedulerConfig) {
+        let mut metrics = self.raft.server_metrics();
+        while let Ok(elected) = metrics.wait_until(|metrics| metrics.state.is_leader()).await {
+            tracing::info!(term = elected.vote.leader_id.term, "became the leader");
+            let scheduler = Scheduler::new(config.clone(), get_unix_time_ms(), rand::random());
+            *self.leader_state.scheduler.lock().await = Some(scheduler);
+            tokio::select! {
+                () = self.plan_continuously() => {}
+                _ = metrics.wait_until(|metrics| metrics.vote != elected.vote || !metrics.state.is_leader()) => {}
+            }
+            *self.leader_state.scheduler.lock().await = None;
+            tracing::info!("is no longer the leader");
+        }
+    }
+
+    async fn plan_continuously(&self) {
+        // This applies the entries of earlier terms, and completes an interrupted member change.
+        while self.lock_membership().await.is_err() {
+            sleep(MAX_PLANNING_INTERVAL).await;
+        }
+        let mut applied = self.replica.applied.subscribe();
+        loop {
+            let pause = sleep(MIN_PLANNING_INTERVAL);
+            if let Err(error) = self.commit_plan().await {
+                tracing::debug!(%error, "cannot commit the scheduler's decisions");
+            }
+            pause.await;
+            tokio::select! {
+                _ = applied.changed() => {}
+                () = self.leader_state.gateway_heartbeat.notified() => {}
+                () = sleep(MAX_PLANNING_INTERVAL) => {}
+            }
+        }
+    }
+
+    async fn commit_plan(&self) -> Result<(), ApiError> {
+        let commands = {
+            let mut scheduler = self.lock_scheduler().await?;
+            scheduler.plan(&*self.replica.map.read().await, get_unix_time_ms())
+        };
+        if !commands.is_empty() {
+            let encode = |command| encode_proposal("scheduler".into(), None, command);
+            let proposals: Vec<_> = commands.into_iter().map(encode).collect();
+            let results = self.raft.client_write_many(proposals, Default::default()).await;
+            results.map_err(build_internal_error)?.count().await;
+        }
+        Ok(())
+    }
+
+    /// Fails on a leader that is cut off from its quorum. Otherwise that leader would absorb the
+    /// heartbeats that its successor needs, and count the other nodes as silent.
+    async fn lock_scheduler(&self) -> Result<MappedMutexGuard<'_, Scheduler>, ApiError> {
+        let acknowledged_at = self.raft.data_metrics().borrow_watched().last_quorum_acked;
+        if acknowledged_at.is_none_or(|instant| instant.elapsed() > self.election_timeout) {
+            return Err(build_unavailable_error(format!(
+                "no quorum follows control node {:?}",
+                self.name
+            )));
+        }
+        MutexGuard::try_map(self.leader_state.scheduler.lock().await, Option::as_mut).map_err(
+            |_| build_unavailable_error(format!("control node {:?} is not the leader", self.name)),
+        )
+    }
+
+    async fn read_scheduler<T: Serialize>(
+        &self,
+        read: impl FnOnce(&Scheduler, &RouteMap) -> T,
+    ) -> Result<Vec<u8>, ApiError> {
+        self.confirm_leadership().await?;
+        let value = read(&*self.lock_scheduler().await?, &*self.replica.map.read().await);
+        Ok(encode_json(&value))
+    }
+}

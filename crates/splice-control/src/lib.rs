@@ -1,0 +1,28 @@
+//! The control node: it replicates the route map with Raft, and serves the HTTP API.
+//!
+//! [`bootstrap_cluster`] creates the data directories of a new cluster, and [`run_node`] runs one
+//! node. The map's rules and the scheduler are in `splice-map`.
+
+pub mod command;
+
+mod api;
+mod bootstrap;
+mod certificates;
+mod config;
+mod consensus;
+mod feed;
+mod leader;
+mod membership;
+mod metrics;
+mod node;
+mod raft;
+mod replica;
+mod server;
+mod startup;
+mod storage;
+
+pub use api::build_openapi_document;
+pub use bootstrap::{Recovery, bootstrap_cluster, recover_node};
+pub use config::Config;
+pub use node::run_node;
+pub use raft::Peer;

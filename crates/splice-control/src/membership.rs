@@ -1,0 +1,210 @@
+//! Membership changes, on the leader.
+//!
+//! The operator decides which names are members. A node may replace the member id of its own name.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use openraft::{ChangeMembers, Instant, LogIdOptionExt, metrics::RaftMetrics};
+use splice_api::{ApiError, ErrorCode, Member};
+use splice_map::Command;
+use tokio::sync::MutexGuard;
+
+use crate::{
+    Peer,
+    consensus::{Consensus, build_unavailable_error},
+    leader::{convert_raft_error, encode_proposal},
+    raft::{MemberId, Types},
+    startup::probe_node,
+};
+
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Consensus {
+    /// Lists the committed members.
+    pub fn list_members(&self) -> Vec<Member> {
+        let metrics = self.get_raft_metrics();
+        let membership = &metrics.committed_membership_config;
+        let describe_member = |(&member_id, peer): (&MemberId, &Peer)| Member {
+            name: peer.name.clone(),
+            member_id,
+            address: peer.address,
+            is_voter: membership.voter_ids().any(|id| id == member_id),
+            log_lag: get_matched_index(&metrics, member_id)
+                .map(|index| metrics.last_log_index.unwrap_or(0).saturating_sub(index)),
+        };
+        let mut members: Vec<_> = membership.nodes().map(describe_member).collect();
+        members.sort_by(|left, right| left.name.cmp(&right.name));
+        members
+    }
+
+    /// Admits a waiting node, which then asks for its promotion. It fails as unavailable until then.
+    pub async fn add_member(&self, actor: &str, peer: &Peer) -> Result<Vec<Member>, ApiError> {
+        let Peer { name, address } = peer;
+        let report = probe_node(&self.connector, *address).await.map_err(|error| {
+            build_refusal(format!("no control node answers at {address}: {error}"))
+        })?;
+        if report.peer != *peer {
+            return Err(build_refusal(format!(
+                "the node at {address} is {:?}, not {peer:?}",
+                report.peer
+            )));
+        }
+        let (_guard, members) = self.lock_membership().await?;
+        match members.iter().find(|member| member.member_id == report.member_id) {
+            Some(member) if member.is_voter => return Ok(members),
+            Some(_) => {}
+            None if report.is_running => {
+                return Err(build_refusal(format!(
+                    "{name:?} runs as a removed member: restart it with an empty data directory"
+                )));
+            }
+            None => self.add_learner(actor, report.member_id, peer).await?,
+        }
+        Err(build_unavailable_error(format!("{name:?} is a learner that is still catching up")))
+    }
+
+    /// Removes every member id of `name`.
+    pub async fn remove_member(&self, actor: &str, name: &str) -> Result<Vec<Member>, ApiError> {
+        let (_guard, members) = self.lock_membership().await?;
+        let (removed, remaining): (Vec<_>, Vec<_>) =
+            members.into_iter().partition(|member| member.name == name);
+        if removed.is_empty() {
+            return Ok(remaining);
+        }
+        let voters: Vec<_> = remaining.iter().filter(|member| member.is_voter).collect();
+        let live_count = voters.iter().filter(|voter| self.is_member_live(voter.member_id)).count();
+        if live_count * 2 <= voters.len() {
+            return Err(build_refusal(format!(
+                "removing {name:?} leaves no quorum: {live_count} of the other {} voters are live",
+                voters.len()
+            )));
+        }
+        self.record_audit(actor, format!("remove control node {name}")).await?;
+        self.replace_members(
+            BTreeSet::new(),
+            removed.iter().map(|member| member.member_id).collect(),
+        )
+        .await?;
+        Ok(remaining)
+    }
+
+    /// Adds `member_id` as a learner if `peer` is a member. Once this commits, a quorum without the
+    /// node's old id holds every earlier entry, so the node may discard its disk.
+    pub async fn rejoin_member(&self, member_id: MemberId, peer: &Peer) -> Result<(), ApiError> {
+        let Peer { name, address } = peer;
+        let (_guard, members) = self.lock_membership().await?;
+        if members.iter().any(|member| member.member_id == member_id) {
+            return Ok(());
+        }
+        if !members.iter().any(|member| member.name == *name && member.address == *address) {
+            return Err(build_refusal(format!(
+                "{name:?} at {address} is not a member: an operator must add it"
+            )));
+        }
+        self.add_learner(name, member_id, peer).await
+    }
+
+    /// Makes `member_id` a voter in place of the other ids of its name, once it has caught up.
+    pub async fn promote_member(&self, member_id: MemberId, peer: &Peer) -> Result<(), ApiError> {
+        self.rejoin_member(member_id, peer).await?;
+        let index = self.confirm_leadership().await?;
+        let wait = self.raft.wait(Some(CATCH_UP_TIMEOUT));
+        wait.metrics(|metrics| get_matched_index(metrics, member_id) >= Some(index), "")
+            .await
+            .map_err(|_| {
+                build_unavailable_error(format!(
+                    "{:?} has not yet reached log index {index}",
+                    peer.name
+                ))
+            })?;
+        let (_guard, mut members) = self.lock_membership().await?;
+        members.retain(|member| member.name == peer.name);
+        if matches!(&members[..], [member] if member.member_id == member_id && member.is_voter) {
+            return Ok(());
+        }
+        let old_ids = members.iter().map(|member| member.member_id).filter(|id| *id != member_id);
+        self.replace_members([member_id].into(), old_ids.collect()).await?;
+        self.record_audit(
+            &peer.name,
+            format!("promote control node {} as member {member_id}", peer.name),
+        )
+        .await
+    }
+
+    /// Returns the members, read linearizably, after completing an interrupted joint change.
+    pub async fn lock_membership(&self) -> Result<(MutexGuard<'_, ()>, Vec<Member>), ApiError> {
+        let guard = self.leader_state.membership_lock.lock().await;
+        self.confirm_leadership().await?;
+        let metrics = self.get_raft_metrics();
+        if let [_, .., voters] = &metrics.membership_config.get_joint_config()[..] {
+            self.change_members(ChangeMembers::ReplaceAllVoters(voters.clone())).await?;
+        } else if metrics.membership_config == metrics.committed_membership_config {
+            return Ok((guard, self.list_members()));
+        }
+        Err(build_unavailable_error("another membership change is in progress"))
+    }
+
+    pub fn is_member_live(&self, member_id: MemberId) -> bool {
+        let heartbeats = self.get_raft_metrics().heartbeat.unwrap_or_default();
+        let answered_at = heartbeats.get(&member_id).copied().flatten();
+        member_id == *self.raft.node_id()
+            || answered_at.is_some_and(|instant| instant.elapsed() < self.election_timeout)
+    }
+
+    async fn add_learner(
+        &self,
+        actor: &str,
+        member_id: MemberId,
+        peer: &Peer,
+    ) -> Result<(), ApiError> {
+        self.change_members(ChangeMembers::AddNodes(BTreeMap::from([(member_id, peer.clone())])))
+            .await?;
+        self.record_audit(
+            actor,
+            format!("add control node {} at {} as learner {member_id}", peer.name, peer.address),
+        )
+        .await
+    }
+
+    async fn replace_members(
+        &self,
+        promoted: BTreeSet<MemberId>,
+        removed: BTreeSet<MemberId>,
+    ) -> Result<(), ApiError> {
+        let voters = self.raft.voter_ids().filter(|id| !removed.contains(id)).chain(promoted);
+        let learners = self.raft.learner_ids().filter(|id| removed.contains(id));
+        let changes = vec![
+            ChangeMembers::RemoveNodes(learners.collect()),
+            ChangeMembers::ReplaceAllVoters(voters.collect()),
+        ];
+        self.change_members(ChangeMembers::Batch(changes)).await
+    }
+
+    /// Runs in a task of its own, so that a cancelled request leaves no joint configuration.
+    async fn change_members(&self, change: ChangeMembers<MemberId, Peer>) -> Result<(), ApiError> {
+        let raft = self.raft.clone();
+        let task = tokio::spawn(async move { raft.change_membership(change, false).await });
+        task.await.map_err(build_unavailable_error)?.map(drop).map_err(convert_raft_error)
+    }
+
+    async fn record_audit(&self, actor: &str, action: String) -> Result<(), ApiError> {
+        self.commit_proposal(encode_proposal(
+            actor.to_owned(),
+            None,
+            Command::RecordAudit { action },
+        ))
+        .await
+        .map(drop)
+    }
+}
+
+fn get_matched_index(metrics: &RaftMetrics<Types>, member_id: MemberId) -> Option<u64> {
+    metrics.replication.as_ref()?.get(&member_id)?.index()
+}
+
+fn build_refusal(message: String) -> ApiError {
+    ApiError::new(ErrorCode::Refused, message)
+}

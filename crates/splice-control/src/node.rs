@@ -1,0 +1,212 @@
+//! The life cycle of a control node.
+
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, bail};
+use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use splice_api::ApiError;
+use splice_node::{Readiness, spawn_monitoring_server};
+use tokio::time::sleep;
+
+use crate::{
+    Config, Peer,
+    certificates::Certificates,
+    consensus::{Consensus, build_unavailable_error},
+    feed::Feeds,
+    metrics::Metrics,
+    raft::{generate_member_id, transport::Connector},
+    server,
+    startup::{NodeReport, Position, accept_disk, request_promotion},
+    storage::{Database, SnapshotFile},
+};
+
+const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
+/// Lets the error responses of calls in flight leave before a failed node exits.
+const EXIT_DELAY: Duration = Duration::from_millis(100);
+
+pub(crate) struct Node {
+    pub config: Config,
+    pub certificates: Certificates,
+    pub connector: Connector,
+    pub metrics: Metrics,
+    pub feeds: Feeds,
+    readiness: Readiness,
+    /// `Err` with the reason while the node does not serve.
+    state: Mutex<Result<(), String>>,
+    /// Describes the disk as the node found it.
+    startup_report: NodeReport,
+    /// Set once the disk is accepted.
+    consensus: OnceLock<Arc<Consensus>>,
+}
+
+/// Runs a node until `shutdown` completes or its storage fails. It needs a multi-thread runtime of
+/// its own, whose end stops the node's tasks.
+pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+    config.validate()?;
+    let certificates = Certificates::load(&config)?;
+    let listener = server::bind_listener(config.listen_address)
+        .with_context(|| format!("cannot bind listen_address {}", config.listen_address))?;
+    let (database, position) = open_disk(&config).with_context(|| {
+        format!(
+            "cannot read data_directory {:?} (a node with an empty one rejoins)",
+            config.data_directory
+        )
+    })?;
+    let peer =
+        Peer { name: certificates.node_name.clone(), address: config.get_advertised_address() };
+    let mut registry = Registry::with_prefix("splice_control");
+    let node = Arc::new(Node {
+        connector: Connector::new(&certificates.credentials, config.listen_address.ip()),
+        metrics: Metrics::register(&mut registry),
+        feeds: Feeds::default(),
+        readiness: Readiness::default(),
+        state: Mutex::new(Err("it is starting".into())),
+        startup_report: NodeReport {
+            peer,
+            member_id: generate_member_id(),
+            is_running: false,
+            position,
+        },
+        consensus: OnceLock::new(),
+        config,
+        certificates,
+    });
+    if let Some(address) = node.config.metrics_address {
+        spawn_monitoring_server(
+            address,
+            registry,
+            node.readiness.clone(),
+            &node.certificates.credentials,
+        )
+        .await?;
+    }
+    tokio::spawn(server::serve_connections(listener, node.clone()));
+    let renewing_node = node.clone();
+    tokio::spawn(async move { renewing_node.certificates.run_renewal().await });
+    tokio::select! {
+        result = node.run_member(database) => return result,
+        () = shutdown => node.transfer_leadership().await,
+    }
+    Ok(())
+}
+
+fn open_disk(config: &Config) -> anyhow::Result<(Option<Database>, Position)> {
+    let database = Database::open(&config.data_directory)?;
+    let snapshot_file = SnapshotFile::new(&config.data_directory);
+    let position =
+        database.as_ref().map(|database| Position::read(database, &snapshot_file)).transpose()?;
+    Ok((database, position.unwrap_or_default()))
+}
+
+impl Node {
+    pub fn get_consensus(&self) -> Result<&Arc<Consensus>, ApiError> {
+        self.consensus.get().ok_or_else(|| {
+            let reason = self.state.lock().clone().err().unwrap_or_default();
+            build_unavailable_error(format!(
+                "control node {:?} does not serve: {reason}",
+                self.certificates.node_name
+            ))
+        })
+    }
+
+    pub fn get_report(&self) -> NodeReport {
+        let Some(consensus) = self.consensus.get() else { return self.startup_report.clone() };
+        let (vote, last_log_id) = consensus.log.get_position();
+        let membership = consensus.get_raft_metrics().membership_config.membership().clone();
+        NodeReport {
+            peer: self.startup_report.peer.clone(),
+            member_id: *consensus.raft.node_id(),
+            is_running: true,
+            position: Position { vote, last_log_id, membership },
+        }
+    }
+
+    /// Publishes whether the node serves, and logs each change.
+    pub fn set_state(&self, state: Result<(), String>) {
+        if std::mem::replace(&mut *self.state.lock(), state.clone()) == state {
+            return;
+        }
+        match state {
+            Ok(()) => {
+                tracing::info!(address = %self.config.listen_address, "serving");
+                self.readiness.set_ready();
+            }
+            Err(reason) => {
+                tracing::info!(reason, "not serving");
+                self.readiness.set_not_ready(reason);
+            }
+        }
+    }
+
+    async fn run_member(self: &Arc<Self>, database: Option<Database>) -> anyhow::Result<()> {
+        let consensus = Consensus::start(self, accept_disk(self, database).await?).await?;
+        let mut metrics = consensus.raft.metrics();
+        let (node, consensus) = (self.clone(), self.consensus.get_or_init(|| consensus).clone());
+        tokio::spawn(async move {
+            tokio::join!(
+                enable_elections(&consensus),
+                request_promotion(&node, &consensus),
+                consensus.run_scheduler(&node.config.scheduler),
+                node.observe_consensus(&consensus),
+            )
+        });
+        let stopped = metrics.wait_until(|metrics| metrics.running_state.is_err()).await;
+        sleep(EXIT_DELAY).await;
+        stopped?.running_state.context("the node stopped because it cannot store changes")?;
+        bail!("Raft stopped without an error")
+    }
+
+    async fn observe_consensus(&self, consensus: &Consensus) {
+        loop {
+            let raft = consensus.get_raft_metrics();
+            let quorum = consensus.check_quorum().map_err(|error| error.message);
+            let is_voter = raft.membership_config.voter_ids().any(|id| id == raft.id);
+            let entry_count = raft
+                .last_log_index
+                .map_or(0, |index| index + 1)
+                .saturating_sub(raft.purged.next_index());
+            self.metrics.has_quorum.set(quorum.is_ok().into());
+            self.metrics.is_leader.set(raft.state.is_leader().into());
+            self.metrics.term.set(raft.current_term as i64);
+            self.metrics.log_entries.set(entry_count as i64);
+            self.metrics.map_version.set(consensus.replica.map.read().await.version().0 as i64);
+            self.set_state(quorum.and(is_voter.then_some(()).ok_or("it is not a voter".into())));
+            sleep(OBSERVATION_INTERVAL).await;
+        }
+    }
+
+    /// Spares the cluster an election timeout when its leader is stopped on purpose.
+    async fn transfer_leadership(&self) {
+        let Some(consensus) = self.consensus.get().filter(|consensus| consensus.raft.is_leader())
+        else {
+            return;
+        };
+        let raft = &consensus.raft;
+        let successor = consensus
+            .list_members()
+            .into_iter()
+            .filter(|member| member.is_voter && member.member_id != *raft.node_id())
+            .filter(|member| consensus.is_member_live(member.member_id))
+            .min_by_key(|member| member.log_lag.unwrap_or(u64::MAX));
+        if let Some(successor) = successor
+            && raft.trigger().transfer_leader(successor.member_id).await.is_ok()
+        {
+            let _ = raft
+                .wait(Some(consensus.election_timeout))
+                .current_leader(successor.member_id, "")
+                .await;
+        }
+    }
+}
+
+async fn enable_elections(consensus: &Consensus) {
+    while consensus.log.get_position().1 < consensus.election_floor {
+        sleep(OBSERVATION_INTERVAL).await;
+    }
+    consensus.raft.runtime_config().elect(true);
+}

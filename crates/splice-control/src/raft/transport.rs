@@ -1,0 +1,127 @@
+//! Calls between control nodes: records over HTTP/2 and mutual TLS, on the API's port.
+
+use std::{
+    io,
+    net::{IpAddr, SocketAddr},
+    sync::Arc,
+    time::Duration,
+};
+
+use bytes::Bytes;
+use http_body_util::{BodyExt, Full};
+use hyper::{Request, client::conn::http2};
+use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
+use serde::{Serialize, de::DeserializeOwned};
+use splice_identity::{CONTROL_SERVER_NAME, Credentials};
+use tokio::{net::TcpSocket, sync::Mutex, time::timeout};
+use tokio_rustls::TlsConnector;
+
+use crate::storage::record::{decode_record, encode_record};
+
+pub(crate) const APPEND_PATH: &str = "/raft/append";
+pub(crate) const VOTE_PATH: &str = "/raft/vote";
+pub(crate) const PRE_VOTE_PATH: &str = "/raft/pre-vote";
+pub(crate) const SNAPSHOT_PATH: &str = "/raft/snapshot";
+pub(crate) const TRANSFER_PATH: &str = "/raft/transfer";
+pub(crate) const LEADER_PATH: &str = "/raft/leader";
+pub(crate) const PROBE_PATH: &str = "/raft/probe";
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+/// Replaces a silent connection before TCP's retransmission backoff can outlast a partition.
+const PING_TIMEOUT: Duration = Duration::from_secs(2);
+
+#[derive(Clone)]
+pub(crate) struct Connector {
+    tls: TlsConnector,
+    /// Calls leave from the listener's IP, so that firewall rules need one address per node.
+    source_ip: IpAddr,
+}
+
+/// One connection to a control node, made on first use and again after a failure.
+pub(crate) struct PeerClient {
+    connector: Connector,
+    pub address: SocketAddr,
+    sender: Mutex<Option<http2::SendRequest<Full<Bytes>>>>,
+}
+
+/// Creates a socket of the family of `address`, with `TCP_NODELAY`.
+pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+impl Connector {
+    pub fn new(credentials: &Credentials, source_ip: IpAddr) -> Self {
+        let mut config = credentials.build_control_client_config();
+        config.alpn_protocols = vec![b"h2".to_vec()];
+        Self { tls: Arc::new(config).into(), source_ip }
+    }
+
+    pub fn create_client(&self, address: SocketAddr) -> PeerClient {
+        PeerClient { connector: self.clone(), address, sender: Mutex::default() }
+    }
+}
+
+impl PeerClient {
+    pub async fn call<Response: DeserializeOwned>(
+        &self,
+        path: &str,
+        request: &impl Serialize,
+        call_timeout: Duration,
+    ) -> io::Result<Response> {
+        decode_record(
+            &timeout(call_timeout, self.post_record(path, encode_record(request))).await??,
+        )
+    }
+
+    async fn post_record(&self, path: &str, record: Vec<u8>) -> io::Result<Bytes> {
+        let request = Request::post(format!("https://{CONTROL_SERVER_NAME}{path}"))
+            .body(record.into())
+            .map_err(io::Error::other)?;
+        let response = self.get_sender().await?.send_request(request).await;
+        let (head, body) = response.map_err(io::Error::other)?.into_parts();
+        let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
+        if !head.status.is_success() {
+            let text = String::from_utf8_lossy(&body);
+            return Err(io::Error::other(format!(
+                "{} answered {}: {text}",
+                self.address, head.status
+            )));
+        }
+        Ok(body)
+    }
+
+    async fn get_sender(&self) -> io::Result<http2::SendRequest<Full<Bytes>>> {
+        let mut cached = self.sender.lock().await;
+        match &*cached {
+            Some(sender) if !sender.is_closed() => Ok(sender.clone()),
+            _ => Ok(cached
+                .insert(timeout(CONNECT_TIMEOUT, Box::pin(self.connect())).await??)
+                .clone()),
+        }
+    }
+
+    async fn connect(&self) -> io::Result<http2::SendRequest<Full<Bytes>>> {
+        let socket = create_socket(self.address)?;
+        let source_ip = self.connector.source_ip;
+        if !source_ip.is_unspecified() && source_ip.is_ipv4() == self.address.is_ipv4() {
+            socket.bind((source_ip, 0).into())?;
+        }
+        let socket = socket.connect(self.address).await?;
+
+        let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
+        let stream = self.connector.tls.connect(server_name, socket).await?;
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(io::Error::other)?;
+        tokio::spawn(connection);
+        Ok(sender)
+    }
+}

@@ -1,0 +1,214 @@
+//! Decides whether a starting node may use its disk. Until then it takes no part in Raft.
+//!
+//! | evidence | result |
+//! |---|---|
+//! | The disk reaches the high-water mark. | The node starts. |
+//! | The disk is empty, or below the mark. | It rejoins as a learner under a new id. |
+//! | No mark, and no member is ahead of the disk. | It starts. |
+//! | No mark, and the others have a quorum. | It rejoins. |
+//! | No mark, no quorum, and every member answers. | It starts with an election floor. |
+
+use std::{collections::BTreeSet, io, net::SocketAddr, time::Duration};
+
+use bytes::Bytes;
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use openraft::entry::RaftEntry;
+use serde::{Deserialize, Serialize};
+use splice_api::{ApiError, ErrorCode};
+use tokio::time::sleep;
+
+use crate::{
+    Peer,
+    consensus::{Consensus, build_unavailable_error},
+    leader::LeaderRequest,
+    node::Node,
+    raft::{
+        LogId, MemberId, Membership, Vote,
+        transport::{Connector, LEADER_PATH, PROBE_PATH},
+    },
+    storage::{Change, Database, Mark, SnapshotFile},
+};
+
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// What a control node tells a starting peer about itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct NodeReport {
+    pub peer: Peer,
+    /// The id under which the node runs or, if it does not run yet, would rejoin.
+    pub member_id: MemberId,
+    pub is_running: bool,
+    pub position: Position,
+}
+
+/// How far a node's vote and log reach. The default is an empty disk.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: Membership,
+}
+
+pub(crate) struct AcceptedDisk {
+    pub database: Database,
+    pub election_floor: Option<LogId>,
+}
+
+/// An upper bound on what a node can have forgotten: each vote that it granted is on its
+/// candidate's disk, and each committed entry that it stored is on another member's.
+struct Bound {
+    higher_vote: Option<Vote>,
+    last_log_id: Option<LogId>,
+}
+
+impl Position {
+    pub fn read(database: &Database, snapshot_file: &SnapshotFile) -> anyhow::Result<Self> {
+        let snapshot = snapshot_file.read()?.map(|snapshot| snapshot.meta).unwrap_or_default();
+        let mut position = Self {
+            vote: database.header.vote,
+            last_log_id: snapshot.last_log_id,
+            membership: snapshot.last_membership.membership().clone(),
+        };
+        for entry in database.read_entries()?.values() {
+            if snapshot.last_log_id.is_none_or(|last| entry.log_id.index > last.index) {
+                position.last_log_id = Some(entry.log_id);
+                position.membership = entry.get_membership().unwrap_or(position.membership);
+            }
+        }
+        Ok(position)
+    }
+}
+
+pub(crate) async fn probe_node(
+    connector: &Connector,
+    address: SocketAddr,
+) -> io::Result<NodeReport> {
+    connector.create_client(address).call(PROBE_PATH, &(), PROBE_TIMEOUT).await
+}
+
+/// Waits until there is evidence for `database`, or until the leader admits a replacement.
+pub(crate) async fn accept_disk(
+    node: &Node,
+    mut database: Option<Database>,
+) -> anyhow::Result<AcceptedDisk> {
+    let mark = Mark::read(&node.certificates.mark_file);
+    if let Some(mark) = &mark
+        && let Some(database) = database.take_if(|database| mark.is_reached_by(&database.header))
+    {
+        return Ok(AcceptedDisk { database, election_floor: mark.election_floor });
+    }
+    let own = node.get_report();
+    let disk_id =
+        database.as_ref().filter(|_| mark.is_none()).map(|database| database.header.member_id);
+    let mut addresses = list_addresses(node, &own.position.membership);
+    let mut retry_interval = MIN_RETRY_INTERVAL;
+    loop {
+        let probes = addresses.iter().map(|address| probe_node(&node.connector, *address));
+        let reports: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
+        addresses.extend(
+            reports.iter().flat_map(|report| list_addresses(node, &report.position.membership)),
+        );
+        let bound = disk_id
+            .ok_or_else(|| "the disk is empty or an old copy".to_owned())
+            .and_then(|member_id| compute_bound(member_id, &own, &reports));
+        if !bound.as_ref().is_ok_and(|bound| bound.last_log_id == own.position.last_log_id) {
+            let running =
+                reports.iter().filter(|report| report.is_running).map(|report| report.peer.address);
+            let request = LeaderRequest::Rejoin(own.member_id, own.peer.clone());
+            match (broadcast_request(node, running.collect(), &request).await, &bound) {
+                (Ok(()), _) => {
+                    tracing::warn!(
+                        member_id = own.member_id,
+                        "joining as a learner with an empty log"
+                    );
+                    drop(database);
+                    let database =
+                        Database::create(&node.config.data_directory, own.member_id, &[])?;
+                    return Ok(AcceptedDisk { database, election_floor: None });
+                }
+                (Err(error), Err(reason)) => node.set_state(Err(format!("{reason}, and {error}"))),
+                (Err(_), Ok(_)) => {}
+            }
+        }
+        if let Ok(bound) = bound
+            && let Some(mut database) = database.take()
+        {
+            database.header.history_id = rand::random();
+            database.commit(bound.higher_vote.map(Change::SaveVote).as_slice())?;
+            return Ok(AcceptedDisk { database, election_floor: bound.last_log_id });
+        }
+        sleep(retry_interval).await;
+        retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
+    }
+}
+
+/// Returns once the leader has made this node the only voter with its name, or has refused.
+pub(crate) async fn request_promotion(node: &Node, consensus: &Consensus) {
+    loop {
+        let own = node.get_report();
+        let request = LeaderRequest::Promote(*consensus.raft.node_id(), own.peer);
+        match broadcast_request(node, list_addresses(node, &own.position.membership), &request)
+            .await
+        {
+            Ok(()) => return,
+            Err(error) if error.code == ErrorCode::Refused => {
+                return tracing::error!(%error, "cannot become a voter");
+            }
+            Err(_) => sleep(MAX_RETRY_INTERVAL).await,
+        }
+    }
+}
+
+/// Fails with the reason if a member is missing from `reports`, or if `member_id` was removed.
+fn compute_bound(
+    member_id: MemberId,
+    own: &NodeReport,
+    reports: &[NodeReport],
+) -> Result<Bound, String> {
+    let positions = || reports.iter().chain([own]).map(|report| &report.position);
+    let newest = positions().max_by_key(|position| position.last_log_id).unwrap_or(&own.position);
+    if newest.membership.get_node(&member_id).is_none() {
+        return Err(format!("the disk's member id {member_id} is not in the cluster"));
+    }
+    let has_answered =
+        |name: &&String| reports.iter().chain([own]).any(|report| report.peer.name == **name);
+    let names = newest.membership.nodes().map(|(_, peer)| &peer.name);
+    let missing: BTreeSet<_> = names.filter(|name| !has_answered(name)).collect();
+    if !missing.is_empty() {
+        return Err(format!("the disk cannot be checked against the silent members {missing:?}"));
+    }
+    let highest_leader_id = positions().filter_map(|position| Some(position.vote?.leader_id)).max();
+    let higher_vote = highest_leader_id
+        .filter(|id| own.position.vote.is_none_or(|vote| vote.leader_id < *id))
+        .map(|id| Vote::new(id.term, id.node_id));
+    Ok(Bound { higher_vote, last_log_id: newest.last_log_id })
+}
+
+fn list_addresses(node: &Node, membership: &Membership) -> BTreeSet<SocketAddr> {
+    let members = membership.nodes().map(|(_, peer)| peer.address);
+    members.chain(node.config.control_addresses.iter().copied()).collect()
+}
+
+/// Sends `request` to all `addresses`, since a node outside the cluster does not know the leader.
+async fn broadcast_request(
+    node: &Node,
+    addresses: BTreeSet<SocketAddr>,
+    request: &LeaderRequest,
+) -> Result<(), ApiError> {
+    let call_node = |address| async move {
+        let client = node.connector.create_client(address);
+        client.call::<Result<Bytes, ApiError>>(LEADER_PATH, request, ADMISSION_TIMEOUT).await
+    };
+    let mut calls: FuturesUnordered<_> = addresses.into_iter().map(call_node).collect();
+    while let Some(result) = calls.next().await {
+        match result {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err(error)) if error.code == ErrorCode::Refused => return Err(error),
+            _ => {}
+        }
+    }
+    Err(build_unavailable_error("the other members have no quorum that could admit this node"))
+}
