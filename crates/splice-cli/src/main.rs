@@ -29,6 +29,8 @@ enum Command {
         #[command(flatten)]
         node: Option<splice_gateway::command::GatewayArguments>,
     },
+    /// Run a control node.
+    Control(splice_control::command::ControlArguments),
     /// Run a host agent.
     Agent(splice_agent::command::AgentArguments),
     /// Run an example service.
@@ -57,6 +59,7 @@ fn build_parser() -> clap::Command {
 
 fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> {
     match command {
+        Command::Control(arguments) => splice_control::command::run_control(arguments),
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
         Command::Example(arguments) => splice_examples::command::run_example(arguments),
         Command::Gateway { command: None, node } => {
