@@ -3,6 +3,8 @@
 
 use std::time::{Duration, Instant};
 
+use splice_proto::id;
+
 use super::harness::{Harness, restore_checkpoint};
 use crate::{
     Options, StreamId,
@@ -11,14 +13,24 @@ use crate::{
 
 const CONNECTION_COUNTS: [usize; 2] = [2_000, 100_000];
 const MESSAGE_COUNT: usize = 1 << 20;
+const CONNECTIONS_PER_SECOND: usize = 1_000;
 const BATCH_SIZE: usize = 32;
+
+fn connect_clients(harness: &mut Harness, connection_count: usize) -> Vec<id::StreamId> {
+    let mut clients = Vec::new();
+    while clients.len() < connection_count {
+        clients.extend((0..CONNECTIONS_PER_SECOND).map(|_| harness.connect_websocket()));
+        harness.advance_time(1);
+    }
+    clients
+}
 
 #[test]
 #[ignore = "benchmark"]
 fn measure_message_cost() {
     for connection_count in CONNECTION_COUNTS {
         let mut harness = Harness::new(Options::default());
-        let clients: Vec<_> = (0..connection_count).map(|_| harness.connect_websocket()).collect();
+        let clients = connect_clients(&mut harness, connection_count);
         let frame = encode_client_frame(true, Opcode::Binary, &[0; 128]);
         harness.instance_duration = Duration::ZERO;
         for index in 1..=MESSAGE_COUNT {
@@ -44,9 +56,7 @@ fn measure_message_cost() {
 fn measure_checkpoint_cost() {
     for connection_count in CONNECTION_COUNTS {
         let mut harness = Harness::new(Options::default());
-        for _ in 0..connection_count {
-            harness.connect_websocket();
-        }
+        connect_clients(&mut harness, connection_count);
         let start_time = Instant::now();
         let (checkpoint, mut target) = harness.freeze_source();
         let encode = start_time.elapsed();
