@@ -35,10 +35,13 @@ impl RouteMap {
         self.cluster.last_move_id = self.cluster.last_move_id.max(version);
 
         let policy = backup.policy.policy.take();
-        if backup.quic_secret != self.cluster.quic_secret {
+        let is_other_cluster = backup.quic_secret != self.cluster.quic_secret;
+        if is_other_cluster {
             self.restore_nodes(backup);
         }
-        for service in services.into_values().filter(|service| !service.is_deleted) {
+        for mut service in services.into_values().filter(|service| !service.is_deleted) {
+            // This cluster would still have the record if one of its instances could be running.
+            service.instances.retain(|_| is_other_cluster);
             let subject = format!("service {}", service.spec.name);
             let result = self.restore_service(service);
             self.record_if_skipped(&subject, result);

@@ -154,8 +154,12 @@ impl Observation<'_> {
             }
             witness_count += usize::from(load.applied_version >= suspected_version);
         }
+        let group = self.map.cluster.get_group(group);
+        // A long outage expires every gateway, which is no evidence about the holder.
+        let has_witness = witness_count > 0 || group.gateways.is_empty();
         service.recovery.query.is_none()
-            && 2 * witness_count >= self.map.cluster.get_group(group).iter_registered().count()
+            && has_witness
+            && 2 * witness_count >= group.iter_registered().count()
     }
 
     fn get_holder_timeout_ms(&self) -> u64 {

@@ -114,9 +114,12 @@ impl ServiceRecord {
         self.moves.iter().find(|record| record.is_active())
     }
 
-    /// Returns the earliest queued move, if only its time and the budgets can delay it.
+    /// Returns the next queued move, if only its time and the budgets can delay it. A single move
+    /// precedes those of operations, which may be paced.
     pub fn get_admissible_move(&self) -> Option<&MoveRecord> {
-        let earliest = self.iter_moves(MovePhase::Queued).min_by_key(|record| record.queue_key());
+        let earliest = self
+            .iter_moves(MovePhase::Queued)
+            .min_by_key(|record| (record.status.operation_id.is_some(), record.queue_key()));
         earliest.filter(|_| self.is_idle())
     }
 

@@ -184,23 +184,28 @@ impl ServiceRecord {
     }
 
     /// Commits the new holder, if the pending grant has the target epoch `epoch`.
-    pub fn complete_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
+    pub fn complete_move(&mut self, epoch: Epoch, cluster: &mut Cluster) -> Option<()> {
         let grant = self.route.pending.take_if(|grant| grant.target.epoch == epoch)?;
-        let source = self.route.holder.replace(grant.target)?;
+        let source = self.route.holder?;
+        if source.instance_id != grant.target.instance_id {
+            self.deactivate_instance(source.instance_id, Directive::Retire);
+            if self.get_successor().is_none() {
+                self.take_over(
+                    "the source released to a target that had stopped".to_owned(),
+                    cluster,
+                );
+                return None;
+            }
+            self.recovery.reset_after_move();
+        }
+        self.route.holder = Some(grant.target);
         self.holder_epoch = epoch;
         let record = self.get_move_mut(grant.move_id)?;
         record.status.phase = MovePhase::Retiring;
         record.status.outcome = Some(MoveOutcome::Completed);
         record.status.committed_version = Some(cluster.version);
         record.status.committed_at_ms = Some(cluster.time_ms);
-        let target_failure = record.attempt.as_mut()?.target_failure.take();
         self.previous_holder = record.status.source.clone();
-        if source.instance_id != grant.target.instance_id {
-            self.deactivate_instance(source.instance_id, Directive::Retire);
-            let is_running = self.get_holder().is_some_and(|holder| holder.may_be_active);
-            let holder_loss = (!is_running).then(|| target_failure.unwrap_or_default());
-            self.recovery.reset_after_move(holder_loss);
-        }
         Some(())
     }
 

@@ -127,7 +127,7 @@ impl ServiceRecord {
         instance_id: InstanceId,
         epoch: Epoch,
         statistics: HandoverStatistics,
-        cluster: &Cluster,
+        cluster: &mut Cluster,
     ) {
         if let Some(record) = self.find_move_by_epoch(epoch)
             && let Some(attempt) = &record.attempt

@@ -47,9 +47,9 @@ impl ActivityQuery {
 }
 
 impl Recovery {
-    /// Forgets any doubt about the source. `holder_loss` is set if the target is already gone.
-    pub(super) fn reset_after_move(&mut self, holder_loss: Option<String>) {
-        self.holder_loss = holder_loss;
+    /// Forgets any doubt about the source.
+    pub(super) fn reset_after_move(&mut self) {
+        self.holder_loss = None;
         self.query = None;
         self.has_unknown_instances = false;
     }

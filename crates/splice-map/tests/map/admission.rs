@@ -1,0 +1,159 @@
+//! Budgets, placement, operations and the reshuffle policy.
+
+use std::{collections::BTreeSet, num::NonZeroU32};
+
+use splice_api::*;
+use splice_map::{Command, SchedulerConfig};
+
+use crate::fleet::*;
+
+fn create_fleet(service_count: usize, config: SchedulerConfig) -> Fleet {
+    let mut fleet = Fleet::with_hosts(4, config);
+    fleet.create_services(service_count, None);
+    fleet
+}
+
+fn start_reshuffle(fleet: &mut Fleet, max_concurrent_moves: Option<u32>) -> OperationId {
+    let request = ReshuffleRequest { max_concurrent_moves, ..ReshuffleRequest::default() };
+    fleet.start_operation(Command::Reshuffle(request)).operation_id.unwrap()
+}
+
+fn evacuate_host(fleet: &mut Fleet, host: &str, dry_run: bool) -> OperationPlan {
+    let request = EvacuateRequest { dry_run, ..EvacuateRequest::default() };
+    fleet.start_operation(Command::Evacuate { host: host.to_owned(), request })
+}
+
+fn get_max_host_moves(status: &Status) -> u32 {
+    status.hosts.iter().map(|host| host.move_count).max().unwrap()
+}
+
+#[test]
+fn each_budget_limits_the_moves_in_flight() {
+    let (limit, default) = (NonZeroU32::new(2).unwrap(), SchedulerConfig::default);
+    for (config, max_concurrent_moves, expected_peak) in [
+        (SchedulerConfig { max_active_moves: limit, ..default() }, None, 2),
+        (SchedulerConfig { max_moves_per_gateway: limit, ..default() }, None, 2),
+        (SchedulerConfig { max_moves_per_host: limit, ..default() }, None, 8),
+        (SchedulerConfig { queue_timeout_ms: 500, ..default() }, Some(1), 1),
+    ] {
+        let mut fleet = create_fleet(40, config);
+        let operation_id = start_reshuffle(&mut fleet, max_concurrent_moves);
+        assert_eq!(fleet.measure_peak(|status| status.active_move_count), expected_peak);
+        assert_eq!(fleet.map.get_operation(operation_id).unwrap().completed_count, 40);
+        assert!(fleet.get_status().hosts.iter().all(|host| (8..=12).contains(&host.service_count)));
+    }
+}
+
+#[test]
+fn service_larger_than_the_transfer_budget_moves_alone() {
+    let mut fleet = create_fleet(12, SchedulerConfig::default());
+    fleet.state_bytes = 2 << 30;
+    start_reshuffle(&mut fleet, None);
+    assert!(fleet.measure_peak(get_max_host_moves) > 1);
+    start_reshuffle(&mut fleet, None);
+    assert_eq!(fleet.measure_peak(get_max_host_moves), 1);
+}
+
+#[test]
+fn pressed_gateway_delays_a_move_but_does_not_block_it() {
+    let default = GatewayHeartbeat::default;
+    for load in [
+        GatewayHeartbeat { budget_used_bytes: 95, budget_limit_bytes: 100, ..default() },
+        GatewayHeartbeat { available_link_count: Some(0), ..default() },
+    ] {
+        let mut fleet = Fleet::with_service();
+        fleet.gateway_loads.insert("g1".to_owned(), load);
+        let move_id = fleet.request_move(build_move("s0"));
+        fleet.run_for(1_000);
+        assert_contains(fleet.get_move(move_id).waiting_for, "gateway g1");
+        fleet.run_for(2_000);
+        assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Completed));
+    }
+}
+
+#[test]
+fn single_move_overtakes_a_reshuffle() {
+    let config = SchedulerConfig { max_active_moves: NonZeroU32::MIN, ..Default::default() };
+    let mut fleet = create_fleet(40, config);
+    start_reshuffle(&mut fleet, None);
+    let move_id = fleet.request_move(build_move("s7"));
+    fleet.tick();
+    assert_eq!(fleet.get_move(move_id).phase, MovePhase::Starting);
+}
+
+#[test]
+fn each_new_leader_continues_a_reshuffle() {
+    let mut fleet = create_fleet(20, SchedulerConfig::default());
+    let operation_id = start_reshuffle(&mut fleet, Some(3));
+    for _ in 0..40 {
+        fleet.step();
+        fleet.replace_leader();
+    }
+    assert_eq!(fleet.map.get_operation(operation_id).unwrap().completed_count, 20);
+    assert!(fleet.map.list_services().iter().all(|service| service.epoch.0 == 2));
+}
+
+#[test]
+fn cancelled_operation_leaves_every_service_in_place() {
+    let mut fleet = create_fleet(20, SchedulerConfig::default());
+    let operation_id = start_reshuffle(&mut fleet, Some(3));
+    fleet.tick();
+    fleet.apply(Command::CancelOperation(operation_id)).unwrap();
+    fleet.run_until_idle();
+    assert_eq!(fleet.map.get_operation(operation_id).unwrap().cancelled_count, 20);
+    assert_eq!(fleet.list_instances().len(), 20);
+}
+
+#[test]
+fn dry_run_changes_nothing() {
+    let mut fleet = create_fleet(20, SchedulerConfig::default());
+    let snapshot = fleet.map.encode_snapshot();
+    assert_eq!(evacuate_host(&mut fleet, "h0", true).moves.len(), 5);
+    assert_eq!(fleet.map.encode_snapshot(), snapshot);
+}
+
+#[test]
+fn evacuation_includes_a_service_that_is_arriving() {
+    let mut fleet = Fleet::with_service();
+    fleet.grant_move();
+    let host = fleet.get_service("s0").target.unwrap().host;
+    evacuate_host(&mut fleet, &host, false);
+    fleet.run_until_idle();
+    assert_ne!(fleet.get_holder("s0").host, host);
+    let request = MoveRequest { to: Some(host), ..build_move("s0") };
+    assert_eq!(fleet.apply(Command::RequestMove(request)).unwrap_err().code, ErrorCode::Refused);
+}
+
+#[test]
+fn evacuation_waits_for_a_service_that_is_leaving_without_moving_it_again() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    let operation_id = evacuate_host(&mut fleet, "h0", false).operation_id.unwrap();
+    fleet.report(source, build_release(&grant, 0));
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_service("s0").epoch, grant.target.epoch);
+    assert_eq!(fleet.map.get_operation(operation_id).unwrap().completed_count, 1);
+}
+
+#[test]
+fn policy_moves_each_service_once_a_round_at_varying_times() {
+    let mut fleet = create_fleet(10, SchedulerConfig::default());
+    let policy = ReshufflePolicy { interval_ms: 10_000, ..ReshufflePolicy::default() };
+    let update = PolicyUpdate { policy: Some(policy), expected_version: None };
+    fleet.apply(Command::SetPolicy(update)).unwrap();
+    fleet.run_for(15_000);
+    fleet.replace_leader();
+    fleet.run_for(16_000);
+
+    let mut orders = BTreeSet::new();
+    for round in &fleet.map.list_operations()[..3] {
+        assert_eq!(round.completed_count, 10);
+        let query = MoveQuery { operation_id: Some(round.operation_id), ..MoveQuery::default() };
+        let mut moves = fleet.map.list_moves(&query);
+        moves.sort_by_key(|status| status.admitted_at_ms);
+        assert!(moves[9].admitted_at_ms.unwrap() - moves[0].admitted_at_ms.unwrap() > 3_000);
+        assert!(orders.insert(moves.into_iter().map(|status| status.service).collect::<Vec<_>>()));
+    }
+    fleet.apply(Command::SetPolicy(PolicyUpdate::default())).unwrap();
+    assert_eq!(fleet.get_status().queued_move_count, 0);
+}

@@ -1,0 +1,119 @@
+//! The steps of one move or readdress.
+
+use splice_api::*;
+use splice_map::Command;
+
+use crate::fleet::*;
+
+#[test]
+fn move_finishes_only_when_the_source_has_exited() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    fleet.report(grant.target.instance_id, InstanceReport::Active { epoch: grant.target.epoch });
+    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+    assert_eq!(fleet.get_instance_view(source).directive, Directive::Retire);
+    assert_contains(fleet.get_move(grant.move_id).waiting_for, "host h0 to exit");
+
+    fleet.report(source, build_release(&grant, 7));
+    fleet.report_exit(source);
+    let status = fleet.get_move(grant.move_id);
+    assert_eq!((status.phase, status.outcome), (MovePhase::Finished, Some(MoveOutcome::Completed)));
+    assert!(status.is_source_freed);
+    assert_eq!(status.statistics.unwrap().state_bytes, 7);
+}
+
+#[test]
+fn source_redirects_until_every_live_gateway_has_the_new_route() {
+    let mut fleet = Fleet::with_service();
+    fleet.gateway_loads.insert("g1".to_owned(), GatewayHeartbeat::default());
+    let (source, grant) = fleet.grant_move();
+    fleet.report(source, build_release(&grant, 0));
+    fleet.tick_for(5_000);
+    assert!(fleet.get_instance_view(source).propagated_epoch < grant.target.epoch);
+    fleet.silence_nodes(&["g1"]);
+    fleet.tick_for(5_000);
+    assert_eq!(fleet.get_instance_view(source).propagated_epoch, grant.target.epoch);
+}
+
+#[test]
+fn no_timeout_cancel_or_target_exit_clears_a_grant() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    fleet.report(grant.target.instance_id, build_abort(&grant, true));
+    fleet.report(grant.target.instance_id, build_release(&grant, 0));
+    fleet.tick_for(700_000);
+    fleet.apply(Command::CancelMove(grant.move_id)).unwrap();
+    fleet.report_exit(grant.target.instance_id);
+    assert!(fleet.get_instance_view(source).route.unwrap().pending.unwrap().cancel_requested);
+    fleet.report(source, build_abort(&grant, false));
+    assert_eq!(fleet.get_move(grant.move_id).outcome, Some(MoveOutcome::Cancelled));
+    assert_eq!(fleet.get_holder("s0").instance_id, source);
+}
+
+#[test]
+fn release_overrides_a_concurrent_cancel() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    fleet.apply(Command::CancelMove(grant.move_id)).unwrap();
+    fleet.report(source, build_release(&grant, 0));
+    assert_eq!(fleet.get_move(grant.move_id).outcome, Some(MoveOutcome::Completed));
+    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+}
+
+#[test]
+fn abort_is_retried_on_another_host_with_a_new_epoch() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    let failed_host = fleet.get_service("s0").target.unwrap().host;
+    fleet.report(source, build_abort(&grant, true));
+    fleet.run_until_idle();
+    let service = fleet.get_service("s0");
+    assert!(service.epoch > grant.target.epoch);
+    assert!(!["h0", &failed_host].contains(&&*service.holder.unwrap().host));
+    assert_eq!(fleet.get_move(grant.move_id).attempt_count, 2);
+}
+
+#[test]
+fn final_abort_keeps_the_holder_and_gives_the_reason() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    fleet.report(source, build_abort(&grant, false));
+    let status = fleet.get_move(grant.move_id);
+    assert_eq!(status.outcome, Some(MoveOutcome::Aborted));
+    assert_contains(status.reason, "deadline");
+    assert_eq!(fleet.get_instance_view(grant.target.instance_id).directive, Directive::Stop);
+}
+
+#[test]
+fn target_that_never_starts_uses_up_the_attempts() {
+    let mut fleet = Fleet::with_service();
+    let move_id = fleet.request_move(build_move("s0"));
+    fleet.tick_for(100_000);
+    let status = fleet.get_move(move_id);
+    assert_eq!((status.outcome, status.attempt_count), (Some(MoveOutcome::Aborted), 3));
+    assert_contains(status.reason, "not ready");
+}
+
+#[test]
+fn readdress_keeps_the_instance_and_frees_the_old_address() {
+    let mut fleet = Fleet::with_service();
+    let (before, free_count) =
+        (fleet.get_holder("s0"), fleet.get_status().hosts[0].free_address_count);
+    assert!(fleet.run_move(build_readdress("s0")).is_source_freed);
+    let after = fleet.get_holder("s0");
+    assert_eq!(after.instance_id, before.instance_id);
+    assert_ne!(after.private_address, before.private_address);
+    assert_eq!(fleet.get_status().hosts[0].free_address_count, free_count);
+}
+
+#[test]
+fn repeated_request_of_the_holder_causes_one_move() {
+    let mut fleet = Fleet::with_service();
+    let source = fleet.get_holder("s0").instance_id;
+    for _ in 0..10 {
+        fleet.report(source, InstanceReport::MoveRequested);
+        fleet.step();
+    }
+    assert_eq!(fleet.map.list_moves(&MoveQuery::default()).len(), 1);
+    assert_ne!(fleet.get_holder("s0").host, "h0");
+}

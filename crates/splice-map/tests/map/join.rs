@@ -1,0 +1,69 @@
+//! Instances that an orchestrator starts.
+
+use splice_api::*;
+use splice_map::{Command, Reply, SchedulerConfig};
+use splice_proto::id::InstanceId;
+
+use crate::fleet::*;
+
+const TOKEN_LIFETIME_MS: u64 = 100_000;
+
+fn join_service(fleet: &mut Fleet, replace_holder: bool) -> Result<Launch, ErrorCode> {
+    let (private_address, host) = ("10.9.0.1:7000".parse().unwrap(), "pod".to_owned());
+    match fleet.apply(Command::Join { token_hash: [1; 32], private_address, host, replace_holder })
+    {
+        Ok(Reply::Launch(launch)) => Ok(*launch),
+        reply => Err(reply.unwrap_err().code),
+    }
+}
+
+/// Returns a fleet with the external service `s0`, and its holder.
+fn create_external_service() -> (Fleet, InstanceId) {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    let spec = ServiceSpec { command: Vec::new(), ..build_spec("s0", "tcp://0.0.0.0:1") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    assert_eq!(join_service(&mut fleet, false), Err(ErrorCode::Unauthenticated));
+    let (service, lifetime_ms) = ("s0".to_owned(), Some(TOKEN_LIFETIME_MS));
+    fleet.apply(Command::AddJoinToken { service, token_hash: [1; 32], lifetime_ms }).unwrap();
+    let launch = join_service(&mut fleet, false).unwrap();
+    assert!(!launch.is_move_target);
+    fleet.report(launch.placement.instance_id, InstanceReport::Ready { pid: 1 });
+    (fleet, launch.placement.instance_id)
+}
+
+#[test]
+fn standby_becomes_the_target_when_the_holder_asks_to_be_moved() {
+    let (mut fleet, source) = create_external_service();
+    assert_eq!(join_service(&mut fleet, false), Err(ErrorCode::NoVacancy));
+    fleet.report(source, InstanceReport::MoveRequested);
+    let launch = join_service(&mut fleet, false).unwrap();
+    assert!(launch.is_move_target);
+    assert_eq!(join_service(&mut fleet, true), Err(ErrorCode::NoVacancy));
+
+    let target = launch.placement;
+    fleet.report(target.instance_id, InstanceReport::Ready { pid: 2 });
+    fleet.report(target.instance_id, InstanceReport::Active { epoch: target.epoch });
+    fleet.report(source, InstanceReport::Stopped { reason: "released".to_owned() });
+    assert!(fleet.map.list_moves(&MoveQuery::default())[0].is_source_freed);
+    assert!(join_service(&mut fleet, true).unwrap().is_move_target);
+}
+
+#[test]
+fn silent_holder_is_fenced_and_later_forgotten() {
+    let (mut fleet, holder) = create_external_service();
+    assert!(fleet.get_instance_view(holder).should_send_heartbeats);
+    fleet.tick_for(4_000);
+    let launch = join_service(&mut fleet, false).unwrap();
+    assert_eq!((launch.generation.0, launch.is_move_target), (2, false));
+    fleet.tick_for(30_000);
+    assert!(!fleet.map.contains_instance(holder));
+}
+
+#[test]
+fn expired_or_revoked_token_is_refused() {
+    let (mut fleet, _) = create_external_service();
+    let error = fleet.map.check_join(&[1; 32], true, TOKEN_LIFETIME_MS).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unauthenticated);
+    fleet.apply(Command::RevokeJoinTokens { service: "s0".to_owned() }).unwrap();
+    assert_eq!(join_service(&mut fleet, true), Err(ErrorCode::Unauthenticated));
+}

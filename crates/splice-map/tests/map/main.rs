@@ -1,0 +1,11 @@
+//! Tests of the map and the scheduler through their public API, on a fake clock.
+
+mod addresses;
+mod admission;
+mod fleet;
+mod handover;
+mod join;
+mod random_faults;
+mod restore;
+mod services;
+mod takeover;

@@ -1,0 +1,73 @@
+//! Restoring a backup, into the same control cluster and into an empty one.
+
+use splice_api::*;
+use splice_map::{Command, RouteMap};
+
+use crate::fleet::*;
+
+fn restore_into_empty_map(fleet: &mut Fleet, backup: Vec<u8>) {
+    let last_version = fleet.map.version();
+    fleet.map = RouteMap::default();
+    fleet.replace_leader();
+    let error = fleet.map.watch_agent("h0", Some(last_version)).unwrap_err();
+    assert_eq!(error.code, ErrorCode::Unavailable);
+    fleet.apply(Command::Restore { backup }).unwrap();
+    unwrap_snapshot(fleet.map.watch_agent("h0", Some(last_version)));
+    unwrap_snapshot(fleet.map.watch_gateway("g0", Some(last_version)));
+}
+
+#[test]
+fn restore_keeps_running_routes_and_recreates_deleted_services() {
+    let mut fleet = Fleet::with_hosts(3, Default::default());
+    fleet.create_services(2, None);
+    let backup = fleet.map.encode_snapshot();
+    fleet.run_move(build_move("s0"));
+    fleet.run_move(build_move("s1"));
+    let (moved, deleted) = (fleet.get_service("s0"), fleet.get_service("s1"));
+    fleet.apply(build_deletion("s1")).unwrap();
+    fleet.step();
+    fleet.apply(Command::Restore { backup }).unwrap();
+    fleet.run_for(200);
+
+    let (kept, recreated) = (fleet.get_service("s0"), fleet.get_service("s1"));
+    assert_eq!((kept.holder, kept.epoch), (moved.holder, moved.epoch));
+    assert!(recreated.holder.is_some());
+    assert!(recreated.generation > deleted.generation && recreated.epoch > deleted.epoch);
+}
+
+#[test]
+fn holder_that_is_still_active_survives_the_loss_of_all_control_nodes() {
+    let mut fleet = Fleet::with_service();
+    let (before, backup) = (fleet.get_service("s0"), fleet.map.encode_snapshot());
+    let (holder, grant) = fleet.grant_move();
+    fleet.report(holder, build_abort(&grant, false));
+    restore_into_empty_map(&mut fleet, backup);
+    assert_eq!(fleet.map.get_service("s0").unwrap_err().code, ErrorCode::Unavailable);
+    fleet.report(holder, InstanceReport::Active { epoch: before.epoch });
+    assert_eq!(fleet.get_service("s0").holder, before.holder);
+    let status = fleet.run_move(build_move("s0"));
+    assert!(status.epoch > Some(grant.target.epoch) && status.move_id > grant.move_id);
+}
+
+#[test]
+fn outdated_backup_needs_the_gateways_to_fence_and_reuses_no_number() {
+    let mut fleet = Fleet::with_service();
+    fleet.now_ms = 1_800_000_000_000;
+    let (old_holder, backup) = (fleet.get_holder("s0").instance_id, fleet.map.encode_snapshot());
+    for _ in 0..2 {
+        fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+        fleet.run_move(build_move("s0"));
+        let before = fleet.get_service("s0");
+        restore_into_empty_map(&mut fleet, backup.clone());
+        fleet.report_exit(old_holder);
+        fleet.silence_nodes(&["g1"]);
+        fleet.run_for(10_000);
+        assert_eq!(fleet.list_instances(), []);
+
+        fleet.silence_nodes(&[]);
+        fleet.run_until_idle();
+        let after = fleet.get_service("s0");
+        assert!(after.version > before.version);
+        assert!(after.generation > before.generation && after.epoch > before.epoch);
+    }
+}
