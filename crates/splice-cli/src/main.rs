@@ -21,6 +21,13 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Run a local cluster on loopback addresses until SIGINT or SIGTERM.
+    Dev(splice_lab::command::DevArguments),
+    /// Create a cluster's certificate authority and one directory per node.
+    Init(splice_lab::command::InitArguments),
+    /// Run a cluster in network namespaces, with a router and partitions. Needs root.
+    #[command(subcommand)]
+    Lab(splice_lab::command::LabCommand),
     /// Run a gateway, or list, drain and remove gateways.
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
     Gateway {
@@ -59,6 +66,9 @@ fn build_parser() -> clap::Command {
 
 fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> {
     match command {
+        Command::Dev(arguments) => splice_lab::command::run_dev(arguments),
+        Command::Init(arguments) => splice_lab::command::run_init(arguments),
+        Command::Lab(command) => splice_lab::command::run_lab(command),
         Command::Control(arguments) => splice_control::command::run_control(arguments),
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
         Command::Example(arguments) => splice_examples::command::run_example(arguments),

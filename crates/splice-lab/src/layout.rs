@@ -1,0 +1,84 @@
+//! The files of a cluster directory.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::topology::NodeSpec;
+
+/// The root certificate and key. No node needs it.
+pub const AUTHORITY_DIRECTORY: &str = "authority";
+/// Holds one self-contained directory per node.
+pub const NODES_DIRECTORY: &str = "nodes";
+/// The operator's configuration, beside its credentials.
+pub const OPERATOR_CONFIG_FILE: &str = "operator/operator.toml";
+/// Verifies the gateways' development certificate.
+pub const DEVELOPMENT_CA_FILE: &str = "development/ca.pem";
+/// Describes a running cluster.
+pub const MANIFEST_FILE: &str = "cluster.json";
+
+/// Returns the directory of the node `node_name`.
+pub fn get_node_directory(cluster_directory: &Path, node_name: &str) -> PathBuf {
+    cluster_directory.join(NODES_DIRECTORY).join(node_name)
+}
+
+/// Returns the configuration file of `node`.
+pub fn get_config_file(cluster_directory: &Path, node: &NodeSpec) -> PathBuf {
+    get_node_directory(cluster_directory, &node.name).join(format!("{}.toml", node.role))
+}
+
+/// Creates `directory` if it is missing, and returns its canonical path.
+pub fn create_directory(directory: &Path) -> Result<PathBuf> {
+    fs::create_dir_all(directory)
+        .and_then(|()| directory.canonicalize())
+        .with_context(|| format!("cannot create directory {}", directory.display()))
+}
+
+/// Copies the tree at `source` to `destination`, with its permissions.
+pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
+    create_directory(destination)?;
+    let entries =
+        fs::read_dir(source).with_context(|| format!("cannot list {}", source.display()))?;
+    for entry in entries {
+        let entry = entry?;
+        let target = destination.join(entry.file_name());
+        if entry.file_type()?.is_dir() {
+            copy_directory(&entry.path(), &target)?;
+        } else {
+            fs::copy(entry.path(), &target)
+                .with_context(|| format!("cannot write {}", target.display()))?;
+        }
+    }
+    Ok(())
+}
+
+/// Replaces `path` with `contents`. A concurrent reader never sees a partial file.
+pub fn write_atomically(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let temporary_path = path.with_extension("partial");
+    fs::write(&temporary_path, contents)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}
+
+/// Replaces `path` with `value` as compact JSON.
+pub fn write_json(path: &Path, value: &impl Serialize) -> Result<()> {
+    write_atomically(path, serde_json::to_vec(value)?)
+}
+
+/// Parses the JSON file at `path`, whose `format_version` field must equal `expected_version`.
+pub fn read_json<T: DeserializeOwned>(path: &Path, expected_version: u32) -> Result<T> {
+    let parse = || -> Result<T> {
+        let document: serde_json::Value = serde_json::from_slice(&fs::read(path)?)?;
+        let version = &document["format_version"];
+        anyhow::ensure!(
+            *version == expected_version,
+            "format_version is {version}, expected {expected_version}"
+        );
+        Ok(serde_json::from_value(document)?)
+    };
+    parse().with_context(|| format!("cannot read {}", path.display()))
+}

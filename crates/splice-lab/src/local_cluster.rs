@@ -1,0 +1,142 @@
+//! The node processes that one command runs on this machine.
+
+use std::{
+    collections::HashMap,
+    path::Path,
+    process::{Child, ExitStatus},
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use splice_api::{Status, path};
+
+use crate::{
+    cleanup::ClusterGuard,
+    init::create_operator_client,
+    manifest::Node,
+    monitoring::fetch_page,
+    process::{read_log_tail, spawn_member},
+    topology::{NodeSpec, Role},
+};
+
+const READY_TIMEOUT: Duration = Duration::from_secs(60);
+const POLL_INTERVAL: Duration = Duration::from_millis(25);
+
+/// Running nodes. Dropping it stops them and every process that they started.
+pub struct LocalCluster {
+    nodes: Vec<Node>,
+    /// The process of each node that is not known to have exited, by node name.
+    children: HashMap<String, Child>,
+    guard: ClusterGuard,
+}
+
+impl LocalCluster {
+    /// Starts `specs`, whose directories already exist under the guard's directory.
+    pub fn start(guard: ClusterGuard, specs: &[NodeSpec]) -> Result<Self> {
+        let nodes = specs.iter().map(|spec| Node::new(guard.directory(), spec));
+        let nodes = nodes.collect::<Result<_>>()?;
+        let mut cluster = Self { nodes, children: HashMap::new(), guard };
+        specs.iter().try_for_each(|spec| cluster.start_node(&spec.name))?;
+        Ok(cluster)
+    }
+
+    /// Returns the cluster directory.
+    pub fn directory(&self) -> &Path {
+        self.guard.directory()
+    }
+
+    /// Returns the nodes whose processes are not known to have exited.
+    pub fn list_running_nodes(&self) -> Vec<Node> {
+        self.nodes.iter().filter(|node| self.children.contains_key(&node.name)).cloned().collect()
+    }
+
+    /// Starts the node `name`, unless it is running.
+    pub fn start_node(&mut self, name: &str) -> Result<()> {
+        let node = self.nodes.iter_mut().find(|node| node.name == name);
+        let node = node.with_context(|| format!("node {name} does not run on this machine"))?;
+        if !self.children.contains_key(name) {
+            let child = spawn_member(self.guard.directory(), &node.command, &node.log_file)?;
+            node.pid = child.id();
+            self.children.insert(name.to_owned(), child);
+        }
+        Ok(())
+    }
+
+    /// Sends SIGKILL to the node `name`, if it is running, and returns the process to wait for.
+    pub fn kill_node(&mut self, name: &str) -> Option<Child> {
+        let mut child = self.children.remove(name)?;
+        let _ = child.kill();
+        Some(child)
+    }
+
+    /// Returns each node that has exited by itself since the last call, with its exit status.
+    pub fn reap_exited_nodes(&mut self) -> Vec<(Node, ExitStatus)> {
+        let reap_node = |node: &Node| {
+            let status = self.children.get_mut(&node.name)?.try_wait().ok()??;
+            self.children.remove(&node.name);
+            Some((node.clone(), status))
+        };
+        self.nodes.iter().filter_map(reap_node).collect()
+    }
+
+    /// Waits until every node is ready and the leader has heard from every gateway and agent.
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        let deadline = Instant::now() + READY_TIMEOUT;
+        for node in self.nodes.clone() {
+            while let Err(error) = fetch_page(node.metrics_address, "/ready").await {
+                if let Some((node, status)) = self.reap_exited_nodes().first() {
+                    bail!("{} exited ({status}):\n{}", node.name, read_log_tail(&node.log_file));
+                }
+                ensure!(
+                    Instant::now() < deadline,
+                    "{} is not ready after {READY_TIMEOUT:?} ({error}):\n{}",
+                    node.name,
+                    read_log_tail(&node.log_file)
+                );
+                tokio::time::sleep(POLL_INTERVAL).await;
+            }
+        }
+        let expected_count = self.nodes.iter().filter(|node| node.role != Role::Control).count();
+        wait_for_registrations(self.directory(), expected_count, READY_TIMEOUT).await
+    }
+
+    /// Leaves the cluster running after this process exits.
+    pub fn detach(mut self) {
+        self.children.clear();
+        self.guard.detach();
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        for child in self.children.values_mut() {
+            let _ = child.kill();
+        }
+        for child in self.children.values_mut() {
+            let _ = child.wait();
+        }
+    }
+}
+
+/// Waits until `expected_count` gateways and hosts of the cluster in `directory` are live.
+pub async fn wait_for_registrations(
+    directory: &Path,
+    expected_count: usize,
+    timeout: Duration,
+) -> Result<()> {
+    let client = create_operator_client(directory)?.with_timeout(timeout);
+    let deadline = Instant::now() + timeout;
+    loop {
+        let status: Status = client.get(path::STATUS).send().await?;
+        let live_count = status.gateways.iter().filter(|gateway| gateway.is_live).count()
+            + status.hosts.iter().filter(|host| host.is_live).count();
+        if live_count >= expected_count {
+            return Ok(());
+        }
+        ensure!(
+            Instant::now() < deadline,
+            "{live_count} of {expected_count} gateways and hosts are live after {timeout:?}"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
+    }
+}

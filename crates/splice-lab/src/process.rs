@@ -1,0 +1,138 @@
+//! Starts, signals and finds the processes of one cluster.
+
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    os::unix::{ffi::OsStrExt, process::CommandExt},
+    path::Path,
+    process::{Child, Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, ensure};
+pub use rustix::process::Signal;
+use rustix::process::{Pid, kill_process};
+
+/// Marks a process and its descendants as members of the cluster in the named directory.
+const CLUSTER_DIRECTORY_VARIABLE: &str = "SPLICE_CLUSTER_DIRECTORY";
+const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const LOG_TAIL_LINE_COUNT: usize = 15;
+
+/// Returns the path of the running `splice` binary.
+pub fn get_binary_path() -> Result<String> {
+    let path = std::env::current_exe().context("cannot determine the path of this binary")?;
+    // The kernel appends this suffix once a rebuild has replaced the file.
+    Ok(path.to_string_lossy().trim_end_matches(" (deleted)").to_owned())
+}
+
+/// Starts `arguments` as a member of the cluster in `cluster_directory`.
+///
+/// The process gets its own process group, so that a terminal's SIGINT reaches only the caller.
+pub fn spawn_member(
+    cluster_directory: &Path,
+    arguments: &[String],
+    log_file: &Path,
+) -> Result<Child> {
+    let (program, arguments) = arguments.split_first().context("command is empty")?;
+    let log = File::options()
+        .create(true)
+        .append(true)
+        .open(log_file)
+        .with_context(|| format!("cannot open {}", log_file.display()))?;
+    Command::new(program)
+        .args(arguments)
+        .env(CLUSTER_DIRECTORY_VARIABLE, cluster_directory)
+        .stdin(Stdio::null())
+        .stdout(log.try_clone()?)
+        .stderr(log)
+        .process_group(0)
+        .spawn()
+        .with_context(|| format!("cannot start {program}"))
+}
+
+/// Sends `signal` to `pid`. Returns whether the process existed.
+pub fn send_signal(pid: u32, signal: Signal) -> bool {
+    let pid = i32::try_from(pid).ok().and_then(Pid::from_raw);
+    pid.is_some_and(|pid| kill_process(pid, signal).is_ok())
+}
+
+/// Kills every process of the cluster in `cluster_directory` and waits until none is left.
+pub fn kill_members(cluster_directory: &Path) -> Result<()> {
+    let deadline = Instant::now() + KILL_TIMEOUT;
+    // A process has no readable environment during `execve`, so one empty scan is not proof.
+    let mut empty_scan_count = 0;
+    while empty_scan_count < 2 {
+        let pids = find_members(cluster_directory)?;
+        empty_scan_count = if pids.is_empty() { empty_scan_count + 1 } else { 0 };
+        ensure!(Instant::now() < deadline, "processes {pids:?} did not exit after SIGKILL");
+        for pid in pids {
+            send_signal(pid, Signal::KILL);
+        }
+        thread::sleep(Duration::from_millis(20));
+    }
+    Ok(())
+}
+
+/// Returns whether `pid` belongs to the cluster in `cluster_directory`.
+///
+/// Parent links do not tell: instances outlive their agent, and a user may restart a node.
+pub fn is_member(cluster_directory: &Path, pid: u32) -> bool {
+    let read_entries = |name| fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
+    let nodes_directory = cluster_directory.join(crate::layout::NODES_DIRECTORY);
+    let is_node_file = |path: &[u8]| to_path(path).starts_with(&nodes_directory);
+
+    let command_line = read_entries("cmdline");
+    let arguments: Vec<&[u8]> = command_line.split(|byte| *byte == 0).collect();
+    if let [_, b"control" | b"gateway" | b"agent", b"--config", config_file, b""] = arguments[..] {
+        return is_node_file(config_file);
+    }
+    read_entries("environ").split(|byte| *byte == 0).any(|entry| {
+        let get_value = |name: &str| entry.strip_prefix(name.as_bytes())?.strip_prefix(b"=");
+        get_value(CLUSTER_DIRECTORY_VARIABLE).map(to_path) == Some(cluster_directory)
+            || get_value("SPLICE_LAUNCH_FILE").is_some_and(is_node_file)
+    })
+}
+
+/// Returns the last lines of `log_file`, for error messages.
+pub fn read_log_tail(log_file: &Path) -> String {
+    let bytes = fs::read(log_file).unwrap_or_default();
+    let text = String::from_utf8_lossy(&bytes);
+    let lines: Vec<&str> = text.lines().collect();
+    lines[lines.len().saturating_sub(LOG_TAIL_LINE_COUNT)..].join("\n")
+}
+
+/// Returns the running processes of the cluster in `cluster_directory`, except the caller.
+pub fn find_members(cluster_directory: &Path) -> Result<Vec<u32>> {
+    let entries = fs::read_dir("/proc").context("cannot list /proc")?;
+    Ok(entries
+        .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
+        .filter(|pid| *pid != std::process::id() && is_member(cluster_directory, *pid))
+        .collect())
+}
+
+fn to_path(bytes: &[u8]) -> &Path {
+    Path::new(OsStr::from_bytes(bytes))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn kill_members_leaves_a_cluster_in_a_subdirectory_running() {
+        let directory = tempfile::tempdir().unwrap();
+        let other_directory = directory.path().join("other");
+        let log_file = directory.path().join("log");
+        let command = ["sleep".to_owned(), "60".to_owned()];
+        let mut member = spawn_member(directory.path(), &command, &log_file).unwrap();
+        let mut other = spawn_member(&other_directory, &command, &log_file).unwrap();
+
+        kill_members(directory.path()).unwrap();
+
+        assert!(!member.wait().unwrap().success());
+        assert!(other.try_wait().unwrap().is_none());
+        other.kill().unwrap();
+        other.wait().unwrap();
+    }
+}
