@@ -1,0 +1,132 @@
+//! The Unix socket to the service, with its buffers.
+
+use std::{
+    fs::Permissions,
+    io::{ErrorKind, Write},
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::{
+            fs::PermissionsExt,
+            net::{UnixListener, UnixStream},
+        },
+    },
+    time::Duration,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use bytes::{Buf, BytesMut};
+use rustix::{buffer::spare_capacity, io::Errno};
+
+use super::frame::{Event, Frame, PROTOCOL_VERSION, Reply};
+use crate::child::Child;
+
+const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
+/// With this much unwritten output, the service is behind and its input should pause.
+const CONGESTION_BYTES: usize = 64 << 10;
+/// An empty buffer keeps at most this capacity, so that a snapshot's memory is freed.
+const RETAINED_CAPACITY_BYTES: usize = 1 << 20;
+
+pub(super) struct Channel {
+    socket: UnixStream,
+    /// Holds at most one incomplete frame between reads.
+    input: Vec<u8>,
+    output: BytesMut,
+}
+
+impl Channel {
+    /// Starts `command`, and waits until it has connected and sent its hello.
+    pub fn open(command: &[String], timeout: Duration) -> Result<(Self, Child)> {
+        let directory = tempfile::Builder::new()
+            .prefix("splice-sidecar-")
+            .permissions(Permissions::from_mode(0o700))
+            .tempdir()?;
+        let path = directory.path().join("socket");
+        let listener =
+            UnixListener::bind(&path).with_context(|| format!("cannot bind {}", path.display()))?;
+        listener.set_nonblocking(true)?;
+        let mut child = Child::spawn(command, SOCKET_VARIABLE, &path.to_string_lossy())?;
+        let (socket, _) = child
+            .wait_for_start("connect to the sidecar", timeout, || Ok(listener.accept().ok()))?;
+        socket.set_nonblocking(true)?;
+        let mut channel = Self { socket, input: Vec::new(), output: BytesMut::new() };
+        child.wait_for_start("send its hello", timeout, || channel.read_hello())?;
+        Ok((channel, child))
+    }
+
+    pub fn push_event(&mut self, event: Event, id: u64, payload: &[u8]) {
+        event.encode(id, payload, &mut self.output);
+    }
+
+    pub fn push_encoded_events(&mut self, frames: &[u8]) {
+        self.output.extend_from_slice(frames);
+    }
+
+    pub fn backlog_bytes(&self) -> usize {
+        self.output.len()
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.output.len() >= CONGESTION_BYTES
+    }
+
+    /// Writes as much output as the socket takes.
+    pub fn write_output(&mut self) -> Result<()> {
+        while !self.output.is_empty() {
+            match self.socket.write(&self.output) {
+                Ok(byte_count) => self.output.advance(byte_count),
+                Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(()),
+                Err(error) => return Err(error).context("cannot write to the service"),
+            }
+        }
+        if self.output.try_reclaim(RETAINED_CAPACITY_BYTES + 1) {
+            self.output = BytesMut::new();
+        }
+        Ok(())
+    }
+
+    /// Passes each complete frame to `handle_frame`. It reads only the bytes that are queued now,
+    /// so a fast writer cannot starve the event loop. Later bytes cause another readiness event.
+    pub fn read_frames(
+        &mut self,
+        mut handle_frame: impl FnMut(Frame<'_>) -> Result<()>,
+    ) -> Result<()> {
+        self.input.reserve(rustix::io::ioctl_fionread(&self.socket)? as usize + 1);
+        match rustix::io::read(&self.socket, spare_capacity(&mut self.input)) {
+            Ok(0) | Err(Errno::CONNRESET) => bail!("the service closed its socket"),
+            Ok(_) | Err(Errno::AGAIN) => {}
+            Err(error) => return Err(error).context("cannot read from the service"),
+        }
+        let mut rest = &self.input[..];
+        while let Some(frame) = Frame::decode(&mut rest)? {
+            handle_frame(frame)?;
+        }
+        self.input.drain(..self.input.len() - rest.len());
+        if self.input.is_empty() {
+            self.input.shrink_to(RETAINED_CAPACITY_BYTES);
+        }
+        Ok(())
+    }
+
+    fn read_hello(&mut self) -> Result<Option<()>> {
+        let mut hello = None;
+        self.read_frames(|Frame { frame_type, id, .. }| {
+            ensure!(
+                frame_type == Reply::Hello as u8,
+                "expected a hello, got frame type {frame_type}"
+            );
+            ensure!(
+                id == PROTOCOL_VERSION,
+                "protocol version {id} is not supported; expected {PROTOCOL_VERSION}"
+            );
+            hello = Some(());
+            Ok(())
+        })?;
+        Ok(hello)
+    }
+}
+
+impl AsFd for Channel {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.socket.as_fd()
+    }
+}

@@ -1,0 +1,145 @@
+//! Applies the service's commands to the SDK.
+
+use std::{collections::BTreeSet, str::from_utf8, time::Duration};
+
+use anyhow::{Context as _, Result, ensure};
+use bytes::Buf;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use splice_sdk::{ConnectionId, Context, Direction, Message, StreamId};
+
+use super::frame::{Command, Event};
+
+/// The answers that the sidecar owes to the service. They travel with its snapshot, because the
+/// service may ask between the sidecar's `Freeze` and its own `Snapshot`.
+#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(super) struct PendingAnswers {
+    /// Encoded events that are not yet in the channel.
+    pub events: Vec<u8>,
+    /// The streams that get `Writable` once their backlog has drained.
+    pub writable_requests: BTreeSet<StreamId>,
+}
+
+const TRAILER_VERSION: u8 = 1;
+
+impl PendingAnswers {
+    /// Appends the answers to the service's `snapshot`, then their length and the format version.
+    pub fn append_trailer(&self, snapshot: &mut Vec<u8>) -> Result<()> {
+        let trailer = serde_json::to_vec(self)?;
+        snapshot.extend(
+            [&trailer[..], &(trailer.len() as u64).to_le_bytes(), &[TRAILER_VERSION]].concat(),
+        );
+        Ok(())
+    }
+
+    /// Splits what [`Self::append_trailer`] made into the service's snapshot and the answers.
+    pub fn split_trailer(checkpoint: &[u8]) -> Result<(&[u8], Self)> {
+        let split = || {
+            let (rest, length) = checkpoint.strip_suffix(&[TRAILER_VERSION])?.split_last_chunk()?;
+            Some(rest.split_at(rest.len().checked_sub(u64::from_le_bytes(*length) as usize)?))
+        };
+        let (snapshot, trailer) = split()
+            .with_context(|| format!("the snapshot is not in sidecar format {TRAILER_VERSION}"))?;
+        Ok((snapshot, serde_json::from_slice(trailer)?))
+    }
+}
+
+/// Applies one command. An error means that its payload is malformed.
+pub(super) fn apply_command(
+    command: Command,
+    id: u64,
+    mut payload: &[u8],
+    context: &mut Context,
+    answers: &mut PendingAnswers,
+) -> Result<()> {
+    let (stream, connection) = (StreamId(id), ConnectionId(id));
+    match command {
+        Command::SendBinary => context.send(stream, payload),
+        Command::SendText => context.send(stream, from_utf8(payload)?),
+        Command::BroadcastBinary | Command::BroadcastText => {
+            let (streams, data) = split_streams(id, payload)?;
+            let is_text = command == Command::BroadcastText;
+            let message =
+                if is_text { Message::Text(from_utf8(data)?) } else { Message::Binary(data) };
+            context.broadcast(streams, message);
+        }
+        Command::Finish => context.finish(stream),
+        Command::Close => context.close(stream),
+        Command::CloseWebSocket => {
+            let code = payload.try_get_u16_le()?;
+            context.close_websocket(stream, code, from_utf8(payload)?);
+        }
+        Command::Reset => context.reset(stream, payload.try_get_u64_le()?),
+        Command::PauseReading => context.pause_reading(stream),
+        Command::ResumeReading => context.resume_reading(stream),
+        Command::RequestWritable if context.backlog_bytes(stream) > 0 => {
+            answers.writable_requests.insert(stream);
+        }
+        Command::RequestWritable => {
+            if context.stream_info(stream).is_some() {
+                Event::Writable.encode(id, &[], &mut answers.events);
+            }
+        }
+        Command::RequestStatus => {
+            if let Some(offsets) = context.offsets(stream) {
+                let status = json!({
+                    "received": offsets.received,
+                    "sent": offsets.sent,
+                    "backlog": context.backlog_bytes(stream),
+                });
+                Event::StreamStatus.encode(id, status.to_string().as_bytes(), &mut answers.events);
+            }
+        }
+        Command::SendDatagram => _ = context.send_datagram(connection, payload),
+        Command::OpenStream => {
+            let (token, is_bidirectional) = (payload.try_get_u64_le()?, payload.try_get_u8()? != 0);
+            let direction =
+                if is_bidirectional { Direction::Bidirectional } else { Direction::SendOnly };
+            let opened = context.open_stream(connection, direction).map_or(0, |stream| stream.0);
+            Event::StreamOpened.encode(opened, &token.to_le_bytes(), &mut answers.events);
+        }
+        Command::CloseConnection => context.close_connection(connection, payload.try_get_u64_le()?),
+        Command::SetTimer => {
+            context.set_timer(id, Duration::from_micros(payload.try_get_u64_le()?))
+        }
+        Command::CancelTimer => context.cancel_timer(id),
+    }
+    Ok(())
+}
+
+/// Splits a broadcast's payload into its `stream_count` streams and its data.
+fn split_streams(
+    stream_count: u64,
+    payload: &[u8],
+) -> Result<(impl Iterator<Item = StreamId>, &[u8])> {
+    let length = payload.len();
+    ensure!(
+        stream_count <= length as u64 / 8,
+        "{stream_count} streams do not fit in {length} bytes"
+    );
+    let (streams, data) = payload.split_at(stream_count as usize * 8);
+    Ok((streams.as_chunks().0.iter().map(|id| StreamId(u64::from_le_bytes(*id))), data))
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn trailer_round_trips(snapshot: Vec<u8>, events: Vec<u8>, stream: u64) {
+            let answers = PendingAnswers { events, writable_requests: [StreamId(stream)].into() };
+            let mut checkpoint = snapshot.clone();
+            answers.append_trailer(&mut checkpoint).unwrap();
+            prop_assert_eq!(PendingAnswers::split_trailer(&checkpoint).unwrap(), (&snapshot[..], answers));
+        }
+
+        #[test]
+        fn arbitrary_input_does_not_panic(bytes: Vec<u8>, number in prop_oneof![0..20u64, any::<u64>()]) {
+            let _ = split_streams(number, &bytes);
+            let _ = PendingAnswers::split_trailer(&[&bytes[..], &number.to_le_bytes(), &[TRAILER_VERSION]].concat());
+        }
+    }
+}

@@ -1,0 +1,130 @@
+//! The frames of the sidecar protocol. `docs/sidecar-protocol.md` is the specification.
+
+use anyhow::{Result, ensure};
+use bytes::{Buf, BufMut};
+
+pub(super) const PROTOCOL_VERSION: u64 = 1;
+/// Payload length (u32), type (u8) and id (u64), little-endian.
+const HEADER_BYTES: usize = 13;
+pub(super) const MAX_PAYLOAD_BYTES: usize = 256 << 20;
+
+/// The type of a frame from the sidecar to the service.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum Event {
+    Activate = 1,
+    Stop = 2,
+    Open = 3,
+    Data = 4,
+    BinaryMessage = 5,
+    TextMessage = 6,
+    Finish = 7,
+    Close = 8,
+    Writable = 9,
+    StreamStatus = 10,
+    ConnectionOpen = 11,
+    Datagram = 12,
+    ConnectionClose = 13,
+    StreamOpened = 14,
+    Timer = 15,
+    Prepare = 32,
+    Copy = 33,
+    Freeze = 34,
+    Resume = 35,
+    Part = 36,
+    PartRemoved = 37,
+    Restore = 38,
+}
+
+/// The type of a frame by which an active service acts on clients and timers.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub(super) enum Command {
+    SendBinary = 64,
+    SendText = 65,
+    BroadcastBinary = 66,
+    BroadcastText = 67,
+    Finish = 68,
+    Close = 69,
+    CloseWebSocket = 70,
+    Reset = 71,
+    PauseReading = 72,
+    ResumeReading = 73,
+    RequestWritable = 74,
+    RequestStatus = 75,
+    SendDatagram = 76,
+    OpenStream = 77,
+    CloseConnection = 78,
+    SetTimer = 79,
+    CancelTimer = 80,
+}
+
+/// The type of a frame by which the service takes part in the start or in a handover.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::FromRepr)]
+#[repr(u8)]
+pub(super) enum Reply {
+    Hello = 96,
+    Part = 97,
+    PartRemoved = 98,
+    Copied = 99,
+    Snapshot = 100,
+    Restored = 101,
+    Failed = 102,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) struct Frame<'a> {
+    pub frame_type: u8,
+    pub id: u64,
+    pub payload: &'a [u8],
+}
+
+impl<'a> Frame<'a> {
+    /// Decodes the first frame of `input` and advances past it. Returns `None` if it is incomplete.
+    pub fn decode(input: &mut &'a [u8]) -> Result<Option<Self>> {
+        let Some((mut header, rest)) = input.split_at_checked(HEADER_BYTES) else {
+            return Ok(None);
+        };
+        let length = header.get_u32_le() as usize;
+        ensure!(length <= MAX_PAYLOAD_BYTES, "payload length {length} exceeds {MAX_PAYLOAD_BYTES}");
+        let Some((payload, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+        *input = rest;
+        Ok(Some(Self { frame_type: header.get_u8(), id: header.get_u64_le(), payload }))
+    }
+}
+
+impl Event {
+    /// Appends a frame of this type to `output`.
+    pub fn encode(self, id: u64, payload: &[u8], output: &mut impl BufMut) {
+        output.put_u32_le(payload.len() as u32);
+        output.put_u8(self as u8);
+        output.put_u64_le(id);
+        output.put_slice(payload);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    proptest! {
+        #[test]
+        fn frame_decodes_only_when_complete(id: u64, payload: Vec<u8>) {
+            let mut encoded = Vec::new();
+            Event::Data.encode(id, &payload, &mut encoded);
+            for length in 0..encoded.len() {
+                prop_assert_eq!(Frame::decode(&mut &encoded[..length]).unwrap(), None);
+            }
+            let expected = Frame { frame_type: Event::Data as u8, id, payload: &payload };
+            prop_assert_eq!(Frame::decode(&mut &encoded[..]).unwrap(), Some(expected));
+        }
+
+        #[test]
+        fn arbitrary_input_does_not_panic(bytes in prop::collection::vec(prop_oneof![Just(0), any::<u8>()], 0..400)) {
+            let mut input = &bytes[..];
+            while let Ok(Some(_)) = Frame::decode(&mut input) {}
+        }
+    }
+}

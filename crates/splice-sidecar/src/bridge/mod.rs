@@ -1,0 +1,292 @@
+//! Presents a child process that speaks the sidecar protocol to the SDK as a [`Service`].
+
+mod channel;
+mod commands;
+mod frame;
+mod handover;
+
+use std::{collections::BTreeMap, os::fd::AsFd, task::Poll};
+
+use anyhow::{Context as _, ensure};
+use serde_json::{Value, json};
+use splice_sdk::{
+    Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Result,
+    Service, StopReason, StreamId,
+};
+
+use self::{
+    channel::Channel,
+    commands::{PendingAnswers, apply_command},
+    frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
+    handover::Handover,
+};
+use crate::child::{Child, EXIT_KEY};
+
+const CHANNEL_KEY: u32 = 0;
+/// No more parts are requested while this much waits to be written to the target.
+const MAX_COPY_BACKLOG_BYTES: usize = 256 << 10;
+/// Datagrams cannot be paused, so they are dropped while the service is this far behind.
+const MAX_DATAGRAM_BACKLOG_BYTES: usize = 4 << 20;
+/// Opens and closes cannot be paused, so a service that never reads is given up at this backlog.
+const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+
+pub(crate) struct Bridge {
+    /// Declared before `child`, so that the child sees the socket close before it is waited for.
+    channel: Channel,
+    child: Child,
+    handover: Handover,
+    answers: PendingAnswers,
+    subprotocols: Vec<String>,
+    /// Set by `handle_request` for the `handle_open` that follows it at once.
+    upgrade_request: Option<(StreamId, Value)>,
+}
+
+impl Bridge {
+    pub fn start(
+        command: &[String],
+        subprotocols: Vec<String>,
+        timeout: std::time::Duration,
+    ) -> anyhow::Result<Self> {
+        let (channel, child) = Channel::open(command, timeout)?;
+        let (handover, answers) = Default::default();
+        Ok(Self { channel, child, handover, answers, subprotocols, upgrade_request: None })
+    }
+
+    fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        self.channel.read_frames(|Frame { frame_type, id, payload }| {
+            if let Some(command) = Command::from_repr(frame_type) {
+                ensure!(
+                    self.handover.accepts_commands(),
+                    "the service sent {command:?} while it was not active"
+                );
+                // A fenced instance is inactive before its service knows.
+                if context.is_active() {
+                    apply_command(command, id, payload, context, &mut self.answers)
+                        .with_context(|| format!("the service sent an invalid {command:?}"))?;
+                }
+                return Ok(());
+            }
+            let reply = Reply::from_repr(frame_type)
+                .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
+            if self.handover.handle_reply(reply, id, payload)? {
+                context.copy_part(id, (reply == Reply::Part).then_some(payload));
+            }
+            Ok(())
+        })?;
+        self.send_answers();
+        Ok(())
+    }
+
+    fn send_answers(&mut self) {
+        if self.handover.accepts_events() {
+            self.channel.push_encoded_events(&self.answers.events);
+            self.answers.events.clear();
+        }
+    }
+
+    fn push_json_event(&mut self, event: Event, id: u64, payload: &Value) {
+        self.channel.push_event(event, id, payload.to_string().as_bytes());
+    }
+
+    fn push_input_event(&mut self, context: &mut Context, event: Event, id: u64, payload: &[u8]) {
+        self.channel.push_event(event, id, payload);
+        if self.channel.is_congested() {
+            self.flush_events(context);
+        }
+    }
+
+    /// While the service is behind, input stays in the SDK, where it holds the clients' credit.
+    fn flush_events(&mut self, context: &mut Context) {
+        if let Err(error) = self.channel.write_output() {
+            context.fail(format!("{error:#}"));
+        } else if self.channel.backlog_bytes() > MAX_EVENT_BACKLOG_BYTES {
+            context.fail(format!(
+                "the service left over {MAX_EVENT_BACKLOG_BYTES} bytes of events unread"
+            ));
+        }
+        context.set_input_paused(self.channel.is_congested());
+    }
+}
+
+impl Service for Bridge {
+    fn handle_start(&mut self, context: &mut Context) -> Result {
+        self.child.register_exit(context)?;
+        Ok(context.register_io(self.channel.as_fd(), CHANNEL_KEY)?)
+    }
+
+    fn handle_io(&mut self, context: &mut Context, key: u32) {
+        let result =
+            if key == EXIT_KEY { self.child.ensure_running() } else { self.read_frames(context) };
+        if let Err(error) = result {
+            context.fail(format!("{error:#}"));
+        }
+    }
+
+    fn handle_turn_end(&mut self, context: &mut Context) {
+        self.flush_events(context);
+    }
+
+    fn handle_activate(&mut self, context: &mut Context, activation: Activation) {
+        let mut payload = json!(context.instance());
+        payload["activation"] = json!(activation);
+        self.push_json_event(Event::Activate, 0, &payload);
+        self.handover.resume();
+        self.send_answers();
+    }
+
+    fn handle_stop(&mut self, reason: StopReason) {
+        self.push_json_event(Event::Stop, 0, &json!(reason));
+        let _ = self.channel.write_output();
+        self.child.finish_stop(reason);
+    }
+
+    fn handle_request(
+        &mut self,
+        _: &mut Context,
+        stream: StreamId,
+        request: &HttpRequest,
+    ) -> HttpResponse {
+        if !request.is_upgrade() {
+            return HttpResponse::error(426, "expected a WebSocket upgrade");
+        }
+        let headers = collect_headers(request);
+        let offered = headers.get("sec-websocket-protocol").map_or("", String::as_str);
+        let is_offered = |name: &&String| offered.split(',').any(|offer| offer.trim() == *name);
+        let subprotocol = self.subprotocols.iter().find(is_offered).cloned();
+        let description =
+            json!({"path": request.path(), "headers": headers, "subprotocol": subprotocol});
+        self.upgrade_request = Some((stream, description));
+        HttpResponse::Upgrade { subprotocol }
+    }
+
+    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
+        let Some(info) = context.stream_info(stream) else { return };
+        let request = self.upgrade_request.take().filter(|(id, _)| *id == stream);
+        let mut payload = json!(info.client);
+        payload["connection"] = json!(info.connection);
+        payload["direction"] = json!(info.direction);
+        payload["request"] = request.map_or(Value::Null, |(_, description)| description);
+        self.push_json_event(Event::Open, stream.0, &payload);
+    }
+
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        self.push_input_event(context, Event::Data, stream.0, data);
+    }
+
+    fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message<'_>) {
+        let event = match message {
+            Message::Text(_) => Event::TextMessage,
+            Message::Binary(_) => Event::BinaryMessage,
+        };
+        self.push_input_event(context, event, stream.0, message.as_bytes());
+    }
+
+    fn handle_finish(&mut self, _: &mut Context, stream: StreamId) {
+        self.channel.push_event(Event::Finish, stream.0, &[]);
+    }
+
+    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.answers.writable_requests.remove(&stream);
+        self.push_json_event(Event::Close, stream.0, &describe_close(reason));
+    }
+
+    fn handle_writable(&mut self, _: &mut Context, stream: StreamId) {
+        if self.answers.writable_requests.remove(&stream) {
+            self.channel.push_event(Event::Writable, stream.0, &[]);
+        }
+    }
+
+    fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.push_json_event(
+            Event::ConnectionOpen,
+            connection.0,
+            &json!(context.connection_info(connection)),
+        );
+    }
+
+    fn handle_connection_close(
+        &mut self,
+        _: &mut Context,
+        connection: ConnectionId,
+        reason: CloseReason,
+    ) {
+        self.push_json_event(Event::ConnectionClose, connection.0, &describe_close(reason));
+    }
+
+    fn handle_datagram(&mut self, _: &mut Context, connection: ConnectionId, data: &[u8]) {
+        if self.channel.backlog_bytes() < MAX_DATAGRAM_BACKLOG_BYTES {
+            self.channel.push_event(Event::Datagram, connection.0, data);
+        }
+    }
+
+    fn handle_timer(&mut self, _: &mut Context, key: u64) {
+        self.channel.push_event(Event::Timer, key, &[]);
+    }
+
+    fn handle_prepare(&mut self, _: &mut Context) {
+        self.channel.push_event(Event::Prepare, 0, &[]);
+        self.handover.start_copy();
+    }
+
+    fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
+        let has_capacity = context.copy_backlog_bytes() < MAX_COPY_BACKLOG_BYTES;
+        self.handover
+            .poll_copy(has_capacity, |event| self.channel.push_event(event, 0, &[]))
+            .map_err(Into::into)
+    }
+
+    fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
+        self.handover.poll_freeze(|event| self.channel.push_event(event, 0, &[])).map(Ok)
+    }
+
+    fn snapshot(&mut self) -> Result<Vec<u8>> {
+        let mut snapshot = self.handover.take_snapshot()?;
+        self.answers.append_trailer(&mut snapshot)?;
+        Ok(snapshot)
+    }
+
+    fn handle_abort(&mut self, _: &mut Context) {
+        self.channel.push_event(Event::Resume, 0, &[]);
+        self.handover.resume();
+        self.send_answers();
+    }
+
+    fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
+        let event = if part.is_some() { Event::Part } else { Event::PartRemoved };
+        self.channel.push_event(event, key, part.unwrap_or_default());
+        Ok(())
+    }
+
+    fn restore(&mut self, checkpoint: &[u8]) -> Result {
+        let (snapshot, answers) = PendingAnswers::split_trailer(checkpoint)?;
+        self.answers = answers;
+        self.channel.push_event(Event::Restore, 0, snapshot);
+        self.handover.start_restore();
+        Ok(())
+    }
+
+    fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
+        self.channel.write_output()?;
+        if self.channel.is_congested() {
+            return Poll::Pending;
+        }
+        self.handover.poll_restore().map_err(Into::into)
+    }
+}
+
+/// Lower-cases the names, and joins the values of a repeated name with commas.
+fn collect_headers(request: &HttpRequest) -> BTreeMap<String, String> {
+    let mut headers = BTreeMap::<String, String>::new();
+    for (name, value) in request.headers() {
+        headers
+            .entry(name.to_ascii_lowercase())
+            .and_modify(|joined| joined.extend([", ", value]))
+            .or_insert_with(|| value.to_owned());
+    }
+    headers
+}
+
+fn describe_close(reason: CloseReason) -> Value {
+    let code = if let CloseReason::ClientReset(code) = reason { code } else { 0 };
+    json!({"name": reason.name(), "code": code})
+}

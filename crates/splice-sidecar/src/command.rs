@@ -1,0 +1,80 @@
+//! The `splice sidecar` command.
+
+use std::{
+    net::{SocketAddr, ToSocketAddrs},
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use splice_node::LogFormat;
+use splice_sdk::{Options, Runtime};
+
+use crate::{bridge::Bridge, forward::Forwarder};
+
+const FORWARD_REFUSAL: &str = "an unmodified server cannot hand over its connections; \
+                               readdress it, or force the move, which resets them";
+
+/// The arguments of `splice sidecar`.
+#[derive(Debug, clap::Args)]
+pub struct SidecarArguments {
+    /// Relay each stream to this TCP address, on which COMMAND listens. With port 0, the sidecar
+    /// picks one. COMMAND gets the port as $PORT, and in place of {port} in its arguments.
+    #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
+    forward: Option<SocketAddr>,
+    /// Start each relayed connection with a PROXY protocol v2 header.
+    #[arg(long, requires = "forward")]
+    proxy_protocol: bool,
+    /// A WebSocket subprotocol to accept. Repeat it in order of preference.
+    #[arg(long = "subprotocol", value_name = "NAME", conflicts_with = "forward")]
+    subprotocols: Vec<String>,
+    /// How long COMMAND may take to connect or listen.
+    #[arg(long, value_name = "MS", default_value_t = 30_000)]
+    start_timeout_ms: u32,
+    /// Abort a move whose pause lasts this long.
+    #[arg(long, value_name = "MS", default_value_t = Options::default().freeze_timeout.as_millis() as u32)]
+    freeze_timeout_ms: u32,
+    /// The limit for one incoming WebSocket message.
+    #[arg(long, value_name = "BYTES", default_value_t = Options::default().message_limit_bytes)]
+    message_limit_bytes: usize,
+    /// Reset a stream with more unsent output than this.
+    #[arg(long, value_name = "BYTES", default_value_t = Options::default().backlog_limit_bytes)]
+    backlog_limit_bytes: usize,
+    /// The limit for the buffers of all streams together.
+    #[arg(long, value_name = "BYTES", default_value_t = Options::default().memory_budget_bytes)]
+    memory_budget_bytes: usize,
+    /// The format of log lines on stderr.
+    #[arg(long, value_enum, default_value_t, env = "SPLICE_LOG_FORMAT")]
+    log_format: LogFormat,
+    /// The service's program and arguments.
+    #[arg(last = true, required = true)]
+    command: Vec<String>,
+}
+
+/// Starts the child and serves through it until the instance has moved away or is stopped.
+pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
+    splice_node::init_logging(arguments.log_format);
+    splice_node::raise_descriptor_limit();
+    let start_timeout = Duration::from_millis(arguments.start_timeout_ms.into());
+    let options = Options {
+        freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),
+        message_limit_bytes: arguments.message_limit_bytes,
+        backlog_limit_bytes: arguments.backlog_limit_bytes,
+        memory_budget_bytes: arguments.memory_budget_bytes,
+        raw_websocket: arguments.forward.is_some(),
+        move_refusal: arguments.forward.map(|_| FORWARD_REFUSAL.into()),
+        ..Options::default()
+    };
+    if let Some(address) = arguments.forward {
+        let forwarder =
+            Forwarder::start(&arguments.command, address, arguments.proxy_protocol, start_timeout)?;
+        Ok(Runtime::new(options)?.run(forwarder)?)
+    } else {
+        let bridge = Bridge::start(&arguments.command, arguments.subprotocols, start_timeout)?;
+        Ok(Runtime::new(options)?.run(bridge)?)
+    }
+}
+
+/// Prefers IPv4, because a server that is told `localhost` most often listens there.
+fn resolve_address(text: &str) -> Result<SocketAddr> {
+    text.to_socket_addrs()?.min_by_key(SocketAddr::is_ipv6).context("the host has no address")
+}

@@ -1,0 +1,179 @@
+//! Relays each stream to a TCP server that the sidecar's child runs.
+
+mod listener;
+mod proxy_header;
+mod relay;
+
+use std::{
+    io,
+    net::{SocketAddr, TcpListener},
+    os::fd::AsFd,
+    time::Duration,
+};
+
+use anyhow::Result;
+use rustc_hash::FxHashMap;
+use slab::Slab;
+use splice_sdk::{CloseReason, Context, Service, StopReason, StreamId};
+
+use self::{listener::ListenerCheck, relay::Relay};
+use crate::child::{Child, EXIT_KEY};
+
+const READ_BUFFER_BYTES: usize = 32 << 10;
+
+pub(crate) struct Forwarder {
+    /// Keyed as in `handle_io`. A relay outlives its stream until the server has all its input.
+    relays: Slab<Relay>,
+    keys_by_stream: FxHashMap<StreamId, usize>,
+    /// The relays that connected in this turn. One check of the listener covers them all.
+    unchecked_keys: Vec<usize>,
+    listener: ListenerCheck,
+    has_proxy_header: bool,
+    read_buffer: Box<[u8]>,
+    child: Child,
+}
+
+impl Forwarder {
+    /// Starts `command`, and waits until it listens on `address`.
+    pub fn start(
+        command: &[String],
+        mut address: SocketAddr,
+        has_proxy_header: bool,
+        timeout: Duration,
+    ) -> Result<Self> {
+        anyhow::ensure!(
+            address.ip().is_loopback(),
+            "--forward address {address} is not a loopback address"
+        );
+        if address.port() == 0 {
+            address = TcpListener::bind(address)?.local_addr()?;
+        }
+        let port = address.port().to_string();
+        let command: Vec<_> =
+            command.iter().map(|argument| argument.replace("{port}", &port)).collect();
+        let mut child = Child::spawn(&command, "PORT", &port)?;
+        let mut listener = ListenerCheck::new(address, child.pid());
+        child.wait_for_start(&format!("listen on {address}"), timeout, || {
+            Ok(listener.refresh()?.then_some(()))
+        })?;
+        Ok(Self {
+            relays: Slab::new(),
+            keys_by_stream: FxHashMap::default(),
+            unchecked_keys: Vec::new(),
+            listener,
+            has_proxy_header,
+            read_buffer: vec![0; READ_BUFFER_BYTES].into(),
+            child,
+        })
+    }
+
+    fn open_relay(&mut self, context: &mut Context, stream: StreamId) -> io::Result<()> {
+        let header = context.stream_info(stream).filter(|_| self.has_proxy_header).map(|info| {
+            proxy_header::encode_header(info.client.client_address, info.client.public_address)
+        });
+        let relay = Relay::connect(stream, self.listener.address(), &header.unwrap_or_default())?;
+        context.register_io(relay.as_fd(), self.relays.vacant_key() as u32)?;
+        self.keys_by_stream.insert(stream, self.relays.insert(relay));
+        Ok(())
+    }
+
+    /// Runs `step` on a relay, and removes the relay if that fails or ends it.
+    fn update_relay(
+        &mut self,
+        context: &mut Context,
+        key: usize,
+        step: impl FnOnce(&mut Relay, &mut Context, &mut [u8]) -> io::Result<()>,
+    ) {
+        let Some(relay) = self.relays.get_mut(key).filter(|_| context.is_active()) else { return };
+        let result = step(relay, context, &mut self.read_buffer);
+        if let Err(error) = &result {
+            reset_stream(context, relay.stream(), error);
+        }
+        if result.is_err() || relay.is_complete() {
+            self.keys_by_stream.remove(&self.relays.remove(key).stream());
+        }
+    }
+}
+
+impl Service for Forwarder {
+    fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
+        Err("an unmodified server has no snapshot".into())
+    }
+
+    fn restore(&mut self, _: &[u8]) -> splice_sdk::Result {
+        Err("an unmodified server cannot restore a snapshot".into())
+    }
+
+    fn handle_start(&mut self, context: &mut Context) -> splice_sdk::Result {
+        Ok(self.child.register_exit(context)?)
+    }
+
+    fn handle_stop(&mut self, reason: StopReason) {
+        self.relays.clear();
+        self.child.terminate();
+        self.child.finish_stop(reason);
+    }
+
+    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
+        if let Err(error) = self.open_relay(context, stream) {
+            reset_stream(context, stream, &error);
+        }
+    }
+
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        if let Some(&key) = self.keys_by_stream.get(&stream) {
+            self.update_relay(context, key, |relay, context, _| relay.write_input(context, data));
+        }
+    }
+
+    fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
+        if let Some(&key) = self.keys_by_stream.get(&stream) {
+            self.update_relay(context, key, |relay, context, _| relay.finish_input(context));
+        }
+    }
+
+    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {
+        if let Some(&key) = self.keys_by_stream.get(&stream) {
+            self.update_relay(context, key, Relay::transfer_bytes);
+        }
+    }
+
+    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+        if let Some(key) = self.keys_by_stream.remove(&stream)
+            && !reason.is_clean()
+        {
+            self.relays.remove(key);
+        }
+    }
+
+    fn handle_io(&mut self, context: &mut Context, key: u32) {
+        if key == EXIT_KEY {
+            self.child.ensure_running().unwrap_or_else(|error| context.fail(error));
+        } else if self.relays.get(key as usize).is_some_and(Relay::is_awaiting_check) {
+            self.unchecked_keys.push(key as usize);
+        } else {
+            self.update_relay(context, key as usize, Relay::transfer_bytes);
+        }
+    }
+
+    fn handle_turn_end(&mut self, context: &mut Context) {
+        // A key may have passed to a newer relay that is not connected yet.
+        self.unchecked_keys
+            .retain(|&key| self.relays.get(key).is_some_and(Relay::is_awaiting_check));
+        if self.unchecked_keys.is_empty() {
+            return;
+        }
+        let check = self.listener.verify_unchanged();
+        for key in std::mem::take(&mut self.unchecked_keys) {
+            self.update_relay(context, key, |relay, context, buffer| match &check {
+                Ok(()) => relay.start_transfer(context, buffer),
+                Err(error) => Err(io::Error::other(format!("{error:#}"))),
+            });
+        }
+    }
+}
+
+fn reset_stream(context: &mut Context, stream: StreamId, error: &io::Error) {
+    tracing::info!(%stream, %error, "resetting the stream: its connection to the server failed");
+    context.reset(stream, 0);
+}

@@ -1,0 +1,124 @@
+"""Plays the sidecar's side of the protocol against one service process.
+
+It shares no code with any library, so that a mistake in one cannot hide in both.
+"""
+
+import contextlib
+import json
+import os
+import select
+import socket
+import struct
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from typing import Any, NamedTuple
+
+TIMEOUT_S = 20
+HEADER = struct.Struct("<IBQ")
+INSTRUCTION_STREAM = 2
+
+
+def number_names(first_number: int, names: str) -> dict[str, int]:
+    return {name: number for number, name in enumerate(names.split(), first_number)}
+
+
+EVENT_TYPES = number_names(
+    1,
+    "Activate Stop Open Data BinaryMessage TextMessage Finish Close Writable StreamStatus "
+    "ConnectionOpen Datagram ConnectionClose StreamOpened Timer",
+) | number_names(32, "Prepare Copy Freeze Resume Part PartRemoved Restore Unassigned")
+SERVICE_TYPES = number_names(
+    64,
+    "SendBinary SendText BroadcastBinary BroadcastText Finish Close CloseWebSocket Reset "
+    "PauseReading ResumeReading RequestWritable RequestStatus SendDatagram OpenStream "
+    "CloseConnection SetTimer CancelTimer",
+) | number_names(96, "Hello Part PartRemoved Copied Snapshot Restored Failed")
+SERVICE_TYPE_NAMES = {number: name for name, number in SERVICE_TYPES.items()}
+
+
+class Frame(NamedTuple):
+    type: str
+    id: int = 0
+    payload: bytes = b""
+
+    def encode(self) -> bytes:
+        return HEADER.pack(len(self.payload), EVENT_TYPES[self.type], self.id) + self.payload
+
+
+def build_instruction(*instruction: Any) -> Frame:
+    return Frame(
+        "TextMessage", INSTRUCTION_STREAM, json.dumps(instruction, ensure_ascii=False).encode()
+    )
+
+
+class FakeSidecar:
+    def __init__(self, connection: socket.socket, process: subprocess.Popen[bytes]) -> None:
+        self.connection = connection
+        self.process = process
+
+    def send_frames(self, *frames: Frame) -> None:
+        """Send `frames` in one write."""
+        self.connection.sendall(b"".join(frame.encode() for frame in frames))
+
+    def read_frame(self) -> Frame:
+        length, number, frame_id = HEADER.unpack(self._read_bytes(HEADER.size))
+        return Frame(SERVICE_TYPE_NAMES[number], frame_id, self._read_bytes(length))
+
+    def read_parts(self, parts: dict[int, bytes]) -> Frame:
+        """Apply the next part frames to `parts`, and return the frame that follows them."""
+        while (frame := self.read_frame()).type in ("Part", "PartRemoved"):
+            parts[frame.id] = frame.payload
+            if frame.type == "PartRemoved":
+                del parts[frame.id]
+        return frame
+
+    def expect_frames(self, *expected_frames: Frame) -> None:
+        for expected in expected_frames:
+            actual = self.read_frame()
+            assert actual == expected, f"expected {expected!s:.200}, got {actual!s:.200}"
+
+    def expect_report(self, *expected: Any) -> None:
+        frame = self.read_frame()
+        actual = (frame.type, frame.id, json.loads(frame.payload))
+        assert actual == ("SendText", 1, list(expected)), f"expected report {expected}, got {frame}"
+
+    def expect_failure(self) -> None:
+        frame = self.read_parts({})
+        assert frame.type == "Failed", f"expected Failed, got {frame}"
+        assert b"invalid" in frame.payload, f"{frame} lacks the exception's message"
+
+    def expect_silence(self) -> None:
+        is_readable = select.select([self.connection], [], [], 0.1)[0]
+        assert not is_readable, f"expected no frame, got {self.read_frame()}"
+
+    def _read_bytes(self, length: int) -> bytes:
+        data = bytearray()
+        while len(data) < length:
+            chunk = self.connection.recv(length - len(data))
+            assert chunk, "the service closed its socket"
+            data += chunk
+        return bytes(data)
+
+
+@contextlib.contextmanager
+def start_service(command: list[str]) -> Iterator[FakeSidecar]:
+    """Run `command` until the context ends. Its hello is already checked."""
+    with contextlib.ExitStack() as stack:
+        path = os.path.join(stack.enter_context(tempfile.TemporaryDirectory()), "socket")
+        listener = stack.enter_context(socket.create_server(path, family=socket.AF_UNIX))
+        listener.settimeout(TIMEOUT_S)
+        output = stack.enter_context(tempfile.TemporaryFile())
+        environment = os.environ | {"SPLICE_SIDECAR_SOCKET": path}
+        process = stack.enter_context(subprocess.Popen(command, env=environment, stderr=output))
+        stack.callback(process.kill)
+        try:
+            connection = stack.enter_context(listener.accept()[0])
+            connection.settimeout(TIMEOUT_S)
+            sidecar = FakeSidecar(connection, process)
+            sidecar.expect_frames(Frame("Hello", 1))
+            yield sidecar
+        except Exception as error:
+            output.seek(0)
+            error.add_note(f"the service's stderr: {output.read().decode(errors='replace')}")
+            raise

@@ -1,0 +1,69 @@
+"""The frame types of the sidecar protocol."""
+
+from enum import IntEnum
+from struct import Struct
+
+PROTOCOL_VERSION = 1
+MAX_PAYLOAD_BYTES = 256 << 20
+HEADER = Struct("<IBQ")  # Payload length, type and id.
+
+
+class Event(IntEnum):
+    """The type of a frame from the sidecar to the service."""
+
+    ACTIVATE = 1
+    STOP = 2
+    OPEN = 3
+    DATA = 4
+    BINARY_MESSAGE = 5
+    TEXT_MESSAGE = 6
+    FINISH = 7
+    CLOSE = 8
+    WRITABLE = 9
+    STREAM_STATUS = 10
+    CONNECTION_OPEN = 11
+    DATAGRAM = 12
+    CONNECTION_CLOSE = 13
+    STREAM_OPENED = 14
+    TIMER = 15
+    PREPARE = 32
+    COPY = 33
+    FREEZE = 34
+    RESUME = 35
+    PART = 36
+    PART_REMOVED = 37
+    RESTORE = 38
+
+
+class Command(IntEnum):
+    """The type of a frame by which an active service acts on clients and timers."""
+
+    SEND_BINARY = 64
+    SEND_TEXT = 65
+    BROADCAST_BINARY = 66
+    BROADCAST_TEXT = 67
+    FINISH = 68
+    CLOSE = 69
+    CLOSE_WEBSOCKET = 70
+    RESET = 71
+    PAUSE_READING = 72
+    RESUME_READING = 73
+    REQUEST_WRITABLE = 74
+    REQUEST_STATUS = 75
+    SEND_DATAGRAM = 76
+    OPEN_STREAM = 77
+    CLOSE_CONNECTION = 78
+    SET_TIMER = 79
+    CANCEL_TIMER = 80
+
+
+class Reply(IntEnum):
+    """The type of a frame by which the service takes part in the start or in a handover."""
+
+    HELLO = 96
+    PART = 97
+    PART_REMOVED = 98
+    COPIED = 99
+    SNAPSHOT = 100
+    RESTORED = 101
+    FAILED = 102

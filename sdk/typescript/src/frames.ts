@@ -1,0 +1,61 @@
+/** The frame types of the sidecar protocol. */
+
+export const PROTOCOL_VERSION = 1;
+
+/** The type of a frame from the sidecar to the service. */
+export enum Event {
+  Activate = 1,
+  Stop = 2,
+  Open = 3,
+  Data = 4,
+  BinaryMessage = 5,
+  TextMessage = 6,
+  Finish = 7,
+  Close = 8,
+  Writable = 9,
+  StreamStatus = 10,
+  ConnectionOpen = 11,
+  Datagram = 12,
+  ConnectionClose = 13,
+  StreamOpened = 14,
+  Timer = 15,
+  Prepare = 32,
+  Copy = 33,
+  Freeze = 34,
+  Resume = 35,
+  Part = 36,
+  PartRemoved = 37,
+  Restore = 38,
+}
+
+/** The type of a frame by which an active service acts on clients and timers. */
+export enum Command {
+  SendBinary = 64,
+  SendText = 65,
+  BroadcastBinary = 66,
+  BroadcastText = 67,
+  Finish = 68,
+  Close = 69,
+  CloseWebSocket = 70,
+  Reset = 71,
+  PauseReading = 72,
+  ResumeReading = 73,
+  RequestWritable = 74,
+  RequestStatus = 75,
+  SendDatagram = 76,
+  OpenStream = 77,
+  CloseConnection = 78,
+  SetTimer = 79,
+  CancelTimer = 80,
+}
+
+/** The type of a frame by which the service takes part in the start or in a handover. */
+export enum Reply {
+  Hello = 96,
+  Part = 97,
+  PartRemoved = 98,
+  Copied = 99,
+  Snapshot = 100,
+  Restored = 101,
+  Failed = 102,
+}
