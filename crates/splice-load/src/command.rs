@@ -29,7 +29,7 @@ pub fn run_load(command: LoadCommand) -> Result<()> {
     match command {
         LoadCommand::Client { coordinator } => crate::client::run_client(coordinator),
         LoadCommand::Service { coordinator, index } => {
-            anyhow::bail!("service {index} of {coordinator} needs the SDK")
+            crate::service::run_service(coordinator, index)
         }
     }
 }

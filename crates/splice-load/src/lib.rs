@@ -5,12 +5,12 @@
 //! self-verifying messages on an open-loop schedule, and stream their measurements back. The
 //! driver announces moves and faults, and gets a [`TrafficReport`].
 
-#![allow(dead_code, unused_imports)]
 mod client;
 pub mod command;
 mod coordinator;
 mod plan;
 mod random;
+mod service;
 mod session;
 mod telemetry;
 #[cfg(test)]

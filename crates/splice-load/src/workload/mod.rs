@@ -76,3 +76,51 @@ impl Workload {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    const WORKLOAD_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../workloads");
+
+    fn read_storm() -> String {
+        std::fs::read_to_string(format!("{WORKLOAD_DIRECTORY}/storm.toml")).unwrap()
+    }
+
+    #[test]
+    fn shipped_workloads_are_valid_also_with_bom_and_crlf() {
+        for entry in std::fs::read_dir(WORKLOAD_DIRECTORY).unwrap() {
+            Workload::load(entry.unwrap().path()).unwrap();
+        }
+        Workload::parse(&format!("\u{feff}{}", read_storm().replace('\n', "\r\n"))).unwrap();
+    }
+
+    #[test]
+    fn errors_name_the_field() {
+        for (valid, invalid, expected) in [
+            ("room_size", "roomsize", "unknown field `roomsize`"),
+            ("share = 0.02", "share = 2", "slow.share is 2, expected 0 to 1"),
+            ("min = 32, max", "min = 300, max", "in flows[0]: bytes.min is 300"),
+            ("min = 32, max", "low = 32, max", "expected a number"),
+            ("wss = 0.6", "wss = 0.1", "shares of protocols add up to 0.5"),
+            ("services = 175", "services = 170", "services is 200, but the groups add up to 195"),
+            ("group:hot", "group:cold", "group \"cold\" is not defined"),
+            ("ramp_s = 15", "ramp_s = nan", "ramp_s is NaN"),
+        ] {
+            let error = Workload::parse(&read_storm().replace(valid, invalid)).unwrap_err();
+            assert!(format!("{error:#}").contains(expected), "{error:#}");
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn edited_files_do_not_panic(index: prop::sample::Index, replacement in "[-0-9e.\"{}=, ]{0,4}") {
+            let mut text = read_storm();
+            let index = index.index(text.len());
+            text.replace_range(index..=index, &replacement);
+            let _ = Workload::parse(&text);
+        }
+    }
+}

@@ -1,0 +1,411 @@
+//! Routes the SDK's events to sessions and rooms.
+
+use rustc_hash::FxHashMap;
+use splice_sdk::{CloseReason, ConnectionId, Context, Direction, StreamId};
+
+use super::members::{Member, MemberTable, StreamRole};
+use super::rooms::{Room, SharedMessage};
+use super::state::PagedState;
+use crate::random::{Domain, Random};
+use crate::session::{
+    Channel, ClientLabel, Environment, HELLO_LEN, Header, Hello, Kind, Script, Session, Side,
+    Violation,
+};
+use crate::telemetry::{Counter, Reset, ResetCause};
+use crate::time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, from_seconds};
+use crate::workload::Ending;
+
+const BASE_STATE_OWNER: u32 = 0;
+/// A scripted abort may seem to arrive this early, because of clock error.
+const ABORT_TOLERANCE: Micros = 50 * MILLISECOND;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Timer {
+    Member(usize),
+    Room(u32),
+}
+
+/// The clients and the state of one service.
+pub struct Server {
+    pub index: u16,
+    pub environment: Environment,
+    pub state: PagedState,
+    script: Script,
+    table: MemberTable,
+    rooms: FxHashMap<u32, Room>,
+    is_read_stopped: bool,
+    /// Derived from the members' and rooms' deadlines.
+    timers: TimerQueue<Timer>,
+}
+
+impl Server {
+    pub fn new(index: u16, script: Script) -> Self {
+        Self {
+            index,
+            environment: Environment::default(),
+            state: PagedState::new(Random::new(script.seed, Domain::State, &[index.into()])),
+            script,
+            table: MemberTable::default(),
+            rooms: FxHashMap::default(),
+            is_read_stopped: false,
+            timers: TimerQueue::default(),
+        }
+    }
+
+    pub fn get_member_count(&self) -> usize {
+        self.table.members.len()
+    }
+
+    pub fn get_deadline(&self) -> Micros {
+        self.timers.get_next_deadline()
+    }
+
+    pub fn allocate_base_state(&mut self) {
+        let mut random = Random::new(self.script.seed, Domain::State, &[self.index.into(), NEVER]);
+        let len = random.draw_value(self.script.profile.state.base_bytes) as usize;
+        self.state.rewrite_pages(0.0, self.environment.now, drop);
+        self.state.allocate_pages(BASE_STATE_OWNER, len, drop);
+    }
+
+    pub fn rewrite_state(&mut self, context: &mut Context) {
+        let share_per_s = self.script.profile.state.dirty_share_per_s;
+        self.state.rewrite_pages(share_per_s, self.environment.now, |key| context.mark_dirty(key));
+    }
+
+    /// Encodes everything except the state's pages.
+    pub fn encode_snapshot(&self, export_start: Micros) -> splice_sdk::Result<Vec<u8>> {
+        let Self { state, table, rooms, is_read_stopped, .. } = self;
+        Ok(postcard::to_vec(&(export_start, state.get_summary(), table, rooms, is_read_stopped))?)
+    }
+
+    /// Restores the result of [`Self::encode_snapshot`], and returns its `export_start`.
+    pub fn restore_snapshot(&mut self, snapshot: &[u8]) -> splice_sdk::Result<Micros> {
+        let (export_start, summary);
+        (export_start, summary, self.table, self.rooms, self.is_read_stopped) =
+            postcard::from_bytes_exact(snapshot)
+                .inspect_err(|_| self.record_violation(Violation::StateMismatch, None))?;
+        if !self.state.restore_summary(summary) {
+            self.record_violation(Violation::StateMismatch, None);
+        }
+        let members = self.table.members.iter();
+        self.timers = (members.map(|(key, member)| (member.timer_deadline, Timer::Member(key))))
+            .chain(self.rooms.iter().map(|(&key, room)| (room.timer_deadline, Timer::Room(key))))
+            .collect();
+        Ok(export_start)
+    }
+
+    /// Stops or resumes reading all streams. The drain ends a stop.
+    pub fn set_read_stop(&mut self, context: &mut Context, is_requested: bool) {
+        let now = self.environment.now;
+        let is_stopped = is_requested && now < self.script.phases.drain_start;
+        if is_stopped == std::mem::replace(&mut self.is_read_stopped, is_stopped) {
+            return;
+        }
+        let update = if is_stopped { Context::pause_reading } else { Context::resume_reading };
+        self.table.streams.keys().for_each(|&stream| update(context, stream));
+        self.table.members.iter_mut().for_each(|(_, member)| member.last_input = now);
+    }
+
+    pub fn record_violation(&mut self, violation: Violation, client: Option<ClientLabel>) {
+        let Self { index, environment, .. } = self;
+        let location = format_args!("service {index} at {} us, from {client:?}", environment.now);
+        environment.recorder.record_violation(violation, location);
+    }
+
+    pub fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
+        let Some(info) = context.stream_info(stream) else { return };
+        let role = match (info.direction, info.connection) {
+            (Direction::ReceiveOnly, Some(connection)) => {
+                let Some(&key) = self.table.connections.get(&connection) else { return };
+                let input = self.table.members[key].session.accept_own_stream(&self.script);
+                StreamRole::OneWay { connection, input: Box::new(input) }
+            }
+            _ => StreamRole::Unidentified(Vec::new()),
+        };
+        self.table.streams.insert(stream, role);
+        if self.is_read_stopped {
+            context.pause_reading(stream);
+        }
+    }
+
+    pub fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        let MemberTable { members, streams, connections } = &mut self.table;
+        let environment = &mut self.environment;
+        let (key, result) = match streams.get_mut(&stream) {
+            None => return,
+            Some(&mut StreamRole::LongLived { member, index }) => {
+                (member, members[member].session.handle_stream_data(index, data, environment))
+            }
+            Some(StreamRole::OneWay { connection, input }) => {
+                let Some(&key) = connections.get(connection) else { return };
+                (key, members[key].session.handle_own_stream_data(input, data, environment))
+            }
+            Some(StreamRole::Unidentified(prefix)) => {
+                prefix.extend_from_slice(data);
+                if let Some((&hello, remainder)) = prefix.split_first_chunk() {
+                    let remainder = remainder.to_vec();
+                    self.handle_hello(context, stream, &hello);
+                    self.handle_data(context, stream, &remainder);
+                }
+                return;
+            }
+        };
+        self.handle_input_result(context, key, result);
+    }
+
+    pub fn handle_datagram(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        data: &[u8],
+    ) {
+        let Some(&key) = self.table.connections.get(&connection) else { return };
+        let session = &mut self.table.members[key].session;
+        let result = session.handle_datagram(data, &self.script, &mut self.environment);
+        self.handle_input_result(context, key, result);
+    }
+
+    pub fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
+        let MemberTable { members, streams, connections } = &mut self.table;
+        let (key, result) = match streams.get(&stream) {
+            None => return,
+            Some(&StreamRole::LongLived { member, index }) => {
+                (member, members[member].session.handle_stream_end(index))
+            }
+            Some(StreamRole::OneWay { connection, input }) => {
+                let Some(&key) = connections.get(connection) else { return };
+                (key, members[key].session.handle_own_stream_end(input))
+            }
+            Some(StreamRole::Unidentified(_)) => {
+                return self.reject_stream(context, stream, Violation::Truncated);
+            }
+        };
+        self.handle_input_result(context, key, result);
+    }
+
+    pub fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        // A lost one-way stream shows in the session's totals.
+        if let Some(StreamRole::LongLived { member, .. }) = self.table.streams.remove(&stream)
+            && (!reason.is_clean() || self.table.members[member].handles.connection.is_none())
+        {
+            self.handle_member_close(context, member, reason);
+        }
+    }
+
+    pub fn handle_connection_close(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        reason: CloseReason,
+    ) {
+        if let Some(&key) = self.table.connections.get(&connection) {
+            self.handle_member_close(context, key, reason);
+        }
+    }
+
+    pub fn handle_timers(&mut self, context: &mut Context) {
+        while let Some((_, timer)) = self.timers.pop_expired(self.environment.now) {
+            match timer {
+                Timer::Member(key) => {
+                    self.table.members[key].timer_deadline = NEVER;
+                    self.advance_member(context, key);
+                }
+                Timer::Room(number) => self.send_broadcast(context, number),
+            }
+        }
+    }
+
+    fn handle_hello(&mut self, context: &mut Context, stream: StreamId, bytes: &[u8; HELLO_LEN]) {
+        let hello = match Hello::decode(bytes, self.script.seed, self.index) {
+            Ok(hello) => hello,
+            Err(violation) => return self.reject_stream(context, stream, violation),
+        };
+        let connection = context.stream_info(stream).and_then(|info| info.connection);
+        let known_key = connection.and_then(|it| self.table.connections.get(&it)).copied();
+        let key = known_key.unwrap_or_else(|| {
+            let session = Session::new(Side::Service, hello.client, &self.script);
+            self.table.insert_member(session, connection, self.environment.now)
+        });
+        if self.table.members[key].session.client != hello.client
+            || !self.table.attach_stream(key, hello.stream_index.into(), stream)
+        {
+            let violation =
+                Violation::WrongBytes { byte_count: HELLO_LEN, reason: "foreign hello" };
+            self.reject_stream(context, stream, violation);
+        } else if self.table.members[key].handles.has_all_streams() {
+            self.admit_member(context, key);
+        }
+    }
+
+    fn reject_stream(&mut self, context: &mut Context, stream: StreamId, violation: Violation) {
+        self.record_violation(violation, None);
+        self.table.streams.remove(&stream);
+        context.reset(stream, 1);
+    }
+
+    fn admit_member(&mut self, context: &mut Context, key: usize) {
+        let Self { script, environment, .. } = self;
+        let Member { session, handles, .. } = &mut self.table.members[key];
+        session.send_welcome(script, environment, &mut handles.create_output(context));
+
+        let labels = [self.index.into(), session.client.label.id];
+        let mut random = Random::new(script.seed, Domain::State, &labels);
+        let state_len = random.draw_value(script.profile.state.per_conn_bytes) as usize;
+        self.state.allocate_pages(get_state_owner(key), state_len, |it| context.mark_dirty(it));
+
+        let number = session.client.room;
+        let create_room = || Room::new(self.index, number, script, environment.now);
+        let room = self.rooms.entry(number).or_insert_with(create_room);
+        room.member_keys.insert(key);
+        let deadline = room.schedule.get_next_due();
+        self.timers.set_deadline(Timer::Room(number), &mut room.timer_deadline, deadline);
+    }
+
+    fn handle_input_result(
+        &mut self,
+        context: &mut Context,
+        key: usize,
+        result: Result<(), Violation>,
+    ) {
+        let mut requests = std::mem::take(&mut self.environment.requests);
+        if let Err(violation) = result {
+            self.record_violation(violation, Some(self.table.members[key].session.client.label));
+            let cause = ResetCause::Failure("the service detected a violation".to_owned());
+            return self.remove_member(context, key, Some(cause));
+        }
+        self.table.members[key].last_input = self.environment.now;
+        for (request, channel) in requests.drain(..) {
+            self.answer_request(context, key, request, channel);
+        }
+        self.environment.requests = requests;
+        self.advance_member(context, key);
+    }
+
+    fn answer_request(
+        &mut self,
+        context: &mut Context,
+        key: usize,
+        request: Header,
+        channel: Channel,
+    ) {
+        let Member { session, handles, .. } = &mut self.table.members[key];
+        if request.kind == Kind::RoomPost {
+            let header = Header {
+                kind: Kind::Relay,
+                is_timed: true,
+                origin_gateway: Some(session.client.label.gateway),
+                // The other members are not charged for an untimed author's delay.
+                due: if request.is_timed { request.due } else { self.environment.now },
+                ..request
+            };
+            let channel = Some(channel).filter(|channel| !matches!(channel, Channel::Stream(_)));
+            let number = session.client.room;
+            self.send_to_room(
+                context,
+                number,
+                SharedMessage { header, channel, author: Some(key) },
+            );
+        } else if session.is_sending() {
+            let reply = Header { kind: Kind::Data, ..request };
+            let mut output = handles.create_output(context);
+            session.send_message(reply, channel, &self.script, &mut self.environment, &mut output);
+        }
+    }
+
+    /// Sends the next scheduled message of room `number`, whose timer has expired.
+    fn send_broadcast(&mut self, context: &mut Context, number: u32) {
+        let room = self.rooms.get_mut(&number).expect("rooms are never removed");
+        let message = room.schedule.pop_message(&self.script, self.index, self.environment.now);
+        let deadline = room.schedule.get_next_due();
+        room.timer_deadline = NEVER;
+        self.timers.set_deadline(Timer::Room(number), &mut room.timer_deadline, deadline);
+        if let Some((header, channel)) = message {
+            self.environment.recorder.counters[Counter::MessagesOffered] += 1;
+            self.send_to_room(context, number, SharedMessage { header, channel, author: None });
+        }
+    }
+
+    fn send_to_room(&mut self, context: &mut Context, number: u32, message: SharedMessage) {
+        let Self { script, environment, table, .. } = self;
+        let room = self.rooms.get_mut(&number).expect("rooms are never removed");
+        for key in room.send_message(message, &mut table.members, script, environment, context) {
+            self.update_member_timer(key);
+        }
+    }
+
+    fn advance_member(&mut self, context: &mut Context, key: usize) {
+        if self.is_read_stopped {
+            self.table.members[key].last_input = self.environment.now;
+        }
+        if self.environment.now >= self.get_idle_deadline(key) {
+            return self.remove_member(context, key, Some(ResetCause::Planned));
+        }
+        let Member { session, handles, .. } = &mut self.table.members[key];
+        let mut output = handles.create_output(context);
+        session.send_due_messages(&self.script, &mut self.environment, &mut output);
+        drop(output);
+        // Closing a QUIC connection discards data in flight, so the last receiver does it.
+        match handles.connection.filter(|_| session.is_complete() && session.is_initiator()) {
+            Some(connection) => {
+                context.close_connection(connection, 0);
+                self.remove_member(context, key, None);
+            }
+            None => self.update_member_timer(key),
+        }
+    }
+
+    fn get_idle_deadline(&self, key: usize) -> Micros {
+        match from_seconds(self.script.profile.idle_timeout_s) {
+            0 => NEVER,
+            timeout => self.table.members[key].last_input + timeout,
+        }
+    }
+
+    /// Makes the member's timer expire no later than its next event. Most input only postpones
+    /// the idle deadline, which then costs no timer update.
+    fn update_member_timer(&mut self, key: usize) {
+        let idle_deadline = self.get_idle_deadline(key);
+        let Member { session, timer_deadline, .. } = &mut self.table.members[key];
+        let deadline = session.get_deadline().min(idle_deadline).min(*timer_deadline);
+        self.timers.set_deadline(Timer::Member(key), timer_deadline, deadline);
+    }
+
+    fn handle_member_close(&mut self, context: &mut Context, key: usize, reason: CloseReason) {
+        let session = &self.table.members[key].session;
+        let has_left = matches!(session.client.ending, Ending::Abort | Ending::Vanish)
+            && self.environment.now + ABORT_TOLERANCE >= session.client.ends_at;
+        let cause = match reason {
+            CloseReason::BacklogOverflow if session.client.may_overflow => {
+                Some(ResetCause::Planned)
+            }
+            _ if has_left || session.is_complete() => None,
+            _ => Some(ResetCause::Failure(format!("the service saw: {reason}"))),
+        };
+        if !reason.is_clean() {
+            self.table.members[key].handles.reset_connection(context);
+        }
+        self.remove_member(context, key, cause);
+    }
+
+    /// Forgets a member. With a `cause`, also resets its connection and reports that.
+    fn remove_member(&mut self, context: &mut Context, key: usize, cause: Option<ResetCause>) {
+        let Member { session, handles, last_input, mut timer_deadline } =
+            self.table.remove_member(key);
+        self.timers.set_deadline(Timer::Member(key), &mut timer_deadline, NEVER);
+        self.state.free_pages(get_state_owner(key), |page| context.mark_dirty(page));
+        if let Some(room) = self.rooms.get_mut(&session.client.room) {
+            room.member_keys.swap_remove(&key);
+        }
+        session.record_datagram_totals(&mut self.environment);
+        if let Some(cause) = cause {
+            handles.reset_connection(context);
+            let silence = Interval { start: last_input, end: self.environment.now };
+            let (label, is_timed) = (session.client.label, session.client.is_timed);
+            self.environment.recorder.events.resets.push(Reset { label, is_timed, silence, cause });
+        }
+    }
+}
+
+fn get_state_owner(member_key: usize) -> u32 {
+    BASE_STATE_OWNER + 1 + member_key as u32
+}
