@@ -45,6 +45,8 @@ enum Command {
     Example(splice_examples::command::ExampleArguments),
     #[command(flatten)]
     Operator(OperatorCommand),
+    /// Run a service in any language, or an unmodified server, as an instance.
+    Sidecar(splice_sidecar::command::SidecarArguments),
     /// Print a shell completion script.
     Completions { shell: Shell },
 }
@@ -79,6 +81,7 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
             run_operator_command(&options, OperatorCommand::Gateway(command))
         }
         Command::Operator(command) => run_operator_command(&options, command),
+        Command::Sidecar(arguments) => splice_sidecar::command::run_sidecar(arguments),
         Command::Completions { shell } => print_completions(shell),
     }
 }
