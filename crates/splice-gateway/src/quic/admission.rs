@@ -11,7 +11,7 @@ use super::{
     Frontend, Message,
     client::Client,
     hello::Hello,
-    ingress::Datagram,
+    ingress::{Datagram, Hop},
     listener::{Listener, Path},
     session::Session,
     window::FlowControl,
@@ -150,7 +150,8 @@ impl Frontend {
         let handshake_count = shared.metrics.quic_handshakes.get() as usize;
         let attempt_count = handshake_count + self.router.count_incomplete_hellos();
         if !shared.is_accepting() {
-            match self.roster.find_successor().filter(|_| shared.config.reuse_port) {
+            let can_forward = shared.config.reuse_port && datagram.hop == Hop::FromClient;
+            match self.roster.find_successor().filter(|_| can_forward) {
                 Some(successor) => {
                     self.endpoint.ignore(incoming);
                     self.forward_to_gateway(successor, datagram, shared);

@@ -1,11 +1,12 @@
 //! Passes packets to the gateway that holds their connection. That gateway answers the client
 //! directly, from the public address that both share.
 //!
-//! An envelope is a 32-byte HMAC, then the version and [`Path`] in postcard, then the packet.
+//! A forwarded datagram is a 32-byte HMAC, then a version byte and an [`Envelope`] in postcard.
 
 use std::net::SocketAddr;
 
 use aws_lc_rs::hmac;
+use serde::{Deserialize, Serialize};
 use splice_api::GatewayPeer;
 use splice_proto::id::Incarnation;
 
@@ -47,12 +48,12 @@ impl Roster {
         if is_newer { Owner::Unknown } else { Owner::Nobody }
     }
 
-    /// Returns the process that replaces this one in an upgrade: the newest on the same machine.
+    /// Returns the process that replaces this one in an upgrade: the newest other on its machine.
     pub(super) fn find_successor(&self) -> Option<SocketAddr> {
         let own = self.peers.iter().find(|peer| peer.incarnation == self.own_incarnation)?;
         let get_ip = |peer: &GatewayPeer| Some(peer.forwarding_address?.ip());
         (self.peers.iter())
-            .filter(|peer| peer.incarnation > own.incarnation && !peer.is_draining)
+            .filter(|peer| peer.incarnation != own.incarnation && !peer.is_draining)
             .filter(|peer| get_ip(peer) == get_ip(own))
             .max_by_key(|peer| peer.incarnation)?
             .forwarding_address
@@ -63,16 +64,27 @@ pub(super) fn to_gateway_id(incarnation: Incarnation) -> GatewayId {
     incarnation.0 as GatewayId
 }
 
-pub(super) fn seal_envelope(key: &hmac::Key, path: &Path, packet: &[u8]) -> Vec<u8> {
-    let mut body = postcard::to_vec(&(ENVELOPE_VERSION, path)).expect("a path is serializable");
-    body.extend_from_slice(packet);
-    [hmac::sign(key, &body).as_ref(), &body].concat()
+/// A client's packet between two gateways.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Envelope<'a> {
+    pub(super) path: Path,
+    /// The other gateway sent the packet back, because it does not serve the public address.
+    pub(super) is_returned: bool,
+    pub(super) packet: &'a [u8],
 }
 
-pub(super) fn open_envelope<'a>(key: &hmac::Key, envelope: &'a [u8]) -> Option<(Path, &'a [u8])> {
-    let (tag, body) = envelope.split_at_checked(TAG_LEN)?;
-    hmac::verify(key, body, tag).ok()?;
-    postcard::take_from_bytes(body.strip_prefix(&[ENVELOPE_VERSION])?).ok()
+impl<'a> Envelope<'a> {
+    pub(super) fn seal(&self, key: &hmac::Key) -> Vec<u8> {
+        let body =
+            postcard::to_vec(&(ENVELOPE_VERSION, self)).expect("an envelope is serializable");
+        [hmac::sign(key, &body).as_ref(), &body].concat()
+    }
+
+    pub(super) fn open(key: &hmac::Key, datagram: &'a [u8]) -> Option<Self> {
+        let (tag, body) = datagram.split_at_checked(TAG_LEN)?;
+        hmac::verify(key, body, tag).ok()?;
+        postcard::from_bytes(body.strip_prefix(&[ENVELOPE_VERSION])?).ok()
+    }
 }
 
 #[cfg(test)]
@@ -116,11 +128,12 @@ mod tests {
             let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
             let [client_address, public_address] = ["[::1]:5", "[::1]:443"].map(|text| text.parse().unwrap());
             let path = Path { client_address, public_address, ecn_bits: 2 };
-            let mut envelope = seal_envelope(&key, &path, &packet);
-            prop_assert_eq!(open_envelope(&key, &envelope), Some((path, &packet[..])));
-            prop_assert_eq!(open_envelope(&key, &packet), None);
-            *index.get_mut(&mut envelope) ^= mask;
-            prop_assert_eq!(open_envelope(&key, &envelope), None);
+            let envelope = Envelope { path, is_returned: false, packet: &packet };
+            let mut datagram = envelope.seal(&key);
+            prop_assert_eq!(Envelope::open(&key, &datagram), Some(envelope));
+            prop_assert_eq!(Envelope::open(&key, &packet), None);
+            *index.get_mut(&mut datagram) ^= mask;
+            prop_assert_eq!(Envelope::open(&key, &datagram), None);
         }
     }
 }

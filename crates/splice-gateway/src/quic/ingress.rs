@@ -13,7 +13,7 @@ use splice_proto::budget::Reservation;
 use super::{
     Frontend, Message,
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
-    forwarding::{Owner, open_envelope, seal_envelope},
+    forwarding::{Envelope, Owner},
     listener::{Batch, Listener, Path},
 };
 use crate::{shared::Shared, token::Source, worker::Context};
@@ -30,12 +30,12 @@ pub(super) struct Datagram<'a> {
     pub(super) listener: &'a Arc<Listener>,
     pub(super) path: Path,
     pub(super) packet: &'a [u8],
-    hop: Hop,
+    pub(super) hop: Hop,
 }
 
 /// How far a datagram has been routed. It only advances, which prevents loops.
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Hop {
+pub(super) enum Hop {
     FromClient,
     FromGateway,
     /// A router sent it to the worker that has its connection.
@@ -107,8 +107,15 @@ impl Frontend {
         datagram: &Datagram,
         shared: &Shared,
     ) {
-        let envelope =
-            seal_envelope(&self.settings.forwarding_key, &datagram.path, datagram.packet);
+        self.send_envelope(
+            &Envelope { path: datagram.path, is_returned: false, packet: datagram.packet },
+            address,
+            shared,
+        );
+    }
+
+    fn send_envelope(&self, envelope: &Envelope, address: SocketAddr, shared: &Shared) {
+        let envelope = envelope.seal(&self.settings.forwarding_key);
         match shared.quic_sockets.forwarding_socket.send_to(&envelope, address) {
             Ok(_) => shared.metrics.quic_forwarded_packets.inc(),
             Err(_) => shared.metrics.quic_dropped_packets.inc(),
@@ -144,16 +151,26 @@ impl Frontend {
         let sockets = &context.shared.quic_sockets;
         let mut buffer = [0; 2 * MAX_DATAGRAM_LEN];
         self.is_forwarding_socket_readable = (0..MAX_ENVELOPE_COUNT).all(|_| {
-            let Ok(envelope_len) = sockets.forwarding_socket.recv(&mut buffer) else {
+            let Ok((envelope_len, sender)) = sockets.forwarding_socket.recv_from(&mut buffer)
+            else {
                 return false;
             };
-            if let Some((path, packet)) =
-                open_envelope(&self.settings.forwarding_key, &buffer[..envelope_len])
-                && let Some(listener) = &sockets.find_listener(path.public_address)
-            {
+            let Some(envelope) =
+                Envelope::open(&self.settings.forwarding_key, &buffer[..envelope_len])
+            else {
+                return true;
+            };
+            let Envelope { path, is_returned, packet } = envelope;
+            if let Some(listener) = &sockets.find_listener(path.public_address) {
                 self.route_datagram(
                     Datagram { listener, path, packet, hop: Hop::FromGateway },
                     context,
+                );
+            } else if !is_returned {
+                self.send_envelope(
+                    &Envelope { is_returned: true, ..envelope },
+                    sender,
+                    &context.shared,
                 );
             }
             true
