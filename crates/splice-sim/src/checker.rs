@@ -1,0 +1,112 @@
+//! The record of what clients and services sent and received, checked against the promises.
+//!
+//! It is outside every node, so neither a crash nor a checkpoint can roll it back.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use splice_proto::id::{Epoch, Generation, ServiceId};
+
+/// The sender of one direction of a connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Side {
+    Client,
+    Service,
+}
+
+impl Side {
+    pub fn peer(self) -> Self {
+        if self == Self::Client { Self::Service } else { Self::Client }
+    }
+}
+
+#[derive(Default)]
+pub struct Checker {
+    pub connections: Vec<Connection>,
+    /// Each generation that has been active, with the epoch that it is released to, if any.
+    generations: BTreeMap<(ServiceId, Generation), Option<Epoch>>,
+}
+
+#[derive(Debug)]
+pub struct Connection {
+    pub service_id: ServiceId,
+    pub generation: Generation,
+    /// Its gateway crashed, or one side aborted it on purpose.
+    pub is_reset_planned: bool,
+    directions: [Direction; 2],
+    /// The client's byte count when a later generation became active.
+    fence_offset: Option<usize>,
+}
+
+#[derive(Debug, Default)]
+pub struct Direction {
+    pub sent: Vec<u8>,
+    pub received_count: usize,
+    pub datagrams: VecDeque<Vec<u8>>,
+    pub is_finished: bool,
+}
+
+impl Connection {
+    pub fn direction_from(&mut self, sender: Side) -> &mut Direction {
+        &mut self.directions[sender as usize]
+    }
+
+    pub fn check_data(&mut self, sender: Side, data: &[u8]) {
+        let fence_offset = self.fence_offset.filter(|_| sender == Side::Client);
+        let direction = self.direction_from(sender);
+        let expected = &direction.sent[direction.received_count..];
+        assert!(expected.starts_with(data), "P2: wrong bytes from the {sender:?}");
+        direction.received_count += data.len();
+        assert!(
+            fence_offset.is_none_or(|offset| direction.received_count <= offset),
+            "P1: a fenced generation got bytes that were sent after the takeover"
+        );
+    }
+
+    pub fn check_datagram(&mut self, sender: Side, data: &[u8]) {
+        let expected = self.direction_from(sender).datagrams.pop_front();
+        assert_eq!(expected.as_deref(), Some(data), "P2: a logged datagram was lost or repeated");
+    }
+
+    pub fn check_end(&mut self, sender: Side) {
+        let direction = self.direction_from(sender);
+        let is_complete = direction.received_count == direction.sent.len();
+        assert!(direction.is_finished && is_complete, "P2: early end of stream");
+        assert!(direction.datagrams.is_empty(), "P2: a logged datagram was lost");
+    }
+}
+
+impl Checker {
+    /// Returns the index of a new connection.
+    pub fn add_connection(&mut self, service_id: ServiceId, generation: Generation) -> usize {
+        let is_fenced =
+            self.generations.keys().any(|key| key.0 == service_id && key.1 > generation);
+        self.connections.push(Connection {
+            service_id,
+            generation,
+            is_reset_planned: false,
+            directions: Default::default(),
+            fence_offset: is_fenced.then_some(0),
+        });
+        self.connections.len() - 1
+    }
+
+    /// Returns whether the activation starts a generation.
+    pub fn check_activation(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) -> bool {
+        for connection in &mut self.connections {
+            if connection.service_id == lineage.0 && connection.generation < lineage.1 {
+                let offset = connection.direction_from(Side::Client).sent.len();
+                connection.fence_offset.get_or_insert(offset);
+            }
+        }
+        let previous = self.generations.insert(lineage, None);
+        assert!(
+            previous.is_none_or(|it| it == Some(epoch)),
+            "P1: a target is active before release"
+        );
+        previous.is_none()
+    }
+
+    pub fn record_release(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) {
+        self.generations.insert(lineage, Some(epoch));
+    }
+}

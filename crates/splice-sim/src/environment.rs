@@ -1,0 +1,96 @@
+//! What all simulated nodes share.
+
+use std::{
+    collections::BTreeMap,
+    fmt,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use splice_api::ApiError;
+use splice_map::{Command, Reply};
+use splice_proto::{budget::Budget, settings::Settings};
+
+use crate::{checker::Checker, control::Control, fault::Health, network::Network};
+
+/// How often each noteworthy thing happened.
+pub type Coverage = BTreeMap<&'static str, u64>;
+
+pub struct Environment {
+    pub random: Xoshiro256PlusPlus,
+    pub now_ms: u64,
+    pub control: Control,
+    pub network: Network,
+    pub checker: Checker,
+    pub coverage: Coverage,
+    /// Faults, moves and new connections have stopped.
+    pub is_draining: bool,
+    /// Tunnels and gateway registrations expire within a fault, so such resets are allowed.
+    pub has_short_timeouts: bool,
+    budget_size: usize,
+    origin: Instant,
+    is_traced: bool,
+}
+
+impl Environment {
+    pub fn new(seed: u64, is_traced: bool) -> Self {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let has_short_timeouts = random.random_bool(0.25);
+        Self {
+            now_ms: 0,
+            control: Control::new(has_short_timeouts),
+            network: Network::default(),
+            checker: Checker::default(),
+            coverage: Coverage::new(),
+            is_draining: false,
+            has_short_timeouts,
+            budget_size: 1 << random.random_range(18..24),
+            origin: Instant::now(),
+            is_traced,
+            random,
+        }
+    }
+
+    pub fn now(&self) -> Instant {
+        self.origin + Duration::from_millis(self.now_ms)
+    }
+
+    pub fn draw_bool(&mut self, probability: f64) -> bool {
+        self.random.random_bool(probability)
+    }
+
+    pub fn draw_index(&mut self, length: usize) -> usize {
+        self.random.random_range(0..length)
+    }
+
+    pub fn count_event(&mut self, name: &'static str) {
+        *self.coverage.entry(name).or_default() += 1;
+    }
+
+    pub fn print_trace(&self, node: impl fmt::Display, event: impl fmt::Debug) {
+        if self.is_traced {
+            println!("{:>6} ms {node}: {event:?}", self.now_ms);
+        }
+    }
+
+    pub fn create_settings(&self, create_budget: fn(usize) -> Budget) -> Arc<Settings> {
+        let mut settings = Settings::new(create_budget(self.budget_size));
+        settings.max_log = self.budget_size / 256;
+        if self.has_short_timeouts {
+            settings.tunnel_timeout = Duration::from_secs(1);
+        }
+        Arc::new(settings)
+    }
+
+    /// Returns whether a node exchanges messages with control in this step.
+    pub fn can_reach_control(&mut self, health: &Health) -> bool {
+        health.control_cut_until_ms.max(self.control.no_quorum_until_ms) <= self.now_ms
+            && self.draw_bool(0.7)
+    }
+
+    pub fn commit_command(&mut self, command: Command) -> Result<Reply, ApiError> {
+        self.print_trace("control", &command);
+        self.control.apply_command(command, self.now_ms, self.random.random())
+    }
+}

@@ -1,0 +1,102 @@
+//! Runs the production state machines of gateways, instances and control on a simulated network,
+//! under random faults. A seed determines the whole run, and a broken promise is a panic.
+
+mod agent;
+mod checker;
+mod control;
+mod environment;
+mod fault;
+mod gateway;
+mod instance;
+mod network;
+mod traffic;
+mod world;
+
+use std::{num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode, sync::Mutex, thread};
+
+use clap::Parser;
+use environment::Coverage;
+
+/// Deterministic simulation of a Splice cluster under faults.
+#[derive(Parser)]
+struct Arguments {
+    /// The first seed.
+    #[arg(long, default_value_t = 0)]
+    seed: u64,
+    /// The number of seeds.
+    #[arg(long, default_value_t = 1)]
+    count: u64,
+    /// Print every fault, action and control command.
+    #[arg(long)]
+    trace: bool,
+}
+
+fn main() -> ExitCode {
+    let Arguments { seed, count, trace } = Arguments::parse();
+    match run_seeds(seed..seed.saturating_add(count), trace) {
+        Ok(coverage) => {
+            println!("{count} seeds passed: {coverage:#?}");
+            ExitCode::SUCCESS
+        }
+        Err(seed) => {
+            println!("seed {seed} failed; replay it with --seed {seed} --trace");
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// Runs `seeds` on all cores, and returns their summed coverage or a seed that failed.
+fn run_seeds(seeds: Range<u64>, is_traced: bool) -> Result<Coverage, u64> {
+    let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
+    let total = Mutex::new(Ok(Coverage::new()));
+    let run_share = |thread_index| {
+        for seed in seeds.clone().skip(thread_index).step_by(thread_count) {
+            let result = catch_unwind(|| world::run_simulation(seed, is_traced));
+            match (&mut *total.lock().expect("no thread panics with the lock"), result) {
+                (Ok(total), Ok(coverage)) => {
+                    coverage
+                        .iter()
+                        .for_each(|(name, count)| *total.entry(name).or_default() += count);
+                }
+                (total @ Ok(_), Err(_)) => return *total = Err(seed),
+                (Err(_), _) => return,
+            }
+        }
+    };
+    thread::scope(|scope| {
+        for thread_index in 0..thread_count {
+            scope.spawn(move || run_share(thread_index));
+        }
+    });
+    total.into_inner().expect("no thread panics with the lock")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{run_seeds, world::run_simulation};
+
+    #[test]
+    fn promises_hold_for_two_thousand_seeds() {
+        let coverage = run_seeds(0..2000, false).expect("seed failed");
+        for name in [
+            "releases",
+            "readdresses",
+            "aborts",
+            "takeovers",
+            "dials to a reused address",
+            "faults during a freeze",
+            "expired gateway registrations",
+            "clean ends",
+            "resets",
+        ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn seed_determines_the_run() {
+        for seed in 0..20 {
+            assert_eq!(run_simulation(seed, false), run_simulation(seed, false));
+        }
+    }
+}

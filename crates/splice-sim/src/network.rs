@@ -1,0 +1,71 @@
+//! Private addresses, and ordered byte streams that delay, split and break.
+
+use std::{cell::RefCell, collections::BTreeMap, net::SocketAddr, rc::Rc};
+
+use splice_proto::id::{InstanceId, ServiceId};
+
+use crate::environment::Environment;
+
+pub type Network = BTreeMap<SocketAddr, Listener>;
+
+/// It accepts any server name, so that only the identity check protects a reused address.
+pub struct Listener {
+    pub instance_id: InstanceId,
+    pub service_id: ServiceId,
+    /// Sockets with the dialling gateway's name, or `None` for a source instance.
+    pub accept_queue: Vec<(Option<String>, Socket)>,
+}
+
+impl Listener {
+    pub fn connect_socket(&mut self, gateway_name: Option<String>) -> Socket {
+        let [forward, backward]: [Rc<RefCell<Vec<u8>>>; 2] = Default::default();
+        let accepted =
+            Socket { incoming: forward.clone(), outgoing: backward.clone(), input: Vec::new() };
+        self.accept_queue.push((gateway_name, accepted));
+        Socket { incoming: backward, outgoing: forward, input: Vec::new() }
+    }
+}
+
+/// One end of a connection. Dropping it closes the connection.
+pub struct Socket {
+    incoming: Rc<RefCell<Vec<u8>>>,
+    outgoing: Rc<RefCell<Vec<u8>>>,
+    /// Bytes that have arrived.
+    pub input: Vec<u8>,
+}
+
+impl Socket {
+    const BUFFER_SIZE: usize = 4096;
+
+    /// Lets some bytes arrive. Returns false once the peer's close is noticed, which may lose
+    /// any tail of its bytes.
+    pub fn receive_bytes(&mut self, environment: &mut Environment) -> bool {
+        let mut incoming = self.incoming.borrow_mut();
+        if !incoming.is_empty() {
+            let size = environment.draw_index(3 * incoming.len()).min(incoming.len());
+            self.input.extend_from_slice(&incoming[..size]);
+            incoming.drain(..size);
+        }
+        Rc::strong_count(&self.incoming) == 2 || environment.draw_bool(0.5)
+    }
+
+    /// Passes `input` to `read`, and keeps what that leaves.
+    pub fn consume_input(&mut self, read: impl FnOnce(&mut &[u8])) {
+        let mut rest = &self.input[..];
+        read(&mut rest);
+        let consumed_size = self.input.len() - rest.len();
+        self.input.drain(..consumed_size);
+    }
+
+    /// Passes the send buffer and its size limit to `write`, unless it is full.
+    pub fn write_if_ready(&self, write: impl FnOnce(&mut Vec<u8>, usize)) {
+        let mut outgoing = self.outgoing.borrow_mut();
+        if outgoing.len() < Self::BUFFER_SIZE {
+            write(&mut outgoing, Self::BUFFER_SIZE);
+        }
+    }
+
+    pub fn send_bytes(&self, bytes: &[u8]) {
+        self.outgoing.borrow_mut().extend_from_slice(bytes);
+    }
+}

@@ -1,0 +1,162 @@
+//! One simulated cluster: moves under faults, then a drain in which everything must finish.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use splice_api::{
+    AddressPolicy, HostRegistration, Move, MoveMode, MoveQuery, MoveRequest, ServiceSpec,
+};
+use splice_map::Command;
+use splice_proto::id::{Generation, InstanceId, ServiceId};
+
+use crate::{
+    agent::Agent,
+    environment::{Coverage, Environment},
+    fault::Health,
+    gateway::Gateway,
+    instance::Instance,
+};
+
+const SERVICE_COUNT: usize = 2;
+const FAULT_STEP_COUNT: usize = 400;
+const DRAIN_TIMEOUT_MS: u64 = 25_000;
+
+pub struct World {
+    pub environment: Environment,
+    pub gateways: Vec<Gateway>,
+    pub agents: Vec<Agent>,
+    pub instances: BTreeMap<InstanceId, Instance>,
+    /// Services with a fault on one of their instances. No other may be taken over.
+    pub disturbed_services: BTreeSet<ServiceId>,
+}
+
+/// Runs the simulation of `seed`.
+///
+/// # Panics
+/// If a promise is broken.
+pub fn run_simulation(seed: u64, is_traced: bool) -> Coverage {
+    let mut world = World::new(Environment::new(seed, is_traced));
+    let max_step_ms = [3, 20, 60, 150][world.environment.draw_index(4)];
+    let fault_probability = [0.005, 0.02, 0.06][world.environment.draw_index(3)];
+    for _ in 0..FAULT_STEP_COUNT {
+        if world.environment.draw_bool(0.1) {
+            world.request_move();
+        }
+        if world.environment.draw_bool(fault_probability) {
+            world.inject_fault();
+        }
+        world.run_step(max_step_ms);
+    }
+    world.end_faults();
+    let deadline_ms = world.environment.now_ms + DRAIN_TIMEOUT_MS;
+    while !world.is_drained() {
+        let is_on_time = world.environment.now_ms < deadline_ms;
+        assert!(is_on_time, "no recovery; unfinished moves: {:?}", world.list_unfinished_moves());
+        world.run_step(40);
+    }
+    for service in world.environment.control.map.list_services() {
+        let is_disturbed = world.disturbed_services.contains(&service.service_id);
+        assert!(is_disturbed || service.generation == Generation(1), "P2: needless takeover");
+    }
+    world.environment.coverage
+}
+
+impl World {
+    fn new(mut environment: Environment) -> Self {
+        let agents: Vec<_> = (0..3).map(|index| Agent::new(format!("host{index}"))).collect();
+        // One or two spare addresses, shared by all hosts, force immediate reuse.
+        let last_port = 7000 + SERVICE_COUNT + environment.draw_index(2);
+        let pool = format!("127.0.0.1:7000-{last_port}").parse().expect("valid pool");
+        let hosts = agents.iter().map(|agent| Command::RegisterHost {
+            name: agent.host.clone(),
+            registration: HostRegistration { pool, max_instances: None },
+        });
+        let services = (0..SERVICE_COUNT).map(|index| {
+            Command::CreateService(ServiceSpec {
+                name: format!("service{index}"),
+                listen: vec![format!("tcp://127.0.0.1:{}", 80 + index).parse().expect("valid URL")],
+                command: vec!["simulated".into()],
+                ..ServiceSpec::default()
+            })
+        });
+        for command in hosts.chain(services) {
+            environment.commit_command(command).expect("the set-up is valid");
+        }
+        let gateways = (0..=environment.draw_index(3))
+            .map(|index| Gateway::new(format!("gateway{index}"), &environment))
+            .collect();
+        let (instances, disturbed_services) = Default::default();
+        Self { environment, gateways, agents, instances, disturbed_services }
+    }
+
+    fn run_step(&mut self, max_step_ms: usize) {
+        let Self { environment, gateways, agents, instances, .. } = self;
+        environment.now_ms += 1 + environment.draw_index(max_step_ms) as u64;
+        instances.retain(|_, instance| !instance.has_exited);
+        environment.network.retain(|_, listener| instances.contains_key(&listener.instance_id));
+        let Environment { control, now_ms, .. } = environment;
+        let has_quorum = control.no_quorum_until_ms <= *now_ms;
+        let decisions = has_quorum.then(|| control.scheduler.plan(&control.map, *now_ms));
+        for instance in instances.values_mut() {
+            if is_scheduled(&instance.health, environment) {
+                instance.run_step(environment);
+            }
+        }
+        for gateway in gateways {
+            if is_scheduled(&gateway.health, environment) {
+                gateway.run_step(environment);
+            }
+        }
+        for agent in agents {
+            if is_scheduled(&agent.health, environment) {
+                agent.run_step(instances, environment);
+            }
+        }
+        // Decisions commit after the reports of this step, so some are stale by then.
+        for command in decisions.into_iter().flatten() {
+            let _ = environment.commit_command(command);
+        }
+    }
+
+    fn request_move(&mut self) {
+        let unfinished = self.list_unfinished_moves();
+        let environment = &mut self.environment;
+        let command = match unfinished.first() {
+            Some(oldest) if environment.draw_bool(0.08) => Command::CancelMove(oldest.move_id),
+            _ if unfinished.len() > SERVICE_COUNT => return,
+            _ => Command::RequestMove(MoveRequest {
+                service: format!("service{}", environment.draw_index(SERVICE_COUNT)),
+                mode: if environment.draw_bool(0.3) { MoveMode::Readdress } else { MoveMode::Move },
+                address: AddressPolicy::Reuse,
+                force: environment.draw_bool(0.1),
+                ..MoveRequest::default()
+            }),
+        };
+        // A service without a holder refuses moves.
+        let _ = environment.commit_command(command);
+    }
+
+    fn end_faults(&mut self) {
+        self.environment.is_draining = true;
+        self.environment.control.replace_leader(self.environment.now_ms);
+        self.gateways.iter_mut().for_each(|gateway| gateway.health = Health::default());
+        self.agents.iter_mut().for_each(|agent| agent.health = Health::default());
+        self.instances.values_mut().for_each(|instance| instance.health = Health::default());
+    }
+
+    fn is_drained(&self) -> bool {
+        self.gateways.iter().all(|gateway| gateway.is_drained(SERVICE_COUNT))
+            && self.instances.values().all(Instance::is_drained)
+            && self.environment.network.len() == SERVICE_COUNT
+            && self.list_unfinished_moves().is_empty()
+    }
+
+    fn list_unfinished_moves(&self) -> Vec<Move> {
+        let query = MoveQuery { is_finished: Some(false), ..MoveQuery::default() };
+        self.environment.control.map.list_moves(&query)
+    }
+}
+
+/// Returns whether a process runs in this step.
+fn is_scheduled(health: &Health, environment: &mut Environment) -> bool {
+    health.paused_until_ms <= environment.now_ms && environment.draw_bool(0.8)
+}
