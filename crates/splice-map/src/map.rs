@@ -85,7 +85,7 @@ impl RouteMap {
     }
 
     /// Iterates in order of id.
-    pub(crate) fn iter_unfinished_moves(&self) -> impl Iterator<Item = &MoveRecord> {
+    pub(crate) fn iter_unfinished_moves(&self) -> impl DoubleEndedIterator<Item = &MoveRecord> {
         let moves = self.index.moves.iter();
         moves.filter_map(|(&move_id, service_id)| self.services[service_id].get_move(move_id))
     }

@@ -1,5 +1,7 @@
 //! Reads: API documents built from the records.
 
+use std::cmp::Reverse;
+
 use splice_api::{
     ApiError, AuditEntry, AuditQuery, Directive, ErrorCode, Instance, Launch, Move, MoveMode,
     MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Service,
@@ -42,19 +44,22 @@ impl RouteMap {
 
     /// Returns the matching moves, ordered by id.
     pub fn list_moves(&self, query: &MoveQuery) -> Vec<Move> {
-        let mut moves: Vec<&Move> = Vec::new();
-        if query.is_finished != Some(false) {
-            moves.extend(self.cluster.history.moves.values().map(Box::as_ref));
-        }
-        if query.is_finished != Some(true) {
-            moves.extend(self.iter_unfinished_moves().map(|record| &record.status));
-        }
-        moves.retain(|status| {
+        let limit = query.limit.unwrap_or(usize::MAX);
+        let is_match = |status: &&Move| {
             query.service.as_ref().is_none_or(|name| *name == status.service)
                 && query.operation_id.is_none_or(|id| Some(id) == status.operation_id)
-        });
-        moves.sort_by_key(|status| status.move_id);
-        take_last(&moves, query.limit).iter().map(|status| self.describe_move(status)).collect()
+        };
+        let mut moves: Vec<&Move> = Vec::new();
+        if query.is_finished != Some(false) {
+            let finished = self.cluster.history.moves.values().map(Box::as_ref);
+            moves.extend(finished.rev().filter(is_match).take(limit));
+        }
+        if query.is_finished != Some(true) {
+            let unfinished = self.iter_unfinished_moves().map(|record| &record.status);
+            moves.extend(unfinished.rev().filter(is_match).take(limit));
+        }
+        moves.sort_by_key(|status| Reverse(status.move_id));
+        moves.iter().take(limit).rev().map(|status| self.describe_move(status)).collect()
     }
 
     /// Returns an unfinished or recently finished operation.
@@ -203,8 +208,4 @@ pub(crate) fn describe_fence_wait(service: &ServiceRecord, gateways: &str) -> St
     let instances = service.instances.iter().filter(|instance| instance.may_be_active);
     let hosts: Vec<_> = instances.map(|instance| instance.host.as_str()).collect();
     format!("the old instance on host {} to stop, or {by_gateways}", hosts.join(" and host "))
-}
-
-fn take_last<T>(items: &[T], limit: Option<usize>) -> &[T] {
-    &items[items.len().saturating_sub(limit.unwrap_or(usize::MAX))..]
 }

@@ -22,12 +22,13 @@ const MAX_BLOCKED_MOVES: usize = 256;
 const MAX_EXPLAINED_MOVES: usize = 64;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
+/// Returns `false` if nothing was due, in which case no host was visited.
 pub(super) fn plan_admissions(
     observation: Observation,
     random: &mut impl Rng,
     should_scan: bool,
     decisions: &mut Vec<Decision>,
-) {
+) -> bool {
     let Observation { map, now_ms, .. } = observation;
     let mut launches =
         map.iter_in_transition().filter(|service| is_launch_due(service, now_ms)).peekable();
@@ -36,7 +37,7 @@ pub(super) fn plan_admissions(
         || queue_heads.any(|((due_at_ms, _), _)| *due_at_ms <= now_ms)
         || (should_scan && !map.index.moves.is_empty());
     if !has_work {
-        return;
+        return false;
     }
     let capacity = Capacity::new(observation, random);
     let mut admission = Admission { observation, capacity, decisions };
@@ -50,6 +51,7 @@ pub(super) fn plan_admissions(
     if should_scan {
         admission.scan_queued_moves();
     }
+    true
 }
 
 struct Admission<'a, 'b> {

@@ -25,7 +25,7 @@ pub(super) struct Heartbeats {
     /// When the map first listed each node that has sent no heartbeat.
     hosts_listed_at_ms: FxHashMap<String, u64>,
     gateways_listed_at_ms: FxHashMap<Incarnation, u64>,
-    /// No timeout counts from before this time.
+    /// The start of this leader's uninterrupted observation.
     observing_since_ms: u64,
 }
 
@@ -80,9 +80,12 @@ impl Heartbeats {
 }
 
 impl<'a> Observation<'a> {
-    /// Returns whether this leader has observed `timeout_ms` pass since `start_ms`.
+    /// Returns whether `timeout_ms` has passed since `start_ms`, and the nodes have had time to
+    /// reach this leader. That time is capped, so that elections cannot defer a long timeout forever.
     pub fn has_elapsed(&self, start_ms: u64, timeout_ms: u64) -> bool {
-        self.now_ms.saturating_sub(start_ms.max(self.heartbeats.observing_since_ms)) >= timeout_ms
+        let observed_ms = self.now_ms.saturating_sub(self.heartbeats.observing_since_ms);
+        self.now_ms.saturating_sub(start_ms) >= timeout_ms
+            && observed_ms >= timeout_ms.min(self.config.outage_timeout_ms)
     }
 
     pub fn get_host_load(&self, name: &str) -> Option<AgentHeartbeat> {

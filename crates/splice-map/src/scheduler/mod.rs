@@ -21,6 +21,8 @@ use crate::{Command, RouteMap};
 const MAX_PLAN_GAP_MS: u64 = 1_000;
 /// The period of the checks that visit every node and every unsupervised service.
 const LIVENESS_INTERVAL_MS: u64 = 100;
+/// An admission pass visits every host, so the next waits 1 ms for each this many hosts.
+const ADMISSION_HOSTS_PER_MS: u64 = 100;
 /// The shortest period of the scan that explains and expires queued moves.
 const MIN_QUEUE_SCAN_INTERVAL_MS: u64 = 250;
 /// The period grows with the queue, which limits the scan to this many moves a millisecond.
@@ -38,6 +40,7 @@ pub struct Scheduler {
     random: ChaCha12Rng,
     planned_at_ms: u64,
     liveness_checked_at_ms: u64,
+    admitted_at_ms: u64,
     queue_scanned_at_ms: u64,
 }
 
@@ -51,6 +54,7 @@ impl Scheduler {
             random: ChaCha12Rng::seed_from_u64(seed),
             planned_at_ms: now_ms,
             liveness_checked_at_ms: now_ms,
+            admitted_at_ms: now_ms,
             queue_scanned_at_ms: now_ms,
         }
     }
@@ -109,7 +113,17 @@ impl Scheduler {
             observation.check_unsupervised(&mut self.unreachable_since_ms, &mut decisions);
         }
         observation.check_transitions(&mut decisions);
-        admission::plan_admissions(observation, &mut self.random, should_scan, &mut decisions);
+        let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;
+        if (should_scan || now_ms.abs_diff(self.admitted_at_ms) >= admission_interval_ms)
+            && admission::plan_admissions(
+                observation,
+                &mut self.random,
+                should_scan,
+                &mut decisions,
+            )
+        {
+            self.admitted_at_ms = now_ms;
+        }
         decisions.into_iter().map(Command::Schedule).collect()
     }
 
