@@ -34,3 +34,10 @@ a share for one that flows.
 A credit frame that needs its own link write costs as much as a message. Credit for a stream on its
 base window waits up to 100 ms for other traffic. If that is too slow the sender reports `Blocked`,
 pays one round trip, and gets a grown window, whose credit is sent at once.
+
+## Failure: a burst of opens
+
+15,261 connections opened within one sweep interval exhausted a 128 MiB base pool. Rebalancing
+skipped windows that were already listed for the next sweep, so the first 5,400 streams kept almost
+16 KiB each for a second. Rebalancing now covers every stream, and a new window is limited to the
+available bytes over half the stream count instead of over a constant.

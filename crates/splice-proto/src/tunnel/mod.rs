@@ -287,7 +287,6 @@ impl<T> Tunnel<T> {
             self.next_sweep = now + SWEEP_INTERVAL;
             for id in std::mem::take(&mut self.windows.oversized) {
                 if let Some(stream) = self.streams.get_mut(&id) {
-                    stream.window.is_listed = false;
                     self.windows.sweep_window(id, &mut stream.window, &mut self.writer);
                 }
             }
@@ -312,9 +311,7 @@ impl<T> Tunnel<T> {
     fn rebalance_windows(&mut self) {
         if self.windows.take_rebalance() {
             for (id, stream) in &mut self.streams {
-                if !stream.window.is_listed {
-                    self.windows.sweep_window(*id, &mut stream.window, &mut self.writer);
-                }
+                self.windows.reclaim_excess(*id, &mut stream.window, 0, &mut self.writer);
             }
         }
     }

@@ -148,9 +148,21 @@ impl Windows {
 
     /// Shrinks a window toward the fair base plus what the stream used since the last sweep.
     pub fn sweep_window(&mut self, stream: StreamId, window: &mut Window, writer: &mut Writer) {
+        window.is_listed = false;
+        let unused_extra = window.extra.saturating_sub(std::mem::take(&mut window.recent_bytes));
+        self.reclaim_excess(stream, window, unused_extra, writer);
+    }
+
+    /// Takes back `unused_extra` and the part of the base above the fair size.
+    pub fn reclaim_excess(
+        &mut self,
+        stream: StreamId,
+        window: &mut Window,
+        unused_extra: u32,
+        writer: &mut Writer,
+    ) {
         let fair_size = self.budget.fair_window();
-        let used_extra = window.extra.min(std::mem::take(&mut window.recent_bytes));
-        let excess = window.extra - used_extra + window.base.saturating_sub(fair_size as u32);
+        let excess = unused_extra + window.base.saturating_sub(fair_size as u32);
         let unpromised = excess.min(window.free_size());
         self.shrink_window(window, unpromised);
         let promised = window.credit.min(excess - unpromised);
@@ -174,7 +186,8 @@ impl Windows {
 
     /// Returns the fair base window, or less while a burst of new streams drains the pool.
     fn affordable_base(&self) -> usize {
-        let burst_limit = self.budget.base_windows.available() / 1024;
+        let burst_limit =
+            self.budget.base_windows.available() / (self.budget.window_count.used() / 2).max(1024);
         self.budget.fair_window().min(burst_limit).max(MIN_BASE_WINDOW)
     }
 

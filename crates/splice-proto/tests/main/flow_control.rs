@@ -85,3 +85,11 @@ fn backlog_past_its_limit_aborts_the_stream() {
     assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::BacklogOverflow)]);
     assert_eq!(fixture.at_service.aborted, fixture.at_gateway.aborted);
 }
+
+#[test]
+fn burst_of_streams_is_admitted_without_a_sweep() {
+    let mut fixture = Fixture::without_tunnel(1 << 30);
+    fixture.run_until_idle();
+    (0..100_000).for_each(|_| _ = fixture.open_stream());
+    assert_eq!(fixture.service_tunnel().stream_count(), 100_000);
+}
