@@ -47,8 +47,17 @@ enum Command {
     Operator(OperatorCommand),
     /// Run a service in any language, or an unmodified server, as an instance.
     Sidecar(splice_sidecar::command::SidecarArguments),
+    /// Measure moves, or the cost of the gateway.
+    #[command(subcommand)]
+    Bench(BenchCommand),
     /// Print a shell completion script.
     Completions { shell: Shell },
+}
+
+#[derive(Subcommand)]
+enum BenchCommand {
+    /// Measure the gateway beside HAProxy and nginx.
+    Peers(splice_peers::command::PeersArguments),
 }
 
 fn main() -> ExitCode {
@@ -82,6 +91,9 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         }
         Command::Operator(command) => run_operator_command(&options, command),
         Command::Sidecar(arguments) => splice_sidecar::command::run_sidecar(arguments),
+        Command::Bench(BenchCommand::Peers(arguments)) => {
+            splice_peers::command::run_peers(arguments)
+        }
         Command::Completions { shell } => print_completions(shell),
     }
 }

@@ -1,0 +1,18 @@
+//! `splice bench peers`: measures the gateway beside HAProxy and nginx.
+//!
+//! One generator drives each proxy in turn, on the same cores. The same backend logic answers
+//! behind all of them: as an SDK service behind Splice, and as a socket server behind the peers.
+//! Both ends verify every byte.
+
+mod backend;
+mod case;
+pub mod command;
+mod connection;
+mod cores;
+mod generator;
+mod measure;
+mod message;
+mod proxy;
+mod report;
+mod tls;
+mod usage;
