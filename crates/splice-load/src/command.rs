@@ -1,8 +1,11 @@
 //! The `bench client` and `bench service` commands.
 
-use std::net::{SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+
+use crate::baseline::{self, BaselineArguments};
 
 /// The roles that generate and answer a benchmark's traffic.
 #[derive(Debug, clap::Subcommand)]
@@ -22,11 +25,38 @@ pub enum LoadCommand {
         #[arg(long)]
         index: u16,
     },
+    /// Measure the stall of Splice beside backend redials and reconnects through HAProxy.
+    Baselines(BaselineArguments),
+    /// Runs one gateway of the redial baseline.
+    #[command(hide = true)]
+    BaselineRelay {
+        #[arg(long)]
+        directory: PathBuf,
+        #[arg(long)]
+        ip: IpAddr,
+    },
+    /// Runs one service of a baseline.
+    #[command(hide = true)]
+    BaselineBackend {
+        #[arg(long)]
+        directory: PathBuf,
+        #[arg(long)]
+        coordinator: SocketAddr,
+        #[arg(long)]
+        index: u16,
+        #[arg(long, action = clap::ArgAction::Set)]
+        has_preamble: bool,
+    },
 }
 
 /// Runs `command` until its part of the benchmark is over.
 pub fn run_load(command: LoadCommand) -> Result<()> {
     match command {
+        LoadCommand::Baselines(arguments) => baseline::run_baselines(&arguments),
+        LoadCommand::BaselineRelay { directory, ip } => baseline::relay::run_relay(&directory, ip),
+        LoadCommand::BaselineBackend { directory, coordinator, index, has_preamble } => {
+            baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
+        }
         LoadCommand::Client { coordinator } => crate::client::run_client(coordinator),
         LoadCommand::Service { coordinator, index } => {
             crate::service::run_service(coordinator, index)

@@ -5,6 +5,7 @@
 //! self-verifying messages on an open-loop schedule, and stream their measurements back. The
 //! driver announces moves and faults, and gets a [`TrafficReport`].
 
+mod baseline;
 mod client;
 pub mod command;
 mod coordinator;

@@ -27,6 +27,7 @@ use crate::workload::FaultKind;
 use connection::{Closure, Connection};
 use network::{Network, UDP_TOKEN_BASE};
 use population::{Dial, Population};
+pub use tls::build_client_config;
 
 /// Client machines may be started long before the driver.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);

@@ -20,6 +20,7 @@ use tokio::sync::mpsc;
 pub use plot::render_timeline;
 pub use report::{EntryReport, Progress, TimelinePoint, TrafficReport};
 pub use resets::ResetCounts;
+pub use server::bind_listener;
 pub use state::{Handover, InstanceProcess};
 
 use crate::plan::RunSpec;

@@ -4,8 +4,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 use smallvec::{SmallVec, smallvec};
-use splice_sdk::{ConnectionId, Context, Direction, StreamId};
+use splice_sdk::{ConnectionId, StreamId};
 
+use super::Host;
 use crate::session::{Output, OwnStreamInput, Session};
 use crate::time::{Micros, NEVER};
 
@@ -34,15 +35,15 @@ impl Handles {
         !self.streams.contains(&MISSING_STREAM)
     }
 
-    pub fn create_output<'a>(&'a self, context: &'a mut Context) -> impl Output {
-        SdkOutput { handles: self, context }
+    pub fn create_output<'a>(&'a self, host: &'a mut dyn Host) -> impl Output {
+        HostOutput { handles: self, host }
     }
 
     /// Aborts the client's connection.
-    pub fn reset_connection(&self, context: &mut Context) {
+    pub fn reset_connection(&self, host: &mut dyn Host) {
         match self.connection {
-            Some(connection) => context.close_connection(connection, 1),
-            None => context.reset(self.streams[0], 1),
+            Some(connection) => host.close_connection(connection, 1),
+            None => host.reset_stream(self.streams[0]),
         }
     }
 }
@@ -108,32 +109,29 @@ impl MemberTable {
     }
 }
 
-struct SdkOutput<'a> {
+struct HostOutput<'a> {
     handles: &'a Handles,
-    context: &'a mut Context,
+    host: &'a mut dyn Host,
 }
 
-impl Output for SdkOutput<'_> {
+impl Output for HostOutput<'_> {
     fn write_stream(&mut self, stream_index: usize, data: &[u8]) {
-        self.context.send(self.handles.streams[stream_index], data);
+        self.host.send_data(self.handles.streams[stream_index], data);
     }
 
     fn finish_stream(&mut self, stream_index: usize) {
-        self.context.finish(self.handles.streams[stream_index]);
+        self.host.finish_stream(self.handles.streams[stream_index]);
     }
 
     fn send_own_stream(&mut self, data: &[u8]) {
-        if let Some(connection) = self.handles.connection
-            && let Some(stream) = self.context.open_stream(connection, Direction::SendOnly)
-        {
-            self.context.send(stream, data);
-            self.context.finish(stream);
+        if let Some(connection) = self.handles.connection {
+            self.host.send_own_stream(connection, data);
         }
     }
 
     fn send_datagram(&mut self, data: &[u8]) {
         if let Some(connection) = self.handles.connection {
-            self.context.send_datagram(connection, data);
+            self.host.send_datagram(connection, data);
         }
     }
 }

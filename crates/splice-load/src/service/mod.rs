@@ -1,6 +1,7 @@
 //! The test service, written on the public SDK alone. This module handles its life cycle; the
 //! [`Server`] handles its clients.
 
+mod host;
 mod members;
 mod rooms;
 mod server;
@@ -21,29 +22,40 @@ use crate::telemetry::wire::{Directive, PeerMessage, Role};
 use crate::telemetry::{CoordinatorLink, Counter};
 use crate::time::{Interval, MILLISECOND, Micros, NEVER};
 use crate::workload::{FaultKind, HandoverPhase};
-use server::Server;
+pub use host::Host;
+pub use server::Server;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Below the freeze timeout, so that waiting for the driver aborts no move.
 const RESUME_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often state is rewritten and directives are read.
 const MAINTENANCE_INTERVAL: Micros = 20 * MILLISECOND;
-const SUBMIT_INTERVAL: Micros = 250 * MILLISECOND;
+pub const SUBMIT_INTERVAL: Micros = 250 * MILLISECOND;
 /// The only SDK timer. The server multiplexes its own onto it.
 const TIMER_KEY: u64 = 0;
 
 /// Runs service `index` of the coordinator's plan until it moves away or is stopped.
 pub fn run_service(coordinator: SocketAddr, index: u16) -> anyhow::Result<()> {
+    let (link, mut server) = register_server(coordinator, index)?;
+    let options = Options {
+        backlog_limit_bytes: server.script.profile.send_queue_bytes,
+        ..Options::default()
+    };
+    let result = Runtime::new(options)?.run(TestService::new(&link, &mut server));
+    link.close(&mut server.environment.recorder)?;
+    Ok(result?)
+}
+
+/// Registers this process with the coordinator, and creates an empty server for service `index`.
+pub fn register_server(
+    coordinator: SocketAddr,
+    index: u16,
+) -> anyhow::Result<(CoordinatorLink, Server)> {
     let role = Role::Service { service: index, pid: std::process::id() };
     let link = CoordinatorLink::connect(coordinator, role, CONNECT_TIMEOUT)?;
     let group = &link.spec.size.groups[link.plan.services[usize::from(index)].group];
     let script = Script::new(&link.spec, group);
-    let options =
-        Options { backlog_limit_bytes: script.profile.send_queue_bytes, ..Options::default() };
-    let mut server = Server::new(index, script);
-    let result = Runtime::new(options)?.run(TestService::new(&link, &mut server));
-    link.close(&mut server.environment.recorder)?;
-    Ok(result?)
+    Ok((link, Server::new(index, script)))
 }
 
 struct TestService<'a> {

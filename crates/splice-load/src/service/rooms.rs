@@ -4,8 +4,8 @@ use indexmap::IndexSet;
 use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use slab::Slab;
-use splice_sdk::Context;
 
+use super::Host;
 use super::members::Member;
 use crate::random::{Domain, Random};
 use crate::session::{Channel, Environment, Header, Kind, Schedule, Script, Sender};
@@ -53,7 +53,7 @@ impl Room {
         members: &mut Slab<Member>,
         script: &Script,
         environment: &mut Environment,
-        context: &mut Context,
+        host: &mut dyn Host,
     ) -> Vec<usize> {
         let count = match message.header.kind {
             Kind::Broadcast => &mut self.broadcast_count,
@@ -73,14 +73,14 @@ impl Room {
             if let Some(index) = session.join_broadcast(tag, channel, script) {
                 streams.push(handles.streams[index]);
             } else {
-                let mut output = handles.create_output(context);
+                let mut output = handles.create_output(host);
                 session.send_message(header, channel, script, environment, &mut output);
                 copied_keys.push(key);
             }
         }
         if !streams.is_empty() {
             header.encode_message(tag, &mut environment.scratch);
-            context.broadcast(streams, &environment.scratch);
+            host.broadcast_data(&streams, &environment.scratch);
         }
         copied_keys
     }

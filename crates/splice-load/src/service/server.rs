@@ -1,8 +1,9 @@
-//! Routes the SDK's events to sessions and rooms.
+//! Routes the host's events to sessions and rooms.
 
 use rustc_hash::FxHashMap;
-use splice_sdk::{CloseReason, ConnectionId, Context, Direction, StreamId};
+use splice_sdk::{CloseReason, ConnectionId, Direction, StreamId};
 
+use super::Host;
 use super::members::{Member, MemberTable, StreamRole};
 use super::rooms::{Room, SharedMessage};
 use super::state::PagedState;
@@ -30,7 +31,7 @@ pub struct Server {
     pub index: u16,
     pub environment: Environment,
     pub state: PagedState,
-    script: Script,
+    pub script: Script,
     table: MemberTable,
     rooms: FxHashMap<u32, Room>,
     is_read_stopped: bool,
@@ -67,9 +68,9 @@ impl Server {
         self.state.allocate_pages(BASE_STATE_OWNER, len, drop);
     }
 
-    pub fn rewrite_state(&mut self, context: &mut Context) {
+    pub fn rewrite_state(&mut self, host: &mut dyn Host) {
         let share_per_s = self.script.profile.state.dirty_share_per_s;
-        self.state.rewrite_pages(share_per_s, self.environment.now, |key| context.mark_dirty(key));
+        self.state.rewrite_pages(share_per_s, self.environment.now, |key| host.mark_dirty(key));
     }
 
     /// Encodes everything except the state's pages.
@@ -95,14 +96,13 @@ impl Server {
     }
 
     /// Stops or resumes reading all streams. The drain ends a stop.
-    pub fn set_read_stop(&mut self, context: &mut Context, is_requested: bool) {
+    pub fn set_read_stop(&mut self, host: &mut dyn Host, is_requested: bool) {
         let now = self.environment.now;
         let is_stopped = is_requested && now < self.script.phases.drain_start;
         if is_stopped == std::mem::replace(&mut self.is_read_stopped, is_stopped) {
             return;
         }
-        let update = if is_stopped { Context::pause_reading } else { Context::resume_reading };
-        self.table.streams.keys().for_each(|&stream| update(context, stream));
+        self.table.streams.keys().for_each(|&stream| host.set_reading(stream, !is_stopped));
         self.table.members.iter_mut().for_each(|(_, member)| member.last_input = now);
     }
 
@@ -112,10 +112,9 @@ impl Server {
         environment.recorder.record_violation(violation, location);
     }
 
-    pub fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
-        let Some(info) = context.stream_info(stream) else { return };
-        let role = match (info.direction, info.connection) {
-            (Direction::ReceiveOnly, Some(connection)) => {
+    pub fn handle_open(&mut self, host: &mut dyn Host, stream: StreamId) {
+        let role = match host.get_quic_stream(stream) {
+            Some((connection, Direction::ReceiveOnly)) => {
                 let Some(&key) = self.table.connections.get(&connection) else { return };
                 let input = self.table.members[key].session.accept_own_stream(&self.script);
                 StreamRole::OneWay { connection, input: Box::new(input) }
@@ -124,11 +123,11 @@ impl Server {
         };
         self.table.streams.insert(stream, role);
         if self.is_read_stopped {
-            context.pause_reading(stream);
+            host.set_reading(stream, false);
         }
     }
 
-    pub fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+    pub fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
         let MemberTable { members, streams, connections } = &mut self.table;
         let environment = &mut self.environment;
         let (key, result) = match streams.get_mut(&stream) {
@@ -144,28 +143,23 @@ impl Server {
                 prefix.extend_from_slice(data);
                 if let Some((&hello, remainder)) = prefix.split_first_chunk() {
                     let remainder = remainder.to_vec();
-                    self.handle_hello(context, stream, &hello);
-                    self.handle_data(context, stream, &remainder);
+                    self.handle_hello(host, stream, &hello);
+                    self.handle_data(host, stream, &remainder);
                 }
                 return;
             }
         };
-        self.handle_input_result(context, key, result);
+        self.handle_input_result(host, key, result);
     }
 
-    pub fn handle_datagram(
-        &mut self,
-        context: &mut Context,
-        connection: ConnectionId,
-        data: &[u8],
-    ) {
+    pub fn handle_datagram(&mut self, host: &mut dyn Host, connection: ConnectionId, data: &[u8]) {
         let Some(&key) = self.table.connections.get(&connection) else { return };
         let session = &mut self.table.members[key].session;
         let result = session.handle_datagram(data, &self.script, &mut self.environment);
-        self.handle_input_result(context, key, result);
+        self.handle_input_result(host, key, result);
     }
 
-    pub fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {
+    pub fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
         let MemberTable { members, streams, connections } = &mut self.table;
         let (key, result) = match streams.get(&stream) {
             None => return,
@@ -177,50 +171,50 @@ impl Server {
                 (key, members[key].session.handle_own_stream_end(input))
             }
             Some(StreamRole::Unidentified(_)) => {
-                return self.reject_stream(context, stream, Violation::Truncated);
+                return self.reject_stream(host, stream, Violation::Truncated);
             }
         };
-        self.handle_input_result(context, key, result);
+        self.handle_input_result(host, key, result);
     }
 
-    pub fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+    pub fn handle_close(&mut self, host: &mut dyn Host, stream: StreamId, reason: CloseReason) {
         // A lost one-way stream shows in the session's totals.
         if let Some(StreamRole::LongLived { member, .. }) = self.table.streams.remove(&stream)
             && (!reason.is_clean() || self.table.members[member].handles.connection.is_none())
         {
-            self.handle_member_close(context, member, reason);
+            self.handle_member_close(host, member, reason);
         }
     }
 
     pub fn handle_connection_close(
         &mut self,
-        context: &mut Context,
+        host: &mut dyn Host,
         connection: ConnectionId,
         reason: CloseReason,
     ) {
         if let Some(&key) = self.table.connections.get(&connection) {
-            self.handle_member_close(context, key, reason);
+            self.handle_member_close(host, key, reason);
         }
     }
 
-    pub fn handle_timers(&mut self, context: &mut Context) {
+    pub fn handle_timers(&mut self, host: &mut dyn Host) {
         while let Some((_, timer)) = self.timers.pop_expired(self.environment.now) {
             match timer {
                 Timer::Member(key) => {
                     self.table.members[key].timer_deadline = NEVER;
-                    self.advance_member(context, key);
+                    self.advance_member(host, key);
                 }
-                Timer::Room(number) => self.send_broadcast(context, number),
+                Timer::Room(number) => self.send_broadcast(host, number),
             }
         }
     }
 
-    fn handle_hello(&mut self, context: &mut Context, stream: StreamId, bytes: &[u8; HELLO_LEN]) {
+    fn handle_hello(&mut self, host: &mut dyn Host, stream: StreamId, bytes: &[u8; HELLO_LEN]) {
         let hello = match Hello::decode(bytes, self.script.seed, self.index) {
             Ok(hello) => hello,
-            Err(violation) => return self.reject_stream(context, stream, violation),
+            Err(violation) => return self.reject_stream(host, stream, violation),
         };
-        let connection = context.stream_info(stream).and_then(|info| info.connection);
+        let connection = host.get_quic_stream(stream).map(|(connection, _)| connection);
         let known_key = connection.and_then(|it| self.table.connections.get(&it)).copied();
         let key = known_key.unwrap_or_else(|| {
             let session = Session::new(Side::Service, hello.client, &self.script);
@@ -231,27 +225,27 @@ impl Server {
         {
             let violation =
                 Violation::WrongBytes { byte_count: HELLO_LEN, reason: "foreign hello" };
-            self.reject_stream(context, stream, violation);
+            self.reject_stream(host, stream, violation);
         } else if self.table.members[key].handles.has_all_streams() {
-            self.admit_member(context, key);
+            self.admit_member(host, key);
         }
     }
 
-    fn reject_stream(&mut self, context: &mut Context, stream: StreamId, violation: Violation) {
+    fn reject_stream(&mut self, host: &mut dyn Host, stream: StreamId, violation: Violation) {
         self.record_violation(violation, None);
         self.table.streams.remove(&stream);
-        context.reset(stream, 1);
+        host.reset_stream(stream);
     }
 
-    fn admit_member(&mut self, context: &mut Context, key: usize) {
+    fn admit_member(&mut self, host: &mut dyn Host, key: usize) {
         let Self { script, environment, .. } = self;
         let Member { session, handles, .. } = &mut self.table.members[key];
-        session.send_welcome(script, environment, &mut handles.create_output(context));
+        session.send_welcome(script, environment, &mut handles.create_output(host));
 
         let labels = [self.index.into(), session.client.label.id];
         let mut random = Random::new(script.seed, Domain::State, &labels);
         let state_len = random.draw_value(script.profile.state.per_conn_bytes) as usize;
-        self.state.allocate_pages(get_state_owner(key), state_len, |it| context.mark_dirty(it));
+        self.state.allocate_pages(get_state_owner(key), state_len, |it| host.mark_dirty(it));
 
         let number = session.client.room;
         let create_room = || Room::new(self.index, number, script, environment.now);
@@ -263,7 +257,7 @@ impl Server {
 
     fn handle_input_result(
         &mut self,
-        context: &mut Context,
+        host: &mut dyn Host,
         key: usize,
         result: Result<(), Violation>,
     ) {
@@ -271,19 +265,19 @@ impl Server {
         if let Err(violation) = result {
             self.record_violation(violation, Some(self.table.members[key].session.client.label));
             let cause = ResetCause::Failure("the service detected a violation".to_owned());
-            return self.remove_member(context, key, Some(cause));
+            return self.remove_member(host, key, Some(cause));
         }
         self.table.members[key].last_input = self.environment.now;
         for (request, channel) in requests.drain(..) {
-            self.answer_request(context, key, request, channel);
+            self.answer_request(host, key, request, channel);
         }
         self.environment.requests = requests;
-        self.advance_member(context, key);
+        self.advance_member(host, key);
     }
 
     fn answer_request(
         &mut self,
-        context: &mut Context,
+        host: &mut dyn Host,
         key: usize,
         request: Header,
         channel: Channel,
@@ -300,20 +294,16 @@ impl Server {
             };
             let channel = Some(channel).filter(|channel| !matches!(channel, Channel::Stream(_)));
             let number = session.client.room;
-            self.send_to_room(
-                context,
-                number,
-                SharedMessage { header, channel, author: Some(key) },
-            );
+            self.send_to_room(host, number, SharedMessage { header, channel, author: Some(key) });
         } else if session.is_sending() {
             let reply = Header { kind: Kind::Data, ..request };
-            let mut output = handles.create_output(context);
+            let mut output = handles.create_output(host);
             session.send_message(reply, channel, &self.script, &mut self.environment, &mut output);
         }
     }
 
     /// Sends the next scheduled message of room `number`, whose timer has expired.
-    fn send_broadcast(&mut self, context: &mut Context, number: u32) {
+    fn send_broadcast(&mut self, host: &mut dyn Host, number: u32) {
         let room = self.rooms.get_mut(&number).expect("rooms are never removed");
         let message = room.schedule.pop_message(&self.script, self.index, self.environment.now);
         let deadline = room.schedule.get_next_due();
@@ -321,34 +311,34 @@ impl Server {
         self.timers.set_deadline(Timer::Room(number), &mut room.timer_deadline, deadline);
         if let Some((header, channel)) = message {
             self.environment.recorder.counters[Counter::MessagesOffered] += 1;
-            self.send_to_room(context, number, SharedMessage { header, channel, author: None });
+            self.send_to_room(host, number, SharedMessage { header, channel, author: None });
         }
     }
 
-    fn send_to_room(&mut self, context: &mut Context, number: u32, message: SharedMessage) {
+    fn send_to_room(&mut self, host: &mut dyn Host, number: u32, message: SharedMessage) {
         let Self { script, environment, table, .. } = self;
         let room = self.rooms.get_mut(&number).expect("rooms are never removed");
-        for key in room.send_message(message, &mut table.members, script, environment, context) {
+        for key in room.send_message(message, &mut table.members, script, environment, host) {
             self.update_member_timer(key);
         }
     }
 
-    fn advance_member(&mut self, context: &mut Context, key: usize) {
+    fn advance_member(&mut self, host: &mut dyn Host, key: usize) {
         if self.is_read_stopped {
             self.table.members[key].last_input = self.environment.now;
         }
         if self.environment.now >= self.get_idle_deadline(key) {
-            return self.remove_member(context, key, Some(ResetCause::Planned));
+            return self.remove_member(host, key, Some(ResetCause::Planned));
         }
         let Member { session, handles, .. } = &mut self.table.members[key];
-        let mut output = handles.create_output(context);
+        let mut output = handles.create_output(host);
         session.send_due_messages(&self.script, &mut self.environment, &mut output);
         drop(output);
         // Closing a QUIC connection discards data in flight, so the last receiver does it.
         match handles.connection.filter(|_| session.is_complete() && session.is_initiator()) {
             Some(connection) => {
-                context.close_connection(connection, 0);
-                self.remove_member(context, key, None);
+                host.close_connection(connection, 0);
+                self.remove_member(host, key, None);
             }
             None => self.update_member_timer(key),
         }
@@ -370,7 +360,7 @@ impl Server {
         self.timers.set_deadline(Timer::Member(key), timer_deadline, deadline);
     }
 
-    fn handle_member_close(&mut self, context: &mut Context, key: usize, reason: CloseReason) {
+    fn handle_member_close(&mut self, host: &mut dyn Host, key: usize, reason: CloseReason) {
         let session = &self.table.members[key].session;
         let has_left = matches!(session.client.ending, Ending::Abort | Ending::Vanish)
             && self.environment.now + ABORT_TOLERANCE >= session.client.ends_at;
@@ -382,23 +372,23 @@ impl Server {
             _ => Some(ResetCause::Failure(format!("the service saw: {reason}"))),
         };
         if !reason.is_clean() {
-            self.table.members[key].handles.reset_connection(context);
+            self.table.members[key].handles.reset_connection(host);
         }
-        self.remove_member(context, key, cause);
+        self.remove_member(host, key, cause);
     }
 
     /// Forgets a member. With a `cause`, also resets its connection and reports that.
-    fn remove_member(&mut self, context: &mut Context, key: usize, cause: Option<ResetCause>) {
+    fn remove_member(&mut self, host: &mut dyn Host, key: usize, cause: Option<ResetCause>) {
         let Member { session, handles, last_input, mut timer_deadline } =
             self.table.remove_member(key);
         self.timers.set_deadline(Timer::Member(key), &mut timer_deadline, NEVER);
-        self.state.free_pages(get_state_owner(key), |page| context.mark_dirty(page));
+        self.state.free_pages(get_state_owner(key), |page| host.mark_dirty(page));
         if let Some(room) = self.rooms.get_mut(&session.client.room) {
             room.member_keys.swap_remove(&key);
         }
         session.record_datagram_totals(&mut self.environment);
         if let Some(cause) = cause {
-            handles.reset_connection(context);
+            handles.reset_connection(host);
             let silence = Interval { start: last_input, end: self.environment.now };
             let (label, is_timed) = (session.client.label, session.client.is_timed);
             self.environment.recorder.events.resets.push(Reset { label, is_timed, silence, cause });
