@@ -7,7 +7,7 @@
 //! | `verify` | `ok` if every page holds what was last written to it |
 //! | `alarm MILLISECONDS` | `alarm`, after that delay |
 //! | `ticks` | how often a background thread has called through the mailbox |
-//! | `fault snapshot\|restore\|crash\|hang\|none` | the command; later moves fail in that way |
+//! | `fault snapshot\|restore\|crash\|hang\|omit\|none` | the command; later moves fail in that way |
 //! | anything else | the command |
 
 use std::{
@@ -91,6 +91,7 @@ impl Store {
 impl Service for Store {
     fn list_parts(&self) -> Vec<u64> {
         match self.arguments.transfer {
+            _ if self.summary.fault == "omit" => Vec::new(),
             Transfer::Parts => (0..self.pages.len() as u64).collect(),
             Transfer::Snapshot | Transfer::Differences => Vec::new(),
         }

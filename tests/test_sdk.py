@@ -1,0 +1,151 @@
+"""The Rust SDK on a real cluster, through its `store` example."""
+
+import contextlib
+import os
+import signal
+import subprocess
+import tomllib
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+from websockets.sync.client import ClientConnection, connect
+
+from cluster import SPLICE_BINARY, Cluster, is_process_running, wait_until
+
+# Built by `cargo build -p splice-sdk --example store`.
+STORE_BINARY = str(Path(SPLICE_BINARY).parent / "examples" / "store")
+REPLY_TIMEOUT_S = 30
+
+
+class StoreClient:
+    """One WebSocket connection that remembers which process replied last."""
+
+    def __init__(self, connection: ClientConnection) -> None:
+        self.connection = connection
+        self.pid = 0
+        self.call("hello")
+
+    def call(self, command: str) -> str:
+        self.connection.send(command)
+        return self.receive_reply()
+
+    def receive_reply(self) -> str:
+        pid, _, text = str(self.connection.recv(REPLY_TIMEOUT_S)).partition(" ")
+        self.pid = int(pid)
+        return text
+
+
+@contextlib.contextmanager
+def connect_store(cluster: Cluster, port: int) -> Iterator[StoreClient]:
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as connection:
+        yield StoreClient(connection)
+
+
+@contextlib.contextmanager
+def run_store(cluster: Cluster, name: str, *arguments: str) -> Iterator[StoreClient]:
+    ports = cluster.create_service(name, "ws", command=[STORE_BINARY, *arguments])
+    with connect_store(cluster, ports["ws"]) as client:
+        yield client
+    cluster.run_command("service", "delete", name)
+
+
+@contextlib.contextmanager
+def run_joined_store(cluster: Cluster, token: str) -> Iterator[subprocess.Popen[bytes]]:
+    config_file = Path(cluster.operator_config)
+    config = tomllib.loads(config_file.read_text())
+    environment = {
+        "SPLICE_JOIN_TOKEN": token,
+        "SPLICE_CONTROL_ADDRESSES": ",".join(config["control_addresses"]),
+        "SPLICE_CA_FILE": str(config_file.parent / config["credentials"]["ca_file"]),
+        "SPLICE_PRIVATE_ADDRESS": "127.0.0.1:0",
+    }
+    with subprocess.Popen([STORE_BINARY], env=environment) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+@pytest.mark.parametrize("transfer", ["snapshot", "differences", "parts"])
+def test_changing_state_arrives_intact(cluster: Cluster, transfer: str) -> None:
+    name = f"store-{transfer}"
+    arguments = ["--state-mib=16", "--dirty-share=1", "--freeze-timeout-ms=5000"]
+    with run_store(cluster, name, f"--transfer={transfer}", *arguments) as client:
+        for _ in range(2):
+            source_pid = client.pid
+            cluster.run_command("move", name)
+            assert client.call("verify") == "ok"
+            assert client.pid != source_pid
+
+
+def test_verify_detects_parts_that_were_not_copied(cluster: Cluster) -> None:
+    with run_store(cluster, "store-omit") as client:
+        client.call("fault omit")
+        cluster.run_command("move", "store-omit")
+        assert client.call("verify") == "corrupt"
+
+
+@pytest.mark.parametrize(
+    ("fault", "expected_reason"),
+    [
+        ("snapshot", "injected snapshot fault"),
+        ("restore", "injected restore fault"),
+        ("crash", "aborted"),
+        ("hang", "freeze timeout"),
+    ],
+)
+def test_failed_move_thaws_the_source(cluster: Cluster, fault: str, expected_reason: str) -> None:
+    name = f"store-fault-{fault}"
+    with run_store(cluster, name) as client:
+        source_pid = client.pid
+        client.call(f"fault {fault}")
+        result = cluster.run_command("move", name, "--max-attempts=1", check=False)
+        assert result.returncode != 0
+        assert expected_reason in result.stderr
+        assert client.call("fault none") == "fault none"
+        assert client.pid == source_pid
+
+        cluster.run_command("move", name)
+        assert client.call("verify") == "ok"
+        assert client.pid != source_pid
+
+
+def test_timer_and_mailbox_continue_on_the_target(cluster: Cluster) -> None:
+    with run_store(cluster, "store-timer") as client:
+        wait_until(lambda: int(client.call("ticks")) > 0, "a mailbox call on the source")
+        client.connection.send("alarm 2000")
+        assert client.call("armed") == "armed"
+        cluster.run_command("move", "store-timer")
+        assert client.receive_reply() == "alarm"
+        tick_count = int(client.call("ticks"))
+        wait_until(lambda: int(client.call("ticks")) > tick_count, "a mailbox call on the target")
+
+
+def test_sigterm_moves_the_service_first(cluster: Cluster) -> None:
+    with run_store(cluster, "store-sigterm") as client:
+        os.kill(client.pid, signal.SIGTERM)
+        wait_until(lambda: not is_process_running(client.pid), "the source to exit")
+        assert client.call("verify") == "ok"
+
+
+def test_standby_with_a_join_token_replaces_a_terminated_holder(cluster: Cluster) -> None:
+    name, port = "store-joined", cluster.allocate_port()
+    cluster.run_command("service", "create", name, "--external", f"--listen=ws://0.0.0.0:{port}")
+    token = cluster.run_json("service", "token", name)["token"]
+    with run_joined_store(cluster, "invalid-token") as refused:
+        assert refused.wait(REPLY_TIMEOUT_S) != 0
+    with run_joined_store(cluster, token) as holder:
+        wait_until(lambda: cluster.run_json("service", "get", name)["holder"], "the first holder")
+        with connect_store(cluster, port) as client, run_joined_store(cluster, token) as standby:
+            holder.terminate()
+            assert holder.wait(REPLY_TIMEOUT_S) == 0
+            assert client.call("verify") == "ok"
+            assert client.pid == standby.pid
+
+
+def test_start_outside_a_cluster_explains_how_to_start() -> None:
+    command = [SPLICE_BINARY, "example", "ledger"]
+    result = subprocess.run(command, env={}, capture_output=True, text=True)
+    assert result.returncode != 0
+    assert "splice service create" in result.stderr
