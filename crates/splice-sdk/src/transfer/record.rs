@@ -114,6 +114,7 @@ impl RecordWriter {
     }
 
     pub(crate) fn push_owned(&mut self, kind: Kind, payload: Vec<u8>) {
+        tracing::debug!(?kind, payload_bytes = payload.len(), "encoded a checkpoint record");
         if payload.len() <= COPIED_PAYLOAD_BYTES {
             return self.push(kind, 0, &payload);
         }

@@ -135,6 +135,7 @@ impl Source {
         } else if !(copier.is_ready() && self.are_gateways_prepared) {
             copier.copy_slice(service, writer)?;
         } else {
+            tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
             self.step = Step::Quiescing { start_time: Instant::now() };
             if context.options.move_refusal.is_some() {
                 context.abort_all(AbortReason::Takeover);

@@ -1,5 +1,7 @@
 //! The target's steps of a state transfer: receive, restore, stage.
 
+use std::time::Instant;
+
 use splice_io::ReadBuffer;
 use splice_proto::id::Epoch;
 
@@ -98,6 +100,7 @@ impl Target {
         context: &mut Context,
     ) -> Result {
         let epoch = context.holder.placement().epoch;
+        let (start_time, previous_step) = (Instant::now(), self.step);
         match (kind, self.step) {
             (_, Step::Failed) => {}
             (Kind::Hello, Step::AwaitingHello) => {
@@ -137,6 +140,9 @@ impl Target {
                     format!("checkpoint record {kind:?} is not valid in step {step:?}").into()
                 );
             }
+        }
+        if self.step != previous_step {
+            tracing::debug!(?kind, duration = ?start_time.elapsed(), "applied a checkpoint record");
         }
         Ok(())
     }
