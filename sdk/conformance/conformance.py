@@ -103,6 +103,7 @@ def check_commands_are_encoded(sidecar: FakeSidecar) -> None:
         (("send_datagram", 6, [1]), Frame("SendDatagram", 6, b"\x01")),
         (("open_stream", 6, 9, True), Frame("OpenStream", 6, struct.pack("<QB", 9, 1))),
         (("open_stream", 6, 9, False), Frame("OpenStream", 6, struct.pack("<QB", 9, 0))),
+        (("finish_connection", 6), Frame("FinishConnection", 6)),
         (("close_connection", 6, 9), Frame("CloseConnection", 6, struct.pack("<Q", 9))),
         (("set_timer", 3, 7200.5), Frame("SetTimer", 3, struct.pack("<Q", 7_200_500_000))),
         (("cancel_timer", 3), Frame("CancelTimer", 3)),

@@ -32,7 +32,7 @@ SERVICE_TYPES = number_names(
     64,
     "SendBinary SendText BroadcastBinary BroadcastText Finish Close CloseWebSocket Reset "
     "PauseReading ResumeReading RequestWritable RequestStatus SendDatagram OpenStream "
-    "CloseConnection SetTimer CancelTimer",
+    "CloseConnection SetTimer CancelTimer FinishConnection",
 ) | number_names(96, "Hello Part PartRemoved Copied Snapshot Restored Failed")
 SERVICE_TYPE_NAMES = {number: name for name, number in SERVICE_TYPES.items()}
 

@@ -203,3 +203,6 @@ fn get_error_kind(error: &rtnetlink::Error) -> Option<ErrorKind> {
         _ => None,
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -30,6 +30,7 @@ function runInstruction(context: Context, instruction: string): void {
     request_status: () => context.requestStatus(target),
     send_datagram: () => context.sendDatagram(target, value),
     open_stream: () => context.openStream(target, value, extra),
+    finish_connection: () => context.finishConnection(target),
     close_connection: () => context.closeConnection(target, value),
     set_timer: () => context.setTimer(target, value * 1000),
     cancel_timer: () => context.cancelTimer(target),

@@ -111,6 +111,11 @@ export class Context {
     this.#sendCommand(Command.OpenStream, connection, flag, encodeUint64s([token]));
   }
 
+  /** Closes a QUIC connection cleanly once all of its streams have ended. */
+  finishConnection(connection: number): void {
+    this.#sendCommand(Command.FinishConnection, connection);
+  }
+
   /** Aborts a QUIC connection and its streams. */
   closeConnection(connection: number, code = 0): void {
     this.#sendCommand(Command.CloseConnection, connection, encodeUint64s([code]));

@@ -99,6 +99,7 @@ pub(super) fn apply_command(
             Event::StreamOpened.encode(opened, &token.to_le_bytes(), &mut answers.events);
         }
         Command::CloseConnection => context.close_connection(connection, payload.try_get_u64_le()?),
+        Command::FinishConnection => context.finish_connection(connection),
         Command::SetTimer => {
             context.set_timer(id, Duration::from_micros(payload.try_get_u64_le()?))
         }

@@ -57,6 +57,7 @@ pub(super) enum Command {
     CloseConnection = 78,
     SetTimer = 79,
     CancelTimer = 80,
+    FinishConnection = 81,
 }
 
 /// The type of a frame by which the service takes part in the start or in a handover.

@@ -110,6 +110,10 @@ class Context:
             Command.OPEN_STREAM, connection, struct.pack("<Q?", token, is_bidirectional)
         )
 
+    def finish_connection(self, connection: int) -> None:
+        """Close a QUIC connection cleanly once all of its streams have ended."""
+        self._send_command(Command.FINISH_CONNECTION, connection)
+
     def close_connection(self, connection: int, code: int = 0) -> None:
         """Abort a QUIC connection and its streams."""
         self._send_command(Command.CLOSE_CONNECTION, connection, struct.pack("<Q", code))

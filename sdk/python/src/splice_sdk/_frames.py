@@ -55,6 +55,7 @@ class Command(IntEnum):
     CLOSE_CONNECTION = 78
     SET_TIMER = 79
     CANCEL_TIMER = 80
+    FINISH_CONNECTION = 81
 
 
 class Reply(IntEnum):

@@ -1,0 +1,145 @@
+"""Unmodified servers behind `splice sidecar --forward`."""
+
+import itertools
+import shutil
+import socket
+import struct
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from websockets.sync.client import connect
+
+from cluster import Cluster, run_splice
+from sidecar_commands import build_node_command, wrap_in_sidecar
+
+READDRESS_COUNT = 20
+TIMEOUT_S = 60
+
+# Reads to the end of input, and then acts on its last byte.
+SCRIPTED_SERVER = """
+import os, signal, socket, struct
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+while True:
+    with listener.accept()[0] as client:
+        data = client.makefile("rb").read()
+        if data.endswith(b"R"):
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        elif data.endswith(b"Q"):
+            listener.close()
+            client.sendall(os.environ["PORT"].encode())
+            break
+        else:
+            client.sendall(data)
+signal.pause()
+"""
+
+
+def create_forwarded_service(
+    cluster: Cluster, name: str, scheme: str, command: list[str], *options: str
+) -> tuple[str, int]:
+    command = wrap_in_sidecar(command, "--forward=localhost:0", *options)
+    return cluster.gateways[0].public_ip, cluster.create_service(name, scheme, command=command)[
+        scheme
+    ]
+
+
+def create_scripted_server(cluster: Cluster, name: str, *options: str) -> tuple[str, int]:
+    return create_forwarded_service(
+        cluster, name, "tcp", [sys.executable, "-c", SCRIPTED_SERVER], *options
+    )
+
+
+def readdress_repeatedly(cluster: Cluster, name: str) -> None:
+    for _ in range(READDRESS_COUNT):
+        cluster.run_command("readdress", name)
+
+
+def exchange_bytes(client: socket.socket, request: bytes) -> bytes:
+    """Send `request`, half-close, read to the end, and close `client`."""
+    with client:
+        client.sendall(request)
+        client.shutdown(socket.SHUT_WR)
+        return client.makefile("rb").read()
+
+
+def test_node_ws_keeps_its_compressed_connection(cluster: Cluster) -> None:
+    command = build_node_command("examples/unmodified-ws.js")
+    ip, port = create_forwarded_service(cluster, "node-ws", "ws", command)
+    with connect(f"ws://{ip}:{port}", proxy=None) as client, ThreadPoolExecutor() as executor:
+        assert client.protocol.extensions, "the server's own upgrade must reach the client"
+        readdresses = executor.submit(readdress_repeatedly, cluster, "node-ws")
+        for count, _ in enumerate(itertools.chain(iter(readdresses.done, True), range(1)), 1):
+            message = f"message {count}" * 200
+            client.send(message)
+            assert client.recv(TIMEOUT_S) == f"{count} {message}"
+        readdresses.result()
+    assert client.close_code == 1000
+
+
+@pytest.mark.skipif(not shutil.which("redis-server"), reason="needs redis-server")
+def test_redis_is_readdressed_and_moves_only_by_force(cluster: Cluster) -> None:
+    command = ["redis-server", "--bind", "127.0.0.1", "--port", "{port}", "--save", ""]
+    address = create_forwarded_service(cluster, "redis", "tcp", command)
+    with socket.create_connection(address, TIMEOUT_S) as client, ThreadPoolExecutor() as executor:
+        replies, counts = client.makefile("rb"), itertools.count(1)
+
+        def check_increments() -> None:
+            client.sendall(b"INCR count\r\n" * 50)
+            for count in itertools.islice(counts, 50):
+                assert replies.readline() == b":%d\r\n" % count
+
+        readdresses = executor.submit(readdress_repeatedly, cluster, "redis")
+        while not readdresses.done():
+            check_increments()
+        readdresses.result()
+
+        refusal = cluster.run_command("move", "redis", check=False)
+        assert refusal.returncode != 0
+        assert "unmodified server" in refusal.stderr
+        check_increments()
+
+        cluster.run_command("move", "redis", "--force")
+        with pytest.raises(ConnectionResetError):
+            replies.readline()
+    assert (
+        exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"INCR count\r\n") == b":1\r\n"
+    )
+
+
+def test_proxy_header_half_close_and_reset_are_relayed(cluster: Cluster) -> None:
+    address = create_scripted_server(cluster, "proxy-header", "--proxy-protocol")
+    client = socket.create_connection(address, TIMEOUT_S)
+    (client_ip, client_port), (public_ip, public_port) = client.getsockname(), address
+    header = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\x00\x0c" + struct.pack(
+        "!4s4sHH",
+        socket.inet_aton(client_ip),
+        socket.inet_aton(public_ip),
+        client_port,
+        public_port,
+    )
+    request = bytes(range(251)) * 40_000
+    assert exchange_bytes(client, request) == header + request
+    with pytest.raises(ConnectionResetError):
+        exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"R")
+
+
+def test_no_byte_reaches_the_next_owner_of_the_port(cluster: Cluster) -> None:
+    address = create_scripted_server(cluster, "port-reuse")
+    port = int(exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"Q"))
+    with (
+        socket.create_server(("127.0.0.1", port)) as next_owner,
+        socket.create_connection(address, TIMEOUT_S) as client,
+    ):
+        with pytest.raises(OSError, match=r"reset|Broken pipe|not connected"):
+            exchange_bytes(client, b"private")
+        next_owner.settimeout(TIMEOUT_S)
+        with next_owner.accept()[0] as relayed, pytest.raises(ConnectionResetError):
+            relayed.recv(1)
+
+
+def test_port_of_another_process_fails_the_start() -> None:
+    with socket.create_server(("127.0.0.1", 0)) as other:
+        forward = f"--forward=127.0.0.1:{other.getsockname()[1]}"
+        result = run_splice("sidecar", forward, "--", "sleep", "60", check=False)
+    assert "outside the service" in result.stderr
