@@ -19,6 +19,8 @@ pub(crate) struct Certificates {
     pub node_name: String,
     pub credentials: Credentials,
 
+    /// Derives from the intermediate's key, so every control node has the same one.
+    pub session_key: hmac::Key,
     /// Unique to the node and its cluster, since many nodes may share `mark_directory`.
     pub mark_file: PathBuf,
     authority: Authority,
@@ -41,6 +43,7 @@ impl Certificates {
             mark_file: config.mark_directory.join(format!("splice-{name}-{cluster_tag}.mark")),
             node_name: name,
             credentials,
+            session_key,
             authority,
             lifetime: Duration::from_secs(config.certificate_lifetime_s),
         })

@@ -1,14 +1,12 @@
 //! The `splice control` command.
 
-use std::{path::PathBuf, thread};
+use std::path::PathBuf;
 
 use splice_node::{
     NodeArguments, ShutdownSignal, init_logging, load_config, raise_descriptor_limit,
 };
 
 use crate::{Config, Recovery, certificates::Certificates, recover_node, run_node};
-
-const MAX_DEFAULT_WORKER_COUNT: usize = 8;
 
 /// The arguments of `splice control`.
 #[derive(Debug, clap::Args)]
@@ -43,11 +41,8 @@ pub fn run_control(arguments: ControlArguments) -> anyhow::Result<()> {
         return recover_node(&config, Recovery::ForceNewCluster { backup_file: arguments.backup });
     }
     raise_descriptor_limit();
-    let core_count = thread::available_parallelism().map_or(1, usize::from);
     let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(
-            config.worker_count.unwrap_or(core_count.clamp(2, MAX_DEFAULT_WORKER_COUNT)),
-        )
+        .worker_threads(config.get_worker_count())
         .enable_all()
         .build()?;
     let result = runtime.block_on(async {

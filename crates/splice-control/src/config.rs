@@ -76,7 +76,14 @@ impl NodeConfig for Config {
 }
 
 impl Config {
-    pub(crate) fn get_advertised_address(&self) -> SocketAddr {
+    /// Returns the number of runtime threads.
+    pub fn get_worker_count(&self) -> usize {
+        let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+        self.worker_count.unwrap_or(core_count.clamp(2, 8))
+    }
+
+    /// Returns the address that other control nodes dial.
+    pub fn get_advertised_address(&self) -> SocketAddr {
         self.advertised_address.unwrap_or(self.listen_address)
     }
 

@@ -63,7 +63,12 @@ impl Consensus {
             MarkFile::create(&node.certificates.mark_file, &database.header, election_floor)?;
         let log = LogStore::start(database, mark, node.metrics.disk_commit_seconds.clone())?;
         let replica = Arc::new(Replica::default());
-        let machine = StateMachine::open(&node.config.data_directory, replica.clone()).await?;
+        let machine = StateMachine::open(
+            &node.config.data_directory,
+            replica.clone(),
+            node.metrics.moves.clone(),
+        )
+        .await?;
         let config = Arc::new(build_raft_config(&node.config));
         let raft =
             Raft::new(member_id, config, node.connector.clone(), log.clone(), machine).await?;

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures_util::StreamExt;
 use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
 use serde::{Deserialize, Serialize};
-use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat};
+use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat, Status};
 use splice_map::{Command, Proposal, RouteMap, Scheduler, SchedulerConfig};
 use splice_proto::id::InstanceId;
 use tokio::{
@@ -125,19 +125,17 @@ impl Consensus {
             LeaderRequest::InstanceHeartbeat(id, heartbeat) => encode_json(
                 &self.lock_scheduler().await?.record_instance_heartbeat(id, heartbeat, now_ms),
             ),
-            LeaderRequest::GetStatus => {
-                self.read_scheduler(|scheduler, map| {
-                    scheduler.get_status(map, now_ms, self.name.clone(), self.list_members())
-                })
-                .await?
-            }
+            LeaderRequest::GetStatus => encode_json(&self.get_status().await?),
             LeaderRequest::ListHosts => {
-                self.read_scheduler(|scheduler, map| scheduler.list_hosts(map, now_ms)).await?
+                encode_json(&self.read_scheduler(Scheduler::list_hosts).await?)
             }
             LeaderRequest::ListGateways => {
-                self.read_scheduler(|scheduler, map| scheduler.list_gateways(map, now_ms)).await?
+                encode_json(&self.read_scheduler(Scheduler::list_gateways).await?)
             }
-            LeaderRequest::ListMembers => self.read_scheduler(|_, _| self.list_members()).await?,
+            LeaderRequest::ListMembers => {
+                self.confirm_leadership().await?;
+                encode_json(&self.list_members())
+            }
             LeaderRequest::AddMember { actor, peer } => {
                 encode_json(&self.add_member(&actor, &peer).await?)
             }
@@ -148,6 +146,13 @@ impl Consensus {
             LeaderRequest::Promote(id, peer) => encode_json(&self.promote_member(id, &peer).await?),
         };
         Ok(json.into())
+    }
+
+    pub async fn get_status(&self) -> Result<Status, ApiError> {
+        self.read_scheduler(|scheduler, map, now_ms| {
+            scheduler.get_status(map, now_ms, self.name.clone(), self.list_members())
+        })
+        .await
     }
 
     /// Confirms with a quorum that this node leads, and returns the read index once it is applied.
@@ -232,12 +237,12 @@ impl Consensus {
         )
     }
 
-    async fn read_scheduler<T: Serialize>(
+    async fn read_scheduler<T>(
         &self,
-        read: impl FnOnce(&Scheduler, &RouteMap) -> T,
-    ) -> Result<Vec<u8>, ApiError> {
+        read: impl FnOnce(&Scheduler, &RouteMap, u64) -> T,
+    ) -> Result<T, ApiError> {
         self.confirm_leadership().await?;
-        let value = read(&*self.lock_scheduler().await?, &*self.replica.map.read().await);
-        Ok(encode_json(&value))
+        let scheduler = self.lock_scheduler().await?;
+        Ok(read(&scheduler, &*self.replica.map.read().await, get_unix_time_ms()))
     }
 }

@@ -15,6 +15,7 @@ mod leader;
 mod membership;
 mod metrics;
 mod node;
+mod observer;
 mod raft;
 mod replica;
 mod server;

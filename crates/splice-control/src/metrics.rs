@@ -10,9 +10,43 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
+use splice_api::{Move, MoveMode, Status};
+
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 
+type ReadFigure = fn(&Status) -> u64;
+
+/// Name, help text and source of the gauges that only the leader knows. They are 0 on other nodes.
+const STATUS_GAUGES: [(&str, &str, ReadFigure); 7] = [
+    ("services", "Services in the map", |status| status.service_count.into()),
+    ("unavailable_services", "Services without a holder", |status| {
+        status.unavailable_service_count.into()
+    }),
+    ("queued_moves", "Moves that wait for admission", |status| status.queued_move_count.into()),
+    ("active_moves", "Moves that are starting or granted", |status| {
+        status.active_move_count.into()
+    }),
+    ("silent_hosts", "Hosts without heartbeats", |status| {
+        status.hosts.iter().filter(|host| !host.is_live).count() as u64
+    }),
+    ("silent_gateways", "Gateways without heartbeats", |status| {
+        status.gateways.iter().filter(|gateway| !gateway.is_live).count() as u64
+    }),
+    ("max_gateway_map_lag", "Map versions by which the slowest gateway trails", |status| {
+        status.gateways.iter().map(|gateway| gateway.map_lag).max().unwrap_or(0)
+    }),
+];
+
+/// Counts finished moves. Every node applies, and so counts, every move.
+#[derive(Clone)]
+pub(crate) struct MoveMetrics {
+    outcomes: Family<Labels<2>, Counter>,
+    stall_seconds: Histogram,
+}
+
 pub(crate) struct Metrics {
+    pub moves: MoveMetrics,
+    status_gauges: Vec<(Gauge, ReadFigure)>,
     pub is_leader: Gauge,
     pub has_quorum: Gauge,
     pub term: Gauge,
@@ -25,9 +59,39 @@ pub(crate) struct Metrics {
     pub disk_commit_seconds: Histogram,
 }
 
+impl MoveMetrics {
+    pub fn record_move(&self, record: &Move) {
+        let Some(outcome) = record.outcome else { return };
+        let labels = [("mode", format!("{:?}", record.mode)), ("outcome", format!("{outcome:?}"))];
+        self.outcomes
+            .get_or_create(&labels.map(|(name, value)| (name, value.to_lowercase())))
+            .inc();
+        if let (MoveMode::Move, Some(statistics)) = (record.mode, record.statistics) {
+            self.stall_seconds.observe(statistics.stall_us as f64 / 1e6);
+        }
+    }
+}
+
 impl Metrics {
+    pub fn record_status(&self, status: Option<&Status>) {
+        for (gauge, read_figure) in &self.status_gauges {
+            gauge.set(status.map_or(0, read_figure) as i64);
+        }
+    }
+
     pub fn register(registry: &mut Registry) -> Self {
         Self {
+            moves: MoveMetrics {
+                outcomes: add_metric(registry, "moves", "Finished moves by mode and outcome"),
+                stall_seconds: add_histogram(
+                    registry,
+                    "move_stall_seconds",
+                    "Time from freeze to release",
+                ),
+            },
+            status_gauges: STATUS_GAUGES
+                .map(|(name, help, read)| (add_metric(registry, name, help), read))
+                .into(),
             is_leader: add_metric(registry, "is_leader", "1 on the Raft leader"),
             has_quorum: add_metric(registry, "has_quorum", "1 if the node serves the API"),
             term: add_metric(registry, "term", "The Raft term"),

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, bail};
-use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use splice_api::ApiError;
@@ -19,13 +19,14 @@ use crate::{
     consensus::{Consensus, build_unavailable_error},
     feed::Feeds,
     metrics::Metrics,
+    observer::{observe_map, observe_raft},
     raft::{generate_member_id, transport::Connector},
     server,
     startup::{NodeReport, Position, accept_disk, request_promotion},
     storage::{Database, SnapshotFile},
 };
 
-const OBSERVATION_INTERVAL: Duration = Duration::from_millis(50);
+const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Lets the error responses of calls in flight leave before a failed node exits.
 const EXIT_DELAY: Duration = Duration::from_millis(100);
 
@@ -152,32 +153,14 @@ impl Node {
                 enable_elections(&consensus),
                 request_promotion(&node, &consensus),
                 consensus.run_scheduler(&node.config.scheduler),
-                node.observe_consensus(&consensus),
+                observe_raft(&node, &consensus),
+                observe_map(&node, &consensus),
             )
         });
         let stopped = metrics.wait_until(|metrics| metrics.running_state.is_err()).await;
         sleep(EXIT_DELAY).await;
         stopped?.running_state.context("the node stopped because it cannot store changes")?;
         bail!("Raft stopped without an error")
-    }
-
-    async fn observe_consensus(&self, consensus: &Consensus) {
-        loop {
-            let raft = consensus.get_raft_metrics();
-            let quorum = consensus.check_quorum().map_err(|error| error.message);
-            let is_voter = raft.membership_config.voter_ids().any(|id| id == raft.id);
-            let entry_count = raft
-                .last_log_index
-                .map_or(0, |index| index + 1)
-                .saturating_sub(raft.purged.next_index());
-            self.metrics.has_quorum.set(quorum.is_ok().into());
-            self.metrics.is_leader.set(raft.state.is_leader().into());
-            self.metrics.term.set(raft.current_term as i64);
-            self.metrics.log_entries.set(entry_count as i64);
-            self.metrics.map_version.set(consensus.replica.map.read().await.version().0 as i64);
-            self.set_state(quorum.and(is_voter.then_some(()).ok_or("it is not a voter".into())));
-            sleep(OBSERVATION_INTERVAL).await;
-        }
     }
 
     /// Spares the cluster an election timeout when its leader is stopped on purpose.
@@ -206,7 +189,7 @@ impl Node {
 
 async fn enable_elections(consensus: &Consensus) {
     while consensus.log.get_position().1 < consensus.election_floor {
-        sleep(OBSERVATION_INTERVAL).await;
+        sleep(FLOOR_CHECK_INTERVAL).await;
     }
     consensus.raft.runtime_config().elect(true);
 }

@@ -9,7 +9,7 @@ use axum::{
 };
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, WatchEvent};
 use utoipa::{
     ToSchema,
     openapi::{RefOr, Schema},
@@ -49,8 +49,8 @@ pub(super) struct Binary(pub Bytes);
 /// The JSON text of a `T`.
 pub(super) struct Json<T>(Bytes, PhantomData<fn() -> T>);
 
-/// A stream with the JSON text of one `T` a line.
-pub(super) struct JsonLines<T>(pub Body, pub PhantomData<fn() -> T>);
+/// A stream with the JSON text of one `WatchEvent<T>` a line.
+pub(super) struct EventLines<T>(pub Body, pub PhantomData<fn() -> T>);
 
 impl<T: ToSchema> Content for T {
     const MEDIA_TYPE: Option<&str> = Some("application/json");
@@ -127,15 +127,23 @@ impl<T: ToSchema> ResponseBody for Json<T> {
     }
 }
 
-impl<T: ToSchema> Content for JsonLines<T> {
+impl<T: ToSchema> Content for EventLines<T>
+where
+    WatchEvent<T>: ToSchema,
+{
     const MEDIA_TYPE: Option<&str> = Some("application/x-ndjson");
 
     fn collect_schema(schemas: &mut Schemas) -> Option<RefOr<Schema>> {
-        T::collect_schema(schemas)
+        schemas.push((T::name().into(), T::schema()));
+        T::schemas(schemas);
+        WatchEvent::<T>::collect_schema(schemas)
     }
 }
 
-impl<T: ToSchema> ResponseBody for JsonLines<T> {
+impl<T> ResponseBody for EventLines<T>
+where
+    Self: Content,
+{
     fn into_body(self) -> Body {
         self.0
     }

@@ -2,8 +2,14 @@
 
 use std::sync::Arc;
 
-use axum::{Router, extract::Request, http::StatusCode, response::Response};
-use splice_api::{ApiError, ErrorCode, path};
+use axum::{
+    Extension, Router,
+    extract::Request,
+    http::StatusCode,
+    response::{IntoResponse, Response},
+    routing::get,
+};
+use splice_api::{ApiError, ErrorCode};
 use splice_identity::Role;
 use utoipa::openapi::{HttpMethod, OpenApi};
 
@@ -18,6 +24,7 @@ mod access;
 mod body;
 mod call;
 mod cluster;
+mod dashboard;
 mod issuance;
 mod moves;
 mod nodes;
@@ -29,14 +36,25 @@ mod watch;
 pub(crate) use access::Caller;
 pub(crate) use body::encode_json;
 
+const OPENAPI_PATH: &str = "/v1/openapi.json";
+
 /// Returns the OpenAPI document of the control API.
 pub fn build_openapi_document() -> OpenApi {
     register_endpoints().finish().1
 }
 
 pub(crate) fn build_router(node: Arc<Node>) -> Router {
-    let (router, _) = register_endpoints().finish();
+    let (router, document) = register_endpoints().finish();
+    let serve_document = async |Extension(caller): Extension<Caller>| {
+        caller
+            .authorize(Access::AnyRole)
+            .map(|()| axum::Json(document))
+            .map_err(build_error_response)
+            .into_response()
+    };
     router
+        .route(OPENAPI_PATH, get(serve_document))
+        .merge(dashboard::build_router(node.clone()))
         .merge(peer::build_router())
         .fallback(reject_unknown_call)
         .method_not_allowed_fallback(async |request: Request| {
@@ -102,6 +120,7 @@ fn register_endpoints() -> Registry {
             Delete MEMBER cluster::remove_member, "Remove a control node";
             Get BACKUP cluster::get_backup, "Get a snapshot of the map";
             Post RESTORE cluster::restore_backup, "Restore a backup";
+            Post DASHBOARD_SESSIONS dashboard::create_session, "Create a link to the dashboard";
         }
         Access::Role(Role::Gateway) => {
             Post GATEWAY_REGISTER nodes::register_gateway, "Register a new incarnation";
@@ -127,4 +146,10 @@ fn register_endpoints() -> Registry {
             Post JOIN issuance::join_service, "Start an instance with a join token";
         }
     }
+}
+
+mod path {
+    pub use splice_api::path::*;
+
+    pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 }

@@ -15,7 +15,7 @@ use splice_proto::id::{InstanceId, MapVersion};
 use tokio::time::{Instant, timeout_at};
 
 use super::{
-    body::{JsonLines, NoBody},
+    body::{EventLines, NoBody},
     call::Call,
 };
 use crate::{
@@ -24,7 +24,7 @@ use crate::{
     replica::Subscription,
 };
 
-type WatchResult<View> = Result<JsonLines<WatchEvent<View>>, ApiError>;
+type WatchResult<View> = Result<EventLines<View>, ApiError>;
 
 enum Source {
     Gateway { name: String, feed: Arc<Feed> },
@@ -85,7 +85,7 @@ async fn open_stream<View>(
         Some((stream::iter(watcher.wait_for_lines().await.ok()?), watcher))
     });
     let lines = stream::iter(first_lines).chain(later_lines.flatten());
-    Ok(JsonLines(Body::from_stream(lines.map(Ok::<_, Infallible>)), PhantomData))
+    Ok(EventLines(Body::from_stream(lines.map(Ok::<_, Infallible>)), PhantomData))
 }
 
 impl Watcher {

@@ -15,11 +15,12 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
-use splice_map::{RouteMap, Topic};
+use splice_map::{Applied, Proposal, RouteMap, Topic};
 use tokio::task::spawn_blocking;
 
 use super::record::{decode_record, encode_record};
 use crate::{
+    metrics::MoveMetrics,
     raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
     replica::Replica,
 };
@@ -31,6 +32,7 @@ const MAX_ENTRIES_PER_LOCK: usize = 256;
 
 pub(crate) struct StateMachine {
     replica: Arc<Replica>,
+    metrics: MoveMetrics,
     applied: SnapshotMeta,
     file: SnapshotFile,
 }
@@ -95,13 +97,31 @@ impl RaftSnapshotBuilder<Types> for SnapshotBuilder {
 
 impl StateMachine {
     /// Loads the snapshot in `directory`, if there is one, into `replica`.
-    pub async fn open(directory: &Path, replica: Arc<Replica>) -> io::Result<Self> {
+    pub async fn open(
+        directory: &Path,
+        replica: Arc<Replica>,
+        metrics: MoveMetrics,
+    ) -> io::Result<Self> {
         let file = SnapshotFile::new(directory);
-        let mut machine = Self { replica, applied: SnapshotMeta::default(), file };
+        let mut machine = Self { replica, metrics, applied: SnapshotMeta::default(), file };
         if let Some(Snapshot { meta, snapshot }) = machine.get_current_snapshot().await? {
             machine.replace_map(meta, decode_map(snapshot).await?).await;
         }
         Ok(machine)
+    }
+
+    fn apply_proposal(&self, map: &mut RouteMap, proposal: Proposal) -> Applied {
+        let time_ms = proposal.time_ms;
+        let applied = map.apply(proposal);
+        for topic in &applied.topics {
+            if let Topic::Move(id) = topic
+                && let Ok(record) = map.get_move(*id)
+                && record.finished_at_ms == Some(time_ms)
+            {
+                self.metrics.record_move(&record);
+            }
+        }
+        applied
     }
 
     async fn replace_map(&mut self, applied: SnapshotMeta, map: RouteMap) {
@@ -142,7 +162,7 @@ impl RaftStateMachine<Types> for StateMachine {
                         None
                     }
                     EntryPayload::Normal(proposal) => {
-                        let applied = map.apply(decode_record(&proposal.0)?);
+                        let applied = self.apply_proposal(&mut map, decode_record(&proposal.0)?);
                         topics.extend(applied.topics);
                         Some(applied.reply)
                     }

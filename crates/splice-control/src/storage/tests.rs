@@ -1,1 +1,114 @@
+use std::{path::Path, sync::Arc};
 
+use openraft::{
+    RaftSnapshotBuilder, StorageError,
+    entry::RaftEntry,
+    storage::{IOFlushed, RaftLogStorage, RaftStateMachine},
+    testing::log::{StoreBuilder, Suite},
+};
+use prometheus_client::registry::Registry;
+use proptest::prelude::*;
+use splice_map::RouteMap;
+use tempfile::TempDir;
+
+use super::{
+    Database, LogStore, Mark, MarkFile, StateMachine,
+    record::{decode_record, encode_record},
+};
+use crate::{
+    Peer,
+    leader::LeaderRequest,
+    metrics::Metrics,
+    raft::{Entry, LogId, SnapshotMeta, Types, Vote},
+};
+
+/// Openraft's suite needs this.
+impl Default for Peer {
+    fn default() -> Self {
+        Self { name: String::new(), address: ([127, 0, 0, 1], 1).into() }
+    }
+}
+
+struct TemporaryStore;
+
+impl StoreBuilder<Types, LogStore, StateMachine, TempDir> for TemporaryStore {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<Types>> {
+        let directory = tempfile::tempdir().unwrap();
+        let metrics = Metrics::register(&mut Registry::default());
+        let (database, mark) = create_database(directory.path());
+        let log = LogStore::start(database, mark, metrics.disk_commit_seconds).unwrap();
+        let machine =
+            StateMachine::open(directory.path(), Arc::default(), metrics.moves).await.unwrap();
+        Ok((directory, log, machine))
+    }
+}
+
+fn create_database(directory: &Path) -> (Database, MarkFile) {
+    let database = Database::create(directory, 1, &[]).unwrap();
+    let mark = MarkFile::create(&directory.join("mark"), &database.header, None).unwrap();
+    (database, mark)
+}
+
+fn build_log_id(index: u64) -> LogId {
+    LogId::new(Vote::new(1, 1).leader_id, index)
+}
+
+#[tokio::test]
+async fn storage_passes_the_openraft_suite() {
+    Suite::test_all(TemporaryStore).await.unwrap();
+}
+
+#[tokio::test]
+async fn append_that_leaves_a_gap_is_rejected() {
+    let (_directory, mut log, _) = TemporaryStore.build().await.unwrap();
+    let mut append_entry =
+        async |index| log.append([Entry::new_blank(build_log_id(index))], IOFlushed::noop()).await;
+    append_entry(1).await.unwrap();
+    append_entry(3).await.unwrap_err();
+}
+
+#[tokio::test]
+async fn late_snapshot_build_does_not_replace_a_newer_snapshot() {
+    let (_directory, _, mut machine) = TemporaryStore.build().await.unwrap();
+    let mut builder = machine.get_snapshot_builder().await;
+    let newer = SnapshotMeta { last_log_id: Some(build_log_id(9)), ..SnapshotMeta::default() };
+    machine.install_snapshot(&newer, RouteMap::default().encode_snapshot().into()).await.unwrap();
+    builder.build_snapshot().await.unwrap();
+    assert_eq!(machine.get_current_snapshot().await.unwrap().unwrap().meta, newer);
+}
+
+#[test]
+fn mark_rejects_an_earlier_state_and_another_history() {
+    let directory = tempfile::tempdir().unwrap();
+    let (mut database, mut mark_file) = create_database(directory.path());
+    let earlier = database.header.clone();
+    database.commit(&[]).unwrap();
+    mark_file.advance(&database.header).unwrap();
+    // A crash between an fsync and the mark's update leaves the disk ahead of the mark.
+    database.commit(&[]).unwrap();
+    drop(database);
+
+    let mark = Mark::read(&directory.path().join("mark")).unwrap();
+    let mut header = Database::open(directory.path()).unwrap().unwrap().header;
+    assert!(mark.is_reached_by(&header));
+    assert!(!mark.is_reached_by(&earlier));
+    header.history_id ^= 1;
+    assert!(!mark.is_reached_by(&header));
+}
+
+proptest! {
+    #[test]
+    fn flipped_bit_in_a_record_is_detected(value: Vec<u64>, index: prop::sample::Index, bit in 0..8u8) {
+        let mut record = encode_record(&value);
+        prop_assert_eq!(decode_record::<Vec<u64>>(&record)?, value);
+        *index.get_mut(&mut record) ^= 1 << bit;
+        prop_assert!(decode_record::<Vec<u64>>(&record).is_err());
+    }
+
+    #[test]
+    fn arbitrary_contents_with_a_valid_checksum_cause_no_panic(contents in prop::array::uniform32(0..16u8)) {
+        let record = encode_record(&contents);
+        let _ = decode_record::<Entry>(&record);
+        let _ = decode_record::<LeaderRequest>(&record);
+    }
+}

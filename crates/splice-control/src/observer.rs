@@ -1,0 +1,45 @@
+//! Publishes a running node's state as readiness, metrics and audit log lines.
+
+use std::time::Duration;
+
+use openraft::LogIdOptionExt;
+use splice_api::AuditQuery;
+use tokio::time::sleep;
+
+use crate::{consensus::Consensus, node::Node};
+
+const READINESS_INTERVAL: Duration = Duration::from_millis(50);
+const MAP_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) async fn observe_raft(node: &Node, consensus: &Consensus) {
+    loop {
+        let raft = consensus.get_raft_metrics();
+        let quorum = consensus.check_quorum().map_err(|error| error.message);
+        let is_voter = raft.membership_config.voter_ids().any(|id| id == raft.id);
+        let next_index = raft.last_log_index.map_or(0, |index| index + 1);
+        node.metrics.has_quorum.set(quorum.is_ok().into());
+        node.metrics.is_leader.set(raft.state.is_leader().into());
+        node.metrics.term.set(raft.current_term as i64);
+        node.metrics.log_entries.set(next_index.saturating_sub(raft.purged.next_index()) as i64);
+        node.set_state(quorum.and(is_voter.then_some(()).ok_or("it is not a voter".into())));
+        sleep(READINESS_INTERVAL).await;
+    }
+}
+
+pub(crate) async fn observe_map(node: &Node, consensus: &Consensus) {
+    let started_at_ms = crate::leader::get_unix_time_ms();
+    let mut query = AuditQuery::default();
+    loop {
+        let (version, entries) = {
+            let map = consensus.replica.map.read().await;
+            (map.version(), map.list_audit(&query))
+        };
+        query.since = Some(version);
+        for entry in entries.iter().filter(|entry| entry.committed_at_ms >= started_at_ms) {
+            tracing::info!(target: "splice_audit", version = entry.version.0, actor = entry.actor, action = entry.action, "committed a change");
+        }
+        node.metrics.map_version.set(version.0 as i64);
+        node.metrics.record_status(consensus.get_status().await.ok().as_ref());
+        sleep(MAP_INTERVAL).await;
+    }
+}

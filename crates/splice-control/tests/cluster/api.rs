@@ -1,0 +1,90 @@
+//! Idempotent and conditional writes, limits, backups and the OpenAPI document.
+
+use serde_json::json;
+use splice_api::{AuditEntry, Committed, ErrorCode, Service, path};
+
+use crate::fixture::{
+    Cluster, NodeProcess, build_spec, create_service, get_error_code, list_service_names,
+};
+
+#[tokio::test]
+async fn repeated_key_has_one_effect_across_nodes_and_restarts() {
+    let mut cluster = Cluster::start(3).await;
+    let create_with_key = async |cluster: &Cluster, index, key: &str| {
+        let client = cluster.get_node_client(index);
+        client
+            .post(path::SERVICES)
+            .json(&build_spec("once"))
+            .idempotency_key(key)
+            .send::<Service>()
+            .await
+    };
+    let first = create_with_key(&cluster, 0, "key").await.unwrap();
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    cluster.nodes.iter_mut().for_each(NodeProcess::start);
+    assert_eq!(create_with_key(&cluster, 1, "key").await.unwrap(), first);
+    assert_eq!(get_error_code(create_with_key(&cluster, 2, "other").await), ErrorCode::Conflict);
+
+    let audit: Vec<AuditEntry> = cluster.operator.get(path::AUDIT).send().await.unwrap();
+    let actors: Vec<_> = audit
+        .iter()
+        .filter(|entry| entry.action == "create service once")
+        .map(|entry| &entry.actor)
+        .collect();
+    assert_eq!(actors, ["splice://operator/alice"]);
+}
+
+#[tokio::test]
+async fn malformed_request_gets_an_error_that_names_the_fault() {
+    let cluster = Cluster::start(1).await;
+    let client = &cluster.operator;
+    for (request, expected) in [
+        (client.post(path::SERVICES).bytes("{"), "line 1 column 1"),
+        (client.post(path::SERVICES).json(&json!({ "typo": 1 })), "unknown field `typo`"),
+        (client.post(path::SERVICES).json(&json!({ "name": "a/b" })), "a/b"),
+        (client.post(path::SERVICES).bytes(vec![b' '; (8 << 20) + 1]), "limit 8388608 bytes"),
+        (client.post(path::SERVICES).idempotency_key("k".repeat(129)), "1 to 128"),
+        (client.post(path::JOIN).bytes(vec![b' '; (64 << 10) + 1]), "limit 65536 bytes"),
+        (client.post(path::RESTORE).bytes("text"), "invalid backup"),
+        (client.get("/v1/moves/first"), "\"first\" is not an unsigned integer"),
+        (client.get("/v1/moves?limit=-1"), "limit"),
+        (client.get("/v1/services/%ff"), "UTF-8"),
+        (client.get("/v2/status"), "no call GET /v2/status"),
+        (client.put(path::STATUS), "no call PUT /v1/status"),
+    ] {
+        let message = request.send_for_bytes().await.unwrap_err().to_string();
+        assert!(message.contains(expected), "expected {expected:?} in {message:?}");
+    }
+}
+
+#[tokio::test]
+async fn restore_recreates_a_service_at_a_higher_version() {
+    let cluster = Cluster::start(3).await;
+    let client = &cluster.operator;
+    let service = create_service(client, "saved").await.unwrap();
+    let backup = client.get(path::BACKUP).send_for_bytes().await.unwrap();
+    let delete_at = async |version: u64| {
+        client
+            .delete("/v1/services/saved")
+            .query(&[("expected_version", version)])
+            .send::<Committed>()
+            .await
+    };
+    assert_eq!(get_error_code(delete_at(service.version.0 + 1).await), ErrorCode::VersionMismatch);
+    let deleted = delete_at(service.version.0).await.unwrap();
+    let restored: Committed = client.post(path::RESTORE).bytes(backup).send().await.unwrap();
+    assert!(restored.version > deleted.version);
+    assert_eq!(list_service_names(client).await, ["saved"]);
+}
+
+#[test]
+fn every_reference_in_the_openapi_document_resolves() {
+    let document = serde_json::to_value(splice_control::build_openapi_document()).unwrap();
+    let text = document.to_string();
+    let references: Vec<_> =
+        text.split('"').filter_map(|string| string.strip_prefix('#')).collect();
+    assert!(references.contains(&"/components/schemas/ErrorCode"));
+    for pointer in references {
+        assert!(document.pointer(pointer).is_some(), "{pointer} is missing");
+    }
+}

@@ -1,0 +1,200 @@
+//! Restarts, lost and old disks, member changes and overrides.
+
+use std::time::Duration;
+
+use rustix::process::{Resource, Rlimit, Signal, prlimit};
+use splice_api::{AddMemberRequest, Member, path};
+use splice_client::Error;
+use splice_control::{Recovery, recover_node};
+
+use crate::fixture::{Cluster, NodeProcess, create_service, list_service_names, wait_until};
+
+/// Longer than an election.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(3);
+
+async fn assert_unavailable(cluster: &Cluster) {
+    let result =
+        cluster.operator.get(path::SERVICES).timeout(REFUSAL_PERIOD).send_for_bytes().await;
+    assert!(matches!(result, Err(Error::Timeout { .. })), "the cluster answered {result:?}");
+}
+
+async fn assert_services_everywhere(cluster: &Cluster, expected: &[&str]) {
+    for index in 0..cluster.nodes.len() {
+        assert_eq!(list_service_names(&cluster.get_node_client(index)).await, expected);
+    }
+}
+
+async fn wait_for_replacement(cluster: &Cluster, old: &Member) {
+    wait_until("the new member id", async || {
+        let members = cluster.list_members().await;
+        members.len() == cluster.nodes.len()
+            && members.iter().all(|member| member.is_voter && member.member_id != old.member_id)
+    })
+    .await;
+}
+
+/// Returns a stopped cluster in which only nodes 0 and 1 have the service `acknowledged`. Node 1
+/// has a saved disk without it.
+async fn write_without_last_node() -> (Cluster, Vec<Member>) {
+    let mut cluster = Cluster::start(3).await;
+    cluster.nodes[1].kill();
+    cluster.nodes[1].save_disk();
+    cluster.nodes[1].start();
+    cluster.nodes[2].kill();
+    create_service(&cluster.operator, "acknowledged").await.unwrap();
+    let members = cluster.list_members().await;
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+    (cluster, members)
+}
+
+/// Checks that node 1, after `damage`, forms no quorum with the node that lacks the write.
+async fn check_damaged_node(damage: impl Fn(&mut NodeProcess)) -> (Cluster, Member) {
+    let (mut cluster, members) = write_without_last_node().await;
+    damage(&mut cluster.nodes[1]);
+    cluster.nodes[1..].iter_mut().for_each(NodeProcess::start);
+    assert_unavailable(&cluster).await;
+    cluster.nodes[0].start();
+    assert_services_everywhere(&cluster, &["acknowledged"]).await;
+    (cluster, members[1].clone())
+}
+
+#[tokio::test]
+async fn empty_or_old_disk_never_outvotes_an_acknowledged_write() {
+    let check_rejoin = async |damage: fn(&mut NodeProcess)| {
+        let (cluster, old_member) = check_damaged_node(damage).await;
+        wait_for_replacement(&cluster, &old_member).await;
+    };
+    tokio::join!(
+        check_rejoin(|node| node.erase_disk()),
+        check_rejoin(|node| node.restore_disk()),
+        check_damaged_node(|node| {
+            node.kill_and_remove_mark();
+            node.restore_disk();
+        }),
+    );
+}
+
+/// Also proves that the scenario above loses the write when the check is skipped.
+#[tokio::test]
+async fn trust_disk_override_starts_even_an_old_disk() {
+    let (mut cluster, _) = write_without_last_node().await;
+    cluster.nodes[1].restore_disk();
+    recover_node(&cluster.nodes[1].config, Recovery::TrustDisk).unwrap();
+    cluster.nodes[1..].iter_mut().for_each(NodeProcess::start);
+    assert!(list_service_names(&cluster.operator).await.is_empty());
+}
+
+#[tokio::test]
+async fn process_restart_needs_only_a_majority() {
+    let (mut cluster, members) = write_without_last_node().await;
+    cluster.nodes[1..].iter_mut().for_each(NodeProcess::start);
+    assert_eq!(list_service_names(&cluster.operator).await, ["acknowledged"]);
+    assert_eq!(cluster.list_members().await[1].member_id, members[1].member_id);
+}
+
+#[tokio::test]
+async fn reboot_of_every_node_with_one_old_disk_keeps_the_write() {
+    let (mut cluster, _) = write_without_last_node().await;
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill_and_remove_mark);
+    cluster.nodes[1].restore_disk();
+    // The two nodes without the write campaign first.
+    cluster.nodes[0].config.election_timeout_ms = 3000;
+    cluster.nodes.iter_mut().for_each(NodeProcess::start);
+    assert_services_everywhere(&cluster, &["acknowledged"]).await;
+}
+
+#[tokio::test]
+async fn rebooted_node_rejoins_through_a_quorum_while_a_peer_is_down() {
+    let mut cluster = Cluster::start(5).await;
+    let members = cluster.list_members().await;
+    cluster.nodes[0].kill();
+    cluster.nodes[1].kill_and_remove_mark();
+    cluster.nodes[1].start();
+    wait_for_replacement(&cluster, &members[1]).await;
+}
+
+#[tokio::test]
+async fn operator_adds_and_removes_members() {
+    let mut cluster = Cluster::start(1).await;
+    let remove_member = async |cluster: &Cluster, name| {
+        cluster
+            .operator
+            .delete(path::fill_parameter(path::MEMBER, name))
+            .send::<Vec<Member>>()
+            .await
+    };
+    create_service(&cluster.operator, "kept").await.unwrap();
+    let error = remove_member(&cluster, "control-0").await.unwrap_err();
+    assert!(error.to_string().contains("leaves no quorum"), "{error}");
+
+    cluster.create_node().await.start();
+    let node = &cluster.nodes[1];
+    wait_until("the refusal", async || node.read_log().contains("an operator must add it")).await;
+    let request = AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
+    let members: Vec<Member> =
+        cluster.operator.post(path::MEMBERS).json(&request).send().await.unwrap();
+    assert_eq!(members.iter().filter(|member| member.is_voter).count(), 2);
+
+    assert_eq!(remove_member(&cluster, "control-0").await.unwrap().len(), 1);
+    cluster.nodes[0].kill();
+    assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
+}
+
+#[tokio::test]
+async fn forced_new_cluster_reuses_no_version() {
+    let mut cluster = Cluster::start(3).await;
+    create_service(&cluster.operator, "kept").await.unwrap();
+    assert_services_everywhere(&cluster, &["kept"]).await;
+    cluster.nodes[0].kill();
+    let lost = create_service(&cluster.operator, "lost").await.unwrap();
+    let backup = tempfile::NamedTempFile::new().unwrap();
+    std::fs::write(&backup, cluster.operator.get(path::BACKUP).send_for_bytes().await.unwrap())
+        .unwrap();
+    cluster.nodes.iter_mut().for_each(NodeProcess::kill);
+
+    recover_node(&cluster.nodes[0].config, Recovery::ForceNewCluster { backup_file: None })
+        .unwrap();
+    cluster.nodes[0].start();
+    assert_eq!(list_service_names(&cluster.operator).await, ["kept"]);
+    let next = create_service(&cluster.operator, "next").await.unwrap();
+    assert!(next.version > lost.version);
+
+    cluster.nodes[0].kill();
+    cluster.nodes[0].erase_disk();
+    let backup_file = Some(backup.path().to_owned());
+    recover_node(&cluster.nodes[0].config, Recovery::ForceNewCluster { backup_file }).unwrap();
+    cluster.nodes[0].start();
+    assert_eq!(list_service_names(&cluster.operator).await, ["kept", "lost"]);
+    assert!(create_service(&cluster.operator, "last").await.unwrap().version > next.version);
+}
+
+#[tokio::test]
+async fn full_disk_stops_the_node_without_a_false_acknowledgement() {
+    let mut cluster = Cluster::start(1).await;
+    create_service(&cluster.operator, "before").await.unwrap();
+    let limit = Rlimit { current: Some(4096), maximum: Some(4096) };
+    prlimit(Some(cluster.nodes[0].get_pid()), Resource::Fsize, limit).unwrap();
+    assert!(create_service(&cluster.operator.with_timeout(REFUSAL_PERIOD), "after").await.is_err());
+    let child = cluster.nodes[0].child.as_mut().unwrap();
+    wait_until("the exit", async || {
+        child.try_wait().unwrap().is_some_and(|status| status.code() == Some(1))
+    })
+    .await;
+    assert!(cluster.nodes[0].read_log().contains("File too large"));
+    cluster.nodes[0].kill();
+    cluster.nodes[0].start();
+    assert_eq!(list_service_names(&cluster.operator).await, ["before"]);
+}
+
+#[tokio::test]
+async fn sigterm_transfers_leadership_and_exits_cleanly() {
+    let mut cluster = Cluster::start(3).await;
+    let leader = cluster.find_leader().await;
+    cluster.nodes[leader].send_signal(Signal::TERM);
+    let child = cluster.nodes[leader].child.as_mut().unwrap();
+    wait_until("the exit", async || {
+        child.try_wait().unwrap().is_some_and(|status| status.success())
+    })
+    .await;
+    assert_ne!(cluster.find_leader().await, leader);
+}
