@@ -21,6 +21,8 @@ struct Arguments {
 
 #[derive(Subcommand)]
 enum Command {
+    /// Move live services on a local cluster, and verify every byte.
+    Demo(splice_bench::command::DemoArguments),
     /// Run a local cluster on loopback addresses until SIGINT or SIGTERM.
     Dev(splice_lab::command::DevArguments),
     /// Create a cluster's certificate authority and one directory per node.
@@ -56,6 +58,8 @@ enum Command {
 
 #[derive(Subcommand)]
 enum BenchCommand {
+    #[command(flatten)]
+    Workload(splice_bench::command::WorkloadCommand),
     /// Measure the gateway beside HAProxy and nginx.
     Peers(splice_peers::command::PeersArguments),
 }
@@ -77,6 +81,7 @@ fn build_parser() -> clap::Command {
 
 fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> {
     match command {
+        Command::Demo(arguments) => splice_bench::command::run_demo(arguments),
         Command::Dev(arguments) => splice_lab::command::run_dev(arguments),
         Command::Init(arguments) => splice_lab::command::run_init(arguments),
         Command::Lab(command) => splice_lab::command::run_lab(command),
@@ -91,6 +96,9 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         }
         Command::Operator(command) => run_operator_command(&options, command),
         Command::Sidecar(arguments) => splice_sidecar::command::run_sidecar(arguments),
+        Command::Bench(BenchCommand::Workload(command)) => {
+            splice_bench::command::run_bench(command)
+        }
         Command::Bench(BenchCommand::Peers(arguments)) => {
             splice_peers::command::run_peers(arguments)
         }

@@ -38,7 +38,7 @@ pub fn create_directory(directory: &Path) -> Result<PathBuf> {
         .with_context(|| format!("cannot create directory {}", directory.display()))
 }
 
-/// Copies the tree at `source` to `destination`, with its permissions.
+/// Copies the tree at `source` to `destination` durably, with its permissions.
 pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
     create_directory(destination)?;
     let entries =
@@ -50,6 +50,7 @@ pub fn copy_directory(source: &Path, destination: &Path) -> Result<()> {
             copy_directory(&entry.path(), &target)?;
         } else {
             fs::copy(entry.path(), &target)
+                .and_then(|_| fs::File::open(&target)?.sync_all())
                 .with_context(|| format!("cannot write {}", target.display()))?;
         }
     }

@@ -1,0 +1,64 @@
+//! Applies a fault to the targets that run on this machine, and undoes it.
+
+use anyhow::Result;
+use splice_lab::process::{Signal, send_signal};
+use splice_load::workload::{Fault, FaultKind::*};
+
+use super::{Targets, network::NetworkFault};
+use crate::machine::Machine;
+
+/// What a fault has done on one machine.
+pub struct Injection<'a> {
+    machine: &'a Machine,
+    killed_nodes: Vec<String>,
+    paused_pids: Vec<u32>,
+    network_faults: Vec<NetworkFault<'a>>,
+}
+
+impl<'a> Injection<'a> {
+    pub async fn apply(
+        machine: &'a Machine,
+        fault_index: usize,
+        fault: &Fault,
+        targets: &Targets,
+    ) -> Result<Self> {
+        let (mut killed_nodes, mut paused_pids, mut network_faults) = (vec![], vec![], vec![]);
+        let nodes = targets.nodes.iter();
+        let instances = targets.instances.iter();
+        let instance_pids =
+            instances.filter(|(host, pid)| machine.has_instance(host, *pid)).map(|(_, pid)| *pid);
+        match fault.kind {
+            GatewayCrash | ControlCrash => {
+                killed_nodes.extend(nodes.filter(|name| machine.kill_node(name)).cloned());
+            }
+            SourceCrash | DestinationCrash => {
+                instance_pids.for_each(|pid| _ = send_signal(pid, Signal::KILL));
+            }
+            GatewayPause => paused_pids.extend(nodes.filter_map(|name| machine.find_pid(name))),
+            SourcePause => paused_pids.extend(instance_pids),
+            MapDelay | ControlPartition | BackendCut | LinkNoise => {
+                for network in nodes.filter_map(|name| machine.find_network(name)) {
+                    network_faults.push(network.inject_fault(fault_index, fault).await?);
+                }
+            }
+            // The coordinator has the clients and test services do these.
+            ServiceReadStop | Rebind => {}
+        }
+        paused_pids.retain(|pid| send_signal(*pid, Signal::STOP));
+        Ok(Self { machine, killed_nodes, paused_pids, network_faults })
+    }
+
+    pub async fn undo(self) -> Result<()> {
+        // A takeover may have killed a paused instance, and its process id may be in use again.
+        for pid in self.paused_pids.into_iter().filter(|pid| self.machine.has_process(*pid)) {
+            send_signal(pid, Signal::CONT);
+        }
+        for network_fault in self.network_faults {
+            network_fault.remove().await?;
+        }
+        for name in &self.killed_nodes {
+            self.machine.restart_node(name).await?;
+        }
+        Ok(())
+    }
+}

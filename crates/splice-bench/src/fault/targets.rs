@@ -1,0 +1,110 @@
+//! Chooses what a fault hits. Every machine of a run makes the same choice.
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splice_api::{Instance, Status, path};
+use splice_lab::topology::Role;
+use splice_load::{
+    InstanceProcess,
+    workload::{FaultKind, HandoverPhase},
+};
+
+use crate::{
+    scenario::Scenario,
+    schedule::{DrawPurpose, shuffle_indices},
+};
+
+/// What one occurrence of a fault hits.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct Targets {
+    /// For `control_crash`, all gateways if the quorum is lost, and otherwise none.
+    pub gateways: Vec<usize>,
+    pub services: Vec<usize>,
+    /// The names of the gateways or control nodes to act on.
+    pub nodes: Vec<String>,
+    /// The host and process id of each instance to act on.
+    pub instances: Vec<(String, u32)>,
+}
+
+/// Returns whether a fault of `kind` acts on instance processes.
+pub fn is_instance_fault(kind: FaultKind) -> bool {
+    matches!(kind, FaultKind::SourceCrash | FaultKind::SourcePause | FaultKind::DestinationCrash)
+}
+
+/// Draws the targets of the fault at `fault_index`. `stopped_nodes` are crashed control nodes.
+pub async fn draw_targets(
+    scenario: &Scenario,
+    fault_index: usize,
+    stopped_nodes: &[String],
+) -> Result<Targets> {
+    let (size, mut targets) = (scenario.size(), Targets::default());
+    let fault = &size.faults[fault_index];
+    let default_count = if fault.kind == FaultKind::ServiceReadStop { usize::MAX } else { 1 };
+    let count = fault.count.unwrap_or(default_count);
+    let shuffle = |length| {
+        shuffle_indices(length, scenario.spec.seed, DrawPurpose::Fault(fault_index)).into_iter()
+    };
+    let services =
+        shuffle(size.services).filter(|index| is_eligible(scenario, fault_index, *index));
+    match fault.kind {
+        FaultKind::Rebind => targets.services = services.collect(),
+        FaultKind::ServiceReadStop => targets.services = services.take(count).collect(),
+        FaultKind::ControlCrash => {
+            let status: Status = scenario.client.get(path::STATUS).send_until_served().await?;
+            let names = scenario.list_node_names(Role::Control);
+            targets.nodes = shuffle(names.len()).map(|index| names[index].clone()).collect();
+            targets.nodes.retain(|name| !stopped_nodes.contains(name));
+            targets.nodes.sort_by_key(|name| *name != status.leader);
+            if targets.nodes.len().saturating_sub(count) <= names.len() / 2 {
+                targets.gateways = (0..size.gateways).collect();
+            }
+            targets.nodes.truncate(count);
+        }
+        kind if is_instance_fault(kind) => {
+            targets.services = services.take(count).collect();
+            for index in &targets.services {
+                let holder = scenario.read_service(*index).await?.holder;
+                targets.instances.extend(holder.and_then(locate_instance));
+            }
+        }
+        _ => {
+            let names = scenario.list_node_names(Role::Gateway);
+            targets.gateways = shuffle(names.len()).take(count).collect();
+            targets.nodes = targets.gateways.iter().map(|index| names[*index].clone()).collect();
+        }
+    }
+    Ok(targets)
+}
+
+/// Returns the source or destination of the handover in which `instance` has begun `phase`.
+pub async fn find_handover_targets(
+    scenario: &Scenario,
+    kind: FaultKind,
+    phase: HandoverPhase,
+    instance: &InstanceProcess,
+) -> Result<Targets> {
+    let service = instance.service;
+    let process = match (kind == FaultKind::DestinationCrash, phase) {
+        (true, HandoverPhase::Import) | (false, HandoverPhase::Export) => {
+            Some((instance.host.clone(), instance.pid))
+        }
+        (true, HandoverPhase::Export) => {
+            scenario.read_service(service).await?.target.and_then(locate_instance)
+        }
+        (false, HandoverPhase::Import) => {
+            scenario.read_service(service).await?.holder.and_then(locate_instance)
+        }
+    };
+    let instances = process.into_iter().collect();
+    Ok(Targets { services: vec![service], instances, ..Targets::default() })
+}
+
+/// Returns whether the `group` of the fault at `fault_index`, if it has one, contains `service`.
+pub fn is_eligible(scenario: &Scenario, fault_index: usize, service: usize) -> bool {
+    let group = &scenario.size().faults[fault_index].group;
+    group.as_ref().is_none_or(|name| scenario.is_in_group(service, name))
+}
+
+fn locate_instance(instance: Instance) -> Option<(String, u32)> {
+    Some((instance.host, instance.pid?))
+}

@@ -1,0 +1,117 @@
+//! One run with every process on this machine.
+
+use std::{
+    net::{Ipv4Addr, SocketAddr},
+    path::Path,
+};
+
+use anyhow::Result;
+use splice_lab::{
+    cleanup::ClusterGuard,
+    init::{Purpose, initialize_cluster},
+    loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
+    namespace::{self, LabNetwork, OPERATOR_INTERNET_IP, OPERATOR_PRIVATE_IP},
+    setting::Setting,
+    topology::Topology,
+};
+use splice_load::{
+    Coordinator, Workload,
+    workload::{Size, SizeName},
+};
+
+use crate::{
+    driver::{Driver, RunKind},
+    fault::{FaultRunner, Participant},
+    machine::Machine,
+    report::RunReport,
+    scenario::{Scenario, configure_nodes, get_address_count, get_node_counts},
+};
+
+const LAB_CLIENT_GROUP_COUNT: usize = 8;
+
+/// What the runs of one benchmark have in common.
+pub struct LocalBenchmark {
+    pub workload: Workload,
+    pub size_name: SizeName,
+    pub settings: Vec<Setting>,
+    pub client_process_count: Option<usize>,
+    pub uses_lab: bool,
+}
+
+enum Network {
+    Loopback(LoopbackBlock),
+    Lab(LabNetwork),
+}
+
+impl LocalBenchmark {
+    /// Starts a cluster in `directory`, runs the workload once, and stops the cluster.
+    pub async fn run_once(&self, directory: &Path, seed: u64, kind: RunKind) -> Result<RunReport> {
+        let guard = ClusterGuard::acquire(directory)?;
+        let size = self.workload.get_size(self.size_name)?;
+        let (network, mut topology) = self.create_network(guard.directory(), size)?;
+        configure_nodes(&mut topology, size, &self.settings)?;
+        initialize_cluster(directory, &topology, Purpose::Test)?;
+        let mut scenario =
+            Scenario::new(&self.workload, self.size_name, seed, &topology, directory)?;
+        if let Some(count) = self.client_process_count {
+            scenario.spec.client_process_count = count;
+        }
+
+        let Size { control_nodes, gateways, hosts, .. } = size;
+        eprintln!("Starting {control_nodes} control nodes, {gateways} gateways and {hosts} hosts");
+        let mut machine = Machine::start(&scenario, guard, &topology.nodes)?;
+        machine.wait_until_ready().await?;
+        let (coordinator, address) = network.start_clients(&scenario, &mut machine)?;
+        let driver = tokio::select! {
+            driver = Driver::prepare(&scenario, coordinator, address) => driver?,
+            error = machine.wait_for_failure() => return Err(error),
+        };
+
+        let clock = driver.start_traffic();
+        let participant = match kind {
+            RunKind::Full => Participant::Local(&driver.coordinator, &machine),
+            RunKind::NoMoves { .. } => Participant::Inactive,
+        };
+        let faults = FaultRunner::new(&scenario, clock, participant);
+        let driver_result = driver.run_to_end(clock, kind, &faults).await?;
+        Ok(RunReport::new(driver_result, vec![machine.collect_result(clock)]))
+    }
+
+    fn create_network(&self, directory: &Path, size: &Size) -> Result<(Network, Topology)> {
+        let counts = get_node_counts(size);
+        let pool_size = get_address_count(size).unwrap_or(DEFAULT_POOL_SIZE);
+        if !self.uses_lab {
+            let block = LoopbackBlock::reserve_any()?;
+            let topology = block.create_topology(counts, pool_size)?;
+            return Ok((Network::Loopback(block), topology));
+        }
+        let topology = namespace::create_topology(directory, counts, pool_size)?;
+        let lab = namespace::create_network(directory, &topology, LAB_CLIENT_GROUP_COUNT)?;
+        namespace::enter_namespace(&lab.operator_namespace)?;
+        Ok((Network::Lab(lab), topology))
+    }
+}
+
+impl Network {
+    /// Starts the coordinator and the client processes. Returns the address for instances to dial.
+    fn start_clients(
+        &self,
+        scenario: &Scenario,
+        machine: &mut Machine,
+    ) -> Result<(Coordinator, SocketAddr)> {
+        let ([bind_ip, instance_side_ip, client_side_ip], namespaces) = match self {
+            Self::Loopback(block) => ([block.auxiliary_ip(); 3], [].as_slice()),
+            Self::Lab(lab) => (
+                [Ipv4Addr::UNSPECIFIED, OPERATOR_PRIVATE_IP, OPERATOR_INTERNET_IP],
+                lab.client_namespaces.as_slice(),
+            ),
+        };
+        let coordinator = Coordinator::bind((bind_ip, 0).into(), scenario.spec.clone())?;
+        let port = coordinator.local_address().port();
+        let mut namespaces = namespaces.iter().map(String::as_str).cycle();
+        for _ in 0..scenario.spec.client_process_count {
+            machine.start_client((client_side_ip, port).into(), namespaces.next())?;
+        }
+        Ok((coordinator, (instance_side_ip, port).into()))
+    }
+}

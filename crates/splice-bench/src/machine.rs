@@ -1,0 +1,183 @@
+//! The nodes, client processes, relays and resource measurement of one machine.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashMap},
+    net::SocketAddr,
+    path::PathBuf,
+    process::Child,
+    time::Duration,
+};
+
+use anyhow::{Result, anyhow};
+use serde::{Deserialize, Serialize};
+use splice_lab::{
+    cleanup::ClusterGuard,
+    local_cluster::LocalCluster,
+    namespace::wrap_command,
+    process::{get_binary_path, is_member, read_log_tail, spawn_member},
+    topology::{NodeSpec, Role},
+};
+use tokio::task::JoinHandle;
+
+use crate::{
+    driver::RESULT_FORMAT_VERSION,
+    fault::GatewayNetwork,
+    resources::{NodeUsage, ResourceMonitor},
+    scenario::Scenario,
+    schedule::RunClock,
+};
+
+const REAP_INTERVAL: Duration = Duration::from_millis(200);
+
+/// All that one machine measured in one run.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct MachineResult {
+    pub format_version: u32,
+    pub usage_by_node: BTreeMap<String, NodeUsage>,
+    /// Processes that exited without a fault having killed them, each with the end of its log.
+    pub process_failures: Vec<String>,
+}
+
+/// Running processes. Dropping it stops them.
+pub struct Machine {
+    cluster: RefCell<LocalCluster>,
+    roles: Vec<Role>,
+    networks_by_gateway: HashMap<String, GatewayNetwork>,
+    /// Each running client process, with its log file.
+    clients: RefCell<Vec<(Child, PathBuf)>>,
+    /// Each ends when a killed node has exited, and so has released its sockets.
+    exits_by_node: RefCell<HashMap<String, JoinHandle<()>>>,
+    process_failures: RefCell<Vec<String>>,
+    monitor: ResourceMonitor,
+}
+
+impl Machine {
+    /// Starts `nodes`, whose directories exist under the guard's directory.
+    pub fn start(scenario: &Scenario, guard: ClusterGuard, nodes: &[NodeSpec]) -> Result<Self> {
+        let create_network = |gateway: &NodeSpec| {
+            Ok((
+                gateway.name.clone(),
+                GatewayNetwork::create(scenario, guard.directory(), gateway)?,
+            ))
+        };
+        let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
+        let networks_by_gateway = gateways.map(create_network).collect::<Result<_>>()?;
+        let cluster = LocalCluster::start(guard, nodes)?;
+        Ok(Self {
+            monitor: ResourceMonitor::start(cluster.list_running_nodes())?,
+            cluster: cluster.into(),
+            roles: nodes.iter().map(|node| node.role).collect(),
+            networks_by_gateway,
+            clients: RefCell::default(),
+            exits_by_node: RefCell::default(),
+            process_failures: RefCell::default(),
+        })
+    }
+
+    pub async fn wait_until_ready(&mut self) -> Result<()> {
+        self.cluster.get_mut().wait_until_ready().await
+    }
+
+    /// Starts one client process.
+    pub fn start_client(&mut self, coordinator: SocketAddr, namespace: Option<&str>) -> Result<()> {
+        let (directory, clients) = (self.cluster.get_mut().directory(), self.clients.get_mut());
+        let command = vec![
+            get_binary_path()?,
+            "bench".to_owned(),
+            "client".to_owned(),
+            format!("--coordinator={coordinator}"),
+        ];
+        let log_file = directory.join(format!("client-{}.log", clients.len() + 1));
+        let child = spawn_member(directory, &wrap_command(namespace, command), &log_file)?;
+        clients.push((child, log_file));
+        Ok(())
+    }
+
+    pub fn has_role(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+
+    pub fn has_process(&self, pid: u32) -> bool {
+        is_member(self.cluster.borrow().directory(), pid)
+    }
+
+    /// Returns whether `pid` is an instance of `host`, and that host is on this machine.
+    pub fn has_instance(&self, host: &str, pid: u32) -> bool {
+        self.find_pid(host).is_some() && self.has_process(pid)
+    }
+
+    /// Returns the process id of the node `name`, if it is running on this machine.
+    pub fn find_pid(&self, name: &str) -> Option<u32> {
+        let nodes = self.cluster.borrow().list_running_nodes();
+        nodes.iter().find(|node| node.name == name).map(|node| node.pid)
+    }
+
+    pub fn find_network(&self, gateway_name: &str) -> Option<&GatewayNetwork> {
+        self.networks_by_gateway.get(gateway_name)
+    }
+
+    /// Kills the node `name`. Returns whether it was running on this machine.
+    pub fn kill_node(&self, name: &str) -> bool {
+        let mut cluster = self.cluster.borrow_mut();
+        let Some(mut child) = cluster.kill_node(name) else { return false };
+        let exit = tokio::task::spawn_blocking(move || _ = child.wait());
+        self.exits_by_node.borrow_mut().insert(name.to_owned(), exit);
+        self.monitor.set_nodes(cluster.list_running_nodes());
+        true
+    }
+
+    /// Starts a node that [`Self::kill_node`] killed.
+    pub async fn restart_node(&self, name: &str) -> Result<()> {
+        let Some(exit) = self.exits_by_node.borrow_mut().remove(name) else { return Ok(()) };
+        exit.await?;
+        let mut cluster = self.cluster.borrow_mut();
+        cluster.start_node(name)?;
+        self.monitor.set_nodes(cluster.list_running_nodes());
+        Ok(())
+    }
+
+    /// Waits until a process exits unexpectedly, and describes it.
+    pub async fn wait_for_failure(&self) -> anyhow::Error {
+        loop {
+            if let Some(failure) = self.list_process_failures().pop() {
+                return anyhow!(failure);
+            }
+            tokio::time::sleep(REAP_INTERVAL).await;
+        }
+    }
+
+    pub fn collect_result(&self, clock: RunClock) -> MachineResult {
+        MachineResult {
+            format_version: RESULT_FORMAT_VERSION,
+            usage_by_node: self.monitor.get_usage(clock),
+            process_failures: self.list_process_failures(),
+        }
+    }
+
+    fn list_process_failures(&self) -> Vec<String> {
+        let mut failures = self.process_failures.borrow_mut();
+        let mut add_failure = |name: &str, status, log_file: &PathBuf| {
+            failures.push(format!("{name} exited ({status}):\n{}", read_log_tail(log_file)));
+        };
+        for (node, status) in self.cluster.borrow_mut().reap_exited_nodes() {
+            add_failure(&node.name, status, &node.log_file);
+        }
+        self.clients.borrow_mut().retain_mut(|(child, log_file)| {
+            let status = child.try_wait().ok().flatten();
+            if let Some(status) = status.filter(|status| !status.success()) {
+                add_failure("a client process", status, log_file);
+            }
+            status.is_none()
+        });
+        failures.clone()
+    }
+}
+
+impl Drop for Machine {
+    fn drop(&mut self) {
+        for (child, _) in self.clients.get_mut() {
+            let _ = child.kill().and_then(|()| child.wait());
+        }
+    }
+}

@@ -1,0 +1,181 @@
+//! Measures the nodes' memory, descriptors and CPU time from outside their processes.
+
+mod sampler;
+mod sockets;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Mutex, MutexGuard, Weak},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use serde::{Deserialize, Serialize};
+use splice_lab::{manifest::Node, topology::Role};
+use tokio::time::Instant;
+
+use self::sampler::{Measurement, Sampler};
+use crate::schedule::RunClock;
+
+const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A longer series is thinned to half. Peaks cover every sample.
+const MAX_SERIES_LENGTH: usize = 120;
+
+/// One node at one time.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Sample {
+    pub at_s: i64,
+    pub resident_bytes: u64,
+    /// Kernel memory of a gateway's sockets.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub socket_bytes: u64,
+    pub descriptor_count: u64,
+    pub cpu_ms: u64,
+    #[serde(skip_serializing_if = "is_zero")]
+    pub raft_log_entries: u64,
+    /// The size of a control node's data directory.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub disk_bytes: u64,
+    /// The sum over an agent's instances.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub instance_resident_bytes: u64,
+    /// The sum over an agent's instances.
+    #[serde(skip_serializing_if = "is_zero")]
+    pub instance_descriptor_count: u64,
+}
+
+/// One node over a run.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeUsage {
+    pub role: Role,
+    pub peaks: Peaks,
+    pub series: Vec<Sample>,
+    sample_count: usize,
+}
+
+/// The highest values of a run, and the limits that apply to them.
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+pub struct Peaks {
+    /// Resident and socket memory.
+    pub memory_bytes: u64,
+    pub descriptor_count: u64,
+    pub descriptor_limit: u64,
+    /// A gateway's buffered payload, from its metrics.
+    pub budget_bytes: u64,
+    /// 0 if the metrics were never read.
+    pub budget_limit_bytes: u64,
+}
+
+/// Samples nodes on its own thread until it is dropped.
+pub struct ResourceMonitor {
+    state: Arc<Mutex<MonitorState>>,
+    origin: Instant,
+}
+
+struct MonitorState {
+    nodes: Vec<Node>,
+    /// Its `at_s` values count from the monitor's origin.
+    usage_by_node: BTreeMap<String, NodeUsage>,
+}
+
+impl ResourceMonitor {
+    pub fn start(nodes: Vec<Node>) -> Result<Self> {
+        let sampler = Sampler::new(&nodes)?;
+        let state = Arc::new(Mutex::new(MonitorState { nodes, usage_by_node: BTreeMap::new() }));
+        let (weak_state, origin) = (Arc::downgrade(&state), Instant::now());
+        thread::Builder::new()
+            .name("resource-monitor".to_owned())
+            .spawn(move || run_sampler(sampler, &weak_state, origin))?;
+        Ok(Self { state, origin })
+    }
+
+    /// Replaces the processes to sample, after a node was killed or restarted.
+    pub fn set_nodes(&self, nodes: Vec<Node>) {
+        lock_state(&self.state).nodes = nodes;
+    }
+
+    /// Returns the usage so far by node name, with times on `clock`.
+    pub fn get_usage(&self, clock: RunClock) -> BTreeMap<String, NodeUsage> {
+        let mut usage_by_node = lock_state(&self.state).usage_by_node.clone();
+        let offset_s = clock.to_seconds(self.origin).round() as i64;
+        for sample in usage_by_node.values_mut().flat_map(|usage| &mut usage.series) {
+            sample.at_s += offset_s;
+        }
+        usage_by_node
+    }
+}
+
+impl NodeUsage {
+    pub fn new(role: Role) -> Self {
+        Self { role, peaks: Peaks::default(), series: Vec::new(), sample_count: 0 }
+    }
+
+    fn add_measurement(&mut self, Measurement { sample, peaks }: Measurement) {
+        self.peaks = self.peaks.merge(peaks);
+        let get_stride = |count: usize| (count / MAX_SERIES_LENGTH + 1).next_power_of_two();
+        let stride = get_stride(self.sample_count);
+        if stride > get_stride(self.sample_count.saturating_sub(1)) {
+            self.series = self.series.iter().copied().step_by(2).collect();
+        }
+        if self.sample_count.is_multiple_of(stride) {
+            self.series.push(sample);
+        }
+        self.sample_count += 1;
+    }
+}
+
+impl Peaks {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            memory_bytes: self.memory_bytes.max(other.memory_bytes),
+            descriptor_count: self.descriptor_count.max(other.descriptor_count),
+            descriptor_limit: self.descriptor_limit.max(other.descriptor_limit),
+            budget_bytes: self.budget_bytes.max(other.budget_bytes),
+            budget_limit_bytes: self.budget_limit_bytes.max(other.budget_limit_bytes),
+        }
+    }
+}
+
+fn run_sampler(mut sampler: Sampler, state: &Weak<Mutex<MonitorState>>, origin: Instant) {
+    while let Some(state) = state.upgrade() {
+        let nodes = lock_state(&state).nodes.clone();
+        let at_s = origin.elapsed().as_secs() as i64;
+        for (node, measurement) in sampler.measure_nodes(&nodes, at_s) {
+            let usage_by_node = &mut lock_state(&state).usage_by_node;
+            let usage = usage_by_node.entry(node.name.clone()).or_insert(NodeUsage::new(node.role));
+            usage.add_measurement(measurement);
+        }
+        drop(state);
+        thread::sleep(SAMPLE_INTERVAL);
+    }
+}
+
+fn lock_state(state: &Mutex<MonitorState>) -> MutexGuard<'_, MonitorState> {
+    state.lock().expect("no holder of the lock panics")
+}
+
+fn is_zero(value: &u64) -> bool {
+    *value == 0
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn long_series_is_thinned_evenly_and_keeps_its_peak() {
+        let mut usage = NodeUsage::new(Role::Gateway);
+        for at_s in 0..1800 {
+            let peaks = Peaks { memory_bytes: u64::from(at_s == 777), ..Peaks::default() };
+            usage.add_measurement(Measurement {
+                sample: Sample { at_s, ..Sample::default() },
+                peaks,
+            });
+        }
+        let times: Vec<i64> = usage.series.iter().map(|sample| sample.at_s).collect();
+        assert_eq!(times, (0..1800).step_by(16).collect::<Vec<_>>());
+        assert_eq!(usage.peaks.memory_bytes, 1);
+    }
+}
