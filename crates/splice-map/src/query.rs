@@ -19,7 +19,7 @@ impl RouteMap {
     /// its epoch and generation may be out of date.
     pub fn get_service(&self, name: &str) -> Result<Service, ApiError> {
         let service = self.find_service(name)?;
-        if service.is_unverified() {
+        if service.recovery.is_unverified {
             let message = format!("the restored holder of service {name} is not yet verified");
             return Err(ApiError::new(ErrorCode::Unavailable, message));
         }
@@ -150,7 +150,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
     let target = active_move
         .and_then(MoveRecord::target)
         .or_else(|| service.get_successor().map(|instance| instance.first_placement));
-    let holder = service.route.holder.filter(|_| !service.is_unverified());
+    let holder = service.route.holder.filter(|_| !service.recovery.is_unverified);
     Service {
         name: service.spec.name.clone(),
         service_id: service.id(),

@@ -4,8 +4,8 @@
 //! route. One that it lacks is added, and keeps its holder only if that holder confirms that it is
 //! still active at the same epoch.
 
-use splice_api::{AddressState, ApiError, ErrorCode, PolicyUpdate, RESTORE_ACTOR};
-use splice_proto::id::{Epoch, Generation, MapVersion};
+use splice_api::{ApiError, ErrorCode, MovePhase, PolicyUpdate, RESTORE_ACTOR};
+use splice_proto::id::{Epoch, Generation, MapVersion, MoveId};
 
 use super::check_range;
 use crate::{
@@ -26,17 +26,11 @@ impl RouteMap {
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
 
-        // Each epoch and generation took a version of its own, so this bounds them too. The time
-        // in microseconds separates two restores of one backup into successive empty clusters.
-        let version = (self.version().0)
-            .max(backup.version.0 + VERSION_INCREMENT)
-            .max(self.cluster.time_ms.saturating_mul(1_000));
-        self.cluster.version = MapVersion(version);
-        self.cluster.last_move_id = self.cluster.last_move_id.max(version);
-
         let policy = backup.policy.policy.take();
-        let is_other_cluster = backup.quic_secret != self.cluster.quic_secret;
+        let is_other_cluster =
+            backup.quic_secret != self.cluster.quic_secret || backup.version >= self.version();
         if is_other_cluster {
+            self.skip_lost_versions(backup.version);
             self.restore_nodes(backup);
         }
         for mut service in services.into_values().filter(|service| !service.is_deleted) {
@@ -50,13 +44,25 @@ impl RouteMap {
         self.record_if_skipped("the reshuffle policy", result.map(drop));
 
         // Watchers may have applied changes that this map never had, so each needs a snapshot.
+        let version = self.version();
         self.update_groups(|group| {
-            group.roster_version = MapVersion(version);
+            group.roster_version = version;
             true
         });
         self.reset_change_logs();
         self.cluster.topics = vec![Topic::All];
         Ok(())
+    }
+
+    /// Raises the version above any that the lost cluster can have reached.
+    fn skip_lost_versions(&mut self, backup_version: MapVersion) {
+        // Each epoch and generation took a version of its own, so this bounds them too. The time
+        // in microseconds separates two restores of one backup into successive empty clusters.
+        let version = (self.version().0)
+            .max(backup_version.0 + VERSION_INCREMENT)
+            .max(self.cluster.time_ms.saturating_mul(1_000));
+        self.cluster.version = MapVersion(version);
+        self.cluster.last_move_id = self.cluster.last_move_id.max(version);
     }
 
     /// Adds the nodes of a backup from another control cluster.
@@ -94,9 +100,14 @@ impl RouteMap {
         service.last_epoch = Epoch(cluster.version.0);
         service.last_generation = Generation(cluster.version.0);
         service.recovery = Recovery { has_unknown_instances: true, ..Recovery::default() };
-        service.route.pending = None;
-        service.moves.clear();
-        if retain_only_holder(&mut service, cluster).is_none() {
+        // A granted move finishes without control, so its target may be the holder by now.
+        service.moves.retain(|record| record.status.phase == MovePhase::Granted);
+        for record in &mut service.moves {
+            cluster.last_move_id += 1;
+            (record.status.move_id, record.status.operation_id) =
+                (MoveId(cluster.last_move_id), None);
+        }
+        if retain_active_instances(&mut service, cluster).is_none() {
             service.instances.clear();
             service.take_over("the restored backup has no usable holder".to_owned(), cluster);
         }
@@ -111,18 +122,22 @@ impl RouteMap {
     }
 }
 
-/// Reserves the holder's address and asks it whether it is active. Returns `None` if the service
-/// has no holder or the address is taken.
-fn retain_only_holder(service: &mut ServiceRecord, cluster: &mut Cluster) -> Option<()> {
-    let placement = service.route.holder?;
-    let mut holder = service.get_holder()?.clone();
-    if service.has_agent() {
-        cluster.get_allocator_mut(&holder.host)?.reserve(placement.private_address).then_some(())?;
-    }
-    holder.addresses.retain(|assigned| {
-        assigned.epoch == placement.epoch && assigned.state == AddressState::Assigned
+/// Keeps the holder and a granted target, reserves their addresses, and asks the holder whether it
+/// is active. Returns `None` if the service has no holder or an address is taken.
+fn retain_active_instances(service: &mut ServiceRecord, cluster: &mut Cluster) -> Option<()> {
+    service.instances.retain(|instance| instance.may_be_active);
+    let holder_id = service.get_holder()?.id();
+    let instances = service.instances.iter().filter(|_| service.has_agent());
+    let addresses = instances.flat_map(|instance| {
+        instance.addresses.iter().map(|assigned| (&instance.host, assigned.address))
     });
-    service.recovery.query = Some(ActivityQuery::new(holder.id(), cluster));
-    service.instances = vec![holder];
+    for (host, address) in addresses.clone() {
+        cluster.get_allocator_mut(host).filter(|allocator| allocator.is_free(address))?;
+    }
+    for (host, address) in addresses {
+        cluster.get_allocator_mut(host)?.reserve(address);
+    }
+    service.recovery.query = Some(ActivityQuery::new(holder_id, cluster));
+    service.recovery.is_unverified = true;
     Some(())
 }

@@ -74,7 +74,7 @@ impl Observation<'_> {
     fn check_recovery(&self, service: &ServiceRecord) -> Option<Decision> {
         let service_id = service.id();
         if let Some(query) = service.recovery.query {
-            let timeout_ms = if service.is_unverified() {
+            let timeout_ms = if service.recovery.is_unverified {
                 self.config.outage_timeout_ms
             } else {
                 self.config.activity_query_timeout_ms

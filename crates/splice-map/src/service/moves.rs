@@ -200,7 +200,7 @@ impl ServiceRecord {
         }
         self.route.holder = Some(grant.target);
         self.holder_epoch = epoch;
-        let record = self.get_move_mut(grant.move_id)?;
+        let record = self.find_move_by_epoch(epoch)?;
         record.status.phase = MovePhase::Retiring;
         record.status.outcome = Some(MoveOutcome::Completed);
         record.status.committed_version = Some(cluster.version);

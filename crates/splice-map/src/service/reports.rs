@@ -61,8 +61,11 @@ impl ServiceRecord {
         };
         match report {
             AgentReport::AddressAdded { instance_id, epoch } if is_adding(epoch) => {
-                self.set_address_state(instance_id, epoch, AddressState::Assigned);
-                self.grant_move(epoch, cluster);
+                // A restore drops a readdress that was not yet granted.
+                let state = self
+                    .grant_move(epoch, cluster)
+                    .map_or(AddressState::Removing, |()| AddressState::Assigned);
+                self.set_address_state(instance_id, epoch, state);
             }
             AgentReport::AddressFailed { epoch, reason, .. } if is_adding(epoch) => {
                 let reason = format!("host {host} could not add the address: {reason}");
@@ -142,10 +145,11 @@ impl ServiceRecord {
     }
 
     fn handle_active(&mut self, instance_id: InstanceId, epoch: Epoch, cluster: &mut Cluster) {
-        if self.route.pending.is_some_and(|grant| grant.target.instance_id == instance_id) {
+        let target = self.route.pending.map(|grant| (grant.target.instance_id, grant.target.epoch));
+        if target == Some((instance_id, epoch)) {
             self.complete_move(epoch, cluster);
-        } else if self.is_unverified() && self.is_holder(instance_id) {
-            self.recovery.query = None;
+        } else if self.recovery.is_unverified && self.is_holder(instance_id) {
+            (self.recovery.query, self.recovery.is_unverified) = (None, false);
             if epoch != self.holder_epoch {
                 let reason = format!("the restored backup lacks the holder's epoch {epoch}");
                 self.take_over(reason, cluster);

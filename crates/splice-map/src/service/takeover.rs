@@ -23,6 +23,8 @@ pub(crate) struct Recovery {
     pub fence_version: Option<MapVersion>,
     /// The record came from a backup, so an instance that it does not list may be active.
     pub has_unknown_instances: bool,
+    /// The route came from a backup, and no instance has confirmed it yet.
+    pub is_unverified: bool,
     pub failure_count: u32,
     pub last_failure: Option<String>,
     /// The host on which the last instance failed to start.
@@ -52,6 +54,7 @@ impl Recovery {
         self.holder_loss = None;
         self.query = None;
         self.has_unknown_instances = false;
+        self.is_unverified = false;
     }
 
     fn record_failure(&mut self, reason: String, now_ms: u64) {
@@ -80,12 +83,14 @@ impl ServiceRecord {
         }
     }
 
-    /// Fences the generation if `query` is the open activity query.
+    /// Continues the takeover if `query` is the open activity query.
     pub fn handle_inactive(&mut self, query: MapVersion, cluster: &mut Cluster) {
-        if self.recovery.query.is_some_and(|open| open.version == query) {
-            let reason = self.recovery.holder_loss.take();
-            let default = || "the holder in the restored backup is no longer active".to_owned();
-            self.take_over(reason.unwrap_or_else(default), cluster);
+        let Some(query) = self.recovery.query.take_if(|open| open.version == query) else { return };
+        if self.is_holder(query.instance_id) {
+            self.recovery.holder_loss =
+                Some("the holder in the restored backup is no longer active".to_owned());
+        } else if let Some(reason) = self.recovery.holder_loss.take() {
+            self.take_over(reason, cluster);
         }
     }
 
@@ -115,6 +120,7 @@ impl ServiceRecord {
         self.route.generation = self.last_generation;
         (self.route.holder, self.route.pending) = (None, None);
         (self.recovery.holder_loss, self.recovery.query) = (None, None);
+        self.recovery.is_unverified = false;
         for instance in &mut self.instances {
             instance.directive = Directive::Stop;
         }
@@ -157,16 +163,12 @@ impl ServiceRecord {
             && (self.is_deleted || !instance.may_be_active)
     }
 
-    /// Returns whether the holder came from a backup and has not yet confirmed that it is active.
-    pub fn is_unverified(&self) -> bool {
-        self.recovery.query.is_some_and(|query| self.is_holder(query.instance_id))
-    }
-
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {
         if let Some(reason) = self.recovery.holder_loss.clone() {
             match self.get_successor().filter(|target| target.may_be_active) {
                 Some(target) => {
                     let query = ActivityQuery::new(target.id(), cluster);
+                    self.recovery.query.take_if(|open| open.instance_id != query.instance_id);
                     self.recovery.query.get_or_insert(query);
                 }
                 None => self.take_over(reason, cluster),

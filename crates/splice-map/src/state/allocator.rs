@@ -60,12 +60,12 @@ impl Allocator {
         preferred.or_else(|| self.find_longest_unused())
     }
 
-    /// Returns `false` if `address` is outside the pool or allocated.
-    pub fn reserve(&mut self, address: SocketAddr) -> bool {
+    /// Allocates `address`, which must be free.
+    pub fn reserve(&mut self, address: SocketAddr) {
         if let Some(sequence) = self.freed_sequences.remove(&address) {
             self.freed.remove(&sequence);
         }
-        self.pool.contains(address) && self.allocated.insert(address)
+        self.allocated.insert(address);
     }
 
     pub fn free(&mut self, address: SocketAddr, service_id: ServiceId) {
@@ -82,7 +82,7 @@ impl Allocator {
         }
     }
 
-    fn is_free(&self, address: SocketAddr) -> bool {
+    pub fn is_free(&self, address: SocketAddr) -> bool {
         self.pool.contains(address) && !self.allocated.contains(&address)
     }
 

@@ -109,7 +109,8 @@ impl Cluster {
     ) -> Option<SocketAddr> {
         let allocator = self.pools.get_mut(&self.hosts.get(host)?.registration.pool)?;
         let address = allocator.select(policy, service_id, previous_address, &mut self.random)?;
-        allocator.reserve(address).then_some(address)
+        allocator.reserve(address);
+        Some(address)
     }
 
     pub fn free_address(&mut self, host: &str, address: SocketAddr, service_id: ServiceId) {

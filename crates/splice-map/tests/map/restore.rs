@@ -71,3 +71,18 @@ fn outdated_backup_needs_the_gateways_to_fence_and_reuses_no_number() {
         assert!(after.generation > before.generation && after.epoch > before.epoch);
     }
 }
+
+#[test]
+fn move_that_finished_without_control_survives_a_restore() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    let backup = fleet.map.encode_snapshot();
+    restore_into_empty_map(&mut fleet, backup);
+    fleet.report_exit(source);
+    fleet.tick_for(5_000);
+    assert!(fleet.get_instance_view(grant.target.instance_id).activity_query.is_some());
+    fleet.report(grant.target.instance_id, InstanceReport::Active { epoch: grant.target.epoch });
+    fleet.run_for(60_000);
+    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
+    assert_eq!(fleet.get_status().moves, []);
+}
