@@ -69,6 +69,14 @@ pub struct Status {
     pub reshuffle_policy: PolicyStatus,
 }
 
+/// Grants a browser read-only access to the dashboard.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct DashboardSession {
+    pub url: String,
+    pub expires_at_ms: u64,
+}
+
 /// A control node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -12,6 +12,8 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const STATUS: &str = "/v1/status";
 /// GET with `AuditQuery`: `Vec<AuditEntry>`, oldest first.
 pub const AUDIT: &str = "/v1/audit";
+/// POST: `DashboardSession`.
+pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 
 /// GET: `Vec<Service>`. POST `ServiceSpec`: `Service`.
 pub const SERVICES: &str = "/v1/services";

@@ -52,6 +52,8 @@ enum Command {
     /// Measure moves, or the cost of the gateway.
     #[command(subcommand)]
     Bench(BenchCommand),
+    /// Print the OpenAPI document of the control API.
+    Openapi,
     /// Print a shell completion script.
     Completions { shell: Shell },
 }
@@ -102,8 +104,14 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         Command::Bench(BenchCommand::Peers(arguments)) => {
             splice_peers::command::run_peers(arguments)
         }
+        Command::Openapi => print_openapi_document(),
         Command::Completions { shell } => print_completions(shell),
     }
+}
+
+fn print_openapi_document() -> anyhow::Result<()> {
+    let document = serde_json::to_string_pretty(&splice_control::build_openapi_document())?;
+    operator::write_stdout((document + "\n").as_bytes())
 }
 
 fn print_completions(shell: Shell) -> anyhow::Result<()> {

@@ -1,4 +1,4 @@
-//! `splice member`, `splice backup`, `splice restore` and `splice audit`.
+//! `splice member`, `splice backup`, `splice restore`, `splice dashboard` and `splice audit`.
 
 use std::{
     fs::{self, File},
@@ -12,7 +12,7 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use serde_json::json;
 use splice_api::{
-    AddMemberRequest, AuditEntry, AuditQuery, Committed, Member, Status,
+    AddMemberRequest, AuditEntry, AuditQuery, Committed, DashboardSession, Member, Status,
     path::{self, fill_parameter},
 };
 use splice_proto::id::MapVersion;
@@ -23,7 +23,8 @@ use super::{
     session::{Progress, Session},
 };
 
-const DEFAULT_RESTORE_TIMEOUT: Duration = Duration::from_secs(60);
+/// A member change or restore replicates the whole map.
+const DEFAULT_LONG_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Subcommand)]
 pub enum ClusterCommand {
@@ -39,6 +40,8 @@ pub enum ClusterCommand {
         #[arg(long)]
         no_wait: bool,
     },
+    /// Print a URL that opens the read-only dashboard in a browser.
+    Dashboard,
     /// Show recent control changes, and who made them.
     Audit {
         /// Only the changes after this map version.
@@ -72,6 +75,7 @@ pub enum MemberCommand {
 
 pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<()> {
     let Session { client, output, .. } = session;
+    let long_timeout = session.timeout.unwrap_or(DEFAULT_LONG_TIMEOUT);
     match command {
         ClusterCommand::Member(command) => {
             let request = match command {
@@ -81,7 +85,7 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
                 }
                 MemberCommand::Remove { name } => client.delete(fill_parameter(path::MEMBER, name)),
             };
-            output.print_response(request, format_members).await
+            output.print_response(request.timeout(long_timeout), format_members).await
         }
         ClusterCommand::Backup { file } => {
             let backup = client.get(path::BACKUP).send_for_bytes().await?;
@@ -92,6 +96,10 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
             output.print(&document, |_| format!("wrote {byte_count} bytes to {file_name}"))
         }
         ClusterCommand::Restore { file, no_wait } => restore_backup(session, &file, no_wait).await,
+        ClusterCommand::Dashboard => {
+            let request = client.post(path::DASHBOARD_SESSIONS);
+            output.print_response(request, |DashboardSession { url, .. }| url).await
+        }
         ClusterCommand::Audit { since, limit } => {
             let query = AuditQuery { since: since.map(MapVersion), limit: Some(limit) };
             output.print_response(client.get(path::AUDIT).query(&query), format_audit).await
@@ -109,7 +117,13 @@ pub fn format_members(members: Vec<Member>) -> String {
 
 async fn restore_backup(session: &Session, file: &Path, no_wait: bool) -> Result<()> {
     let backup = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let committed: Committed = session.client.post(path::RESTORE).bytes(backup).send().await?;
+    let committed: Committed = session
+        .client
+        .post(path::RESTORE)
+        .bytes(backup)
+        .timeout(session.timeout.unwrap_or(DEFAULT_LONG_TIMEOUT))
+        .send()
+        .await?;
     let version = committed.version;
     let query = AuditQuery { since: Some(MapVersion(version.0 - 1)), limit: None };
     for entry in session.client.get(path::AUDIT).query(&query).send::<Vec<AuditEntry>>().await? {
@@ -134,7 +148,7 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
         progress.update((total_count - count).into(), total_count.into(), "services have a holder");
         Ok(Progress::WaitingFor(format!("{count} services to get a holder; see `splice status`")))
     };
-    session.wait_with_default_timeout(DEFAULT_RESTORE_TIMEOUT, poll).await
+    session.wait_with_default_timeout(DEFAULT_LONG_TIMEOUT, poll).await
 }
 
 /// Replaces `file` durably, with mode 0600. A failure leaves an earlier backup intact.
