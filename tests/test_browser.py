@@ -1,0 +1,62 @@
+"""Headless Chromium stays connected to the chat example through moves."""
+
+import hashlib
+import shutil
+import ssl
+from collections.abc import Iterator
+
+import pytest
+from playwright.sync_api import Browser, expect, sync_playwright
+
+from cluster import SPLICE_BINARY, Cluster
+
+CHROMIUM_ARGUMENTS = [
+    "--disable-gpu",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+]
+
+
+@pytest.fixture
+def browser() -> Iterator[Browser]:
+    executable = shutil.which("chromium")
+    assert executable, "chromium is not on PATH"
+    expect.set_options(timeout=30_000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
+
+
+def test_chat_pages_stay_connected_through_moves(cluster: Cluster, browser: Browser) -> None:
+    command = [SPLICE_BINARY, "example", "chat"]
+    ports = cluster.create_service("browser-chat", "wss", "webtransport", command=command)
+    ip = cluster.gateways[0].public_ip
+    certificate = ssl.PEM_cert_to_DER_cert(ssl.get_server_certificate((ip, ports["wss"])))
+    fingerprint = hashlib.sha256(certificate).hexdigest()
+    queries = {
+        "WebSocket": "",
+        "WebTransport": f"?webtransport={ports['webtransport']}&certificate={fingerprint}",
+    }
+    pages = {transport: browser.new_page(ignore_https_errors=True) for transport in queries}
+    for transport, page in pages.items():
+        page.goto(f"https://{ip}:{ports['wss']}/{queries[transport]}")
+        expect(page.locator("#status")).to_have_text("open")
+        expect(page.locator("#transport")).to_have_text(transport)
+        expect(page.locator("#host")).not_to_be_empty()
+
+    for move_count in range(1, 4):
+        cluster.run_command("move", "browser-chat")
+        host = cluster.run_json("service", "get", "browser-chat")["holder"]["host"]
+        for transport, sender in pages.items():
+            text = f"{transport} after move {move_count}"
+            sender.fill("#text", text)
+            sender.click("#send")
+            for page in pages.values():
+                expect(page.get_by_text(text)).to_have_count(1)
+            expect(sender.locator("#host")).to_have_text(host)
+            expect(sender.locator("#host-changes")).to_have_text(str(move_count))
+            expect(sender.locator("#status")).to_have_text("open")
+        expect(pages["WebTransport"].locator("#round-trip")).to_contain_text(host)

@@ -1,0 +1,228 @@
+"""QUIC routing, rebinding, impaired paths, limits and gateway restarts, with the ledger."""
+
+import contextlib
+import os
+import signal
+import socket
+import ssl
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from aioquic.quic.packet import QuicErrorCode
+
+from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_dev_cluster, wait_until
+from quic_client import GATEWAY_ERROR_CODE, Address, LedgerStream, QuicClient, run_clients_until
+
+MAX_HANDSHAKES = 32
+GATEWAY_OPTIONS = [
+    "--set=gateway.worker_count=4",
+    f"--set=gateway.limits.max_handshakes={MAX_HANDSHAKES}",
+]
+DRAIN_OPTIONS = [*GATEWAY_OPTIONS, "--set=gateway-1.timeouts.shutdown_ms=30000"]
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    with run_dev_cluster(tmp_path_factory.mktemp("quic"), *GATEWAY_OPTIONS) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture(scope="module")
+def address(cluster: Cluster) -> Address:
+    """The first gateway's address of the service `ledger`."""
+    return cluster.gateways[0].public_ip, cluster.create_service("ledger", "quic")["quic"]
+
+
+def create_ledger(cluster: Cluster, name: str, *urls: str) -> None:
+    listen = [f"--listen={url}" for url in urls]
+    cluster.run_command(
+        "service", "create", name, *listen, "--", SPLICE_BINARY, "example", "ledger"
+    )
+
+
+def create_shared_ledger(cluster: Cluster) -> Address:
+    """Create the service `shared` on an address that the kernel spreads over both gateways."""
+    ip, port = cluster.gateways[0].public_ip, cluster.allocate_port()
+    create_ledger(cluster, "shared", f"quic://{ip}:{port}")
+    return ip, port
+
+
+def sum_metric(cluster: Cluster, name: str) -> float:
+    return sum(node.read_metrics().get(f"splice_gateway_{name}", 0) for node in cluster.gateways)
+
+
+def is_serving(gateway: Node) -> bool:
+    with contextlib.suppress(OSError):
+        return gateway.read_metrics()["splice_gateway_map_version"] > 0
+    return False
+
+
+def repeat_during_command(cluster: Cluster, action: Callable[[], None], *arguments: str) -> None:
+    with ThreadPoolExecutor() as executor:
+        command = executor.submit(cluster.run_command, *arguments)
+        while not command.done():
+            action()
+        command.result()
+    action()
+
+
+def test_impaired_packets_stay_exact_across_cutovers(cluster: Cluster, address: Address) -> None:
+    client = QuicClient(cluster, address)
+    client.impair_path(0.05)
+    streams = [LedgerStream(client) for _ in range(3)]
+    datagram_numbers = iter(range(1_000_000))
+
+    def exchange_traffic() -> None:
+        for stream in streams:
+            client.send_datagram(b"%d" % next(datagram_numbers))
+            stream.exchange_requests(4, 900)
+
+    exchange_traffic()
+    for command in ["move", "readdress", "move", "move"]:
+        repeat_during_command(cluster, exchange_traffic, command, "ledger")
+    assert all(len(stream.pids) == 4 for stream in streams)
+    # A datagram that both instances handled would repeat a sequence number or a payload.
+    replies = [datagram.split() for datagram in client.datagrams]
+    assert len({reply[0] for reply in replies}) == len({reply[5] for reply in replies})
+    assert len({reply[0] for reply in replies}) == len(replies) > 0
+
+
+def test_large_requests_and_many_streams_are_exact(cluster: Cluster, address: Address) -> None:
+    client = QuicClient(cluster, address)
+    for _ in range(100):
+        LedgerStream(client).exchange_requests()
+    LedgerStream(client).exchange_requests(2, 1 << 20)
+
+
+@pytest.mark.parametrize("is_address_shared", [False, True], ids=["workers", "gateways"])
+def test_rebinding_keeps_the_connection(
+    cluster: Cluster, address: Address, is_address_shared: bool
+) -> None:
+    client = QuicClient(cluster, create_shared_ledger(cluster) if is_address_shared else address)
+    stream = LedgerStream(client)
+    stream.exchange_requests()
+    forwarded_count = sum_metric(cluster, "quic_forwarded_packets_total")
+
+    def rebind_and_exchange(source_ip: str = "") -> None:
+        client.rebind_socket(source_ip)
+        stream.exchange_requests(2, 3000)
+
+    for _ in range(20):
+        rebind_and_exchange()
+    client.quic.change_connection_id()
+    rebind_and_exchange("127.0.0.77")
+    name = "shared" if is_address_shared else "ledger"
+    repeat_during_command(cluster, rebind_and_exchange, "move", name)
+    assert len(stream.pids) == 2
+    has_forwarded = sum_metric(cluster, "quic_forwarded_packets_total") > forwarded_count
+    assert has_forwarded == is_address_shared
+
+
+def test_server_name_and_alpn_select_the_service(cluster: Cluster) -> None:
+    ip, port = cluster.gateways[0].public_ip, cluster.allocate_port()
+    create_ledger(cluster, "by-name", f"quic://0.0.0.0:{port}?server_name=named.localhost")
+    create_ledger(cluster, "by-alpn", f"quic://0.0.0.0:{port}?alpn=game")
+    # The list makes the ClientHello span three packets.
+    long_list = [f"{index:0200}" for index in range(12)]
+    for server_name, protocols, expected in [
+        ("named.localhost", ["other"], "by-name"),
+        ("localhost", [*long_list, "game"], "by-alpn"),
+    ] * 4:
+        options = {"server_name": server_name, "alpn_protocols": protocols}
+        stream = LedgerStream(QuicClient(cluster, (ip, port), verify_mode=ssl.CERT_NONE, **options))
+        stream.exchange_requests()
+        assert stream.service_name == expected
+    refusal = QuicClient(cluster, (ip, port)).wait_for_close()
+    assert refusal.error_code == QuicErrorCode.CONNECTION_REFUSED
+
+
+def test_failures_reach_the_client_as_error_codes(cluster: Cluster) -> None:
+    address = cluster.gateways[0].public_ip, cluster.create_service("failing", "quic")["quic"]
+    for reason in ["takeover", "service_deleted"]:
+        stream = LedgerStream(QuicClient(cluster, address))
+        stream.exchange_requests()
+        if reason == "takeover":
+            os.kill(stream.pids.pop(), signal.SIGKILL)
+        else:
+            cluster.run_command("service", "delete", "failing")
+        close = stream.client.wait_for_close()
+        assert (close.error_code, close.reason_phrase) == (GATEWAY_ERROR_CODE, reason)
+
+
+def test_unfinished_handshakes_trigger_retry(cluster: Cluster, address: Address) -> None:
+    established = LedgerStream(QuicClient(cluster, address))
+    for _ in range(2 * MAX_HANDSHAKES):
+        QuicClient(cluster, address).send_packets()
+    established.exchange_requests()
+    LedgerStream(QuicClient(cluster, address)).exchange_requests()
+    assert sum_metric(cluster, "quic_retries_total") > MAX_HANDSHAKES
+    assert sum_metric(cluster, "quic_handshakes") < MAX_HANDSHAKES / 2
+
+
+def test_malformed_packets_leave_clients_alone(cluster: Cluster, address: Address) -> None:
+    stream = LedgerStream(QuicClient(cluster, address))
+    for size in [*range(40), 1200, 9000]:
+        for header in [b"", b"\x40", b"\xc0\0\0\0\1", b"\xc0\0\0\0\1\x08"]:
+            stream.client.socket.send(header + os.urandom(size))
+        stream.exchange_requests()
+
+
+def test_upgrade_completes_every_handshake_and_restart_resets(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", *DRAIN_OPTIONS) as cluster:
+        old, new = cluster.gateways
+        address = create_shared_ledger(cluster)
+
+        def restart_new_gateway() -> None:
+            cluster.restart_node(new)
+            wait_until(lambda: is_serving(new), "the new gateway")
+
+        new.kill()
+        old_streams = [LedgerStream(QuicClient(cluster, address)) for _ in range(10)]
+        restart_new_gateway()
+        os.kill(old.pid, signal.SIGTERM)
+        wait_until(lambda: old.read_metrics()["splice_gateway_draining"], "the drain")
+        new_streams = [LedgerStream(QuicClient(cluster, address)) for _ in range(10)]
+        for stream in old_streams + new_streams:
+            stream.exchange_requests()
+        for stream in old_streams:
+            stream.client.close()
+        wait_until(lambda: not is_process_running(old.pid), "the old gateway to exit", 10)
+        for stream in new_streams:
+            stream.exchange_requests()
+
+        new.kill()
+        restart_new_gateway()
+        client = new_streams[0].client
+        client.send_datagram(bytes(100))
+        # aioquic does not act on a stateless reset, so the test looks for its token.
+        token = client.quic._peer_cid.stateless_reset_token
+        client.run_until(lambda: token and client.last_packet.endswith(token))
+
+
+def test_wildcard_socket_keepalive_and_drain(tmp_path: Path) -> None:
+    options = ["--set=gateway.bind_wildcard=true", "--set=gateway.timeouts.keepalive_ms=1000"]
+    with run_dev_cluster(tmp_path / "c", "--gateways=1", *DRAIN_OPTIONS, *options) as cluster:
+        with socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as probe:
+            probe.bind(("::", 0))
+            port = probe.getsockname()[1]
+        hosts = ["127.0.0.21", "127.0.0.22", "127.0.0.23", "[::1]"]
+        create_ledger(cluster, "wildcard", *(f"quic://{host}:{port}" for host in hosts))
+        streams = [LedgerStream(QuicClient(cluster, (host.strip("[]"), port))) for host in hosts]
+        streams.pop(0).exchange_requests()
+
+        # The first client has vanished. The others are idle and only answer keepalives.
+        clients = [stream.client for stream in streams]
+        metric = 'closes_total{reason="client_timeout"}'
+        run_clients_until(clients, lambda: sum_metric(cluster, metric) == 1)
+
+        os.kill(cluster.gateways[0].pid, signal.SIGTERM)
+        run_clients_until(clients, lambda: sum_metric(cluster, "draining"))
+        late_client = QuicClient(cluster, clients[0].address)
+        run_clients_until([*clients, late_client], lambda: late_client.close_event)
+        assert late_client.wait_for_close().error_code == QuicErrorCode.CONNECTION_REFUSED
+        for stream in streams:
+            stream.exchange_requests()
+        os.kill(cluster.gateways[0].pid, signal.SIGTERM)
+        assert clients[0].wait_for_close().reason_phrase == "gateway_shutdown"
