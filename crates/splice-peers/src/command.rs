@@ -1,8 +1,8 @@
 //! The `splice bench peers` command.
 
-use std::time::Duration;
+use std::{path::PathBuf, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use splice_lab::{cleanup::ClusterGuard, loopback::LoopbackBlock, setting::SettingArguments};
 
@@ -12,7 +12,7 @@ use crate::{
     cores::Cores,
     generator::{Endpoint, Generator},
     measure::{Measurement, Sample},
-    proxy::{PeerProcess, PeerSetup, RunningProxy, SpliceCluster},
+    proxy::{PeerProcess, PeerSetup, RunningProxy, SpliceCluster, run_relay},
     report::{CaseReport, Report, Runs, Subject},
     tls::{PeerCertificates, build_client_config},
 };
@@ -44,6 +44,9 @@ pub struct PeersArguments {
     /// Clients use TCP instead of TLS.
     #[arg(long)]
     plaintext_clients: bool,
+    /// Clients use QUIC, and the peer is a relay on the quinn library.
+    #[arg(long, conflicts_with = "plaintext_clients")]
+    quic: bool,
     /// Offer this many messages/s/core instead of searching for the limit, to profile a proxy.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     rate: Option<u32>,
@@ -55,6 +58,9 @@ pub struct PeersArguments {
     /// Run as a backend instance of Splice.
     #[arg(long, hide = true)]
     serve: bool,
+    /// Run as the quinn relay, with this configuration file.
+    #[arg(long, hide = true)]
+    relay: Option<PathBuf>,
 }
 
 /// Runs the benchmark. It fails if any byte is wrong or missing, but not for a low ratio.
@@ -63,12 +69,26 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
         return run_service();
     }
     splice_node::raise_descriptor_limit();
+    if let Some(config_file) = &arguments.relay {
+        return run_relay(config_file);
+    }
     if arguments.cases.is_empty() {
         arguments.cases = Case::value_variants().into();
     }
+    let has_protocol = |subject: &Subject| {
+        *subject == Subject::Splice || (*subject == Subject::Quinn) == arguments.quic
+    };
+    ensure!(
+        arguments.proxies.iter().all(has_protocol),
+        "quinn needs --quic, and no other peer supports it"
+    );
     if arguments.proxies.is_empty() {
-        arguments.proxies =
-            Subject::value_variants().iter().copied().filter(is_installed).collect();
+        arguments.proxies = Subject::value_variants()
+            .iter()
+            .copied()
+            .filter(has_protocol)
+            .filter(is_installed)
+            .collect();
     }
     let cores = Cores::divide(arguments.proxy_cores)?;
     eprintln!("{cores:?}");
@@ -124,7 +144,13 @@ impl Trial<'_> {
         let Self { case, population, arguments, cores, .. } = *self;
         let block = LoopbackBlock::reserve_any()?;
         let Some((peer, has_backend_tls)) = subject.get_peer() else {
-            let scheme = if arguments.plaintext_clients { "tcp" } else { "tls" };
+            let scheme = if arguments.plaintext_clients {
+                "tcp"
+            } else if arguments.quic {
+                "quic"
+            } else {
+                "tls"
+            };
             let settings = &arguments.overrides.settings;
             let cluster = SpliceCluster::start(
                 guard,
@@ -153,7 +179,8 @@ impl Trial<'_> {
         let tls = (!self.arguments.plaintext_clients)
             .then(|| build_client_config(&proxy.ca_file))
             .transpose()?;
-        let endpoint = Endpoint { addresses: proxy.addresses.clone(), tls };
+        let endpoint =
+            Endpoint { addresses: proxy.addresses.clone(), tls, uses_quic: self.arguments.quic };
         let mut measurement = Measurement {
             generator: Generator::new(endpoint, self.population, self.cores, self.seed)?,
             pid: proxy.pid,

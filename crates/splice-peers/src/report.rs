@@ -16,6 +16,8 @@ pub enum Subject {
     Nginx,
     HaproxyPlaintextBackend,
     NginxPlaintextBackend,
+    /// A relay on the quinn library. It is the only peer with `--quic`.
+    Quinn,
 }
 
 /// Every sample of one case.
@@ -37,6 +39,7 @@ pub struct CaseReport {
     pub splice: Option<f64>,
     pub haproxy: Option<f64>,
     pub nginx: Option<f64>,
+    pub quinn: Option<f64>,
     /// Splice over the better peer. Above 1, Splice is better.
     pub ratio: Option<f64>,
     pub haproxy_plaintext_backend: Option<f64>,
@@ -53,6 +56,7 @@ impl Subject {
             Self::Nginx => Some((Peer::Nginx, true)),
             Self::HaproxyPlaintextBackend => Some((Peer::Haproxy, false)),
             Self::NginxPlaintextBackend => Some((Peer::Nginx, false)),
+            Self::Quinn => Some((Peer::Quinn, true)),
         }
     }
 }
@@ -75,8 +79,8 @@ impl CaseReport {
             values.sort_by(f64::total_cmp);
             Some(values[(values.len() - 1) / 2].midpoint(values[values.len() / 2]))
         };
-        let [splice, haproxy, nginx] =
-            [Subject::Splice, Subject::Haproxy, Subject::Nginx].map(get_median);
+        let [splice, haproxy, nginx, quinn] =
+            [Subject::Splice, Subject::Haproxy, Subject::Nginx, Subject::Quinn].map(get_median);
         let get_ratio = |peer: Option<f64>| {
             let ratio = if case == Case::IdleMemory { peer? / splice? } else { splice? / peer? };
             ratio.is_finite().then_some(ratio)
@@ -87,7 +91,8 @@ impl CaseReport {
             splice,
             haproxy,
             nginx,
-            ratio: [haproxy, nginx].into_iter().filter_map(get_ratio).reduce(f64::min),
+            quinn,
+            ratio: [haproxy, nginx, quinn].into_iter().filter_map(get_ratio).reduce(f64::min),
             haproxy_plaintext_backend: get_median(Subject::HaproxyPlaintextBackend),
             nginx_plaintext_backend: get_median(Subject::NginxPlaintextBackend),
             runs,
@@ -97,7 +102,7 @@ impl CaseReport {
 
 impl fmt::Display for Report {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let mut write_row = |name: &str, unit: &str, cells: [String; 6]| {
+        let mut write_row = |name: &str, unit: &str, cells: [String; 7]| {
             writeln!(
                 formatter,
                 "{name:<17}{unit:<19}{}",
@@ -107,13 +112,15 @@ impl fmt::Display for Report {
         write_row(
             "case",
             "unit",
-            ["splice", "haproxy", "nginx", "ratio", "haproxy*", "nginx*"].map(String::from),
+            ["splice", "haproxy", "nginx", "quinn", "ratio", "haproxy*", "nginx*"]
+                .map(String::from),
         )?;
         for case in &self.cases {
             let figures = [
                 case.splice,
                 case.haproxy,
                 case.nginx,
+                case.quinn,
                 case.ratio,
                 case.haproxy_plaintext_backend,
                 case.nginx_plaintext_backend,

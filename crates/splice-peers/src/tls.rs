@@ -74,7 +74,7 @@ pub fn build_client_config(ca_file: &Path) -> Result<Arc<ClientConfig>> {
     Ok(Arc::new(config))
 }
 
-fn create_provider() -> Arc<CryptoProvider> {
+pub fn create_provider() -> Arc<CryptoProvider> {
     Arc::new(CryptoProvider {
         cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
         kx_groups: vec![aws_lc_rs::kx_group::X25519],
@@ -82,7 +82,7 @@ fn create_provider() -> Arc<CryptoProvider> {
     })
 }
 
-fn load_roots(ca_file: &Path) -> Result<RootCertStore> {
+pub fn load_roots(ca_file: &Path) -> Result<RootCertStore> {
     let mut roots = RootCertStore::empty();
     roots.add(CertificateDer::from_pem_file(ca_file)?)?;
     Ok(roots)

@@ -1,15 +1,15 @@
 //! One client: its connection and its checks.
 
-use anyhow::{Context, Result, bail, ensure};
-use mio::{Registry, event::Event, net::TcpStream};
-use splice_io::{Read, ReadBuffer, Stream};
+use std::time::Instant;
 
-use super::Endpoint;
+use anyhow::{Context, Result, ensure};
+use mio::{Registry, event::Event};
+use splice_io::ReadBuffer;
+
+use super::{Endpoint, transport::Transport};
 use crate::{
     case::Membership,
-    connection::Connection,
     message::{Decoder, Header, Kind, check_sequence, take_sequence},
-    tls::SERVER_NAME,
 };
 
 pub(super) struct Client {
@@ -17,7 +17,7 @@ pub(super) struct Client {
     pub membership: Membership,
     /// This client's share of Poisson traffic, relative to the others.
     pub weight: f64,
-    connection: Option<Connection>,
+    connection: Option<Transport>,
     decoder: Decoder,
     next_request: u32,
     /// The lowest sequence number that the next echo may have. The totals show a lost one.
@@ -44,6 +44,10 @@ impl Client {
         self.connection.is_some()
     }
 
+    pub fn take_deadline(&mut self) -> Option<Instant> {
+        self.connection.as_mut()?.take_deadline()
+    }
+
     /// Closes the previous connection cleanly, if there is one, and starts a new one.
     pub fn connect(
         &mut self,
@@ -51,15 +55,9 @@ impl Client {
         registry: &Registry,
         index: usize,
     ) -> Result<()> {
-        if let Some(mut previous) = self.connection.take() {
-            previous.stream.finish()?;
-        }
-        let socket = TcpStream::connect(endpoint.addresses[self.membership.service_index])?;
-        let stream = match &endpoint.tls {
-            Some(config) => Stream::connect_tls(socket, config.clone(), SERVER_NAME.try_into()?)?,
-            None => Stream::plain(socket),
-        };
-        self.connection = Some(Connection::register(stream, registry, index)?);
+        self.connection.take().map(Transport::close).transpose()?;
+        let address = endpoint.addresses[self.membership.service_index];
+        self.connection = Some(Transport::connect(endpoint, address, registry, index)?);
         (self.next_request, self.min_echo) = (0, 0);
         Ok(())
     }
@@ -75,30 +73,20 @@ impl Client {
         for _ in 0..count {
             let (room, sequence) = (self.membership.room, take_sequence(&mut self.next_request));
             Header { kind, len, room, connection: self.number, sequence, scheduled_ns }
-                .encode_message(&mut connection.output);
+                .encode_message(connection.get_output());
         }
-        connection.flush_output()?;
-        Ok(())
+        connection.flush_output()
     }
 
     /// Verifies the responses that have arrived, and passes each to `record_response`.
     pub fn handle_event(
         &mut self,
-        event: &Event,
+        event: Option<&Event>,
         buffer: &mut ReadBuffer,
         mut record_response: impl FnMut(&Header),
     ) -> Result<()> {
         let connection = self.connection.as_mut().context("the client is not connected")?;
-        connection.stream.handle_event(event);
-        if !connection.flush_output()? {
-            return Ok(());
-        }
-        loop {
-            let data = match connection.stream.read(buffer, usize::MAX)? {
-                Read::Data(data) => data,
-                Read::Blocked => return Ok(()),
-                Read::End => bail!("the proxy closed connection {}", self.number),
-            };
+        connection.read_input(event, buffer, |data| {
             self.decoder.decode_messages(data, |header, _| {
                 let number = if header.kind == Kind::Broadcast { 0 } else { self.number };
                 let is_own = (header.connection, header.room) == (number, self.membership.room);
@@ -114,7 +102,7 @@ impl Client {
                 }
                 record_response(&header);
                 Ok(())
-            })?;
-        }
+            })
+        })
     }
 }

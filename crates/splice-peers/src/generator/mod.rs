@@ -1,8 +1,10 @@
 //! The clients. They keep their connections across the steps of one measurement.
 
 mod client;
+mod quic;
 mod shard;
 mod statistics;
+mod transport;
 
 use std::{
     net::SocketAddr,
@@ -50,6 +52,7 @@ pub struct Endpoint {
     /// The public address of each service.
     pub addresses: Vec<SocketAddr>,
     pub tls: Option<Arc<ClientConfig>>,
+    pub uses_quic: bool,
 }
 
 /// All clients, in one shard for each client core.
@@ -133,7 +136,8 @@ mod tests {
         let cores = Cores::divide(1).unwrap();
         let cores = Cores { clients: cores.proxy.clone(), backends: cores.proxy.clone(), ..cores };
         let backends = SocketBackends::start(2, None, Ipv4Addr::LOCALHOST, &cores).unwrap();
-        let endpoint = Endpoint { addresses: backends.addresses.clone(), tls: None };
+        let endpoint =
+            Endpoint { addresses: backends.addresses.clone(), tls: None, uses_quic: false };
         let population =
             Population { service_count: 2, connection_count: 8, room_size: 4, zipf: 0.0 };
         let mut generator = Generator::new(endpoint, population, &cores, 1).unwrap();

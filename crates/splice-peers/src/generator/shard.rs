@@ -44,6 +44,8 @@ pub(super) struct Shard {
     buffer: ReadBuffer,
     /// Each client's next request, in nanoseconds since the start of the step.
     schedule: BinaryHeap<Reverse<(u64, usize)>>,
+    /// The QUIC timers of clients.
+    timers: BinaryHeap<Reverse<(Instant, usize)>>,
     /// Clients that have not begun the `Verify` step.
     unverified_count: usize,
     /// The change of `Step::outstanding_count` that is not published yet.
@@ -73,6 +75,7 @@ impl Shard {
             random,
             buffer: ReadBuffer::new(),
             schedule: BinaryHeap::new(),
+            timers: BinaryHeap::new(),
             unverified_count: 0,
             outstanding_delta: 0,
             statistics: Statistics::default(),
@@ -86,7 +89,10 @@ impl Shard {
         while !step.has_failed.load(SeqCst) {
             self.send_due_requests(step)?;
             self.poll.poll(&mut events, Some(timeout))?;
-            events.iter().try_for_each(|event| self.handle_event(event, step))?;
+            events
+                .iter()
+                .try_for_each(|event| self.handle_event(event.token().0, Some(event), step))?;
+            self.run_timers(step)?;
             if self.outstanding_delta != 0 {
                 step.outstanding_count.fetch_add(mem::take(&mut self.outstanding_delta), SeqCst);
             }
@@ -186,11 +192,31 @@ impl Shard {
             self.random.random_range(MESSAGE_LENS),
             1,
             scheduled_ns,
-        )
+        )?;
+        self.set_timer(index);
+        Ok(())
     }
 
-    fn handle_event(&mut self, event: &Event, step: &Step) -> Result<()> {
-        let (index, mut response_count) = (event.token().0, 0);
+    fn set_timer(&mut self, index: usize) {
+        self.timers
+            .extend(self.clients[index].take_deadline().map(|deadline| Reverse((deadline, index))));
+    }
+
+    fn run_timers(&mut self, step: &Step) -> Result<()> {
+        for _ in 0..BATCH_SIZE {
+            let Some(&Reverse((_, index))) =
+                self.timers.peek().filter(|next| next.0.0 <= Instant::now())
+            else {
+                break;
+            };
+            self.timers.pop();
+            self.handle_event(index, None, step)?;
+        }
+        Ok(())
+    }
+
+    fn handle_event(&mut self, index: usize, event: Option<&Event>, step: &Step) -> Result<()> {
+        let mut response_count = 0;
         self.clients[index].handle_event(event, &mut self.buffer, |header| {
             let now_ns = get_elapsed_ns(step);
             let latency_ns = now_ns.saturating_sub(header.scheduled_ns);
@@ -204,6 +230,7 @@ impl Shard {
             }
             response_count += 1;
         })?;
+        self.set_timer(index);
         self.outstanding_delta -= response_count as i64;
         if response_count == 0 { Ok(()) } else { self.continue_loop(index, response_count, step) }
     }
@@ -227,7 +254,9 @@ impl Shard {
                     BULK_MESSAGE_LEN,
                     response_count,
                     get_elapsed_ns(step),
-                )
+                )?;
+                self.set_timer(index);
+                Ok(())
             }
             _ => Ok(()),
         }

@@ -3,6 +3,7 @@
 mod haproxy;
 mod nginx;
 mod peer;
+mod quinn;
 mod splice;
 
 use std::{
@@ -11,6 +12,7 @@ use std::{
 };
 
 pub use peer::{Peer, PeerProcess, PeerSetup};
+pub use quinn::run_relay;
 pub use splice::SpliceCluster;
 
 const FIRST_PUBLIC_PORT: u16 = 10_000;

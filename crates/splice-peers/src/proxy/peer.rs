@@ -1,4 +1,4 @@
-//! Runs HAProxy or nginx.
+//! Runs HAProxy, nginx or the quinn relay.
 
 use std::{
     env, fs,
@@ -10,9 +10,9 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splice_lab::process::{Signal, read_log_tail, send_signal, spawn_member};
+use splice_lab::process::{Signal, get_binary_path, read_log_tail, send_signal, spawn_member};
 
-use super::{RunningProxy, haproxy, list_public_addresses, nginx};
+use super::{RunningProxy, haproxy, list_public_addresses, nginx, quinn};
 use crate::{
     backend::SocketBackends,
     case::{Case, Population},
@@ -27,6 +27,7 @@ const START_TIMEOUT: Duration = Duration::from_secs(60);
 pub enum Peer {
     Haproxy,
     Nginx,
+    Quinn,
 }
 
 /// What a peer's configuration depends on.
@@ -55,6 +56,7 @@ impl Peer {
         let (name, packages) = match self {
             Self::Haproxy => ("haproxy", "haproxy"),
             Self::Nginx => ("nginx", "nginx libnginx-mod-stream"),
+            Self::Quinn => return Ok(get_binary_path()?.into()),
         };
         (env::split_paths(&env::var_os("PATH").unwrap_or_default()))
             .chain(["/usr/sbin".into(), "/usr/local/sbin".into()])
@@ -79,6 +81,9 @@ impl PeerProcess {
         let (config, options) = match peer {
             Peer::Haproxy => (haproxy::generate_config(setup, &routes), &["-db", "-f"][..]),
             Peer::Nginx => (nginx::generate_config(setup, &routes), &["-e", "stderr", "-c"][..]),
+            Peer::Quinn => {
+                (quinn::generate_config(setup, &routes), &["bench", "peers", "--relay"][..])
+            }
         };
         fs::write(&config_file, config)?;
         let mut command = vec![program.display().to_string()];
