@@ -70,7 +70,7 @@ pub(crate) struct Process {
 impl Process {
     /// Starts `command` as the leader of a new session.
     pub fn spawn(command: &mut Command) -> io::Result<Self> {
-        let mut child = request_new_session(command).spawn()?;
+        let mut child = detach_from_agent(command).spawn()?;
         let process = ProcessRecord::read_from_proc(child.id().cast_signed())
             .and_then(|record| Self::adopt(record.ok_or(Errno::SRCH)?)?.ok_or(Errno::SRCH.into()));
         if process.is_err() {
@@ -148,10 +148,17 @@ impl Process {
     }
 }
 
+/// Gives the process its own session, and none of the agent's ambient capabilities.
+///
 /// A new process group alone is not enough: when the agent exits, the kernel would send SIGHUP to
 /// each orphaned group that has a stopped member.
 #[allow(unsafe_code)]
-fn request_new_session(command: &mut Command) -> &mut Command {
-    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-    unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) }
+fn detach_from_agent(command: &mut Command) -> &mut Command {
+    let detach = || {
+        // This fails only on a kernel that has no ambient capabilities.
+        let _ = rustix::thread::clear_ambient_capability_set();
+        Ok(rustix::process::setsid().map(drop)?)
+    };
+    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+    unsafe { command.pre_exec(detach) }
 }

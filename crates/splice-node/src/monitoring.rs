@@ -4,7 +4,7 @@ use std::{
     fmt,
     net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
-    time::UNIX_EPOCH,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::{Context, Result};
@@ -14,6 +14,8 @@ use axum::{
     response::IntoResponse,
     routing::get,
 };
+use hyper::server::conn::http1;
+use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, text},
@@ -21,8 +23,16 @@ use prometheus_client::{
     registry::Registry,
 };
 use splice_identity::Credentials;
-use tokio::net::TcpListener;
+use tokio::{
+    net::TcpListener,
+    sync::Semaphore,
+    time::{sleep, timeout},
+};
 
+/// With these limits, the listener cannot take the descriptors that the node's own work needs.
+const MAX_CONNECTION_COUNT: usize = 16;
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
+const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What `/ready` answers: 200, or 503 with a reason. It starts as not ready. Clones share the state.
@@ -74,8 +84,26 @@ pub async fn spawn_monitoring_server(
         .await
         .with_context(|| format!("cannot bind the metrics address {address}"))?;
     let bound_address = listener.local_addr()?;
-    tokio::spawn(axum::serve(listener, router).into_future());
+    tokio::spawn(serve_connections(listener, router));
     Ok(bound_address)
+}
+
+/// Serves one request on each connection.
+async fn serve_connections(listener: TcpListener, router: Router) {
+    let permits = Arc::new(Semaphore::new(MAX_CONNECTION_COUNT));
+    while let Ok(permit) = permits.clone().acquire_owned().await {
+        let Ok((socket, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        let service = TowerToHyperService::new(router.clone());
+        let connection =
+            http1::Builder::new().keep_alive(false).serve_connection(TokioIo::new(socket), service);
+        tokio::spawn(async move {
+            let _ = timeout(CONNECTION_TIMEOUT, connection).await;
+            drop(permit);
+        });
+    }
 }
 
 fn encode_metrics(registries: &[Registry]) -> impl IntoResponse + use<> {
