@@ -150,13 +150,13 @@ impl<T> Follower<T> {
         (tunnel.id() == id).then_some(tunnel).ok_or(ProtocolError::UnexpectedMessage)
     }
 
-    fn handle_prepare(&mut self, target: Placement, now: Instant) {
+    pub(super) fn handle_prepare(&mut self, target: Placement, now: Instant) {
         self.drop_standby();
-        self.standby = Some(Dialer::new(target, now));
-        if !self.is_valid_target(&target) {
-            return self.answer_prepare(false);
-        }
-        self.prepare_deadline = Some(now + self.settings.dial_timeout);
+        let deadline = now + self.settings.dial_timeout;
+        // Any other target is dialled only if its grant arrives from control before the veto.
+        let dial_time = if self.is_valid_target(&target) { now } else { deadline };
+        self.standby = Some(Dialer::new(target, dial_time));
+        self.prepare_deadline = Some(deadline);
         // This shows the source that the gateway is alive, and worth waiting for.
         if let Some(link) = self.holder.as_mut().and_then(Dialer::link_mut) {
             link.send_acknowledgement(self.tunnel.as_mut());
@@ -164,8 +164,12 @@ impl<T> Follower<T> {
         self.run_dialers(now);
     }
 
-    fn is_valid_target(&self, target: &Placement) -> bool {
+    pub(super) fn is_valid_target(&self, target: &Placement) -> bool {
         self.holder().is_some_and(|holder| target.epoch > holder.epoch)
-            && self.private_pools.iter().any(|pool| pool.contains(&target.private_address.ip()))
+            && (self.granted_target == Some(*target)
+                || self
+                    .private_pools
+                    .iter()
+                    .any(|pool| pool.contains(&target.private_address.ip())))
     }
 }

@@ -16,7 +16,7 @@ use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage, WIRE_VERSION},
     id::{Epoch, Generation, Incarnation, InstanceId, LinkId, StreamId},
     link::CloseReason,
-    route::{Placement, Route},
+    route::{Grant, Placement, Route},
     settings::Settings,
     tunnel::{Event, Tunnel},
 };
@@ -32,6 +32,8 @@ pub struct Follower<T> {
     gateway: GatewayProcess,
     private_pools: Arc<[IpNet]>,
     generation: Generation,
+    /// The latest target that control has granted. It is valid outside the pools too.
+    granted_target: Option<Placement>,
     /// Its epoch never decreases.
     holder: Option<Dialer>,
     /// The target of the move that the holder is preparing.
@@ -61,7 +63,8 @@ pub enum Action<T> {
 }
 
 impl<T> Follower<T> {
-    /// Starts following `route`. A holder can redirect it only to addresses in `private_pools`.
+    /// Starts following `route`. A holder can redirect it only to addresses in `private_pools`,
+    /// or to a target that control has granted.
     pub fn new(
         settings: Arc<Settings>,
         gateway: GatewayProcess,
@@ -74,6 +77,7 @@ impl<T> Follower<T> {
             gateway,
             private_pools,
             generation: route.generation,
+            granted_target: None,
             holder: None,
             standby: None,
             prepare_deadline: None,
@@ -94,6 +98,15 @@ impl<T> Follower<T> {
         }
         if let Some(holder) = route.holder.filter(|_| route.generation == self.generation) {
             self.switch_holder(holder, None, now);
+        }
+        if let Some(Grant { target, .. }) = route.pending {
+            let was_valid = self.is_valid_target(&target);
+            self.granted_target = Some(target);
+            if !was_valid
+                && self.standby.as_ref().is_some_and(|standby| standby.placement == target)
+            {
+                self.handle_prepare(target, now);
+            }
         }
     }
 

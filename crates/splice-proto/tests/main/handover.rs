@@ -6,7 +6,7 @@ use splice_proto::{
     follower,
     frame::AbortReason,
     holder::{Action, ExitReason, MoveFailure},
-    id::{Epoch, Generation, InstanceId, MapVersion},
+    id::{Epoch, Generation, InstanceId, LinkId, MapVersion},
     link::CloseReason,
     route::{GatewayRoster, Placement, Route},
 };
@@ -88,8 +88,24 @@ fn gateway_refuses_a_target_outside_the_private_pools() {
     let mut fixture = Fixture::new();
     let target = Placement { private_address: ([192, 0, 2, 1], 1).into(), ..create_placement(1) };
     fixture.instances[0].handle_route(&create_route(0, Some(target)));
-    fixture.run_until_idle();
+    fixture.advance_time(Duration::from_secs(3));
     assert_aborted(&fixture, MoveFailure::Vetoed { gateway_name: "gateway".into() });
+    assert_eq!(fixture.instances[1].accept_link(String::new()), LinkId(0), "it was never dialled");
+}
+
+#[test]
+fn gateway_dials_outside_the_private_pools_once_control_names_the_target() {
+    let mut fixture = Fixture::new();
+    let target = Placement { private_address: ([192, 0, 2, 1], 1).into(), ..create_placement(1) };
+    let route = create_route(0, Some(target));
+    fixture.instances[0].handle_route(&route);
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.pipes.len(), 1);
+    fixture.follower.handle_route(&route, fixture.now);
+    fixture.run_until_idle();
+    fixture.stage_target(0);
+    fixture.release_source(0);
+    assert_stream_works(&mut fixture);
 }
 
 #[test]
