@@ -50,7 +50,7 @@ pub struct SigningRequest {
 impl Authority {
     /// Creates a self-signed root.
     pub fn create_root(common_name: &str) -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let params = build_authority_params(common_name, 1)?;
         let certificate_pem = params.self_signed(&key)?.pem();
         Ok(Self { issuer: Issuer::new(params, key), certificate_pem, is_intermediate: false })
@@ -58,7 +58,7 @@ impl Authority {
 
     /// Creates an intermediate below this root. It can sign only leaf certificates.
     pub fn create_intermediate(&self) -> Result<Self, Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let params = build_authority_params("Splice intermediate CA", 0)?;
         let certificate_pem = params.signed_by(&key, &self.issuer)?.pem();
         Ok(Self { issuer: Issuer::new(params, key), certificate_pem, is_intermediate: true })
@@ -133,7 +133,7 @@ impl Authority {
     }
 
     fn sign_new_key(&self, params: &CertificateParams) -> Result<CertificatePem, Error> {
-        let key = KeyPair::generate()?;
+        let key = generate_key()?;
         let certificate_chain_pem = self.sign_key(params, &key)?;
         Ok(CertificatePem { certificate_chain_pem, private_key_pem: key.serialize_pem() })
     }
@@ -162,13 +162,18 @@ impl CertificatePem {
 impl SigningRequest {
     /// Generates a private key and its request.
     pub fn generate() -> Result<Self, Error> {
-        Self::for_key(&KeyPair::generate()?)
+        Self::for_key(&generate_key()?)
     }
 
     pub(crate) fn for_key(key: &KeyPair) -> Result<Self, Error> {
         let csr_pem = CertificateParams::default().serialize_request(key)?.pem()?;
         Ok(Self { csr_pem, private_key_pem: key.serialize_pem() })
     }
+}
+
+/// rcgen's default is P-384, which is slower and which `serverCertificateHashes` need not accept.
+fn generate_key() -> Result<KeyPair, Error> {
+    Ok(KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?)
 }
 
 fn build_params(common_name: &str, lifetime: Duration) -> Result<CertificateParams, Error> {

@@ -221,6 +221,28 @@ fn files_may_have_crlf_and_a_byte_order_mark() {
     Credentials::load(&files).unwrap().create_renewal_request().unwrap();
 }
 
+#[test]
+fn keys_are_p256() {
+    let key =
+        rcgen::KeyPair::from_pem(&SigningRequest::generate().unwrap().private_key_pem).unwrap();
+    assert_eq!(key.algorithm(), &rcgen::PKCS_ECDSA_P256_SHA256);
+}
+
+#[test]
+#[ignore = "a benchmark; run it with --release and --nocapture"]
+fn measure_link_handshake() {
+    let cluster = Cluster::new();
+    let gateway = cluster.issue_credentials(&create_node("gateway"));
+    let instance = cluster.issue_credentials(&create_instance(1, 1));
+    let mut durations = [(); 500].map(|()| {
+        let start = std::time::Instant::now();
+        dial_link(&gateway, &instance).unwrap();
+        start.elapsed()
+    });
+    durations.sort();
+    println!("median handshake, both ends: {:?}", durations[durations.len() / 2]);
+}
+
 proptest! {
     #[test]
     fn parsed_identity_round_trips(uri in "splice://(gateway|instance|other)/(\\PC{0,8}|[0-9a-f]{32}/[0-9a-f]{32})") {
