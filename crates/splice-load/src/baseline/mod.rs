@@ -97,7 +97,7 @@ fn measure_splice(workload: &Workload) -> Result<SpliceReport> {
     let file = tempfile::NamedTempFile::with_suffix(".toml")?;
     std::fs::write(&file, toml::to_string(workload)?)?;
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["bench", "run", "--json"]).arg(file.path()).stderr(Stdio::inherit());
+    command.args(["bench", "run", "--quick", "--json"]).arg(file.path()).stderr(Stdio::inherit());
     serde_json::from_slice(&command.output()?.stdout).context("`bench run` printed no report")
 }
 

@@ -36,6 +36,7 @@ const TIMER_KEY: u64 = 0;
 
 /// Runs service `index` of the coordinator's plan until it moves away or is stopped.
 pub fn run_service(coordinator: SocketAddr, index: u16) -> anyhow::Result<()> {
+    splice_node::init_logging(splice_node::LogFormat::Text);
     let (link, mut server) = register_server(coordinator, index)?;
     let options = Options {
         backlog_limit_bytes: server.script.profile.send_queue_bytes,
