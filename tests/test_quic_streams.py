@@ -1,0 +1,140 @@
+"""Streams, datagrams and closes behave alike on QUIC and WebTransport, also across moves."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster
+from payload import generate_payload
+from quic_client import QuicClient, WebTransportClient
+from sidecar_commands import build_python_command, wrap_in_sidecar
+
+SERVICE = "scripted"
+H3_NO_ERROR, H3_INTERNAL_ERROR = 0x100, 0x102
+FIRST_WEBTRANSPORT_ERROR = 0x52E4A40FA8DB
+
+Connect = Callable[[], QuicClient]
+
+
+@pytest.fixture(scope="module")
+def ports(cluster: Cluster) -> dict[str, int]:
+    command = wrap_in_sidecar(build_python_command(Path(__file__).with_name("quic_service.py")))
+    return cluster.create_service(SERVICE, "quic", "webtransport", command=command)
+
+
+@pytest.fixture(params=["quic", "webtransport"])
+def connect(request: pytest.FixtureRequest, cluster: Cluster, ports: dict[str, int]) -> Connect:
+    client_class = QuicClient if request.param == "quic" else WebTransportClient
+    return lambda: client_class(cluster, (cluster.gateways[0].public_ip, ports[request.param]))
+
+
+def send_commands(client: QuicClient, *commands: str) -> int:
+    """Send `commands` on a new stream, and return its id."""
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, "\n".join([*commands, ""]).encode())
+    client.send_packets()
+    return stream_id
+
+
+def wait_for_event(client: QuicClient, observer_id: int, expected: str) -> None:
+    while client.read_line(observer_id).decode() != expected:
+        pass
+
+
+def encode_stream_error(client: QuicClient, code: int) -> int:
+    return code + (FIRST_WEBTRANSPORT_ERROR if isinstance(client, WebTransportClient) else 0)
+
+
+def test_service_opens_more_streams_than_the_client_allows_at_once(connect: Connect) -> None:
+    client = connect()
+    sizes = [0, 300_000, *range(1, 199)]
+    for size in sizes:
+        send_commands(client, f"open_unidirectional {size}")
+
+    def list_payloads() -> list[bytearray]:
+        return [stream.data for stream in client.streams.values() if stream.is_finished]
+
+    client.run_until(lambda: len(list_payloads()) == len(sizes))
+    assert sorted(map(bytes, list_payloads())) == sorted(map(generate_payload, sizes))
+
+
+def test_half_closed_service_stream_survives_a_move(cluster: Cluster, connect: Connect) -> None:
+    client, service_stream_id = connect(), 1
+    observer_id = send_commands(client, "observe", "open_bidirectional 10")
+    client.run_until(lambda: client.streams[service_stream_id].is_finished)
+    assert client.streams[service_stream_id].data == generate_payload(10)
+    cluster.run_command("move", SERVICE)
+    client.quic.send_stream_data(service_stream_id, bytes(70_000), end_stream=True)
+    client.send_datagram(b"datagram")
+    wait_for_event(client, observer_id, "input 70000")
+    client.run_until(lambda: client.datagrams == [b"datagram"])
+
+
+def test_stream_error_codes_pass_both_ways(connect: Connect) -> None:
+    client = connect()
+    observer_id = send_commands(client, "observe")
+    stream = client.streams[send_commands(client, "reset 7")]
+    client.run_until(lambda: stream.reset_code and stream.stop_code)
+    assert stream.reset_code == stream.stop_code == encode_stream_error(client, 7)
+    for code, end_stream in [(8, client.quic.reset_stream), (9, client.quic.stop_stream)]:
+        stream_id = send_commands(client, "nothing")
+        client.run_for(0.05)
+        end_stream(stream_id, encode_stream_error(client, code))
+        if end_stream == client.quic.stop_stream:
+            client.quic.send_stream_data(stream_id, b"", end_stream=True)
+        wait_for_event(client, observer_id, f"stream client_reset {code}")
+
+
+def test_paused_stream_does_not_block_its_connection(connect: Connect) -> None:
+    client = connect()
+    observer_id = send_commands(client, "observe 1")
+    wait_for_event(client, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    client.quic.send_stream_data(upload_id, bytes(2_000_000), end_stream=True)
+    client.run_for(0.5)
+    assert b"input" not in client.streams[observer_id].data
+    send_commands(client, "resume")
+    wait_for_event(client, observer_id, "input 2000000")
+
+
+def test_clean_close_by_service_delivers_every_byte(cluster: Cluster, connect: Connect) -> None:
+    client = connect()
+    stream = client.streams[send_commands(client, "send 4000000", "finish_connection")]
+    client.run_until(lambda: stream.data)
+    client.send_datagram(b"ping")
+    client.send_packets()
+    cluster.run_command("move", SERVICE)
+    close = client.wait_for_close()
+    assert stream.is_finished
+    assert stream.data == generate_payload(4_000_000)
+    assert close.error_code == (H3_NO_ERROR if isinstance(client, WebTransportClient) else 0)
+
+
+def test_clean_close_by_client_delivers_every_byte(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    observer_id = send_commands(observer, "observe 1")
+    wait_for_event(observer, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    client.quic.send_stream_data(upload_id, b"x")
+    client.run_for(0.1)
+    client.quic.send_stream_data(upload_id, bytes(199_999), end_stream=True)
+    sender = client.quic._streams[upload_id].sender
+    client.run_until(lambda: sender.is_finished)
+    client.close()
+    observer.run_for(0.5)
+    send_commands(observer, "resume")
+    wait_for_event(observer, observer_id, "input 200000")
+    wait_for_event(observer, observer_id, "connection finished 0")
+
+
+def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    wait_for_event(client, send_commands(client, "observe"), "observing")
+    observer_id = send_commands(observer, "observe")
+    wait_for_event(observer, observer_id, "observing")
+    client.close(5)
+    wait_for_event(observer, observer_id, "connection client_reset 5")
+    send_commands(observer, "close_connection 6")
+    expected = H3_INTERNAL_ERROR if isinstance(observer, WebTransportClient) else 6
+    assert observer.wait_for_close().error_code == expected
