@@ -73,6 +73,8 @@ impl<S: Service> EventLoop<S> {
     }
 
     pub(super) fn run(mut self) -> Result<(), RunError> {
+        let span = tracing::info_span!("instance", service = %self.context.instance().service_name);
+        let _entered = span.enter();
         let result = self.run_until_exit();
         self.shut_down(&result);
         result.map(drop)
