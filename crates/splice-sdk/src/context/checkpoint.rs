@@ -45,6 +45,11 @@ impl Context {
         self.table.notifications.clear();
     }
 
+    /// Returns the number of streams and QUIC connections together.
+    pub(crate) fn count_streams(&self) -> usize {
+        self.table.streams.len() + self.table.connections.len()
+    }
+
     /// Returns the number of client connections.
     pub(crate) fn count_connections(&self) -> usize {
         let streams = self.table.streams.values();

@@ -102,6 +102,7 @@ impl<S: Service> EventLoop<S> {
     pub(super) fn activate(&mut self, epoch: Epoch) {
         tracing::debug!(%epoch, "activating");
         self.context.dispatch_resumption(&mut self.service);
+        self.links.write_output(&mut self.context.holder);
         self.end_transfer();
         self.control.queue_report(InstanceReport::Active { epoch });
     }

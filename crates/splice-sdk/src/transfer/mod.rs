@@ -2,6 +2,7 @@
 
 mod channel;
 mod difference;
+mod heap;
 pub(crate) mod parts;
 pub(crate) mod record;
 pub(crate) mod source;

@@ -43,6 +43,8 @@ pub(crate) enum Kind {
     /// The payload is the reason why the target cannot take the service.
     Failed,
     Release,
+    /// The key is the number of streams, for which the target may prepare memory.
+    SizeHint,
 }
 
 #[derive(Debug, PartialEq, Eq)]

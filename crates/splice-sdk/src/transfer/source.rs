@@ -38,6 +38,7 @@ enum Step {
 impl Source {
     pub(crate) fn start(epoch: Epoch, service: &mut impl Service, context: &mut Context) -> Self {
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
+        context.record_writer.push(Kind::SizeHint, context.count_streams() as u64, &[]);
         context.part_copier = Some(PartCopier::new(service.list_parts()));
         service.handle_prepare(context);
         Self { epoch, are_gateways_prepared: false, step: Step::Preparing, base: None }

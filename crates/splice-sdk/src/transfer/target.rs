@@ -8,6 +8,7 @@ use splice_proto::id::Epoch;
 use super::{
     Channel,
     difference::apply_difference,
+    heap::prefault_heap,
     record::{FORMAT_VERSION, Kind, MAX_PAYLOAD_BYTES, Record},
 };
 use crate::{Activation, Context, Result, Service, context::ServicePhase};
@@ -19,6 +20,9 @@ pub(crate) struct Target {
     /// `Synced` is due once the service has applied the parts so far.
     is_sync_pending: bool,
     is_service_busy: bool,
+    expected_stream_count: Option<usize>,
+    /// Keeps the prefaulted heap resident.
+    heap_anchor: Vec<u8>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -74,6 +78,10 @@ impl Target {
             context.service_phase = ServicePhase::Staged(activation);
             context.record_writer.push(Kind::Staged, 0, &[]);
         } else if std::mem::take(&mut self.is_sync_pending) {
+            // Any earlier, the parts of the first round would use the memory up.
+            if let Some(stream_count) = self.expected_stream_count.take() {
+                self.heap_anchor = prefault_heap(stream_count);
+            }
             context.record_writer.push(Kind::Synced, 0, &[]);
         }
         Ok(())
@@ -112,6 +120,9 @@ impl Target {
             }
             (Kind::Base, Step::AwaitingTunnels) if self.base_snapshot.len() < MAX_PAYLOAD_BYTES => {
                 self.base_snapshot.extend_from_slice(payload);
+            }
+            (Kind::SizeHint, Step::AwaitingTunnels) => {
+                self.expected_stream_count = Some(key as usize)
             }
             (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
             (Kind::Tunnels, Step::AwaitingTunnels) => {
