@@ -1,0 +1,114 @@
+"""Failure detection, fencing and disaster recovery on real processes."""
+
+import os
+import shutil
+import signal
+import socket
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+
+SILENCE_TIMEOUT_S = 1.5
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    settings = [
+        f"--set=control.scheduler.{key}={int(SILENCE_TIMEOUT_S * 1000)}"
+        for key in ("node_timeout_ms", "holder_timeout_ms")
+    ]
+    with run_dev_cluster(tmp_path / "cluster", *settings) as running_cluster:
+        yield running_cluster
+
+
+def connect_client(cluster: Cluster, port: int) -> socket.socket:
+    return socket.create_connection((cluster.gateways[0].public_ip, port), 30)
+
+
+def request_total(client: socket.socket) -> int:
+    """Send one request, and return the service's request count."""
+    client.sendall(b"request\n")
+    return int(client.recv(100).split()[2])
+
+
+def get_holder(cluster: Cluster, name: str = "ledger") -> Any:
+    return cluster.run_json("service", "get", name)["holder"]
+
+
+def wait_for_replacement(cluster: Cluster, holder: Any) -> None:
+    wait_until(lambda: get_holder(cluster) not in (None, holder), "a new holder")
+
+
+def test_holder_outlives_its_agent_and_is_replaced_when_it_dies_too(cluster: Cluster) -> None:
+    port = cluster.create_service("ledger", "tcp")["tcp"]
+    holder = get_holder(cluster)
+    cluster.get_node(holder["host"]).kill()
+    time.sleep(3 * SILENCE_TIMEOUT_S)
+    assert get_holder(cluster) == holder
+
+    os.kill(holder["pid"], signal.SIGKILL)
+    wait_for_replacement(cluster, holder)
+    with connect_client(cluster, port) as client:
+        assert request_total(client) == 1
+
+
+def test_takeover_waits_for_a_silent_gateway_until_it_restarts(cluster: Cluster) -> None:
+    port = cluster.create_service("ledger", "tcp")["tcp"]
+    holder, gateway = get_holder(cluster), cluster.gateways[1]
+    with connect_client(cluster, port) as client:
+        assert request_total(client) == 1
+        gateway.kill()
+        cluster.get_node(holder["host"]).kill()
+        os.kill(holder["pid"], signal.SIGSTOP)
+        with pytest.raises(ConnectionResetError):
+            request_total(client)
+    wait_until(
+        lambda: f"or gateway {gateway.name}" in cluster.run_command("status").stdout, "status"
+    )
+    assert cluster.run_json("service", "get", "ledger")["target"] is None
+    assert get_holder(cluster) is None
+
+    cluster.restart_node(gateway)
+    wait_for_replacement(cluster, holder)
+    os.kill(holder["pid"], signal.SIGCONT)
+    wait_until(lambda: not is_process_running(holder["pid"]), "the fenced holder to exit")
+
+
+def test_connection_survives_the_loss_of_every_control_disk(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    port = cluster.create_service("ledger", "tcp")["tcp"]
+    cluster.create_service("moved", "tcp")
+    backup_file = str(tmp_path / "backup")
+    cluster.run_command("backup", backup_file)
+    cluster.run_command("move", "moved")
+    before = cluster.run_json("service", "get", "moved")
+
+    with connect_client(cluster, port) as client:
+        assert request_total(client) == 1
+        for node in cluster.control_nodes:
+            node.kill()
+            assert Path(node.data_directory).is_relative_to(tmp_path)
+            shutil.rmtree(node.data_directory)
+        recovery = [
+            *cluster.control_nodes[0].command,
+            "--force-new-cluster",
+            "--backup",
+            backup_file,
+        ]
+        subprocess.run(recovery, check=True)
+        for node in cluster.control_nodes:
+            cluster.restart_node(node)
+        cluster.run_command("move", "ledger")
+        assert request_total(client) == 2
+
+    wait_until(lambda: get_holder(cluster, "moved"), "a new generation of the moved service")
+    after = cluster.run_json("service", "get", "moved")
+    assert all(after[field] > before[field] for field in ("version", "generation", "epoch"))
+    wait_until(lambda: not is_process_running(before["holder"]["pid"]), "its last holder to exit")
