@@ -62,7 +62,7 @@ class QuicClient:
     """One connection on a connected UDP socket, which accepts only replies from `address`."""
 
     def __init__(self, cluster: Cluster, address: Address, **options: Any) -> None:
-        defaults = {
+        defaults: dict[str, Any] = {
             "alpn_protocols": ["test"],
             "server_name": "localhost",
             "cafile": cluster.ca_file,

@@ -23,7 +23,9 @@ pub(super) struct Entry {
     pub(super) listener: Arc<Listener>,
     is_due: bool,
     is_waiting: bool,
-    /// The entry's key in `timers`. It may be earlier than the client's deadline.
+    /// A copy, so that a timer that fires too early loads none of the connection's state.
+    client_deadline: Option<Instant>,
+    /// The entry's key in `timers`. It may be earlier than `client_deadline`.
     timer_deadline: Option<Instant>,
 }
 
@@ -40,8 +42,14 @@ pub(super) struct ClientTable {
 impl ClientTable {
     pub(super) fn insert(&mut self, index: usize, client: Client, listener: Arc<Listener>) {
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
-        let entry =
-            Entry { client, listener, is_due: false, is_waiting: false, timer_deadline: None };
+        let entry = Entry {
+            client,
+            listener,
+            is_due: false,
+            is_waiting: false,
+            client_deadline: None,
+            timer_deadline: None,
+        };
         self.entries[index] = Some(Box::new(entry));
     }
 
@@ -104,7 +112,8 @@ impl ClientTable {
     /// deadline, and a timer that fires too early is just set again.
     pub(super) fn update_timer(&mut self, index: usize) {
         let Some(entry) = &mut self.entries[index] else { return };
-        let Some(deadline) = entry.client.get_deadline() else { return };
+        entry.client_deadline = entry.client.get_deadline();
+        let Some(deadline) = entry.client_deadline else { return };
         if entry.timer_deadline.is_none_or(|current| deadline < current) {
             if let Some(previous) = entry.timer_deadline.replace(deadline) {
                 self.timers.remove(&(previous, index));
@@ -121,8 +130,14 @@ impl ClientTable {
             && let Some(entry) = self.get_entry(index)
         {
             entry.timer_deadline = None;
-            entry.client.session.quic.handle_timeout(now);
-            self.mark_due(index);
+            if entry.client_deadline.is_some_and(|deadline| deadline <= now) {
+                entry.client.session.quic.handle_timeout(now);
+                self.mark_due(index);
+            } else {
+                entry.timer_deadline = entry.client_deadline;
+                let timer = entry.client_deadline.map(|deadline| (deadline, index));
+                self.timers.extend(timer);
+            }
         }
     }
 
