@@ -7,12 +7,13 @@ use openraft::{async_runtime::WatchReceiver, metrics::RaftMetrics};
 use splice_api::{ApiError, ErrorCode};
 use splice_map::RouteMap;
 use tokio::{
-    sync::{RwLockReadGuard, mpsc, oneshot, watch},
+    sync::{RwLockReadGuard, watch},
     time::{sleep, timeout},
 };
 
 use crate::{
-    leader::{LeaderRequest, LeaderState},
+    batch::{BatchReceiver, BatchSender, create_batch_channel},
+    leader::{Heartbeat, LeaderRequest, LeaderState},
     node::Node,
     raft::{
         LogId, MemberId, Raft, Types, build_raft_config,
@@ -27,9 +28,6 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const QUORUM_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// The longest wait for this node to apply what the leader has committed.
 const APPLY_TIMEOUT: Duration = Duration::from_secs(3);
-const MAX_QUEUED_READS: usize = 65_536;
-
-type BarrierWaiter = oneshot::Sender<Result<(), ApiError>>;
 
 pub(crate) struct Consensus {
     pub name: String,
@@ -42,7 +40,8 @@ pub(crate) struct Consensus {
     pub election_floor: Option<LogId>,
     pub election_timeout: Duration,
     leader_client: parking_lot::Mutex<Option<Arc<PeerClient>>>,
-    barrier_queue: mpsc::Sender<BarrierWaiter>,
+    pub heartbeats: BatchSender<Heartbeat>,
+    barriers: BatchSender<()>,
     /// The result of the latest read barrier.
     quorum: watch::Sender<Result<(), ApiError>>,
 }
@@ -72,7 +71,8 @@ impl Consensus {
         let config = Arc::new(build_raft_config(&node.config));
         let raft =
             Raft::new(member_id, config, node.connector.clone(), log.clone(), machine).await?;
-        let (barrier_queue, waiters) = mpsc::channel(MAX_QUEUED_READS);
+        let (barriers, barrier_queue) = create_batch_channel();
+        let (heartbeats, heartbeat_queue) = create_batch_channel();
         let consensus = Arc::new(Self {
             name: node.certificates.node_name.clone(),
             raft,
@@ -83,12 +83,14 @@ impl Consensus {
             election_floor,
             election_timeout: Duration::from_millis(node.config.election_timeout_ms),
             leader_client: parking_lot::Mutex::default(),
-            barrier_queue,
+            heartbeats,
+            barriers,
             quorum: watch::Sender::new(Err(build_unavailable_error(
                 "the node has not yet reached a leader",
             ))),
         });
-        tokio::spawn(consensus.clone().serve_barriers(waiters));
+        tokio::spawn(consensus.clone().serve_barriers(barrier_queue));
+        tokio::spawn(consensus.clone().forward_heartbeats(heartbeat_queue));
         Ok(consensus)
     }
 
@@ -104,9 +106,7 @@ impl Consensus {
 
     /// Waits until this node has applied every write that was acknowledged before this call.
     pub async fn wait_for_barrier(&self) -> Result<(), ApiError> {
-        let (sender, receiver) = oneshot::channel();
-        self.barrier_queue.send(sender).await.map_err(build_unavailable_error)?;
-        receiver.await.map_err(build_unavailable_error)?
+        self.barriers.submit_item(()).await
     }
 
     /// Fails if the latest read barrier failed.
@@ -193,20 +193,21 @@ impl Consensus {
 
     /// Answers all waiting reads with one ReadIndex round, which starts after each of them did.
     /// Rounds go on without reads too, to notice the loss of the quorum.
-    async fn serve_barriers(self: Arc<Self>, mut queue: mpsc::Receiver<BarrierWaiter>) {
-        let mut waiters: Vec<BarrierWaiter> = Vec::new();
+    async fn serve_barriers(self: Arc<Self>, mut queue: BatchReceiver<()>) {
         loop {
             let result = self.run_barrier().await;
             self.quorum
                 .send_if_modified(|quorum| std::mem::replace(quorum, result.clone()) != result);
-            if result.is_err() {
-                waiters.extend(std::iter::from_fn(|| queue.try_recv().ok()));
-            }
-            for waiter in waiters.drain(..) {
-                let _ = waiter.send(result.clone());
-            }
-            let _ = timeout(QUORUM_CHECK_INTERVAL, queue.recv_many(&mut waiters, MAX_QUEUED_READS))
-                .await;
+            queue.finish_batch(&result);
+            let _ = timeout(QUORUM_CHECK_INTERVAL, queue.start_batch()).await;
+        }
+    }
+
+    /// Sends heartbeats in batches, so that thousands of calls do not queue for the scheduler's lock.
+    async fn forward_heartbeats(self: Arc<Self>, mut queue: BatchReceiver<Heartbeat>) {
+        loop {
+            let request = LeaderRequest::RecordHeartbeats(queue.start_batch().await);
+            queue.finish_batch(&self.call_leader(request).await.map(drop));
         }
     }
 

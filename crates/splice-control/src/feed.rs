@@ -10,12 +10,13 @@ use std::{
 };
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use serde::Serialize;
 use splice_api::{ApiError, ErrorCode, GatewayView, WatchEvent};
 use splice_map::RouteMap;
 use splice_proto::id::MapVersion;
 use tokio::{
-    sync::Mutex,
+    sync::watch,
     time::{Instant, sleep_until},
 };
 
@@ -27,11 +28,11 @@ use crate::{
 const MAX_CACHED_EVENTS: usize = 1024;
 const MAX_CACHED_BYTES: usize = 32 << 20;
 /// Each watcher adds this much to the time between two deltas. That bounds the writes to a group's
-/// sockets at 10,000 a second, however fast the map changes. A change after a pause goes out at once.
-const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(100);
+/// sockets at 2,000 a second, however fast the map changes. A change after a pause goes out at once.
+const INTERVAL_PER_WATCHER: Duration = Duration::from_micros(500);
 
 #[derive(Default)]
-pub(crate) struct Feeds(parking_lot::Mutex<HashMap<String, Weak<Feed>>>);
+pub(crate) struct Feeds(Mutex<HashMap<String, Weak<Feed>>>);
 
 /// The recent events of one group. Each watcher holds one reference.
 pub(crate) struct Feed {
@@ -46,6 +47,8 @@ struct Cache {
     byte_count: usize,
     head: Option<MapVersion>,
     next_delta_at: Option<Instant>,
+    /// Open while one watcher reads the map. Its closing wakes all the others at once.
+    encoder: Option<watch::Receiver<()>>,
 }
 
 /// Encoded events that bring a watcher to `version`. There are none if its view did not change.
@@ -99,14 +102,37 @@ impl Feed {
         opening_version: MapVersion,
     ) -> Result<Update, ApiError> {
         self.check_group(&*replica.map.read().await, gateway)?;
-        let mut cache = self.cache.lock().await;
-        if let Some(update) = cache.follow_chain(since, opening_version) {
-            return Ok(update);
-        }
-        if let Some(deadline) = cache.next_delta_at.take_if(|deadline| *deadline > Instant::now()) {
+        let _encoder = loop {
+            let mut encoder = {
+                let mut cache = self.cache.lock();
+                if let Some(update) = cache.follow_chain(since, opening_version) {
+                    return Ok(update);
+                }
+                match &cache.encoder {
+                    Some(encoder) if encoder.has_changed().is_ok() => encoder.clone(),
+                    _ => {
+                        let (sender, receiver) = watch::channel(());
+                        cache.encoder = Some(receiver);
+                        break sender;
+                    }
+                }
+            };
+            let _ = encoder.changed().await;
+        };
+        self.encode_update(replica, gateway, since).await
+    }
+
+    async fn encode_update(
+        self: &Arc<Self>,
+        replica: &Replica,
+        gateway: &str,
+        since: Option<MapVersion>,
+    ) -> Result<Update, ApiError> {
+        let next_delta_at = self.cache.lock().next_delta_at;
+        if let Some(deadline) = next_delta_at.filter(|deadline| *deadline > Instant::now()) {
             sleep_until(deadline).await;
         }
-        let head = cache.head.filter(|head| Some(*head) != since);
+        let head = self.cache.lock().head.filter(|head| Some(*head) != since);
         let (event, head_event) = {
             let map = replica.map.read().await;
             self.check_group(&map, gateway)?;
@@ -114,9 +140,11 @@ impl Feed {
             (map.watch_gateway(gateway, since)?, head_event)
         };
         if let Some(event) = head_event {
-            cache.insert_update(head, encode_event(event).await);
+            let update = encode_event(event).await;
+            self.cache.lock().insert_update(head, update);
         }
         let update = encode_event(event).await;
+        let mut cache = self.cache.lock();
         cache.insert_update(since, update.clone());
         if !update.lines.is_empty() {
             cache.next_delta_at =

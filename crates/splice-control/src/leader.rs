@@ -34,9 +34,7 @@ pub(crate) enum LeaderRequest {
         idempotency_key: Option<String>,
         command: Box<Command>,
     },
-    GatewayHeartbeat(String, GatewayHeartbeat),
-    AgentHeartbeat(String, AgentHeartbeat),
-    InstanceHeartbeat(InstanceId, InstanceHeartbeat),
+    RecordHeartbeats(Vec<Heartbeat>),
     GetStatus,
     ListHosts,
     ListGateways,
@@ -53,6 +51,13 @@ pub(crate) enum LeaderRequest {
     Rejoin(MemberId, Peer),
     /// A running member asks to be the only voter with its name.
     Promote(MemberId, Peer),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Heartbeat {
+    Gateway(String, GatewayHeartbeat),
+    Agent(String, AgentHeartbeat),
+    Instance(InstanceId, InstanceHeartbeat),
 }
 
 impl LeaderRequest {
@@ -108,23 +113,14 @@ pub(crate) fn encode_proposal(
 impl Consensus {
     /// Returns the JSON response to `request`, or `ErrorCode::Unavailable` unless this node leads.
     pub async fn handle_leader_request(&self, request: LeaderRequest) -> Result<Bytes, ApiError> {
-        let now_ms = get_unix_time_ms();
         let json = match request {
             LeaderRequest::GetReadIndex => encode_json(&self.confirm_leadership().await?),
             LeaderRequest::Propose { actor, idempotency_key, command } => {
                 self.commit_proposal(encode_proposal(actor, idempotency_key, *command)).await?
             }
-            LeaderRequest::GatewayHeartbeat(name, heartbeat) => {
-                self.lock_scheduler().await?.record_gateway_heartbeat(&name, heartbeat, now_ms);
-                self.leader_state.gateway_heartbeat.notify_one();
-                encode_json(&())
+            LeaderRequest::RecordHeartbeats(batch) => {
+                encode_json(&self.record_heartbeats(batch).await?)
             }
-            LeaderRequest::AgentHeartbeat(host, heartbeat) => encode_json(
-                &self.lock_scheduler().await?.record_agent_heartbeat(&host, heartbeat, now_ms),
-            ),
-            LeaderRequest::InstanceHeartbeat(id, heartbeat) => encode_json(
-                &self.lock_scheduler().await?.record_instance_heartbeat(id, heartbeat, now_ms),
-            ),
             LeaderRequest::GetStatus => encode_json(&self.get_status().await?),
             LeaderRequest::ListHosts => {
                 encode_json(&self.read_scheduler(Scheduler::list_hosts).await?)
@@ -208,6 +204,26 @@ impl Consensus {
         }
     }
 
+    async fn record_heartbeats(&self, heartbeats: Vec<Heartbeat>) -> Result<(), ApiError> {
+        let mut scheduler = self.lock_scheduler().await?;
+        let now_ms = get_unix_time_ms();
+        for heartbeat in heartbeats {
+            match heartbeat {
+                Heartbeat::Gateway(name, load) => {
+                    scheduler.record_gateway_heartbeat(&name, load, now_ms);
+                    self.leader_state.gateway_heartbeat.notify_one();
+                }
+                Heartbeat::Agent(host, load) => {
+                    scheduler.record_agent_heartbeat(&host, load, now_ms)
+                }
+                Heartbeat::Instance(id, load) => {
+                    scheduler.record_instance_heartbeat(id, load, now_ms)
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn commit_plan(&self) -> Result<(), ApiError> {
         let commands = {
             let mut scheduler = self.lock_scheduler().await?;
@@ -226,7 +242,10 @@ impl Consensus {
     /// heartbeats that its successor needs, and count the other nodes as silent.
     async fn lock_scheduler(&self) -> Result<MappedMutexGuard<'_, Scheduler>, ApiError> {
         let acknowledged_at = self.raft.data_metrics().borrow_watched().last_quorum_acked;
-        if acknowledged_at.is_none_or(|instant| instant.elapsed() > self.election_timeout) {
+        let is_stale =
+            acknowledged_at.is_none_or(|instant| instant.elapsed() > self.election_timeout);
+        // A sole voter gets no acknowledgements.
+        if is_stale && self.raft.voter_ids().count() > 1 {
             return Err(build_unavailable_error(format!(
                 "no quorum follows control node {:?}",
                 self.name

@@ -6,6 +6,7 @@
 pub mod command;
 
 mod api;
+mod batch;
 mod bootstrap;
 mod certificates;
 mod config;

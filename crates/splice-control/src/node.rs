@@ -11,7 +11,10 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use splice_api::ApiError;
 use splice_node::{Readiness, spawn_monitoring_server};
-use tokio::time::sleep;
+use tokio::{
+    runtime::{Builder, Handle, Runtime},
+    time::sleep,
+};
 
 use crate::{
     Config, Peer,
@@ -26,6 +29,7 @@ use crate::{
     storage::{Database, SnapshotFile},
 };
 
+const RAFT_WORKER_COUNT: usize = 3;
 const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 /// Lets the error responses of calls in flight leave before a failed node exits.
 const EXIT_DELAY: Duration = Duration::from_millis(100);
@@ -36,6 +40,9 @@ pub(crate) struct Node {
     pub connector: Connector,
     pub metrics: Metrics,
     pub feeds: Feeds,
+    pub api_runtime: Handle,
+    /// Runs Raft and its connections, so that a backlog of API calls causes no election.
+    pub raft_runtime: Handle,
     readiness: Readiness,
     /// `Err` with the reason while the node does not serve.
     state: Mutex<Result<(), String>>,
@@ -43,6 +50,17 @@ pub(crate) struct Node {
     startup_report: NodeReport,
     /// Set once the disk is accepted.
     consensus: OnceLock<Arc<Consensus>>,
+}
+
+/// A runtime that may be dropped in an async context.
+struct BackgroundRuntime(Option<Runtime>);
+
+impl Drop for BackgroundRuntime {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
 }
 
 /// Runs a node until `shutdown` completes or its storage fails. It needs a multi-thread runtime of
@@ -60,11 +78,20 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
     })?;
     let peer =
         Peer { name: certificates.node_name.clone(), address: config.get_advertised_address() };
+    let runtime = Builder::new_multi_thread()
+        .worker_threads(RAFT_WORKER_COUNT)
+        .thread_name("raft")
+        .enable_all()
+        .build()?;
+    let raft_runtime = runtime.handle().clone();
+    let _runtime = BackgroundRuntime(Some(runtime));
     let mut registry = Registry::with_prefix("splice_control");
     let node = Arc::new(Node {
         connector: Connector::new(&certificates.credentials, config.listen_address.ip()),
         metrics: Metrics::register(&mut registry),
         feeds: Feeds::default(),
+        api_runtime: Handle::current(),
+        raft_runtime,
         readiness: Readiness::default(),
         state: Mutex::new(Err("it is starting".into())),
         startup_report: NodeReport {
@@ -145,7 +172,9 @@ impl Node {
     }
 
     async fn run_member(self: &Arc<Self>, database: Option<Database>) -> anyhow::Result<()> {
-        let consensus = Consensus::start(self, accept_disk(self, database).await?).await?;
+        let (node, disk) = (self.clone(), accept_disk(self, database).await?);
+        let consensus =
+            self.raft_runtime.spawn(async move { Consensus::start(&node, disk).await }).await??;
         let mut metrics = consensus.raft.metrics();
         let (node, consensus) = (self.clone(), self.consensus.get_or_init(|| consensus).clone());
         tokio::spawn(async move {

@@ -15,9 +15,10 @@ use hyper_util::{
     server::conn::auto,
 };
 use socket2::{SockRef, TcpKeepalive};
-use splice_identity::CertificateInfo;
+use splice_identity::{CertificateInfo, Role};
 use tokio::{
     net::{TcpListener, TcpStream},
+    runtime::Handle,
     task::AbortHandle,
     time::{sleep, timeout},
 };
@@ -63,15 +64,16 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     let mut anonymous_tasks: VecDeque<AbortHandle> = VecDeque::new();
     loop {
         let result = listener.accept().await;
-        anonymous_tasks.retain(|task| !task.is_finished());
+        if result.is_err() || anonymous_tasks.len() >= MAX_ANONYMOUS_CONNECTIONS {
+            anonymous_tasks.retain(|task| !task.is_finished());
+        }
         match result {
             Ok((socket, _)) => {
-                let count = GaugeGuard::new(&node.metrics.connections);
                 let task = tokio::spawn(authenticate_connection(
                     acceptor.clone(),
                     socket,
                     router.clone(),
-                    count,
+                    node.clone(),
                 ));
                 anonymous_tasks.push_back(task.abort_handle());
                 let excess = anonymous_tasks.len().saturating_sub(MAX_ANONYMOUS_CONNECTIONS);
@@ -92,16 +94,29 @@ async fn authenticate_connection(
     acceptor: TlsAcceptor,
     socket: TcpStream,
     router: Router,
-    count: GaugeGuard,
+    node: Arc<Node>,
 ) -> io::Result<()> {
-    let stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
+    let count = GaugeGuard::new(&node.metrics.connections);
+    let mut stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
     match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
         Some(leaf) => {
             let certificate = CertificateInfo::parse(leaf).map_err(io::Error::other)?;
-            tokio::spawn(serve_http(stream, router, Caller(Some(certificate.into())), count));
+            let mut runtime = &node.api_runtime;
+            if certificate.identity.role() == Role::Control {
+                runtime = &node.raft_runtime;
+                move_socket(stream.get_mut().0, runtime)?;
+            }
+            runtime.spawn(serve_http(stream, router, Caller(Some(certificate.into())), count));
         }
         None => serve_http(stream, router, Caller(None), count).await,
     }
+    Ok(())
+}
+
+/// Makes `runtime` poll `socket`.
+fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
+    let _context = runtime.enter();
+    *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
     Ok(())
 }
 

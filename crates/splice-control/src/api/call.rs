@@ -16,7 +16,12 @@ use super::{
     access::{Access, Caller},
     body::{Json, RequestBody, read_body},
 };
-use crate::{consensus::Consensus, leader::LeaderRequest, node::Node, replica::run_in_background};
+use crate::{
+    consensus::Consensus,
+    leader::{Heartbeat, LeaderRequest},
+    node::Node,
+    replica::run_in_background,
+};
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
 /// The body limit for instances, which run users' code, and for callers without a certificate.
@@ -112,6 +117,10 @@ impl<Query> Call<Query> {
 
     pub async fn call_leader<T: Serialize>(&self, request: LeaderRequest) -> JsonResult<T> {
         self.consensus.call_leader(request).await.map(Json::from_text)
+    }
+
+    pub async fn forward_heartbeat(&self, heartbeat: Heartbeat) -> JsonResult<()> {
+        Ok(Json::new(&self.consensus.heartbeats.submit_item(heartbeat).await?))
     }
 
     /// Reads linearizably what may be as large as the map.

@@ -9,7 +9,7 @@ use axum::{
     response::{IntoResponse, Response},
     routing::get,
 };
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, path};
 use splice_identity::Role;
 use utoipa::openapi::{HttpMethod, OpenApi};
 
@@ -146,10 +146,4 @@ fn register_endpoints() -> Registry {
             Post JOIN issuance::join_service, "Start an instance with a join token";
         }
     }
-}
-
-mod path {
-    pub use splice_api::path::*;
-
-    pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 }

@@ -10,7 +10,7 @@ use super::{
     body::NoBody,
     call::{Call, JsonResult},
 };
-use crate::leader::LeaderRequest;
+use crate::leader::{Heartbeat, LeaderRequest};
 
 pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
     call.call_leader(LeaderRequest::ListHosts).await
@@ -62,14 +62,14 @@ pub(super) async fn record_gateway_heartbeat(
     call: Call,
     heartbeat: GatewayHeartbeat,
 ) -> JsonResult<()> {
-    call.call_leader(LeaderRequest::GatewayHeartbeat(call.caller.get_name()?, heartbeat)).await
+    call.forward_heartbeat(Heartbeat::Gateway(call.caller.get_name()?, heartbeat)).await
 }
 
 pub(super) async fn record_agent_heartbeat(
     call: Call,
     heartbeat: AgentHeartbeat,
 ) -> JsonResult<()> {
-    call.call_leader(LeaderRequest::AgentHeartbeat(call.caller.get_name()?, heartbeat)).await
+    call.forward_heartbeat(Heartbeat::Agent(call.caller.get_name()?, heartbeat)).await
 }
 
 pub(super) async fn record_instance_heartbeat(
@@ -77,7 +77,7 @@ pub(super) async fn record_instance_heartbeat(
     heartbeat: InstanceHeartbeat,
 ) -> JsonResult<()> {
     let (_, instance_id) = call.caller.get_instance()?;
-    call.call_leader(LeaderRequest::InstanceHeartbeat(instance_id, heartbeat)).await
+    call.forward_heartbeat(Heartbeat::Instance(instance_id, heartbeat)).await
 }
 
 pub(super) async fn commit_agent_reports(

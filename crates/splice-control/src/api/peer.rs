@@ -9,10 +9,12 @@ use axum::{
     response::IntoResponse,
     routing::{MethodRouter, post},
 };
+use bytes::Bytes;
 use openraft::raft::{VoteRequest, VoteResponse};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_api::{ApiError, ErrorCode};
 use splice_identity::Role;
+use tokio_util::task::AbortOnDropHandle;
 
 use super::{
     access::{Access, Caller},
@@ -20,16 +22,17 @@ use super::{
 };
 use crate::{
     consensus::{Consensus, build_internal_error},
+    leader::LeaderRequest,
     node::Node,
-    raft::{MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse, transport},
+    raft::{
+        MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse,
+        snapshot::install_snapshot, transport,
+    },
     storage::record::{decode_record, encode_record},
 };
 
 pub(super) fn build_router() -> Router<Arc<Node>> {
     let probe = serve_record(async |node, ()| Ok(node.get_report()));
-    let leader = serve_record(async |node, request| {
-        Ok(node.get_consensus()?.handle_leader_request(request).await)
-    });
     let append = serve_member(async |consensus, request| {
         consensus
             .raft
@@ -45,16 +48,32 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
         serve_member(async |consensus, (vote, last_log_id, last_membership, snapshot)| {
             let snapshot =
                 Snapshot { meta: SnapshotMeta { last_log_id, last_membership }, snapshot };
-            consensus.raft.install_full_snapshot(vote, snapshot).await.map_err(build_internal_error)
+            install_snapshot(&consensus.raft, &consensus.log, vote, snapshot)
+                .await
+                .map_err(build_internal_error)
         });
     Router::new()
         .route(transport::PROBE_PATH, probe)
-        .route(transport::LEADER_PATH, leader)
+        .route(transport::LEADER_PATH, serve_record(handle_leader_request))
         .route(transport::APPEND_PATH, append)
         .route(transport::TRANSFER_PATH, transfer)
         .route(transport::SNAPSHOT_PATH, snapshot)
         .route(transport::VOTE_PATH, serve_member(handle_vote::<false>))
         .route(transport::PRE_VOTE_PATH, serve_member(handle_vote::<true>))
+}
+
+/// Takes forwarded API work off the Raft runtime.
+async fn handle_leader_request(
+    node: Arc<Node>,
+    request: LeaderRequest,
+) -> Result<Result<Bytes, ApiError>, ApiError> {
+    let consensus = node.get_consensus()?.clone();
+    let is_read_index = matches!(request, LeaderRequest::GetReadIndex);
+    let handling = async move { consensus.handle_leader_request(request).await };
+    if is_read_index {
+        return Ok(handling.await);
+    }
+    AbortOnDropHandle::new(node.api_runtime.spawn(handling)).await.map_err(build_internal_error)
 }
 
 async fn handle_vote<const IS_PRE_VOTE: bool>(

@@ -11,6 +11,7 @@ use splice_map::Reply;
 use crate::{Config, storage::StateMachine};
 
 pub(crate) mod network;
+pub(crate) mod snapshot;
 pub(crate) mod transport;
 
 openraft::declare_raft_types!(

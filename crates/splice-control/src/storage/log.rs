@@ -67,6 +67,15 @@ impl LogStore {
         (cache.vote, cache.get_last_log_id())
     }
 
+    pub fn find_first_index_above(&self, log_id: LogId) -> Option<u64> {
+        self.cache
+            .read()
+            .entries
+            .iter()
+            .find(|(_, entry)| entry.log_id > log_id)
+            .map(|(index, _)| *index)
+    }
+
     async fn submit_change(&self, change: Change, completion: Completion) -> io::Result<()> {
         let result = self.writer.send((change, completion)).await;
         result.map_err(|_| io::Error::other("the log writer stopped after a failed write"))

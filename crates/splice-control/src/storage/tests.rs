@@ -1,13 +1,15 @@
 use std::{path::Path, sync::Arc};
 
 use openraft::{
-    RaftSnapshotBuilder, StorageError,
+    LogIdOptionExt, RaftSnapshotBuilder, StorageError,
     entry::RaftEntry,
+    raft::AppendEntriesRequest,
     storage::{IOFlushed, RaftLogStorage, RaftStateMachine},
     testing::log::{StoreBuilder, Suite},
 };
 use prometheus_client::registry::Registry;
 use proptest::prelude::*;
+use splice_identity::{Authority, Credentials, DEFAULT_LIFETIME};
 use splice_map::RouteMap;
 use tempfile::TempDir;
 
@@ -16,10 +18,13 @@ use super::{
     record::{decode_record, encode_record},
 };
 use crate::{
-    Peer,
+    Config, Peer,
     leader::LeaderRequest,
     metrics::Metrics,
-    raft::{Entry, LogId, SnapshotMeta, Types, Vote},
+    raft::{
+        Entry, LogId, Raft, Snapshot, SnapshotMeta, Types, Vote, build_raft_config,
+        snapshot::install_snapshot, transport::Connector,
+    },
 };
 
 /// Openraft's suite needs this.
@@ -75,6 +80,39 @@ async fn late_snapshot_build_does_not_replace_a_newer_snapshot() {
     machine.install_snapshot(&newer, RouteMap::default().encode_snapshot().into()).await.unwrap();
     builder.build_snapshot().await.unwrap();
     assert_eq!(machine.get_current_snapshot().await.unwrap().unwrap().meta, newer);
+}
+
+#[tokio::test]
+async fn snapshot_replaces_a_shorter_log_of_a_later_term() {
+    let (_directory, log, machine) = TemporaryStore.build().await.unwrap();
+    let root = Authority::create_root("test").unwrap();
+    let pem = root
+        .issue_certificate(&"splice://control/a".parse().unwrap(), &[], DEFAULT_LIFETIME)
+        .unwrap();
+    let credentials = Credentials::from_pem(
+        root.certificate_pem(),
+        &pem.certificate_chain_pem,
+        &pem.private_key_pem,
+    );
+    let connector = Connector::new(&credentials.unwrap(), [127, 0, 0, 1].into());
+    let config = Arc::new(build_raft_config(&Config::default()));
+    let raft = Raft::new(1, config, connector, log.clone(), machine).await.unwrap();
+    let append_entry = async |term, prev_log_id: Option<LogId>| {
+        let vote = Vote::new_committed(term, 2);
+        let log_id = LogId::new(vote.leader_id, prev_log_id.next_index());
+        let request = AppendEntriesRequest {
+            vote,
+            prev_log_id,
+            entries: vec![Entry::new_blank(log_id)],
+            leader_commit: None,
+        };
+        assert_eq!(raft.append_entries(request).await.unwrap(), Ok(Some(log_id)));
+    };
+    append_entry(2, None).await;
+    let meta = SnapshotMeta { last_log_id: Some(build_log_id(6)), ..SnapshotMeta::default() };
+    let snapshot = Snapshot { meta, snapshot: RouteMap::default().encode_snapshot().into() };
+    install_snapshot(&raft, &log, Vote::new_committed(3, 2), snapshot).await.unwrap();
+    append_entry(3, Some(build_log_id(6))).await;
 }
 
 #[test]

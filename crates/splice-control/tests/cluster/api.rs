@@ -77,6 +77,13 @@ async fn restore_recreates_a_service_at_a_higher_version() {
     assert_eq!(list_service_names(client).await, ["saved"]);
 }
 
+#[tokio::test]
+async fn idle_single_node_keeps_its_scheduler() {
+    let cluster = Cluster::start_with(1, |config| config.election_timeout_ms = 200).await;
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    assert_eq!(cluster.find_leader().await, 0);
+}
+
 #[test]
 fn every_reference_in_the_openapi_document_resolves() {
     let document = serde_json::to_value(splice_control::build_openapi_document()).unwrap();

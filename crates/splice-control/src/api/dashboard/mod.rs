@@ -15,7 +15,9 @@ use axum::{
     routing::get,
 };
 use serde::Serialize;
-use splice_api::{ApiError, AuditEntry, AuditQuery, Move, MoveQuery, Service, Status};
+use splice_api::{
+    ApiError, AuditEntry, AuditQuery, DashboardSession, Move, MoveQuery, Service, Status,
+};
 use splice_identity::Role;
 
 use super::{
@@ -35,13 +37,6 @@ const MAX_SERVICES: usize = 200;
 const MAX_FINISHED_MOVES: usize = 1000;
 const MAX_AUDIT_ENTRIES: usize = 50;
 const SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-
-/// A link that opens the dashboard without a client certificate. It grants nothing else.
-#[derive(Serialize, utoipa::ToSchema)]
-pub(super) struct DashboardSession {
-    url: String,
-    expires_at_ms: u64,
-}
 
 #[derive(Serialize)]
 struct Overview {
