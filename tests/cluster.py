@@ -82,11 +82,20 @@ class Node:
         os.kill(self.pid, signal.SIGKILL)
         wait_until(lambda: not is_process_running(self.pid), f"{self.name} to exit")
 
+    def fetch_page(self, path: str) -> str:
+        """Return the body of `path` on the node's metrics listener."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(self.metrics_url.removesuffix("/metrics") + path, timeout=10) as response:
+            return str(response.read().decode())
+
+    def is_ready(self) -> bool:
+        with contextlib.suppress(OSError):
+            return bool(self.fetch_page("/ready"))
+        return False
+
     def read_metrics(self) -> dict[str, float]:
         """Return each Prometheus sample, keyed by its name with labels."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        with opener.open(self.metrics_url, timeout=10) as response:
-            lines = response.read().decode().splitlines()
+        lines = self.fetch_page("/metrics").splitlines()
         samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
 
