@@ -231,14 +231,18 @@ impl Service for TestService<'_> {
     fn handle_timer(&mut self, context: &mut Context, _key: u64) {
         self.timer_deadline = NEVER;
         self.enter_server().handle_timers(context);
-        if self.server.environment.now >= self.next_maintenance {
-            self.run_maintenance(context, self.server.environment.now);
-        }
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
-        let deadline = self.server.get_deadline().min(self.next_maintenance);
-        if context.is_active() && deadline < self.timer_deadline {
+        if !context.is_active() {
+            return;
+        }
+        if self.server.environment.now >= self.next_maintenance {
+            self.run_maintenance(context, self.server.environment.now);
+        }
+        // Maintenance shares the turn of other work, and wakes only a service that has none.
+        let deadline = self.server.get_deadline().min(self.next_maintenance + MAINTENANCE_INTERVAL);
+        if deadline < self.timer_deadline {
             self.timer_deadline = deadline;
             let delay = Duration::from_micros(deadline.saturating_sub(self.link.get_time()));
             context.set_timer(TIMER_KEY, delay);
