@@ -1,0 +1,143 @@
+"""The gateway's limits, certificate reload, drain and shutdown."""
+
+import contextlib
+import os
+import signal
+import socket
+import ssl
+import subprocess
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+from cluster import is_process_running, run_dev_cluster, run_splice, wait_until
+from scripted_client import SMALL_CLUSTER_OPTIONS, ScriptedEndpoint, check_echo, read_until_reset
+
+
+@contextlib.contextmanager
+def run_endpoint(directory: Path, *settings: str) -> Iterator[ScriptedEndpoint]:
+    options = [f"--set=gateway.{setting}" for setting in ("worker_count=2", *settings)]
+    with run_dev_cluster(directory / "cluster", *SMALL_CLUSTER_OPTIONS, *options) as cluster:
+        yield ScriptedEndpoint(cluster)
+
+
+def open_sockets(endpoint: ScriptedEndpoint, scheme: str, count: int) -> list[socket.socket]:
+    """Connect `count` times. The gateway may reset a connection before `connect` returns."""
+    sockets = []
+    for _ in range(count):
+        with contextlib.suppress(ConnectionResetError):
+            sockets.append(endpoint.open_socket(scheme))
+    return sockets
+
+
+def test_descriptor_exhaustion_leaves_clients_and_moves_alone(tmp_path: Path) -> None:
+    with run_endpoint(tmp_path, "limits.close_logs_per_s=5") as endpoint:
+        gateway = endpoint.gateway
+        gateway.kill()
+        gateway.command = ["prlimit", "--nofile=256", *gateway.command]
+        endpoint.cluster.restart_node(gateway)
+        wait_until(gateway.is_ready, "the gateway")
+        established = [endpoint.connect("echo", scheme) for scheme in ("tcp", "tls") * 5]
+        check_echo(*established)
+
+        excess = open_sockets(endpoint, "tcp", 900)
+        wait_until(lambda: endpoint.count_closes("descriptor_limit") > 900 - 256, "refusals")
+        endpoint.move_service()
+        check_echo(*established)
+        time.sleep(1.1)
+        assert endpoint.read_metric("worker_busy_seconds_total") < 1, "the accept loop spins"
+        assert len(Path(gateway.log_file).read_text().splitlines()) < 100
+
+        excess.clear()
+        wait_until(lambda: endpoint.read_metric("connections") == 10, "the excess to close")
+        check_echo(endpoint.connect("echo"), *established)
+
+
+def test_slow_and_malformed_handshakes_are_bounded(tmp_path: Path) -> None:
+    settings = ("limits.max_handshakes=64", "timeouts.handshake_ms=1500")
+    with run_endpoint(tmp_path, *settings) as endpoint:
+        established = endpoint.connect("echo", "tls")
+        oversized_hello = b"\x16\x03\x01\x40\x00\x01\x00\xff\x00" + bytes(17_000)
+        for payload in (b"GET / HTTP/1.1\r\n\r\n", oversized_hello):
+            with endpoint.open_socket("tls") as client:
+                client.sendall(payload)
+                assert read_until_reset(client) == b""
+        silent = open_sockets(endpoint, "tls", 500)
+        check_echo(endpoint.connect("echo", "tls"), established)
+        assert endpoint.read_metric("handshakes") <= 64
+        assert endpoint.count_closes("handshake_limit") > 0
+        assert all(read_until_reset(client) == b"" for client in silent)
+        assert endpoint.count_closes("handshake_timeout") > 0
+        assert endpoint.count_closes("handshake_failed") == 2
+        check_echo(established)
+
+
+def create_certificate(directory: Path) -> bytes:
+    """Write a self-signed pair into `directory`, and return the certificate as DER."""
+    directory.mkdir()
+    command = "openssl req -x509 -newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes -subj /CN=test"
+    command += " -addext subjectAltName=DNS:localhost -keyout key.pem -out certificate.pem"
+    subprocess.run(command.split(), cwd=directory, check=True, capture_output=True)
+    for file in directory.iterdir():
+        os.utime(file, (0, 0))
+    return ssl.PEM_cert_to_DER_cert((directory / "certificate.pem").read_text())
+
+
+def test_symlink_swap_reloads_certificates_and_keeps_out_a_bad_pair(tmp_path: Path) -> None:
+    certificates = {name: create_certificate(tmp_path / name) for name in ("old", "new", "bad")}
+    (tmp_path / "bad/key.pem").write_bytes((tmp_path / "old/key.pem").read_bytes())
+    link = tmp_path / "current"
+
+    def swap_link(name: str) -> None:
+        (tmp_path / "next").symlink_to(name)
+        (tmp_path / "next").rename(link)
+
+    def fetch_certificate() -> bytes | None:
+        with endpoint.connect("echo", "tls") as client:
+            check_echo(client, established)
+            assert isinstance(client, ssl.SSLSocket)
+            return client.getpeercert(binary_form=True)
+
+    swap_link("old")
+    pair = f"certificate_file='{link}/certificate.pem', key_file='{link}/key.pem'"
+    with run_endpoint(tmp_path, f"certificates=[{{{pair}}}]") as endpoint:
+        endpoint.tls_context.check_hostname = False
+        endpoint.tls_context.verify_mode = ssl.CERT_NONE
+        established = endpoint.connect("echo", "tls")
+        assert fetch_certificate() == certificates["old"]
+        swap_link("new")
+        wait_until(lambda: fetch_certificate() == certificates["new"], "the new certificate")
+        swap_link("bad")
+        wait_until(lambda: endpoint.read_metric("invalid_public_certificates"), "the report")
+        assert fetch_certificate() == certificates["new"]
+        assert "keeping the last valid" in Path(endpoint.gateway.log_file).read_text()
+        result = run_splice(*endpoint.gateway.command[1:], "--check", check=False)
+        assert result.returncode != 0
+        assert "key.pem" in result.stderr
+
+
+def is_accepting(endpoint: ScriptedEndpoint) -> bool:
+    with contextlib.suppress(ConnectionError), endpoint.open_socket():
+        return True
+    return False
+
+
+def test_drain_and_shutdown_refuse_new_clients_and_follow_moves(tmp_path: Path) -> None:
+    with run_endpoint(tmp_path, "timeouts.shutdown_ms=60000") as endpoint:
+        cluster, gateway = endpoint.cluster, endpoint.gateway
+        clients = [endpoint.connect("echo", scheme) for scheme in ("tcp", "tls")]
+        check_echo(*clients)
+        os.kill(gateway.pid, signal.SIGTERM)
+        wait_until(lambda: not is_accepting(endpoint), "the listeners to close")
+        assert not gateway.is_ready()
+        endpoint.move_service()
+        check_echo(*clients)
+        clients.clear()
+        wait_until(lambda: not is_process_running(gateway.pid), "the exit after the last client")
+
+        cluster.restart_node(gateway)
+        wait_until(gateway.is_ready, "the gateway")
+        clients = [endpoint.connect("echo", scheme) for scheme in ("tcp", "tls")]
+        check_echo(*clients)
+        gateway.kill()
+        assert [read_until_reset(client) for client in clients] == [b"", b""]

@@ -1,0 +1,175 @@
+"""How TCP and TLS connections start and end at the gateway."""
+
+import contextlib
+import os
+import re
+import signal
+import socket
+import ssl
+import struct
+import zlib
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+import pytest
+
+from cluster import Cluster, wait_until
+from scripted_client import (
+    ScriptedEndpoint,
+    check_echo,
+    read_exactly,
+    read_to_end,
+    read_until_reset,
+)
+from scripted_service import generate_payload
+
+T = TypeVar("T")
+MEGABYTE = 1_000_000
+for_each_scheme = pytest.mark.parametrize("scheme", ["tcp", "tls"])
+
+
+@pytest.fixture(scope="module")
+def endpoint(cluster: Cluster) -> ScriptedEndpoint:
+    return ScriptedEndpoint(cluster)
+
+
+class SegmentedTlsClient:
+    """A TLS client that can half-close, and chooses how its output is split into writes."""
+
+    def __init__(self, endpoint: ScriptedEndpoint, write_size: int) -> None:
+        self.socket, self.write_size = endpoint.open_socket("tls"), write_size
+        self.input, self.output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = endpoint.tls_context.wrap_bio(self.input, self.output, False, "localhost")
+        # The last handshake message stays in the output, and so shares a write with the first data.
+        self.run_operation(self.tls.do_handshake)
+
+    def flush_output(self) -> None:
+        while segment := self.output.read(self.write_size):
+            self.socket.sendall(segment)
+
+    def run_operation(self, operation: Callable[[], T]) -> T:
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return operation()
+            self.flush_output()
+            assert self.input.write(self.socket.recv(1 << 16)), "FIN without close_notify"
+
+    def read_exactly(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            data += self.run_operation(lambda: self.tls.read(1 << 16))
+        return data
+
+
+def answer_after_move(endpoint: ScriptedEndpoint, payload: bytes) -> None:
+    endpoint.move_service()
+    wait_for_input(endpoint, payload)
+    endpoint.connect("answer").close()
+
+
+def wait_for_input(endpoint: ScriptedEndpoint, payload: bytes) -> None:
+    checksum = zlib.crc32(payload)
+    wait_until(lambda: checksum in endpoint.fetch_report()["checksums"], "the end of the input")
+
+
+def test_tcp_client_half_close_survives_a_move(endpoint: ScriptedEndpoint) -> None:
+    payload = os.urandom(MEGABYTE)
+    with endpoint.connect("store") as client:
+        client.sendall(payload)
+        client.shutdown(socket.SHUT_WR)
+        answer_after_move(endpoint, payload)
+        assert read_to_end(client) == payload
+
+
+def test_tls_client_half_close_survives_a_move(endpoint: ScriptedEndpoint) -> None:
+    payload, client = os.urandom(MEGABYTE), SegmentedTlsClient(endpoint, MEGABYTE)
+    client.tls.write(b"store\n" + payload)
+    with pytest.raises(ssl.SSLWantReadError):
+        client.tls.unwrap()
+    client.flush_output()
+    answer_after_move(endpoint, payload)
+    assert client.read_exactly(len(payload)) == payload
+    with pytest.raises(ssl.SSLZeroReturnError):
+        client.run_operation(client.tls.read)
+
+
+@for_each_scheme
+def test_service_half_close_survives_a_move(endpoint: ScriptedEndpoint, scheme: str) -> None:
+    payload = os.urandom(MEGABYTE)
+    with endpoint.connect(f"finish {MEGABYTE}", scheme) as client:
+        first_byte = read_exactly(client, 1)
+        endpoint.move_service()
+        assert first_byte + read_to_end(client) == generate_payload(MEGABYTE)
+        client.sendall(payload)
+        if isinstance(client, ssl.SSLSocket):
+            client.unwrap()
+    wait_for_input(endpoint, payload)
+
+
+@for_each_scheme
+def test_clean_close_delivers_the_tail_to_a_client_that_keeps_sending(
+    endpoint: ScriptedEndpoint, scheme: str
+) -> None:
+    with endpoint.connect(f"close {4 * MEGABYTE}", scheme, buffer_bytes=32 << 10) as client:
+        received = bytearray(read_exactly(client, MEGABYTE))
+        endpoint.move_service()
+        while chunk := client.recv(4096):
+            received += chunk
+            client.sendall(b"ping")
+        assert received == generate_payload(4 * MEGABYTE)
+
+
+@for_each_scheme
+def test_service_abort_is_a_prefix_and_a_reset(endpoint: ScriptedEndpoint, scheme: str) -> None:
+    with endpoint.connect(f"reset {MEGABYTE}", scheme) as client:
+        prefix = read_exactly(client, 1000)
+        client.sendall(b"x")
+        assert generate_payload(MEGABYTE).startswith(prefix + read_until_reset(client))
+
+
+def test_reset_check_rejects_a_clean_close(endpoint: ScriptedEndpoint) -> None:
+    with endpoint.connect("close 1") as client, pytest.raises(AssertionError):
+        read_until_reset(client)
+
+
+@pytest.mark.parametrize("reason", ["takeover", "service_deleted"])
+def test_lost_service_resets_its_clients_and_logs_why(cluster: Cluster, reason: str) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    clients = [endpoint.connect("echo", scheme) for scheme in ("tcp", "tls")]
+    check_echo(*clients)
+    client_address = "{}:{} ".format(*clients[0].getsockname())
+    if reason == "takeover":
+        os.kill(cluster.run_json("service", "get", endpoint.name)["holder"]["pid"], signal.SIGKILL)
+    else:
+        cluster.run_command("service", "delete", endpoint.name)
+    assert [read_until_reset(client) for client in clients] == [b"", b""]
+
+    def has_log_line() -> bool:
+        lines = Path(endpoint.gateway.log_file).read_text().splitlines()
+        # The instance of a deleted service may stop, and report a takeover, before the map arrives.
+        pattern = f'reason="({reason}|takeover)".*{client_address}.*{endpoint.name}'
+        return any(re.search(pattern, line) for line in lines)
+
+    wait_until(has_log_line, "the close log line")
+
+
+def test_client_reset_reaches_a_service_that_does_not_read(cluster: Cluster) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    with endpoint.connect("pause") as client:
+        client.settimeout(0.2)
+        with pytest.raises(TimeoutError):
+            client.sendall(bytes(100 * MEGABYTE))
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    wait_until(lambda: "client_reset" in endpoint.fetch_report()["close_reasons"], "the reset")
+
+
+@pytest.mark.parametrize(("write_size", "run_count"), [(1 << 16, 800), (100, 180), (1, 20)])
+def test_data_that_follows_the_handshake_is_exact(
+    endpoint: ScriptedEndpoint, write_size: int, run_count: int
+) -> None:
+    for _ in range(run_count):
+        payload, client = os.urandom(32), SegmentedTlsClient(endpoint, write_size)
+        with client.socket:
+            client.tls.write(b"echo\n" + payload)
+            assert client.read_exactly(len(payload)) == payload
