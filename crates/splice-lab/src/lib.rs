@@ -15,3 +15,4 @@ pub mod setting;
 pub mod topology;
 
 mod node_config;
+mod syscalls;

@@ -3,7 +3,7 @@
 use std::{
     ffi::OsStr,
     fs::{self, File},
-    os::unix::{ffi::OsStrExt, process::CommandExt},
+    os::unix::ffi::OsStrExt,
     path::Path,
     process::{Child, Command, Stdio},
     thread,
@@ -28,7 +28,8 @@ pub fn get_binary_path() -> Result<String> {
 
 /// Starts `arguments` as a member of the cluster in `cluster_directory`.
 ///
-/// The process gets its own process group, so that a terminal's SIGINT reaches only the caller.
+/// The process gets its own session, so a terminal's SIGINT reaches only the caller. The kernel's
+/// autogroup scheduling then also gives it the same CPU share as each instance has.
 pub fn spawn_member(
     cluster_directory: &Path,
     arguments: &[String],
@@ -40,13 +41,12 @@ pub fn spawn_member(
         .append(true)
         .open(log_file)
         .with_context(|| format!("cannot open {}", log_file.display()))?;
-    Command::new(program)
+    crate::syscalls::request_new_session(&mut Command::new(program))
         .args(arguments)
         .env(CLUSTER_DIRECTORY_VARIABLE, cluster_directory)
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log)
-        .process_group(0)
         .spawn()
         .with_context(|| format!("cannot start {program}"))
 }

@@ -1,0 +1,66 @@
+"""`splice demo` and `splice bench`, on one machine and with separate roles."""
+
+import json
+import subprocess
+from pathlib import Path
+
+from cluster import COMMAND_TIMEOUT_S, REPOSITORY_ROOT, SPLICE_BINARY, run_splice
+
+FAULT_WORKLOAD = str(REPOSITORY_ROOT / "tests/workloads/faults.toml")
+FAULT_KIND_COUNT = 12
+REPORT_FIELDS = {
+    *("valid", "gates_passed", "goal_met", "skipped_fields", "completion_s", "resets"),
+    *("stall_p50_ms", "stall_p99_ms", "stall_p999_ms", "stall_max_ms", "bystander_p99_ms"),
+    *("wrong_bytes", "gateway_peak_memory_bytes"),
+}
+
+
+def test_demo_passes_with_1024_descriptors() -> None:
+    command = ["sh", "-c", 'ulimit -n 1024 && exec "$0" demo', SPLICE_BINARY]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
+
+    assert result.returncode == 0, result.stdout + result.stderr
+    assert " 0 wrong bytes" in result.stdout
+    assert all(f" {protocol} " in result.stdout for protocol in ["tcp", "tls", "ws", "wss", "quic"])
+
+
+def test_every_fault_kind_fires_and_every_gate_holds(tmp_path: Path) -> None:
+    options = ["--quick", "--json", f"--directory={tmp_path}"]
+    report = json.loads(run_splice("bench", "run", FAULT_WORKLOAD, *options).stdout)
+
+    assert report.keys() >= REPORT_FIELDS
+    assert report["gates_passed"]
+    assert report["skipped_fields"] == []
+    assert report["resets"] > 0
+    (run,) = report["runs"]
+    assert run["unfired_faults"] == []
+    assert len({fault["kind"] for fault in run["faults"]}) == FAULT_KIND_COUNT
+    assert run["history"]["call_count"] > 0
+    assert all(moves["completed_count"] > 0 for moves in run["moves"])
+
+
+def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: Path) -> None:
+    prepared, output_directory = f"--prepared={tmp_path}/prepared", tmp_path / "results"
+    addresses = ["--driver=127.7.0.9", "--control=127.7.0.1", "--gateways=127.7.0.2-127.7.0.3"]
+    addresses += ["--hosts=127.7.0.3,127.7.0.4", "--clients=127.7.0.5"]
+    run_splice("bench", "prepare", FAULT_WORKLOAD, "--size=small", prepared, *addresses)
+    options = [prepared, f"--output={output_directory}"]
+    command = [SPLICE_BINARY, "bench", "machine", *options]
+    machines = [
+        subprocess.Popen([*command, f"--ip=127.7.0.{number}", f"--directory={tmp_path}/{number}"])
+        for number in range(1, 6)
+    ]
+    try:
+        run_splice("bench", "driver", *options)
+        assert [machine.wait(COMMAND_TIMEOUT_S) for machine in machines] == [0] * len(machines)
+    finally:
+        for machine in machines:
+            machine.terminate()
+    (output_directory / "machine-127.7.0.4.json").unlink()
+
+    report = json.loads(run_splice("bench", "merge", "--json", str(output_directory)).stdout)
+
+    assert report["gates_passed"]
+    assert report["resets"] > 0
+    assert report["skipped_fields"] == ["faults[0]", "faults[4].on", "faults[7].on", "faults[9].on"]
+    assert report["runs"][0]["missing_nodes"] == ["host-2"]

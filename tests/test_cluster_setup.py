@@ -1,0 +1,82 @@
+"""`splice dev` and `splice init`."""
+
+import contextlib
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+from cluster import (
+    SPLICE_BINARY,
+    Cluster,
+    is_process_running,
+    run_dev_cluster,
+    run_splice,
+    wait_until,
+)
+
+SMALL_CLUSTER = ["--control-nodes=1", "--gateways=1", "--hosts=1"]
+
+
+def get_holder_pid(cluster: Cluster) -> int:
+    """Return the process id of the holder of the service `a`, or 0 if it has none."""
+    holder = cluster.run_json("service", "get", "a")["holder"]
+    return int(holder["pid"]) if holder else 0
+
+
+def test_dev_stops_restarted_nodes_and_instances_and_resumes_later(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, *SMALL_CLUSTER) as cluster:
+        cluster.create_service("a", "tcp")
+        pids = [get_holder_pid(cluster), *(node.pid for node in cluster.nodes)]
+        cluster.agents[0].kill()
+        restarted_agent = subprocess.Popen(cluster.agents[0].command)
+        second_start = run_splice("dev", f"--directory={tmp_path}", check=False)
+        assert "already running" in second_start.stderr
+        assert is_process_running(pids[0])
+
+    assert restarted_agent.wait(30) != 0
+    assert not any(map(is_process_running, pids))
+    with run_dev_cluster(tmp_path, *SMALL_CLUSTER) as cluster:
+        wait_until(lambda: is_process_running(get_holder_pid(cluster)), "a new instance")
+
+
+def test_killing_dev_stops_its_cluster(tmp_path: Path) -> None:
+    with subprocess.Popen([SPLICE_BINARY, "dev", "--directory", tmp_path, *SMALL_CLUSTER]) as dev:
+        try:
+            wait_until((tmp_path / "cluster.json").exists, "cluster.json")
+            pids = [node.pid for node in Cluster(tmp_path).nodes]
+        finally:
+            dev.kill()
+
+    wait_until(lambda: not any(map(is_process_running, pids)), "the nodes to exit")
+
+
+def test_init_writes_relocatable_nodes_and_adds_one_later(tmp_path: Path) -> None:
+    directory = tmp_path / "cluster"
+    init = ["init", f"--directory={directory}", "--control=127.8.0.1", "--gateway=127.8.0.1"]
+    init += ["--set=control.mark_directory=run"]
+    operator_options = [f"--config={directory}/operator/operator.toml", "--json"]
+
+    with contextlib.ExitStack() as stack:
+
+        def start_node(name: str, role: str) -> None:
+            copy = shutil.copytree(directory / "nodes" / name, tmp_path / name)
+            command = [role, f"--config={copy}/{role}.toml"]
+            run_splice(*command, "--check")
+            stack.callback(stack.enter_context(subprocess.Popen([SPLICE_BINARY, *command])).kill)
+
+        run_splice(*init)
+        start_node("control-1", "control")
+        start_node("gateway-1", "gateway")
+        assert "kept 2" in run_splice(*init, "--host=127.8.0.2").stdout
+        start_node("host-1", "agent")
+
+        service = ["a", "--listen=tcp://127.8.0.1:10000", "--", SPLICE_BINARY, "example", "ledger"]
+        created = json.loads(run_splice("service", "create", *operator_options, *service).stdout)
+        run_splice("service", "delete", *operator_options, "a")
+        wait_until(lambda: not is_process_running(created["holder"]["pid"]), "the instance to exit")
+
+    assert created["holder"]["private_address"].startswith("127.8.0.2:")
+    assert not list(directory.glob("nodes/*/root*"))
+    shutil.rmtree(directory / "authority")
+    assert "root.pem is missing" in run_splice(*init, check=False).stderr
