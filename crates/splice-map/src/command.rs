@@ -33,29 +33,79 @@ pub struct Proposal {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
     CreateService(ServiceSpec),
-    UpdateService { name: String, update: ServiceUpdate },
-    DeleteService { name: String, expected_version: Option<MapVersion> },
-    RestartService { name: String },
+    UpdateService {
+        name: String,
+        update: ServiceUpdate,
+    },
+    DeleteService {
+        name: String,
+        expected_version: Option<MapVersion>,
+    },
+    RestartService {
+        name: String,
+    },
     RequestMove(MoveRequest),
     RequestBatch(MoveBatchRequest),
     Reshuffle(ReshuffleRequest),
-    Evacuate { host: String, request: EvacuateRequest },
+    Evacuate {
+        host: String,
+        request: EvacuateRequest,
+    },
     CancelMove(MoveId),
     CancelOperation(OperationId),
     SetPolicy(PolicyUpdate),
-    RegisterHost { name: String, registration: HostRegistration },
-    CordonHost { name: String, is_cordoned: bool },
-    RemoveHost { name: String, force: bool },
-    RegisterGateway { name: String, registration: GatewayRegistration },
-    DrainGateway { name: String, is_draining: bool },
-    RemoveGateway { name: String },
-    AgentReports { host: String, reports: Vec<AgentReport> },
-    InstanceReports { instance_id: InstanceId, reports: Vec<InstanceReport> },
-    AddJoinToken { service: String, token_hash: TokenHash, lifetime_ms: Option<u64> },
-    RevokeJoinTokens { service: String },
-    Join { token_hash: TokenHash, private_address: SocketAddr, host: String, replace_holder: bool },
-    Restore { backup: Vec<u8> },
-    RecordAudit { action: String },
+    RegisterHost {
+        name: String,
+        registration: HostRegistration,
+    },
+    CordonHost {
+        name: String,
+        is_cordoned: bool,
+    },
+    RemoveHost {
+        name: String,
+        force: bool,
+    },
+    RegisterGateway {
+        name: String,
+        registration: GatewayRegistration,
+    },
+    DrainGateway {
+        name: String,
+        is_draining: bool,
+    },
+    RemoveGateway {
+        name: String,
+    },
+    AgentReports {
+        host: String,
+        reports: Vec<AgentReport>,
+    },
+    InstanceReports {
+        instance_id: InstanceId,
+        reports: Vec<InstanceReport>,
+    },
+    AddJoinToken {
+        service: String,
+        token_hash: TokenHash,
+        lifetime_ms: Option<u64>,
+    },
+    RevokeJoinTokens {
+        service: String,
+    },
+    Join {
+        token_hash: TokenHash,
+        private_address: SocketAddr,
+        host: String,
+        replace_holder: bool,
+    },
+    Restore {
+        #[serde(with = "serde_bytes")]
+        backup: Vec<u8>,
+    },
+    RecordAudit {
+        action: String,
+    },
     Schedule(Decision),
 }
 

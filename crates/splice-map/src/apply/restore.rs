@@ -42,8 +42,14 @@ impl RouteMap {
         }
         let result = self.set_policy(PolicyUpdate { policy, expected_version: None });
         self.record_if_skipped("the reshuffle policy", result.map(drop));
+        if is_other_cluster {
+            self.invalidate_views();
+        }
+        Ok(())
+    }
 
-        // Watchers may have applied changes that this map never had, so each needs a snapshot.
+    /// Watchers may have applied changes that this map never had, so each needs a snapshot.
+    fn invalidate_views(&mut self) {
         let version = self.version();
         self.update_groups(|group| {
             group.roster_version = version;
@@ -51,7 +57,6 @@ impl RouteMap {
         });
         self.reset_change_logs();
         self.cluster.topics = vec![Topic::All];
-        Ok(())
     }
 
     /// Raises the version above any that the lost cluster can have reached.
@@ -86,8 +91,12 @@ impl RouteMap {
     }
 
     fn restore_service(&mut self, mut service: Box<ServiceRecord>) -> Result<(), ApiError> {
+        let current = self.services.get(&service.id());
+        if current.is_some_and(|current| !current.is_deleted && current.spec == service.spec) {
+            return Ok(());
+        }
         self.check_spec(service.id(), &service.spec)?;
-        if self.services.contains_key(&service.id()) {
+        if current.is_some() {
             self.update_definition(service.id(), |current, cluster| {
                 current.spec = service.spec;
                 if std::mem::take(&mut current.is_deleted) {
