@@ -1,12 +1,24 @@
 """Cluster fixtures shared by the end-to-end tests."""
 
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
+from playwright.sync_api import Browser, expect, sync_playwright
 
 from cluster import Cluster, run_dev_cluster
 from lab import Lab, run_lab
+
+CHROMIUM_ARGUMENTS = [
+    "--disable-gpu",
+    "--no-first-run",
+    "--disable-background-networking",
+    "--disable-component-update",
+    "--disable-sync",
+    "--no-proxy-server",
+    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
+]
 
 
 @pytest.fixture(scope="session")
@@ -28,3 +40,12 @@ def lab(tmp_path: Path) -> Iterator[Lab]:
     """A default namespace lab. The test's thread runs in the operator's namespace."""
     with run_lab(tmp_path / "lab") as running_lab:
         yield running_lab
+
+
+@pytest.fixture
+def browser() -> Iterator[Browser]:
+    executable = shutil.which("chromium")
+    assert executable, "chromium is not on PATH"
+    expect.set_options(timeout=30_000)
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)

@@ -1,33 +1,11 @@
 """Headless Chromium stays connected to the chat example through moves."""
 
 import hashlib
-import shutil
 import ssl
-from collections.abc import Iterator
 
-import pytest
-from playwright.sync_api import Browser, expect, sync_playwright
+from playwright.sync_api import Browser, expect
 
 from cluster import SPLICE_BINARY, Cluster
-
-CHROMIUM_ARGUMENTS = [
-    "--disable-gpu",
-    "--no-first-run",
-    "--disable-background-networking",
-    "--disable-component-update",
-    "--disable-sync",
-    "--no-proxy-server",
-    "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-]
-
-
-@pytest.fixture
-def browser() -> Iterator[Browser]:
-    executable = shutil.which("chromium")
-    assert executable, "chromium is not on PATH"
-    expect.set_options(timeout=30_000)
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
 
 
 def test_chat_pages_stay_connected_through_moves(cluster: Cluster, browser: Browser) -> None:
