@@ -68,14 +68,16 @@ impl Drop for BackgroundRuntime {
 pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     config.validate()?;
     let certificates = Certificates::load(&config)?;
-    let listener = server::bind_listener(config.listen_address)
-        .with_context(|| format!("cannot bind listen_address {}", config.listen_address))?;
+
     let (database, position) = open_disk(&config).with_context(|| {
         format!(
             "cannot read data_directory {:?} (a node with an empty one rejoins)",
             config.data_directory
         )
     })?;
+    // After the disk, whose lock waits for the exit of a previous process.
+    let listener = server::bind_listener(config.listen_address)
+        .with_context(|| format!("cannot bind listen_address {}", config.listen_address))?;
     let peer =
         Peer { name: certificates.node_name.clone(), address: config.get_advertised_address() };
     let runtime = Builder::new_multi_thread()
@@ -146,11 +148,12 @@ impl Node {
         let Some(consensus) = self.consensus.get() else { return self.startup_report.clone() };
         let (vote, last_log_id) = consensus.log.get_position();
         let membership = consensus.get_raft_metrics().membership_config.membership().clone();
+        let member_id = *consensus.raft.node_id();
         NodeReport {
             peer: self.startup_report.peer.clone(),
-            member_id: *consensus.raft.node_id(),
+            member_id,
             is_running: true,
-            position: Position { vote, last_log_id, membership },
+            position: Position { member_id, vote, last_log_id, membership },
         }
     }
 

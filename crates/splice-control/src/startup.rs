@@ -47,6 +47,8 @@ pub(crate) struct NodeReport {
 /// How far a node's vote and log reach. The default is an empty disk.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
 pub(crate) struct Position {
+    /// The id on the disk.
+    pub member_id: MemberId,
     pub vote: Option<Vote>,
     pub last_log_id: Option<LogId>,
     pub membership: Membership,
@@ -68,6 +70,7 @@ impl Position {
     pub fn read(database: &Database, snapshot_file: &SnapshotFile) -> anyhow::Result<Self> {
         let snapshot = snapshot_file.read()?.map(|snapshot| snapshot.meta).unwrap_or_default();
         let mut position = Self {
+            member_id: database.header.member_id,
             vote: database.header.vote,
             last_log_id: snapshot.last_log_id,
             membership: snapshot.last_membership.membership().clone(),
@@ -101,8 +104,7 @@ pub(crate) async fn accept_disk(
         return Ok(AcceptedDisk { database, election_floor: mark.election_floor });
     }
     let own = node.get_report();
-    let disk_id =
-        database.as_ref().filter(|_| mark.is_none()).map(|database| database.header.member_id);
+
     let mut addresses = list_addresses(node, &own.position.membership);
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
@@ -111,10 +113,12 @@ pub(crate) async fn accept_disk(
         addresses.extend(
             reports.iter().flat_map(|report| list_addresses(node, &report.position.membership)),
         );
-        let bound = disk_id
-            .ok_or_else(|| "the disk is empty or an old copy".to_owned())
-            .and_then(|member_id| compute_bound(member_id, &own, &reports));
-        if !bound.as_ref().is_ok_and(|bound| bound.last_log_id == own.position.last_log_id) {
+        let bound = match (&database, &mark) {
+            (None, _) => Err("the disk is empty".to_owned()),
+            (Some(_), Some(_)) => Err("the disk is below the high-water mark".to_owned()),
+            (Some(_), None) => compute_bound(&own, &reports),
+        };
+        if !bound.as_ref().is_ok_and(|bound| bound.last_log_id <= own.position.last_log_id) {
             let running =
                 reports.iter().filter(|report| report.is_running).map(|report| report.peer.address);
             let request = LeaderRequest::Rejoin(own.member_id, own.peer.clone());
@@ -162,12 +166,9 @@ pub(crate) async fn request_promotion(node: &Node, consensus: &Consensus) {
     }
 }
 
-/// Fails with the reason if a member is missing from `reports`, or if `member_id` was removed.
-fn compute_bound(
-    member_id: MemberId,
-    own: &NodeReport,
-    reports: &[NodeReport],
-) -> Result<Bound, String> {
+/// Fails with the reason if a member is missing from `reports`, or if the disk's id was removed.
+fn compute_bound(own: &NodeReport, reports: &[NodeReport]) -> Result<Bound, String> {
+    let member_id = own.position.member_id;
     let positions = || reports.iter().chain([own]).map(|report| &report.position);
     let newest = positions().max_by_key(|position| position.last_log_id).unwrap_or(&own.position);
     if newest.membership.get_node(&member_id).is_none() {
@@ -184,7 +185,10 @@ fn compute_bound(
     let higher_vote = highest_leader_id
         .filter(|id| own.position.vote.is_none_or(|vote| vote.leader_id < *id))
         .map(|id| Vote::new(id.term, id.node_id));
-    Ok(Bound { higher_vote, last_log_id: newest.last_log_id })
+    // A learner may be ahead of every voter, but it cannot be elected to replicate its log.
+    let voters = positions()
+        .filter(|position| position.membership.voter_ids().any(|id| id == position.member_id));
+    Ok(Bound { higher_vote, last_log_id: voters.filter_map(|position| position.last_log_id).max() })
 }
 
 fn list_addresses(node: &Node, membership: &Membership) -> BTreeSet<SocketAddr> {
@@ -211,4 +215,39 @@ async fn broadcast_request(
         }
     }
     Err(build_unavailable_error("the other members have no quorum that could admit this node"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+
+    /// Returns a report from a cluster with the voters 1, 2 and 3, and the learner 4.
+    fn build_report(member_id: MemberId, term: u64, last_index: u64) -> NodeReport {
+        let build_peer = |id: MemberId| Peer { name: id.to_string(), ..Peer::default() };
+        let peers: BTreeMap<_, _> = (1..=4).map(|id| (id, build_peer(id))).collect();
+        let position = Position {
+            member_id,
+            vote: Some(Vote::new_committed(term, 2)),
+            last_log_id: Some(LogId::new(Vote::new(1, 2).leader_id, last_index)),
+            membership: Membership::new(vec![[1, 2, 3].into()], peers).unwrap(),
+        };
+        NodeReport { peer: build_peer(member_id), member_id, is_running: false, position }
+    }
+
+    #[test]
+    fn bound_takes_the_highest_vote_and_the_longest_log_of_a_voter() {
+        let reports = [build_report(2, 5, 20), build_report(3, 1, 30), build_report(4, 1, 40)];
+        let bound = compute_bound(&build_report(1, 1, 10), &reports).unwrap();
+        assert_eq!(bound.higher_vote, Some(Vote::new(5, 2)));
+        assert_eq!(bound.last_log_id.unwrap().index, 30);
+    }
+
+    #[test]
+    fn there_is_no_bound_with_a_silent_member_or_a_removed_id() {
+        let reports = [1, 2, 3, 4].map(|id| build_report(id, 1, 1));
+        assert!(compute_bound(&reports[0], &reports[2..]).is_err());
+        assert!(compute_bound(&build_report(9, 1, 0), &reports).is_err());
+    }
 }

@@ -28,11 +28,11 @@ use crate::{
         MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse,
         snapshot::install_snapshot, transport,
     },
+    startup::NodeReport,
     storage::record::{decode_record, encode_record},
 };
 
 pub(super) fn build_router() -> Router<Arc<Node>> {
-    let probe = serve_record(async |node, ()| Ok(node.get_report()));
     let append = serve_member(async |consensus, request| {
         consensus
             .raft
@@ -53,13 +53,22 @@ pub(super) fn build_router() -> Router<Arc<Node>> {
                 .map_err(build_internal_error)
         });
     Router::new()
-        .route(transport::PROBE_PATH, probe)
+        .route(transport::PROBE_PATH, serve_record(handle_probe))
         .route(transport::LEADER_PATH, serve_record(handle_leader_request))
         .route(transport::APPEND_PATH, append)
         .route(transport::TRANSFER_PATH, transfer)
         .route(transport::SNAPSHOT_PATH, snapshot)
         .route(transport::VOTE_PATH, serve_member(handle_vote::<false>))
         .route(transport::PRE_VOTE_PATH, serve_member(handle_vote::<true>))
+}
+
+/// Reports only durable entries. A floor at an entry that a crash then loses would block elections.
+async fn handle_probe(node: Arc<Node>, (): ()) -> Result<NodeReport, ApiError> {
+    let report = node.get_report();
+    if let Ok(consensus) = node.get_consensus() {
+        consensus.log.flush().await.map_err(build_internal_error)?;
+    }
+    Ok(report)
 }
 
 /// Takes forwarded API work off the Raft runtime.

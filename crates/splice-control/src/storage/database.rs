@@ -5,10 +5,11 @@ use std::{
     fs::{self, DirBuilder, File},
     os::unix::fs::{DirBuilderExt, OpenOptionsExt},
     path::Path,
+    time::{Duration, Instant},
 };
 
 use anyhow::Context;
-use redb::{ReadableDatabase, ReadableTable, TableDefinition};
+use redb::{DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 
 use super::{
@@ -20,6 +21,7 @@ use crate::raft::{Entry, LogId, MemberId, Vote};
 const DATABASE_FILE: &str = "raft.redb";
 const PARTIAL_DATABASE_FILE: &str = "raft.redb.partial";
 const CACHE_BYTES: usize = 8 << 20;
+const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 const HEADER: TableDefinition<(), &[u8]> = TableDefinition::new("header");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 
@@ -58,7 +60,7 @@ impl Database {
         if !path.try_exists()? {
             return Ok(None);
         }
-        let database = redb::Builder::new().set_cache_size(CACHE_BYTES).open(&path)?;
+        let database = open_when_unlocked(&path)?;
         let record = database.begin_read()?.open_table(HEADER)?.get_owned(())?;
         let header = decode_record(record.context("the database has no header")?.value())?;
         // A killed process or a copy may have left readable writes that are not yet durable.
@@ -129,6 +131,19 @@ impl Database {
         self.header.commit_count += 1;
         transaction.open_table(HEADER)?.insert((), encode_record(&self.header).as_slice())?;
         Ok(transaction.commit()?)
+    }
+}
+
+/// A killed process keeps its lock until its last fsync returns.
+fn open_when_unlocked(path: &Path) -> Result<redb::Database, DatabaseError> {
+    let deadline = Instant::now() + LOCK_TIMEOUT;
+    loop {
+        match redb::Builder::new().set_cache_size(CACHE_BYTES).open(path) {
+            Err(DatabaseError::DatabaseAlreadyOpen) if Instant::now() < deadline => {
+                std::thread::sleep(LOCK_TIMEOUT / 100)
+            }
+            result => return result,
+        }
     }
 }
 

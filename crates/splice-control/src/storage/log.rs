@@ -76,6 +76,11 @@ impl LogStore {
             .map(|(index, _)| *index)
     }
 
+    /// Returns once every earlier change is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.commit_change(Change::Append(Vec::new())).await
+    }
+
     async fn submit_change(&self, change: Change, completion: Completion) -> io::Result<()> {
         let result = self.writer.send((change, completion)).await;
         result.map_err(|_| io::Error::other("the log writer stopped after a failed write"))
