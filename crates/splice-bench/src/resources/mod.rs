@@ -18,7 +18,10 @@ use tokio::time::Instant;
 use self::sampler::{Measurement, Sampler};
 use crate::schedule::RunClock;
 
-const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
+/// A pass over many sockets is slow, so the pause after it is this many times its duration.
+const PAUSE_FACTOR: u32 = 19;
+const MIN_PAUSE: Duration = Duration::from_secs(1);
+const MAX_PAUSE: Duration = Duration::from_secs(4);
 /// A longer series is thinned to half. Peaks cover every sample.
 const MAX_SERIES_LENGTH: usize = 120;
 
@@ -141,14 +144,15 @@ impl Peaks {
 fn run_sampler(mut sampler: Sampler, state: &Weak<Mutex<MonitorState>>, origin: Instant) {
     while let Some(state) = state.upgrade() {
         let nodes = lock_state(&state).nodes.clone();
-        let at_s = origin.elapsed().as_secs() as i64;
+        let pass_start = Instant::now();
+        let at_s = (pass_start - origin).as_secs() as i64;
         for (node, measurement) in sampler.measure_nodes(&nodes, at_s) {
             let usage_by_node = &mut lock_state(&state).usage_by_node;
             let usage = usage_by_node.entry(node.name.clone()).or_insert(NodeUsage::new(node.role));
             usage.add_measurement(measurement);
         }
         drop(state);
-        thread::sleep(SAMPLE_INTERVAL);
+        thread::sleep((pass_start.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE));
     }
 }
 

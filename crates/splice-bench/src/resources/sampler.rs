@@ -68,8 +68,7 @@ impl Sampler {
         match node.role {
             Role::Gateway => {
                 sample.socket_bytes = sum_socket_bytes(node.pid, buffer_bytes)?;
-                let memory_bytes = sample.resident_bytes + sample.socket_bytes;
-                peaks.memory_bytes = peaks.memory_bytes.max(memory_bytes);
+                peaks.memory_bytes += sample.socket_bytes;
                 let names =
                     ["splice_gateway_budget_peak_bytes", "splice_gateway_budget_limit_bytes"];
                 [peaks.budget_bytes, peaks.budget_limit_bytes] = self.read_metrics(node, names);
