@@ -1,0 +1,21 @@
+"""`bench run` applies every profile field, surge and client-side fault through moves."""
+
+import json
+from pathlib import Path
+
+from cluster import run_splice
+
+WORKLOAD_FILE = Path(__file__).with_name("every_profile_field.toml")
+
+
+def test_every_profile_field_passes_the_gates(tmp_path: Path) -> None:
+    options = ["--quick", "--json", f"--directory={tmp_path}"]
+    # The exit status is not checked, because a busy machine makes the run invalid.
+    result = run_splice("bench", "run", str(WORKLOAD_FILE), *options, check=False)
+    report = json.loads(result.stdout)
+    assert report["gates_passed"], result.stderr
+    assert report["skipped_fields"] == []
+    traffic = report["runs"][0]["traffic"]
+    assert traffic["state_transfers"] == 9
+    assert traffic["connections_opened"] > 200
+    assert traffic["resets"]["planned"] > 0
