@@ -47,10 +47,11 @@ def read_heap_bytes(pid: int) -> int:
     return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) << 10
 
 
-def read_socket_bytes(address: str) -> int:
-    """Return the kernel's receive and send queue memory of the sockets bound to `address`."""
+def read_socket_bytes(endpoint: ScriptedEndpoint, scheme: str, fields: str = "r|w") -> int:
+    """Sum `fields` of `ss --memory`, by default both queues, over the gateway's client sockets."""
+    address = f"{endpoint.gateway.public_ip}:{endpoint.ports[scheme]}"
     table = subprocess.check_output(["ss", "--tcp", "--memory", "-n", "src", address], text=True)
-    return sum(map(int, re.findall(r"[(,][rw](\d+)", table)))
+    return sum(map(int, re.findall(rf"[(,](?:{fields})(\d+)", table)))
 
 
 def fill_sockets(clients: list[socket.socket]) -> None:
@@ -75,12 +76,11 @@ def test_memory_levels_off_when_one_side_stops_reading(
     clients = [endpoint.connect(command, scheme, CLIENT_BUFFER_BYTES) for _ in range(client_count)]
     if command == "pause":
         fill_sockets(clients)
-    address = f"{endpoint.gateway.public_ip}:{endpoint.ports[scheme]}"
     samples = [0]
 
     def has_levelled_off() -> bool:
         time.sleep(0.2)
-        samples.append(read_socket_bytes(address))
+        samples.append(read_socket_bytes(endpoint, scheme))
         return 0 < samples[-1] <= samples[-2]
 
     wait_until(has_levelled_off, "socket memory to level off")
@@ -92,6 +92,13 @@ def test_memory_levels_off_when_one_side_stops_reading(
     assert max(samples) <= client_count * KERNEL_BYTES
     assert endpoint.read_metric("budget_peak_bytes") <= BUDGET_MIB << 20
     assert endpoint.read_metric("connections") == client_count
+
+
+def test_socket_buffers_grow_only_during_a_bulk_transfer(endpoint: ScriptedEndpoint) -> None:
+    with endpoint.connect(f"reset {4 << 20}") as client:
+        read_exactly(client, 4 << 20)
+        assert read_socket_bytes(endpoint, "tcp", "tb") > 128 << 10
+        wait_until(lambda: read_socket_bytes(endpoint, "tcp", "tb") == 128 << 10, "the base size")
 
 
 def test_stalled_readers_block_neither_other_clients_nor_a_move(endpoint: ScriptedEndpoint) -> None:

@@ -45,6 +45,8 @@ pub struct Config {
     /// Budget for all buffered payload, in MiB.
     #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
+    /// Lets a busy worker hold small link writes for this long, to merge them.
+    pub link_write_delay_us: Option<u16>,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
     pub link_proxy: Option<SocketAddr>,
     /// The cluster certificate, which also gives the gateway its name.
@@ -77,7 +79,7 @@ pub struct Limits {
     pub max_handshakes: usize,
     /// Descriptors that clients cannot use, so that links can. Default: 1/16 of the limit.
     pub reserved_descriptors: Option<usize>,
-    /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket.
+    /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket that is not in a bulk transfer.
     pub client_socket_buffer_bytes: usize,
     /// Close log lines per second and reason. The rest are only counted.
     pub close_logs_per_s: u32,
@@ -124,6 +126,7 @@ impl Config {
             control_addresses,
             credentials: CredentialFiles::default(),
             link_proxy: None,
+            link_write_delay_us: None,
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
             bind_wildcard: false,

@@ -10,7 +10,11 @@ use std::{
 
 use anyhow::Result;
 use splice_identity::Credentials;
-use splice_proto::{budget::Budget, id::MapVersion, settings::Settings};
+use splice_proto::{
+    budget::{Budget, Pool},
+    id::MapVersion,
+    settings::Settings,
+};
 use tokio::sync::Notify;
 
 use crate::{
@@ -30,6 +34,8 @@ pub(crate) struct Shared {
     pub(crate) certificates: Arc<Certificates>,
     pub(crate) tls_configs: TlsConfigs,
     pub(crate) settings: Arc<Settings>,
+    /// The kernel memory that client sockets may have beyond their base size.
+    pub(crate) socket_buffer_pool: Pool,
     pub(crate) directory: Directory,
     pub(crate) balancer: Balancer,
     pub(crate) descriptors: Descriptors,
@@ -67,6 +73,7 @@ impl Shared {
             tls_configs: TlsConfigs::new(certificates.clone())?,
             certificates,
             settings: Arc::new(settings),
+            socket_buffer_pool: Pool::new(config.buffer_mib << 20),
             directory: Directory::new(config.public_ips.clone()),
             balancer: Balancer::new(worker_count),
             descriptors: Descriptors::new(

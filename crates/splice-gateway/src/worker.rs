@@ -94,7 +94,7 @@ impl Worker {
                 result => result?,
             }
             self.context.now = Instant::now();
-            self.context.backend.start_turn(self.context.now);
+            self.context.backend.start_turn(self.context.now, events.is_empty());
             self.legs.quic.start_turn(self.context.now);
             // Events only mark their owners, so no index is reused while events still name it.
             events.iter().for_each(|event| self.handle_event(event));

@@ -29,27 +29,10 @@ const LINK_UNSENT_LIMIT: u32 = 256 * 1024;
 
 const KEEPALIVE_PROBE_COUNT: u32 = 4;
 
-/// Limits of a client leg's socket.
-#[derive(Debug, Clone, Copy)]
-pub struct ClientOptions {
-    /// `SO_RCVBUF`. The kernel doubles it to cover its own overhead.
-    pub receive_buffer_bytes: usize,
-    /// `SO_SNDBUF`. The kernel doubles it to cover its own overhead.
-    pub send_buffer_bytes: usize,
-    /// Silence before the first keepalive probe. An idle peer that answers no probe is dropped
-    /// after twice this time.
-    pub keepalive_interval: Duration,
-}
-
-impl Default for ClientOptions {
-    fn default() -> Self {
-        Self {
-            receive_buffer_bytes: 64 * 1024,
-            send_buffer_bytes: 64 * 1024,
-            keepalive_interval: Duration::from_secs(60),
-        }
-    }
-}
+/// The range that the kernel accepts for `TCP_RTO_MAX_MS`.
+const RTO_MAX_RANGE_MS: (u128, u128) = (1_000, 120_000);
+/// The kernel gives up after about 16 retransmissions, so this makes that twice the interval.
+const RTO_MAX_DIVISOR: u32 = 8;
 
 /// Configures a link's socket for low latency and for recovery from loss within milliseconds.
 ///
@@ -71,16 +54,31 @@ pub fn configure_link(socket: &impl AsFd) -> io::Result<()> {
 ///
 /// Closing the socket then sends a reset unless [`Stream::finish`](crate::Stream::finish) has
 /// completed, so a crash of this process never looks like a clean end to a client.
-pub fn configure_client(socket: &impl AsFd, limits: &ClientOptions) -> io::Result<()> {
+///
+/// A peer that stops answering is dropped after about twice `keepalive_interval`.
+pub fn configure_client(socket: &impl AsFd, keepalive_interval: Duration) -> io::Result<()> {
     let minimum_interval = Duration::from_secs(1);
     let keepalive = TcpKeepalive::new()
-        .with_time(limits.keepalive_interval.max(minimum_interval))
-        .with_interval((limits.keepalive_interval / KEEPALIVE_PROBE_COUNT).max(minimum_interval))
+        .with_time(keepalive_interval.max(minimum_interval))
+        .with_interval((keepalive_interval / KEEPALIVE_PROBE_COUNT).max(minimum_interval))
         .with_retries(KEEPALIVE_PROBE_COUNT);
     let options = SockRef::from(socket);
     options.set_tcp_nodelay(true)?;
     options.set_linger(Some(Duration::ZERO))?;
-    options.set_recv_buffer_size(limits.receive_buffer_bytes)?;
-    options.set_send_buffer_size(limits.send_buffer_bytes)?;
+    let (min_ms, max_ms) = RTO_MAX_RANGE_MS;
+    let rto_max_ms =
+        (keepalive_interval / RTO_MAX_DIVISOR).as_millis().clamp(min_ms, max_ms) as c_int;
+    // A kernel without the option retransmits to a vanished peer for about 15 minutes.
+    let _ = set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, TCP_RTO_MAX_MS, rto_max_ms);
     options.set_tcp_keepalive(&keepalive)
+}
+
+/// Fixes each buffer of a connected socket at `size` bytes, which the kernel doubles for its own
+/// overhead. On a listener this would also fix the window scale, and so prevent later growth.
+pub fn set_buffer_size(socket: &impl AsFd, size: usize) -> io::Result<()> {
+    let options = SockRef::from(socket);
+    options.set_recv_buffer_size(size)?;
+    options.set_send_buffer_size(size)?;
+    let window_limit = c_int::try_from(2 * size).unwrap_or(c_int::MAX);
+    set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, window_limit)
 }

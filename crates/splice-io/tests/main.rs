@@ -99,7 +99,8 @@ fn create_configs(
 
 fn connect_sockets() -> (TcpStream, mio::net::TcpStream) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
-    socket::configure_client(&listener, &socket::ClientOptions::default()).unwrap();
+    socket::configure_client(&listener, std::time::Duration::from_secs(60)).unwrap();
+    socket::set_buffer_size(&listener, 64 << 10).unwrap();
     let client = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     socket::configure_link(&client).unwrap();
     (client, make_nonblocking(listener.accept().unwrap().0))

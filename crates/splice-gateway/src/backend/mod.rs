@@ -81,6 +81,11 @@ pub(crate) struct Backend {
     links: Links,
     /// Services that may have events, actions or output.
     dirty_keys: VecDeque<ServiceKey>,
+    /// Services whose output waits for `delay_end`. See `Config::link_write_delay_us`.
+    delayed_keys: Vec<ServiceKey>,
+    delay_end: Option<Instant>,
+    /// Whether the current turn began without any event.
+    is_idle: bool,
     /// An item counts only while it equals its entry's `timer_deadline`.
     timers: BinaryHeap<Reverse<(Instant, u32)>>,
     notices: VecDeque<Notice>,
@@ -96,6 +101,7 @@ struct Entry {
     /// The follower's links, with their indexes in [`Links`].
     links: Vec<(LinkId, usize)>,
     is_dirty: bool,
+    is_delayed: bool,
     timer_deadline: Option<Instant>,
     last_use: Instant,
     move_id: Option<MoveId>,
@@ -117,6 +123,9 @@ impl Backend {
             entries: Slab::new(),
             keys: FxHashMap::default(),
             dirty_keys: VecDeque::new(),
+            delayed_keys: Vec::new(),
+            delay_end: None,
+            is_idle: true,
             timers: BinaryHeap::new(),
             notices: VecDeque::new(),
             output_buffer: Vec::new(),
@@ -143,6 +152,7 @@ impl Backend {
                     .map(|route| Follower::new(settings, gateway, networks, &route, self.now)),
                 links: Vec::new(),
                 is_dirty: false,
+                is_delayed: false,
                 timer_deadline: None,
                 last_use: self.now,
                 move_id: None,
@@ -175,7 +185,8 @@ impl Backend {
         }
     }
 
-    pub(crate) fn start_turn(&mut self, now: Instant) {
+    pub(crate) fn start_turn(&mut self, now: Instant, is_idle: bool) {
+        self.is_idle = is_idle;
         self.now = now;
     }
 
@@ -190,7 +201,10 @@ impl Backend {
     pub(crate) fn get_deadline(&self) -> Option<Instant> {
         let timer =
             self.timers.peek().map_or(self.next_sweep, |timer| timer.0.0.min(self.next_sweep));
-        let has_work = timer <= self.now || !self.dirty_keys.is_empty() || self.links.has_work();
+        let has_work = timer <= self.now
+            || !self.dirty_keys.is_empty()
+            || !self.delayed_keys.is_empty()
+            || self.links.has_work();
         Some(if has_work { self.now } else { timer.max(self.now + TIMER_GRANULARITY) })
     }
 
@@ -350,6 +364,7 @@ impl Entry {
                 || !follower.tunnel().is_none_or(Tunnel::is_idle)
         };
         self.is_dirty
+            || self.is_delayed
             || self.service.has_connections()
             || self.follower.as_ref().is_some_and(has_unique_state)
     }

@@ -1,6 +1,6 @@
 //! Ends a turn: runs the followers' timers and actions, and writes their links.
 
-use std::{cmp::Reverse, io};
+use std::{cmp::Reverse, io, time::Duration};
 
 use splice_io::MAX_TLS_WRITE_LEN;
 
@@ -9,18 +9,31 @@ use super::{Backend, Frontend, ServiceKey};
 /// A batch ends with the first log chunk that passes this size, and then fits one TLS write.
 const BATCH_SIZE: usize = MAX_TLS_WRITE_LEN - (16 << 10);
 /// The most batches that one link is written in one turn.
-const MAX_BATCH_COUNT: usize = 8;
+const MAX_BATCH_COUNT: usize = 4;
+const MAX_DELAYED_SIZE: u64 = 4 << 10;
 
 impl Backend {
     /// Writes the links of every service that was used in this turn.
     pub(crate) fn write_links(&mut self, frontend: &mut impl Frontend) {
         self.run_timers();
+        if self.delay_end.is_some_and(|end| self.is_idle || end <= self.now) {
+            self.delay_end = None;
+            while let Some(key) = self.delayed_keys.pop() {
+                self.mark_dirty(key).is_delayed = false;
+            }
+        } else if let (Some(delay_us), false) =
+            (self.shared.config.link_write_delay_us, self.is_idle)
+        {
+            self.delay_end.get_or_insert(self.now + Duration::from_micros(delay_us.into()));
+        }
         for _ in 0..self.dirty_keys.len() {
             let Some(key) = self.dirty_keys.pop_front() else { break };
             self.entries[key.0 as usize].is_dirty = false;
             self.deliver_events(key, frontend);
             self.run_actions(key);
-            self.write_service_links(key);
+            if !self.delay_write(key) {
+                self.write_service_links(key);
+            }
             self.arm_timer(key);
         }
         if self.now >= self.next_sweep {
@@ -35,6 +48,22 @@ impl Backend {
             let tunnel = follower.tunnel_mut().expect("only a tunnel yields events");
             frontend.handle_tunnel_event(key, event, tunnel);
         }
+    }
+
+    /// Returns true if the service's output waits for the end of the current delay.
+    fn delay_write(&mut self, key: ServiceKey) -> bool {
+        let entry = &mut self.entries[key.0 as usize];
+        let (Some(_), Some(follower), &[(link, _)]) =
+            (self.delay_end, &entry.follower, &entry.links[..])
+        else {
+            return false;
+        };
+        let should_delay =
+            follower.delayable_size(link).is_some_and(|size| size < MAX_DELAYED_SIZE);
+        if should_delay && !std::mem::replace(&mut entry.is_delayed, true) {
+            self.delayed_keys.push(key);
+        }
+        should_delay
     }
 
     fn write_service_links(&mut self, key: ServiceKey) {

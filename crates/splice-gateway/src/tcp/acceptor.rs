@@ -10,7 +10,7 @@ use std::{
 };
 
 use mio::{Interest, net::TcpStream, unix::SourceFd};
-use splice_io::Stream;
+use splice_io::{Stream, socket::set_buffer_size};
 
 use super::{Clients, Handshakes, Listener, NewClient};
 use crate::{
@@ -172,6 +172,7 @@ fn accept_connection(listener: &Listener, shared: &Shared) -> io::Result<Admissi
         shared.close_log.record(CloseRecord::new(CloseReason::DescriptorLimit, client_address));
         return Ok(Admission::Refused);
     };
+    set_buffer_size(&socket, shared.config.limits.client_socket_buffer_bytes)?;
     let origin = Origin { client_address, public_address, permit };
     if shared.directory.expects_tls(public_address) {
         Ok(Admission::Handshake(AcceptedSocket { socket, origin }))

@@ -16,7 +16,7 @@ use super::{
 use crate::{backend::ServiceKey, worker::Leg};
 
 /// The most that one client is read in one turn, so that a busy client cannot starve the others.
-const READ_QUANTUM: usize = 128 << 10;
+const READ_QUANTUM: usize = 256 << 10;
 const MAX_BACKLOG_SLICE_COUNT: usize = 32;
 
 /// An established client leg.
@@ -30,6 +30,8 @@ pub(super) struct Client {
     backlog: Option<Box<Backlog>>,
     /// Bytes that `stream` accepted but still holds as ciphertext. Their credit is withheld.
     unflushed_len: u32,
+    /// Bytes relayed in either direction that `SocketBuffers` has not counted yet.
+    pub(super) relayed_len: u32,
     pub(super) input_state: InputState,
     pub(super) output_state: OutputState,
     pub(super) has_error_event: bool,
@@ -66,6 +68,7 @@ impl Client {
             staged: None,
             backlog: None,
             unflushed_len: 0,
+            relayed_len: 0,
             input_state: InputState::Open,
             output_state: OutputState::Open,
             has_error_event: false,
@@ -83,6 +86,7 @@ impl Client {
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
         let flushed_len = self.write_output(staged)?;
+        self.relayed_len += flushed_len as u32;
         if let Some((tunnel, id)) = tunnel.zip(self.stream_id) {
             if flushed_len > 0 {
                 tunnel.consume_input(id, flushed_len);
@@ -123,6 +127,7 @@ impl Client {
         match self.stream.read(buffer, capacity.min(READ_QUANTUM))? {
             Read::Data(data) => {
                 tunnel.send_data(id, data).map_err(io::Error::other)?;
+                self.relayed_len += data.len() as u32;
                 self.is_queued = self.stream.is_readable();
             }
             Read::Blocked => {}

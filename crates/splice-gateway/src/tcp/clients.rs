@@ -20,6 +20,7 @@ use super::{
     NewClient,
     client::{Client, InputState, OutputState},
     output::Staging,
+    socket_buffers::SocketBuffers,
 };
 use crate::{
     backend::ServiceKey,
@@ -39,6 +40,7 @@ pub(crate) struct Clients {
     queue: VecDeque<u32>,
     staging: Staging,
     read_buffer: ReadBuffer,
+    socket_buffers: SocketBuffers,
     /// Clients whose service has no tunnel yet, or no space for another stream.
     waiting: FxHashMap<ServiceKey, VecDeque<NewClient>>,
     /// Clients that the service has closed in both directions.
@@ -60,6 +62,7 @@ impl Clients {
             queue: VecDeque::new(),
             staging: Staging::new(link_input),
             read_buffer: ReadBuffer::new(),
+            socket_buffers: SocketBuffers::default(),
             waiting: FxHashMap::default(),
             lingering: FxHashMap::default(),
             next_tick: Instant::now(),
@@ -156,6 +159,7 @@ impl Clients {
             );
             let tunnel = context.backend.get_tunnel(client.service);
             let result = client.relay_bytes(&mut slices, tunnel, &mut self.read_buffer);
+            self.socket_buffers.record_traffic(index, client, context);
             if client.is_queued {
                 self.queue.push_back(index);
             }
@@ -222,6 +226,7 @@ impl Clients {
 
     fn run_timers(&mut self, context: &mut Context) {
         self.next_tick = context.now + TICK_INTERVAL;
+        self.socket_buffers.shrink_idle_buffers(&self.table, context);
         for service in self.waiting.keys().copied().collect::<Vec<_>>() {
             self.open_waiting_clients(service, context);
         }
@@ -247,6 +252,7 @@ impl Clients {
     ) {
         let client = self.table.remove(index as usize);
         self.lingering.remove(&index);
+        self.socket_buffers.remove_client(index);
         let mut offsets = None;
         if let Some((tunnel, id)) = context.backend.get_tunnel(client.service).zip(client.stream_id)
         {

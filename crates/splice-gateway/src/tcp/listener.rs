@@ -8,7 +8,7 @@ use std::{
 
 use mio::net::TcpListener;
 use socket2::{Domain, SockRef, Socket, Type};
-use splice_io::socket::{ClientOptions, configure_client};
+use splice_io::socket::configure_client;
 
 use crate::{descriptors::DescriptorPermit, shared::Shared};
 
@@ -35,12 +35,7 @@ impl Listener {
             // Only TPROXY needs this option. It needs CAP_NET_ADMIN, and covers both families.
             let _ = socket.set_ip_transparent_v4(true);
         }
-        let options = ClientOptions {
-            receive_buffer_bytes: config.limits.client_socket_buffer_bytes,
-            send_buffer_bytes: config.limits.client_socket_buffer_bytes,
-            keepalive_interval: Duration::from_millis(config.timeouts.keepalive_ms),
-        };
-        configure_client(&socket, &options)?;
+        configure_client(&socket, Duration::from_millis(config.timeouts.keepalive_ms))?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = TcpListener::from_std(socket.into());

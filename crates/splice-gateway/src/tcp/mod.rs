@@ -11,6 +11,7 @@ mod hello;
 mod listener;
 mod new_client;
 mod output;
+mod socket_buffers;
 
 pub(crate) use acceptor::{AcceptedSocket, Acceptor};
 pub(crate) use clients::Clients;

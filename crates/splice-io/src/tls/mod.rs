@@ -20,7 +20,7 @@ use session::{Exchange, Payload, Session, convert_error};
 use crate::{Read, tcp::Tcp};
 
 /// The most plaintext that is encrypted for one write system call.
-pub const MAX_TLS_WRITE_LEN: usize = 4 * MAX_FRAGMENT_LEN;
+pub const MAX_TLS_WRITE_LEN: usize = 15 * MAX_FRAGMENT_LEN;
 
 const MAX_FRAGMENT_LEN: usize = 16 * 1024;
 const RECORD_HEADER_LEN: usize = 5;
