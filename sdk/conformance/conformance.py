@@ -176,11 +176,12 @@ def check_restored_state_is_in_the_next_snapshot(sidecar: FakeSidecar) -> None:
         Frame("Part", 1, b"old"),
         Frame("Part", 2, b"removed"),
         Frame("Part", 1, b""),
+        Frame("Sync"),
         Frame("PartRemoved", 2),
         Frame("PartRemoved", 3),
         Frame("Restore", 0, b"state"),
     )
-    sidecar.expect_frames(Frame("Restored"))
+    sidecar.expect_frames(Frame("Synced"), Frame("Restored"))
     sidecar.expect_silence()
     activate_service(sidecar)
     parts: dict[int, bytes] = {}

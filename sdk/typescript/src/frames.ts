@@ -26,6 +26,7 @@ export enum Event {
   Part = 36,
   PartRemoved = 37,
   Restore = 38,
+  Sync = 39,
 }
 
 /** The type of a frame by which an active service acts on clients and timers. */
@@ -59,4 +60,5 @@ export enum Reply {
   Snapshot = 100,
   Restored = 101,
   Failed = 102,
+  Synced = 103,
 }

@@ -53,6 +53,10 @@ export class Handover {
     });
   }
 
+  confirmParts(): void {
+    this.#answerRequest(() => this.writer.writeFrame(Reply.Synced, 0));
+  }
+
   restoreService(snapshot: Buffer): void {
     this.#answerRequest(() => {
       this.service.restore(snapshot);

@@ -84,6 +84,7 @@ function buildInstanceHandlers(
     [Event.Resume]: () => handover.resumeService(),
     [Event.Part]: (key, part) => handover.restorePart(key, part),
     [Event.PartRemoved]: (key) => handover.restorePart(key),
+    [Event.Sync]: () => handover.confirmParts(),
     [Event.Restore]: (_, snapshot) => handover.restoreService(snapshot),
   };
 }

@@ -34,6 +34,7 @@ pub(super) enum Event {
     Part = 36,
     PartRemoved = 37,
     Restore = 38,
+    Sync = 39,
 }
 
 /// The type of a frame by which an active service acts on clients and timers.
@@ -71,6 +72,7 @@ pub(super) enum Reply {
     Snapshot = 100,
     Restored = 101,
     Failed = 102,
+    Synced = 103,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

@@ -24,6 +24,10 @@ enum Phase {
     /// Not activated yet.
     #[default]
     Standby,
+    /// The target has been sent parts since the last `Sync`.
+    ReceivingParts,
+    /// `Sync` is unanswered.
+    Syncing,
     /// `Restore` is unanswered.
     Restoring,
     RestoreFailed(Failure),
@@ -79,6 +83,10 @@ impl Handover {
         }
     }
 
+    pub fn record_sent_part(&mut self) {
+        self.phase = Phase::ReceivingParts;
+    }
+
     pub fn start_restore(&mut self) {
         self.phase = Phase::Restoring;
     }
@@ -109,8 +117,12 @@ impl Handover {
             (Phase::Freezing, _) if is_part => {}
             (Phase::Freezing, Reply::Snapshot) => self.phase = Phase::Frozen(Ok(payload.to_vec())),
             (Phase::Freezing, Reply::Failed) => self.phase = Phase::Frozen(Err(read_failure())),
-            (Phase::Restoring, Reply::Restored) => self.phase = Phase::Standby,
-            (Phase::Restoring, Reply::Failed) => self.phase = Phase::RestoreFailed(read_failure()),
+            (Phase::Syncing, Reply::Synced) | (Phase::Restoring, Reply::Restored) => {
+                self.phase = Phase::Standby
+            }
+            (Phase::Syncing | Phase::Restoring, Reply::Failed) => {
+                self.phase = Phase::RestoreFailed(read_failure())
+            }
             (phase, _) => bail!("the service sent {reply:?} in phase {}", <&str>::from(&*phase)),
         }
         Ok(is_part)
@@ -156,9 +168,16 @@ impl Handover {
         }
     }
 
-    pub fn poll_restore(&self) -> Poll<Result<(), Failure>> {
+    /// Returns whether the service has applied all that it was sent. A part that is only in the
+    /// socket does not count, because the pause would wait behind it.
+    pub fn poll_restore(&mut self, send: impl FnOnce(Event)) -> Poll<Result<(), Failure>> {
         match &self.phase {
-            Phase::Restoring => Poll::Pending,
+            Phase::ReceivingParts => {
+                self.phase = Phase::Syncing;
+                send(Event::Sync);
+                Poll::Pending
+            }
+            Phase::Syncing | Phase::Restoring => Poll::Pending,
             Phase::RestoreFailed(failure) => Poll::Ready(Err(failure.clone())),
             _ => Poll::Ready(Ok(())),
         }
@@ -206,6 +225,16 @@ mod tests {
             handover.handle_reply(Reply::Copied, dirty_count, b"").unwrap();
         }
         assert_eq!(handover.poll_copy(true, drop), Poll::Ready(Ok(())));
+    }
+
+    #[test]
+    fn target_is_busy_until_the_service_confirms_its_parts() {
+        let mut handover = Handover::default();
+        handover.record_sent_part();
+        assert!(handover.poll_restore(|event| assert_eq!(event, Event::Sync)).is_pending());
+        assert!(handover.poll_restore(|_| panic!("Sync is already sent")).is_pending());
+        handover.handle_reply(Reply::Synced, 0, b"").unwrap();
+        assert_eq!(handover.poll_restore(drop), Poll::Ready(Ok(())));
     }
 
     #[test]

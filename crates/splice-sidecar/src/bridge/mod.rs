@@ -254,6 +254,7 @@ impl Service for Bridge {
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
         let event = if part.is_some() { Event::Part } else { Event::PartRemoved };
         self.channel.push_event(event, key, part.unwrap_or_default());
+        self.handover.record_sent_part();
         Ok(())
     }
 
@@ -266,11 +267,9 @@ impl Service for Bridge {
     }
 
     fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
-        self.channel.write_output()?;
-        if self.channel.is_congested() {
-            return Poll::Pending;
-        }
-        self.handover.poll_restore().map_err(Into::into)
+        self.handover
+            .poll_restore(|event| self.channel.push_event(event, 0, &[]))
+            .map_err(Into::into)
     }
 }
 

@@ -104,6 +104,7 @@ class Dispatcher:
         return {
             Event.COPY: lambda *_: self._copy_slice(),
             Event.FREEZE: lambda *_: self._freeze_service(),
+            Event.SYNC: lambda *_: self._confirm_parts(),
             Event.RESTORE: lambda _, snapshot: self._restore_service(snapshot),
         }
 
@@ -141,6 +142,10 @@ class Dispatcher:
         while self._state.dirty_parts:
             self._copy_oldest_part(self._state.dirty_parts)
         self._write_frame(Reply.SNAPSHOT, 0, self._service.snapshot())
+
+    def _confirm_parts(self) -> None:
+        self._raise_deferred_error()
+        self._write_frame(Reply.SYNCED, 0, b"")
 
     def _restore_service(self, snapshot: bytes) -> None:
         self._raise_deferred_error()

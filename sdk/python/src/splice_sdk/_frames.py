@@ -33,6 +33,7 @@ class Event(IntEnum):
     PART = 36
     PART_REMOVED = 37
     RESTORE = 38
+    SYNC = 39
 
 
 class Command(IntEnum):
@@ -68,3 +69,4 @@ class Reply(IntEnum):
     SNAPSHOT = 100
     RESTORED = 101
     FAILED = 102
+    SYNCED = 103
