@@ -1,6 +1,6 @@
 //! The `bench client` and `bench service` commands.
 
-use std::net::{IpAddr, SocketAddr, ToSocketAddrs};
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
@@ -33,7 +33,7 @@ pub enum LoadCommand {
         #[arg(long)]
         directory: PathBuf,
         #[arg(long)]
-        ip: IpAddr,
+        index: usize,
     },
     /// Runs one service of a baseline.
     #[command(hide = true)]
@@ -53,7 +53,9 @@ pub enum LoadCommand {
 pub fn run_load(command: LoadCommand) -> Result<()> {
     match command {
         LoadCommand::Baselines(arguments) => baseline::run_baselines(&arguments),
-        LoadCommand::BaselineRelay { directory, ip } => baseline::relay::run_relay(&directory, ip),
+        LoadCommand::BaselineRelay { directory, index } => {
+            baseline::relay::run_relay(&directory, index)
+        }
         LoadCommand::BaselineBackend { directory, coordinator, index, has_preamble } => {
             baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
         }

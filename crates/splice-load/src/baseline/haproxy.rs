@@ -1,12 +1,9 @@
 //! The baseline in which HAProxy closes a moving service's sessions and its clients reconnect.
 
 use std::fmt::Write as _;
-use std::io::{Read, Write};
-use std::os::unix::net::UnixStream;
-use std::path::PathBuf;
-use std::process::{Child, Command};
+use std::process::Command;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 
 use super::testbed::Layout;
 
@@ -14,34 +11,16 @@ pub fn check_installed() -> Result<()> {
     Command::new("haproxy").arg("-v").output().map(drop).context("cannot run haproxy from PATH")
 }
 
-/// Starts HAProxy on the address of proxy `index`.
-pub fn spawn_proxy(layout: &Layout, index: usize) -> Result<Child> {
+/// Writes the configuration of proxy `index`, and returns the command that starts it.
+pub fn prepare_proxy(layout: &Layout, index: usize) -> Result<Vec<String>> {
     let config_file = layout.directory.join(format!("haproxy-{index}.cfg"));
     std::fs::write(&config_file, render_config(layout, index)?)?;
-    Ok(Command::new("haproxy").args(["-db", "-f"]).arg(config_file).spawn()?)
+    Ok(["haproxy", "-db", "-f", &config_file.to_string_lossy()].map(String::from).into())
 }
 
-/// Has every proxy close the sessions of `services`, all at the same time.
-pub fn close_sessions(layout: &Layout, services: &[usize]) -> Result<()> {
-    let names = services.iter().map(|&service| &layout.plan.services[service].server_name);
-    let commands: Vec<_> =
-        names.map(|name| format!("shutdown sessions server {name}/main")).collect();
-    let mut sockets = Vec::new();
-    for index in 0..layout.spec.gateway_ips.len() {
-        let mut socket = UnixStream::connect(get_socket_path(layout, index))?;
-        socket.write_all((commands.join(";") + "\n").as_bytes())?;
-        sockets.push(socket);
-    }
-    for mut socket in sockets {
-        let mut answer = String::new();
-        socket.read_to_string(&mut answer)?;
-        ensure!(answer.trim().is_empty(), "HAProxy refused the command: {answer}");
-    }
-    Ok(())
-}
-
-fn get_socket_path(layout: &Layout, index: usize) -> PathBuf {
-    layout.directory.join(format!("haproxy-{index}.sock"))
+/// Returns the runtime command that closes the sessions of `service`.
+pub fn format_close_command(layout: &Layout, service: usize) -> String {
+    format!("shutdown sessions server {}/main", layout.plan.services[service].server_name)
 }
 
 fn render_config(layout: &Layout, index: usize) -> Result<String> {
@@ -59,14 +38,13 @@ defaults
     timeout connect 60s
     timeout client 10m
     timeout server 10m
-    default-server ssl verify required verifyhost localhost ca-file {ca_file}
+    default-server ssl verify none
 frontend public
     use_backend %[ssl_fc_sni]
 ",
         connection_limit = client_count * 3 / 2 + 16,
         thread_count = layout.get_proxy_thread_count(),
-        socket = get_socket_path(layout, index).display(),
-        ca_file = layout.get_ca_file().display(),
+        socket = layout.get_control_socket(index).display(),
     );
     for address in layout.list_public_addresses(layout.spec.gateway_ips[index]) {
         writeln!(config, "    bind {address} ssl crt {}", layout.get_certificate_file().display())?;

@@ -4,7 +4,9 @@
 //! The backend reads the old connection up to that count, ends it, and continues on the new one.
 
 use std::collections::HashMap;
-use std::net::{IpAddr, SocketAddr};
+use std::io::{BufRead, BufReader};
+use std::net::SocketAddr;
+use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -33,8 +35,8 @@ struct Route {
     cutovers: watch::Sender<()>,
 }
 
-/// Relays clients of `ip`. Each line on standard input is the index of a service to cut over.
-pub fn run_relay(directory: &Path, ip: IpAddr) -> Result<()> {
+/// Runs proxy `index`. Each command on its control socket is the index of a service to cut over.
+pub fn run_relay(directory: &Path, index: usize) -> Result<()> {
     splice_node::raise_descriptor_limit();
     let layout = Layout::load(directory)?;
     let routes = layout.plan.services.iter().enumerate().map(|(index, service)| {
@@ -49,14 +51,19 @@ pub fn run_relay(directory: &Path, ip: IpAddr) -> Result<()> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     let runtime = builder.worker_threads(layout.get_proxy_thread_count()).enable_io().build()?;
     let _guard = runtime.enter();
+    let ip = *layout.spec.gateway_ips.get(index).context("unknown proxy index")?;
     for address in layout.list_public_addresses(ip) {
         let first_id = xxhash_rust::xxh3::xxh3_64(address.to_string().as_bytes()) >> 1;
         runtime.spawn(accept_clients(bind_listener(address)?, first_id, relay.clone()));
     }
-    for line in std::io::stdin().lines() {
-        let service =
-            layout.plan.services.get(line?.parse::<usize>()?).context("unknown service")?;
-        relay.routes[&service.server_name].cutovers.send_replace(());
+    for socket in UnixListener::bind(layout.get_control_socket(index))?.incoming() {
+        let mut line = String::new();
+        BufReader::new(socket?).read_line(&mut line)?;
+        for command in line.trim().split(';') {
+            let service =
+                layout.plan.services.get(command.parse::<usize>()?).context("unknown service")?;
+            relay.routes[&service.server_name].cutovers.send_replace(());
+        }
     }
     Ok(())
 }

@@ -1,9 +1,10 @@
 //! Starts a baseline's proxies, backends and clients on loopback, and runs the storm on them.
 
-use std::io::Write;
+use std::io::{Read, Write};
 use std::net::{IpAddr, SocketAddr, TcpStream};
+use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::process::{Child, Command, Stdio};
+use std::process::Child;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,6 +12,9 @@ use anyhow::{Context, Result, ensure};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use splice_identity::Authority;
+use splice_lab::cleanup::ClusterGuard;
+use splice_lab::loopback::LoopbackBlock;
+use splice_lab::process::{get_binary_path, read_log_tail, spawn_member};
 use tempfile::TempDir;
 
 use super::haproxy;
@@ -44,7 +48,7 @@ impl Layout {
         Ok(Self { directory: directory.to_owned(), plan: Plan::new(&spec), spec })
     }
 
-    fn create(directory: &Path, workload: &Workload) -> Result<Self> {
+    fn create(directory: &Path, workload: &Workload, block: &LoopbackBlock) -> Result<Self> {
         let authority = Authority::create_root("Splice baseline")?;
         let names = ["localhost".to_owned()];
         let certificate =
@@ -52,20 +56,22 @@ impl Layout {
         let size = workload.get_size(SizeName::Small)?;
         let proxy_count = size.connections.div_ceil(CLIENTS_PER_PROXY).max(size.gateways);
         ensure!(proxy_count < 255, "the baselines need {proxy_count} proxies, at most 254 fit");
-        let subnet = std::process::id() as u8;
-        let ips = (1..=proxy_count as u8).map(|index| [127, 255, subnet, index].into()).collect();
+        let block_number = block.auxiliary_ip().octets()[1];
+        let ips =
+            (1..=proxy_count as u8).map(|index| [127, block_number, 1, index].into()).collect();
         let ca_pem = authority.certificate_pem().to_owned();
         let spec = RunSpec::new(workload, SizeName::Small, workload.seed, ips, ca_pem)?;
         std::fs::write(directory.join("spec.json"), serde_json::to_vec(&spec)?)?;
         let layout = Self::load(directory)?;
-        std::fs::write(layout.get_ca_file(), &spec.ca_pem)?;
+
         let pem = certificate.certificate_chain_pem + &certificate.private_key_pem;
         std::fs::write(layout.get_certificate_file(), pem)?;
         Ok(layout)
     }
 
-    pub fn get_ca_file(&self) -> PathBuf {
-        self.directory.join("ca.pem")
+    /// Returns the socket on which a proxy takes one line of commands, separated by semicolons.
+    pub fn get_control_socket(&self, proxy_index: usize) -> PathBuf {
+        self.directory.join(format!("proxy-{proxy_index}.sock"))
     }
 
     /// Returns the file with the certificate and private key of proxies and backends.
@@ -106,7 +112,8 @@ impl Layout {
 pub fn measure_baseline(workload: &Workload, baseline: Baseline) -> Result<f64> {
     eprintln!("Measuring the baseline {baseline:?}");
     let directory = TempDir::new()?;
-    let layout = Layout::create(directory.path(), workload)?;
+    let (guard, block) = (ClusterGuard::acquire(directory.path())?, LoopbackBlock::reserve_any()?);
+    let layout = Layout::create(guard.directory(), workload, &block)?;
     let coordinator = Coordinator::bind(([127, 0, 0, 1], 0).into(), layout.spec.clone())?;
     let mut testbed = Testbed { baseline, layout, coordinator, processes: Vec::new() };
     testbed.start_processes()?;
@@ -122,7 +129,10 @@ pub fn measure_baseline(workload: &Workload, baseline: Baseline) -> Result<f64> 
         Baseline::Reconnect => report.entries[0].connect,
     };
     ensure!(stall.sample_count > 0, "the baseline has no samples: {:?}", report.diagnostics);
-    eprintln!("{stall:?}");
+    eprintln!(
+        "{} samples, median {} ms, p99 {} ms",
+        stall.sample_count, stall.p50_ms, stall.p99_ms
+    );
     Ok(stall.p99_ms)
 }
 
@@ -130,7 +140,7 @@ struct Testbed {
     baseline: Baseline,
     layout: Layout,
     coordinator: Coordinator,
-    /// The proxies come first.
+
     processes: Vec<Child>,
 }
 
@@ -139,35 +149,43 @@ impl Testbed {
         let Self { baseline, layout, coordinator, processes } = self;
         let coordinator = format!("--coordinator={}", coordinator.local_address());
         let directory = format!("--directory={}", layout.directory.display());
-        let mut addresses = Vec::new();
+        let (mut commands, mut addresses) = (Vec::new(), Vec::new());
         for (index, &ip) in layout.spec.gateway_ips.iter().enumerate() {
-            processes.push(match baseline {
+            commands.push(match baseline {
                 Baseline::Redial => {
-                    spawn_role(&["baseline-relay", &directory, &format!("--ip={ip}")])?
+                    build_command(&["baseline-relay", &directory, &format!("--index={index}")])?
                 }
-                Baseline::Reconnect => haproxy::spawn_proxy(layout, index)?,
+                Baseline::Reconnect => haproxy::prepare_proxy(layout, index)?,
             });
             addresses.extend(layout.list_public_addresses(ip));
         }
-        for index in 0..layout.plan.services.len() {
-            let preamble = format!("--has-preamble={}", *baseline == Baseline::Redial);
-            let arguments = [
+        let preamble = format!("--has-preamble={}", *baseline == Baseline::Redial);
+        for service in 0..layout.plan.services.len() {
+            let index = format!("--index={service}");
+            commands.push(build_command(&[
                 "baseline-backend",
                 &directory,
                 &coordinator,
                 &preamble,
-                &format!("--index={index}"),
-            ];
-            processes.push(spawn_role(&arguments)?);
-            addresses.push(layout.get_backend_address(index));
+                &index,
+            ])?);
+            addresses.push(layout.get_backend_address(service));
         }
-        for _ in 0..layout.spec.client_process_count {
-            processes.push(spawn_role(&["client", &coordinator])?);
+        commands.extend(vec![
+            build_command(&["client", &coordinator])?;
+            layout.spec.client_process_count
+        ]);
+        let log_file = layout.directory.join("baseline.log");
+        for command in commands {
+            processes.push(spawn_member(&layout.directory, &command, &log_file)?);
         }
-        addresses.into_iter().try_for_each(wait_for_listener)
+        addresses
+            .into_iter()
+            .try_for_each(wait_for_listener)
+            .with_context(|| read_log_tail(&log_file))
     }
 
-    async fn run_storm(&mut self) -> Result<TrafficReport> {
+    async fn run_storm(&self) -> Result<TrafficReport> {
         let clients = tokio::time::timeout(START_TIMEOUT, self.coordinator.wait_for_clients());
         clients.await.context("a client process did not register")?;
         let Layout { spec, plan, .. } = &self.layout;
@@ -182,21 +200,30 @@ impl Testbed {
             tokio::time::sleep_until((ramp_start + offset).into()).await;
             let windows: Vec<_> =
                 services.iter().map(|&it| self.coordinator.begin_move(0, it)).collect();
-            self.cut_over(&services)?;
+            self.cut_over_services(&services)?;
             tokio::time::sleep(MOVE_DURATION).await;
             windows.into_iter().for_each(|window| self.coordinator.end_move(window));
         }
         Ok(self.coordinator.finish_run().await)
     }
 
-    fn cut_over(&mut self, services: &[usize]) -> Result<()> {
-        if self.baseline == Baseline::Reconnect {
-            return haproxy::close_sessions(&self.layout, services);
+    /// Tells all proxies before it waits for any.
+    fn cut_over_services(&self, services: &[usize]) -> Result<()> {
+        let commands = services.iter().map(|&service| match self.baseline {
+            Baseline::Redial => service.to_string(),
+            Baseline::Reconnect => haproxy::format_close_command(&self.layout, service),
+        });
+        let line = commands.collect::<Vec<_>>().join(";") + "\n";
+        let mut sockets = Vec::new();
+        for index in 0..self.layout.spec.gateway_ips.len() {
+            let mut socket = UnixStream::connect(self.layout.get_control_socket(index))?;
+            socket.write_all(line.as_bytes())?;
+            sockets.push(socket);
         }
-        let lines: String = services.iter().map(|service| format!("{service}\n")).collect();
-        let relays = self.processes.iter_mut().take(self.layout.spec.gateway_ips.len());
-        for input in relays.filter_map(|relay| relay.stdin.as_mut()) {
-            input.write_all(lines.as_bytes()).context("a relay has exited")?;
+        for mut socket in sockets {
+            let mut answer = String::new();
+            socket.read_to_string(&mut answer)?;
+            ensure!(answer.trim().is_empty(), "a proxy refused the cutover: {answer}");
         }
         Ok(())
     }
@@ -210,9 +237,8 @@ impl Drop for Testbed {
     }
 }
 
-fn spawn_role(arguments: &[&str]) -> Result<Child> {
-    let mut command = Command::new(std::env::current_exe()?);
-    Ok(command.arg("bench").args(arguments).stdin(Stdio::piped()).spawn()?)
+fn build_command(arguments: &[&str]) -> Result<Vec<String>> {
+    Ok([&get_binary_path()?, "bench"].iter().chain(arguments).map(|&it| it.to_owned()).collect())
 }
 
 fn wait_for_listener(address: SocketAddr) -> Result<()> {
