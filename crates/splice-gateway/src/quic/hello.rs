@@ -194,7 +194,7 @@ mod tests {
             body in prop::collection::vec(prop_oneof![0..32_u8, any::<u8>()], 0..64),
         ) {
             let id = quinn_proto::ConnectionId::new(&[]);
-            let keys = super::super::settings::derive_initial_keys(&id);
+            let keys = super::super::tls::derive_initial_keys(&id);
             let datagram = [&[0xc0, 0, 0, 0, 1, 0, 0, 0], &body[..]].concat();
             prop_assert!(decrypt_initial(&datagram, &keys).is_none());
         }

@@ -9,7 +9,7 @@ use quinn_proto::ConnectionId;
 
 use super::{
     hello::{Hello, HelloAssembler, decrypt_initial},
-    settings::derive_initial_keys,
+    tls::derive_initial_keys,
 };
 
 /// Limit on the datagrams of one incomplete ClientHello, retransmissions included.

@@ -1,23 +1,17 @@
 //! quinn's configuration, and the keys that the gateways of a group share.
 
-use std::{
-    sync::{Arc, LazyLock},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
 use aws_lc_rs::{hkdf, hmac};
-use quinn_proto::{
-    ConnectionId, Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt,
-    crypto::{Keys, ServerConfig as _, rustls::QuicServerConfig},
-};
-use rustls::server::ResolvesServerCertUsingSni;
+use quinn_proto::{Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt};
 
 use super::{
     QUIC_VERSION,
     connection_id::IdCodec,
+    tls::TlsConfig,
     window::{BASE_WINDOW, STREAM_WINDOW},
 };
-use crate::{Config, certificates::PROVIDER, shared::Shared};
+use crate::{Config, shared::Shared};
 
 /// Bytes of datagrams that a connection queues in each direction. Past it, the oldest are dropped.
 pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
@@ -50,7 +44,7 @@ impl Settings {
                 key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
             )
         };
-        let crypto = build_crypto_config(shared.tls_configs.get_config(None));
+        let crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(None)));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
         server_config.transport_config(Arc::new(build_transport_config(&shared.config)));
         let id_codec = IdCodec {
@@ -80,26 +74,9 @@ impl Settings {
         shared: &Shared,
     ) -> Arc<ServerConfig> {
         let mut config = self.server_config.clone();
-        config.crypto = build_crypto_config(shared.tls_configs.get_config(alpn));
+        config.crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(alpn)));
         Arc::new(config)
     }
-}
-
-/// Returns the keys of the Initial packets that a client sends to `id`.
-pub(super) fn derive_initial_keys(id: &ConnectionId) -> Keys {
-    static CONFIG: LazyLock<Arc<QuicServerConfig>> = LazyLock::new(|| {
-        let config = rustls::ServerConfig::builder_with_provider(PROVIDER.clone())
-            .with_safe_default_protocol_versions()
-            .expect("the default provider supports the default versions")
-            .with_no_client_auth()
-            .with_cert_resolver(Arc::new(ResolvesServerCertUsingSni::new()));
-        build_crypto_config(Arc::new(config))
-    });
-    CONFIG.initial_keys(QUIC_VERSION, id).expect("quinn supports QUIC version 1")
-}
-
-fn build_crypto_config(tls_config: Arc<rustls::ServerConfig>) -> Arc<QuicServerConfig> {
-    Arc::new(tls_config.try_into().expect("the provider has TLS13_AES_128_GCM_SHA256"))
 }
 
 fn build_transport_config(config: &Config) -> TransportConfig {

@@ -1,0 +1,168 @@
+//! quinn's TLS session on rustls. Unlike quinn's own adapter, it frees the rustls connection after
+//! the handshake: QUIC then needs only the secrets for key updates.
+
+use std::{any::Any, sync::Arc};
+
+use quinn_proto::{
+    ConnectionId, Side, TransportError, TransportErrorCode,
+    crypto::{
+        self, ExportKeyingMaterialError, HeaderKey, KeyPair, Keys, PacketKey, UnsupportedVersion,
+        rustls::QuicServerConfig,
+    },
+    transport_parameters::TransportParameters,
+};
+use rustls::{
+    AlertDescription,
+    crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+    quic::{KeyChange, Secrets, ServerConnection, Space, Version},
+};
+
+/// Starts the sessions of an endpoint that supports only QUIC version 1.
+pub(super) struct TlsConfig(pub(super) Arc<rustls::ServerConfig>);
+
+struct TlsSession {
+    /// `None` once the last handshake message is written.
+    connection: Option<Box<ServerConnection>>,
+    /// The space of the next handshake message. quinn rejects new data in an earlier one.
+    input_space: Space,
+    next_secrets: Option<Secrets>,
+}
+
+/// Returns the server's keys for the Initial packets of the connection `id`.
+pub(super) fn derive_initial_keys(id: &ConnectionId) -> Keys {
+    let suite = TLS13_AES_128_GCM_SHA256.tls13().and_then(|suite| suite.quic_suite());
+    convert_keys(suite.expect("the suite supports QUIC").keys(
+        id,
+        rustls::Side::Server,
+        Version::V1,
+    ))
+}
+
+impl crypto::ServerConfig for TlsConfig {
+    fn initial_keys(&self, _: u32, id: &ConnectionId) -> Result<Keys, UnsupportedVersion> {
+        Ok(derive_initial_keys(id))
+    }
+
+    fn retry_tag(&self, version: u32, original_id: &ConnectionId, packet: &[u8]) -> [u8; 16] {
+        QuicServerConfig::try_from(self.0.clone())
+            .expect("the provider has TLS13_AES_128_GCM_SHA256")
+            .retry_tag(version, original_id, packet)
+    }
+
+    fn start_session(
+        self: Arc<Self>,
+        _: u32,
+        parameters: &TransportParameters,
+    ) -> Box<dyn crypto::Session> {
+        let mut encoded_parameters = Vec::new();
+        parameters.write(&mut encoded_parameters);
+        let connection = ServerConnection::new(self.0.clone(), Version::V1, encoded_parameters)
+            .expect("the configuration has TLS 1.3 and no early data");
+        Box::new(TlsSession {
+            connection: Some(connection.into()),
+            input_space: Space::Initial,
+            next_secrets: None,
+        })
+    }
+}
+
+impl crypto::Session for TlsSession {
+    fn initial_keys(&self, id: &ConnectionId, _: Side) -> Keys {
+        derive_initial_keys(id)
+    }
+
+    fn is_handshaking(&self) -> bool {
+        self.connection.as_ref().is_some_and(|connection| connection.is_handshaking())
+    }
+
+    fn read_handshake(&mut self, input: &[u8]) -> Result<bool, TransportError> {
+        let Some(connection) = &mut self.connection else {
+            let reason = "TLS message after the handshake".into();
+            return Err(convert_alert(AlertDescription::UnexpectedMessage, reason));
+        };
+        connection.read_hs_in_space(input, self.input_space).map(|()| false).map_err(|error| {
+            convert_alert(
+                connection.alert().unwrap_or(AlertDescription::HandshakeFailure),
+                error.to_string(),
+            )
+        })
+    }
+
+    fn write_handshake(&mut self, output: &mut Vec<u8>) -> Option<Keys> {
+        let Some(key_change) = self.connection.as_mut()?.write_hs(output) else {
+            self.connection.take_if(|connection| !connection.is_handshaking());
+            return None;
+        };
+        Some(convert_keys(match key_change {
+            KeyChange::Handshake { keys } => {
+                self.input_space = Space::Handshake;
+                keys
+            }
+            KeyChange::OneRtt { keys, next } => {
+                self.next_secrets = Some(next);
+                keys
+            }
+        }))
+    }
+
+    fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
+        let encoded = self.connection.as_ref().and_then(|tls| tls.quic_transport_parameters());
+        Ok(encoded
+            .map(|mut bytes| TransportParameters::read(Side::Server, &mut bytes))
+            .transpose()?)
+    }
+
+    fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
+        let keys = self.next_secrets.as_mut()?.next_packet_keys();
+        Some(KeyPair { local: Box::new(keys.local), remote: Box::new(keys.remote) })
+    }
+
+    // The gateway has read the ClientHello already, and has no use for client certificates,
+    // early data or exporters. Only clients validate a Retry.
+
+    fn handshake_data(&self) -> Option<Box<dyn Any>> {
+        None
+    }
+
+    fn peer_identity(&self) -> Option<Box<dyn Any>> {
+        None
+    }
+
+    fn early_crypto(&self) -> Option<(Box<dyn HeaderKey>, Box<dyn PacketKey>)> {
+        None
+    }
+
+    fn early_data_accepted(&self) -> Option<bool> {
+        None
+    }
+
+    fn is_valid_retry(&self, _: &ConnectionId, _: &[u8], _: &[u8]) -> bool {
+        false
+    }
+
+    fn export_keying_material(
+        &self,
+        _: &mut [u8],
+        _: &[u8],
+        _: &[u8],
+    ) -> Result<(), ExportKeyingMaterialError> {
+        Err(ExportKeyingMaterialError)
+    }
+}
+
+fn convert_keys(keys: rustls::quic::Keys) -> Keys {
+    Keys {
+        header: KeyPair {
+            local: Box::new(keys.local.header),
+            remote: Box::new(keys.remote.header),
+        },
+        packet: KeyPair {
+            local: Box::new(keys.local.packet),
+            remote: Box::new(keys.remote.packet),
+        },
+    }
+}
+
+fn convert_alert(alert: AlertDescription, reason: String) -> TransportError {
+    TransportError { code: TransportErrorCode::crypto(alert.into()), frame: None, reason }
+}
