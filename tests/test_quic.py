@@ -13,6 +13,7 @@ import pytest
 from aioquic.quic.packet import QuicErrorCode
 
 from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_dev_cluster, wait_until
+from lab import Lab
 from quic_client import GATEWAY_ERROR_CODE, Address, LedgerStream, QuicClient, run_clients_until
 
 MAX_HANDSHAKES = 32
@@ -148,7 +149,9 @@ def test_failures_reach_the_client_as_error_codes(cluster: Cluster) -> None:
         else:
             cluster.run_command("service", "delete", "failing")
         close = stream.client.wait_for_close()
-        assert (close.error_code, close.reason_phrase) == (GATEWAY_ERROR_CODE, reason)
+        assert close.error_code == GATEWAY_ERROR_CODE
+        # An instance that learns of the deletion first aborts its clients as in a takeover.
+        assert close.reason_phrase in (reason, "takeover")
 
 
 def test_unfinished_handshakes_trigger_retry(cluster: Cluster, address: Address) -> None:
@@ -226,3 +229,13 @@ def test_wildcard_socket_keepalive_and_drain(tmp_path: Path) -> None:
             stream.exchange_requests()
         os.kill(cluster.gateways[0].pid, signal.SIGTERM)
         assert clients[0].wait_for_close().reason_phrase == "gateway_shutdown"
+
+
+def test_anycast_client_rebinds_across_gateways(lab: Lab) -> None:
+    create_ledger(lab, "anycast", "quic://198.19.7.9:443")
+    with lab.enter_namespace("clients-1"):
+        stream = LedgerStream(QuicClient(lab, ("198.19.7.9", 443)))
+        for _ in range(30):
+            stream.exchange_requests(2, 5000)
+            stream.client.rebind_socket()
+    assert sum_metric(lab, "quic_forwarded_packets_total") > 0
