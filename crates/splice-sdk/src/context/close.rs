@@ -121,13 +121,15 @@ impl Context {
         if !std::mem::take(&mut state.is_sending) {
             return;
         }
+        let mut close_frame = Vec::new();
         if let Framing::WebSocket { close_code, .. } = state.framing {
             let (code, reason) = websocket_status.unwrap_or((close_code, ""));
-            let mut frame = Vec::new();
-            encode_close(code, reason, &mut frame);
-            // An overflow resets the stream at the gateway.
-            let _ = tunnel.send_data(state.leg.stream, &frame);
-        } else {
+            encode_close(code, reason, &mut close_frame);
+        }
+        // This also fails after an earlier overflow whose event is not delivered yet.
+        if tunnel.send_data(state.leg.stream, &close_frame).is_err() {
+            self.abort_stream(stream, AbortReason::BacklogOverflow);
+        } else if close_frame.is_empty() {
             tunnel.finish_stream(state.leg.stream);
         }
     }

@@ -86,6 +86,7 @@ fn close_delivers_the_backlog_and_overflow_resets() {
     harness.context.send(FIRST_STREAM, &vec![0; 1 << 20]);
     harness.context.close(FIRST_STREAM);
     harness.context.send(StreamId(2), &vec![0; 2 << 20]);
+    harness.context.close(StreamId(2));
     harness.exchange_frames();
     assert_eq!(harness.take_received(closed).len(), 1 << 20);
     assert!(harness.clients[&closed].is_finished);
