@@ -191,11 +191,12 @@ impl Harness {
     pub(super) fn freeze_source(&mut self) -> (Checkpoint, Context) {
         let epoch = self.context.holder.placement().epoch.0 + 1;
         let target = create_placement(epoch);
-        // The gateway allows no redirect and so vetoes. It follows the route instead.
-        self.route.pending =
-            Some(Grant { move_id: MoveId(epoch), target, force: true, cancel_requested: false });
-        self.context.holder.handle_route(&self.route);
         self.exchange_frames();
+        // Without a link the source waits for no gateway. The gateway follows the route later.
+        self.context.holder.handle_link_closed(self.link.1);
+        self.route.pending =
+            Some(Grant { move_id: MoveId(epoch), target, force: false, cancel_requested: false });
+        self.context.holder.handle_route(&self.route);
         let checkpoint = vec![
             (Kind::Hello, epoch.to_le_bytes().to_vec()),
             (Kind::Tunnels, self.context.freeze_holder(target.epoch).unwrap()),
