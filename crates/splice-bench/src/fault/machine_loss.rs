@@ -1,13 +1,15 @@
 //! Machines that the user destroys or disconnects during a run, by means outside the benchmark.
 
-use std::{collections::BTreeSet, net::IpAddr, str::FromStr};
+use std::{collections::BTreeSet, net::IpAddr, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use splice_lab::topology::Role;
 use splice_load::workload::FaultKind;
 
-use super::{FaultRunner, POLL_INTERVAL, Targets};
+use super::{FaultRunner, Targets};
 
+/// Shorter than a move, so that a target is seen before it can become the holder and be lost.
+const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_TIME_S: f64 = 1e7;
 
 /// `IP@FROM_S` or `IP@FROM_S-UNTIL_S`: the machine's gateway and instances count as crashed.
@@ -59,7 +61,7 @@ impl FaultRunner<'_> {
                 let targets = Targets { services, ..Targets::default() };
                 record_indices.push(self.begin_record(None, FaultKind::SourceCrash, &targets));
             }
-            tokio::time::sleep(POLL_INTERVAL * 10).await;
+            tokio::time::sleep(INSTANCE_POLL_INTERVAL).await;
         }
         self.clock.sleep_until(loss.until_s).await;
         record_indices.into_iter().for_each(|index| self.end_record(index));
