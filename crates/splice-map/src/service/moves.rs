@@ -172,7 +172,6 @@ impl ServiceRecord {
         if self.route.pending.is_some() {
             return None;
         }
-        self.get_instance_mut(target.instance_id)?.may_be_active = true;
         let described_target = self.describe_placement(target);
         let record = self.find_move_by_epoch(epoch)?;
         record.status.phase = MovePhase::Granted;
