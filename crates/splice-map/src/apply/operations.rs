@@ -12,7 +12,7 @@ use splice_proto::id::MoveId;
 use super::{check_range, check_version};
 use crate::{
     Reply, RouteMap,
-    service::{MoveRecord, MoveSchedule, ServiceRecord},
+    service::{MoveRecord, MoveSchedule, Position, ServiceRecord},
     state::count_failure,
 };
 
@@ -180,8 +180,13 @@ impl RouteMap {
         requests: Vec<MoveRequest>,
         options: &OperationOptions,
     ) -> OperationPlan {
-        let moves: Vec<_> =
-            requests.into_iter().map(|request| self.plan_move(request, options)).collect();
+        let move_count = requests.len() as u64;
+        let moves: Vec<_> = (0..)
+            .zip(requests)
+            .map(|(index, request)| {
+                self.plan_move(request, Position { index, move_count }, options)
+            })
+            .collect();
         if options.dry_run {
             return OperationPlan { operation_id: None, moves };
         }
@@ -208,7 +213,12 @@ impl RouteMap {
     }
 
     /// Queues one move of an operation, or in a dry run only checks it.
-    fn plan_move(&mut self, request: MoveRequest, options: &OperationOptions) -> PlannedMove {
+    fn plan_move(
+        &mut self,
+        request: MoveRequest,
+        position: Position,
+        options: &OperationOptions,
+    ) -> PlannedMove {
         let service = request.service.clone();
         let holder = self.find_service(&service).ok().and_then(ServiceRecord::get_holder);
         let source_host = holder.map(|holder| holder.host.clone());
@@ -218,6 +228,7 @@ impl RouteMap {
             let schedule = MoveSchedule {
                 operation_id: Some(self.version()),
                 delay_ms: self.cluster.random.draw_below(options.spread_ms),
+                position: if options.spread_ms == 0 { position } else { Position::default() },
                 evacuated_host: options.evacuated_host.clone(),
             };
             self.enqueue_move(request, schedule).map(Some)

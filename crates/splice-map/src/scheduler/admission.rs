@@ -13,13 +13,15 @@ use super::{
 use crate::{
     Decision,
     query::describe_queue_wait,
-    service::{MoveRecord, ServiceRecord},
+    service::{MoveRecord, Position, ServiceRecord},
 };
 
 /// Outside a full scan, a plan ends after it has found this many moves blocked.
 const MAX_BLOCKED_MOVES: usize = 256;
 /// A scan records the blockers of at most this many moves, to keep a long queue out of the log.
 const MAX_EXPLAINED_MOVES: usize = 64;
+/// A short queue timeout shortens pacing, which must leave time to wait for budgets.
+const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
 /// Returns `false` if nothing was due, in which case no host was visited.
@@ -106,6 +108,7 @@ impl<'a> Admission<'a, '_> {
                 }
                 // Smaller moves must not keep overtaking one that needs the whole budget.
                 Err(Blocker::TransferBudget(host)) if host == key.1 => continue,
+                Err(Blocker::Pacing) => continue,
                 Err(_) => blocked_count += 1,
             }
             heads.extend(pop_due(index));
@@ -118,6 +121,7 @@ impl<'a> Admission<'a, '_> {
         record: &'a MoveRecord,
         source_host: &'a str,
     ) -> Result<&'a str, Blocker<'a>> {
+        self.check_pacing(record)?;
         self.check_gateways(service.spec.group_name(), record)?;
         if record.request.mode == MoveMode::Readdress {
             return self.capacity.check_readdress(source_host).map(|()| source_host);
@@ -136,6 +140,17 @@ impl<'a> Admission<'a, '_> {
             return Ok(host);
         }
         self.capacity.select_target(Some(source_host), &record.failed_hosts, state_bytes)
+    }
+
+    fn check_pacing(&self, record: &MoveRecord) -> Result<(), Blocker<'a>> {
+        let Observation { config, now_ms, .. } = self.observation;
+        let Position { index, move_count } = record.position;
+        let timeout_ms = record.request.queue_timeout_ms.unwrap_or(config.queue_timeout_ms);
+        let period_ms = (config.pacing_period_ms)
+            .min(config.max_pacing_interval_ms.saturating_mul(move_count))
+            .min(timeout_ms / MIN_QUEUE_TIMEOUT_TO_PACING_RATIO);
+        let delay_ms = period_ms.saturating_mul(index) / move_count.max(1);
+        require(now_ms.saturating_sub(record.status.requested_at_ms) >= delay_ms, Blocker::Pacing)
     }
 
     fn check_gateways(&self, group: &'a str, record: &MoveRecord) -> Result<(), Blocker<'a>> {

@@ -21,6 +21,8 @@ pub(super) enum Blocker<'a> {
     GroupBudget(&'a str),
     #[error("the budget of its operation (max_concurrent_moves)")]
     OperationBudget,
+    #[error("its turn in its operation (pacing_period_ms)")]
+    Pacing,
     #[error("the move budget of host {0} (max_moves_per_host)")]
     HostBudget(&'a str),
     #[error("the transfer budget of host {0} (max_transfer_bytes_per_host)")]

@@ -16,6 +16,11 @@ pub struct SchedulerConfig {
     pub max_moves_per_host: NonZeroU32,
     /// State that may be in transfer from and to one host. A larger service moves alone.
     pub max_transfer_bytes_per_host: u64,
+    /// The moves of one operation start evenly over this time, so that their process starts,
+    /// transfers and freezes do not coincide. 0 starts them as fast as the budgets allow.
+    pub pacing_period_ms: u64,
+    /// Pacing separates two moves by at most this time, so that a small operation ends sooner.
+    pub max_pacing_interval_ms: u64,
     /// A gateway that uses this much of its buffer budget delays moves.
     pub gateway_pressure_percent: u64,
     /// Gateway pressure delays a move by at most this time.
@@ -48,6 +53,8 @@ impl Default for SchedulerConfig {
             max_moves_per_gateway: const { NonZeroU32::new(512).unwrap() },
             max_moves_per_host: const { NonZeroU32::new(8).unwrap() },
             max_transfer_bytes_per_host: 1 << 30,
+            pacing_period_ms: 3_000,
+            max_pacing_interval_ms: 100,
             gateway_pressure_percent: 90,
             max_pressure_delay_ms: 2_000,
             queue_timeout_ms: 60_000,

@@ -16,7 +16,7 @@ use splice_proto::{
 
 pub(crate) use self::{
     instance::{InstanceRecord, Location},
-    moves::{MoveRecord, MoveSchedule},
+    moves::{MoveRecord, MoveSchedule, Position},
     takeover::{ActivityQuery, Recovery},
 };
 use crate::{TokenHash, state::Cluster};

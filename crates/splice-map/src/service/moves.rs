@@ -22,6 +22,7 @@ pub(crate) struct MoveRecord {
     pub request: MoveRequest,
     /// The move is not admitted before this time.
     pub due_at_ms: u64,
+    pub position: Position,
     /// The move is needed only while the holder is on this host.
     pub evacuated_host: Option<String>,
     /// The current attempt. `None` exactly while the move is queued.
@@ -44,7 +45,15 @@ pub(crate) struct Attempt {
 pub(crate) struct MoveSchedule {
     pub operation_id: Option<OperationId>,
     pub delay_ms: u64,
+    pub position: Position,
     pub evacuated_host: Option<String>,
+}
+
+/// A move's index among the moves of its operation that are due at the same time.
+#[derive(Default, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Position {
+    pub index: u64,
+    pub move_count: u64,
 }
 
 impl MoveRecord {
@@ -92,6 +101,7 @@ impl MoveRecord {
             status,
             request,
             due_at_ms: cluster.time_ms.saturating_add(schedule.delay_ms),
+            position: schedule.position,
             evacuated_host: schedule.evacuated_host,
             attempt: None,
             failed_hosts: Vec::new(),

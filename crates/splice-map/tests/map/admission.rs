@@ -8,7 +8,7 @@ use splice_map::{Command, SchedulerConfig};
 use crate::fleet::*;
 
 fn create_fleet(service_count: usize, config: SchedulerConfig) -> Fleet {
-    let mut fleet = Fleet::with_hosts(4, config);
+    let mut fleet = Fleet::with_hosts(4, SchedulerConfig { pacing_period_ms: 0, ..config });
     fleet.create_services(service_count, None);
     fleet
 }
@@ -68,6 +68,23 @@ fn pressed_gateway_delays_a_move_but_does_not_block_it() {
         assert_contains(fleet.get_move(move_id).waiting_for, "gateway g1");
         fleet.run_for(2_000);
         assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Completed));
+    }
+}
+
+#[test]
+fn batch_is_paced_within_the_period_its_size_and_its_queue_timeout() {
+    for (move_count, queue_timeout_ms, expected_last_ms) in
+        [(60, None, 2_950), (3, None, 200), (60, Some(900), 300)]
+    {
+        let mut fleet = Fleet::with_hosts(4, SchedulerConfig::default());
+        fleet.create_services(move_count, None);
+        let moves = (0..move_count)
+            .map(|index| MoveRequest { queue_timeout_ms, ..build_move(&format!("s{index}")) })
+            .collect();
+        fleet.start_operation(Command::RequestBatch(MoveBatchRequest { moves, dry_run: false }));
+        fleet.run_until_idle();
+        let last = fleet.map.list_moves(&MoveQuery::default()).pop().unwrap();
+        assert_eq!(last.admitted_at_ms, Some(last.requested_at_ms + expected_last_ms));
     }
 }
 
