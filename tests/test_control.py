@@ -7,9 +7,11 @@ import subprocess
 import sys
 from pathlib import Path
 
+import pytest
 from playwright.sync_api import Browser, expect
 
 from cluster import REPOSITORY_ROOT, SPLICE_BINARY, Cluster, run_splice, wait_until
+from lab import Lab
 
 MARKUP = '<img src=x onerror="document.title=1">'
 
@@ -27,7 +29,8 @@ def test_dashboard_needs_a_session_and_shows_markup_as_text(
     page = browser.new_page(ignore_https_errors=True)
     for refused_url in (url.partition("?")[0], url + "00"):
         response = page.goto(refused_url)
-        assert response and response.status == 401
+        assert response
+        assert response.status == 401
     page.goto(url)
     assert "token" not in page.url
     expect(page.locator("#services")).to_contain_text(MARKUP)
@@ -108,3 +111,17 @@ def test_durability_script_passes_after_crashes_and_detects_a_loss(
     cluster.run_command("service", "delete", first_record["name"])
     result = subprocess.run([*script, "verify"], capture_output=True)
     assert (result.returncode, json.loads(result.stdout)["lost_count"]) == (1, 1)
+
+
+@pytest.mark.parametrize("leader_option", ["--from", "--to"])
+def test_leader_with_a_one_way_partition_is_replaced(lab: Lab, leader_option: str) -> None:
+    leader = lab.get_leader()
+    peer_option = "--to" if leader_option == "--from" else "--from"
+    peers = [f"{peer_option}={node.name}" for node in lab.control_nodes if node != leader]
+    lab.add_partition(f"{leader_option}={leader.name}", *peers, "--one-way")
+    assert lab.get_leader() != leader
+    lab.create_service("during-partition", "tcp")
+    lab.run_command("move", "during-partition")
+    version = lab.run_json("status")["map_version"]
+    lab.heal_partitions()
+    wait_until(lambda: leader.read_metrics()["splice_control_map_version"] >= version, "catch-up")

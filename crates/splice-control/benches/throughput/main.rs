@@ -9,6 +9,7 @@ use splice_api::{
     MoveBatchRequest, MoveRequest, Operation, OperationPlan, Service, ServiceSpec, path,
 };
 use splice_client::{ControlClient, OperatorConfig};
+use splice_control::Config;
 use splice_identity::{CredentialFiles, DEFAULT_LIFETIME, Identity};
 use splice_proto::id::MapVersion;
 use tokio::{
@@ -43,6 +44,8 @@ struct Arguments {
     hosts: usize,
     #[arg(long, default_value_t = 10)]
     seconds: u64,
+    #[arg(long, default_value_t = Config::default().snapshot_interval_entries)]
+    snapshot_interval_entries: u64,
     /// Finally write an operator's configuration to this directory, and run until SIGINT.
     #[arg(long, value_name = "DIRECTORY")]
     keep_running: Option<PathBuf>,
@@ -58,7 +61,11 @@ fn main() -> anyhow::Result<()> {
 }
 
 async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
-    let mut cluster = Cluster::start_with(3, |config| config.advertised_address = None).await;
+    let mut cluster = Cluster::start_with(3, |config| {
+        config.advertised_address = None;
+        config.snapshot_interval_entries = arguments.snapshot_interval_entries;
+    })
+    .await;
     let started_at = Instant::now();
     let gateways = start_fleet(&cluster, &arguments);
     let names = create_services(&cluster.operator, &arguments).await;
