@@ -64,7 +64,7 @@ define_metrics! {
     quic_transferred_packets: Counter,
     /// QUIC packets passed to another gateway.
     quic_forwarded_packets: Counter,
-    /// QUIC packets dropped at a limit or because sending failed.
+    /// QUIC packets dropped between workers or because sending failed.
     quic_dropped_packets: Counter,
     /// Links to instances, including standby links and dials in progress.
     links: Gauge,

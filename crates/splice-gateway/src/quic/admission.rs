@@ -108,6 +108,16 @@ impl Frontend {
         }
     }
 
+    /// At the limit, has the endpoint drop new attempts. Their clients retransmit, so a drop must
+    /// cost far less than a handshake.
+    pub(super) fn enforce_handshake_limit(&mut self, shared: &Shared) {
+        let handshake_count = shared.metrics.quic_handshakes.get() as usize;
+        self.settings.set_saturated(
+            &mut self.endpoint,
+            handshake_count >= shared.config.limits.max_handshakes,
+        );
+    }
+
     /// Handles an Initial for the unknown connection `id`.
     pub(super) fn admit_attempt(
         &mut self,
@@ -168,10 +178,6 @@ impl Frontend {
                 shared,
             );
             shared.metrics.quic_retries.inc();
-        } else if handshake_count >= limit {
-            // The client retransmits.
-            self.endpoint.ignore(incoming);
-            shared.metrics.quic_dropped_packets.inc();
         } else {
             return Some(incoming);
         }
@@ -185,6 +191,7 @@ impl Frontend {
 
     fn start_handshake(&mut self, admission: Admission, context: &mut Context) {
         let (now, shared) = (context.now, &context.shared);
+        self.settings.set_saturated(&mut self.endpoint, false);
         let mut attempt = None;
         for packet in &admission.packets {
             // The endpoint buffers the later packets with the first.

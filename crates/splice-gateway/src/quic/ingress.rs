@@ -185,6 +185,9 @@ impl Frontend {
         if packet.len() > MAX_DATAGRAM_LEN {
             return;
         }
+        if has_long_header(packet) {
+            self.enforce_handshake_limit(&context.shared);
+        }
         if datagram.hop != Hop::Final {
             let mut worker_index = decode_worker_index(packet, context.shared.mailboxes.len());
             if has_long_header(packet) {

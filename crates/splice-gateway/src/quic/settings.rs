@@ -19,6 +19,8 @@ pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
 const INITIAL_STREAM_LIMIT: u16 = 14;
 /// Lets each worker reset 10,000 clients of a crashed predecessor per second.
 const MIN_RESET_INTERVAL: Duration = Duration::from_micros(100);
+/// Outlasts the retransmissions of a client that waits at the handshake limit.
+const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
 
@@ -27,7 +29,9 @@ pub(super) struct Settings {
     pub(super) id_codec: IdCodec,
     pub(super) forwarding_key: hmac::Key,
     reset_key: hmac::Key,
-    server_config: ServerConfig,
+    server_config: Arc<ServerConfig>,
+    /// Drops the Initial packets of unknown connections before deriving their keys.
+    saturated_config: Arc<ServerConfig>,
 }
 
 impl Settings {
@@ -47,6 +51,9 @@ impl Settings {
         let crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(None)));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
         server_config.transport_config(Arc::new(build_transport_config(&shared.config)));
+        server_config.retry_token_lifetime(RETRY_TOKEN_LIFETIME);
+        let mut saturated_config = server_config.clone();
+        saturated_config.max_incoming(0);
         let id_codec = IdCodec {
             key: derive_hmac_key("connection-id"),
             gateway_id: Arc::default(),
@@ -54,7 +61,13 @@ impl Settings {
             worker_count: shared.mailboxes.len(),
         };
         let (forwarding_key, reset_key) = (derive_hmac_key("forwarding"), derive_hmac_key("reset"));
-        Self { id_codec, forwarding_key, reset_key, server_config }
+        Self {
+            id_codec,
+            forwarding_key,
+            reset_key,
+            server_config: server_config.into(),
+            saturated_config: saturated_config.into(),
+        }
     }
 
     pub(super) fn create_endpoint(&self) -> Endpoint {
@@ -64,7 +77,13 @@ impl Settings {
             .cid_generator(move || Box::new(id_codec.clone()))
             .supported_versions(vec![QUIC_VERSION])
             .min_reset_interval(MIN_RESET_INTERVAL);
-        Endpoint::new(Arc::new(config), Some(Arc::new(self.server_config.clone())), true, None)
+        Endpoint::new(Arc::new(config), Some(self.server_config.clone()), true, None)
+    }
+
+    /// Sets whether `endpoint` reports new connection attempts.
+    pub(super) fn set_saturated(&self, endpoint: &mut Endpoint, is_saturated: bool) {
+        let config = if is_saturated { &self.saturated_config } else { &self.server_config };
+        endpoint.set_server_config(Some(config.clone()));
     }
 
     /// Returns the configuration of a connection that negotiates `alpn`.
@@ -73,7 +92,7 @@ impl Settings {
         alpn: Option<&[u8]>,
         shared: &Shared,
     ) -> Arc<ServerConfig> {
-        let mut config = self.server_config.clone();
+        let mut config = ServerConfig::clone(&self.server_config);
         config.crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(alpn)));
         Arc::new(config)
     }
