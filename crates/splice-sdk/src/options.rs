@@ -15,6 +15,9 @@ pub struct Options {
     pub memory_budget_bytes: usize,
     /// A move is aborted when its pause lasts this long.
     pub freeze_timeout: Duration,
+    /// Parts are copied ahead over at most about this time, and at 4 MiB/s or more. A shorter time
+    /// finishes a move sooner, but takes more of the network from clients.
+    pub copy_ahead_duration: Duration,
     /// How long the holder waits to be moved after SIGTERM before it resets its clients.
     pub termination_timeout: Duration,
     /// Delivers `ws` and `wss` connections as plain bytes, the upgrade request included.
@@ -38,6 +41,7 @@ impl Default for Options {
             message_limit_bytes: 1 << 20,
             memory_budget_bytes: 1 << 30,
             freeze_timeout: Duration::from_secs(1),
+            copy_ahead_duration: Duration::from_millis(1500),
             termination_timeout: Duration::from_secs(25),
             raw_websocket: false,
             move_refusal: None,

@@ -1,12 +1,26 @@
 //! The SDK's part of a checkpoint: streams, undelivered events and timers.
+//!
+//! Most entries of the stream table never change, so they are copied ahead of the pause.
 
+use std::collections::VecDeque;
+
+use indexmap::IndexSet;
+use serde::de::DeserializeOwned;
 use splice_proto::id::Epoch;
 
-use super::{Context, ServicePhase, table::StreamTable};
+use super::{
+    Context, ServicePhase,
+    table::{ConnectionState, Notification, StreamState, StreamTable},
+};
 use crate::{
-    Result,
+    ConnectionId, Result, StreamId,
     timers::{TimerSnapshot, Timers},
 };
+
+type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState)>);
+
+/// The last id, removed copies, undelivered notifications, and streams with waiting input.
+type Queues = (u64, Vec<u64>, VecDeque<Notification>, IndexSet<StreamId>);
 
 impl Context {
     /// Stops all events, and returns the checkpoint of the tunnels.
@@ -21,22 +35,65 @@ impl Context {
         Ok(tunnels)
     }
 
-    pub(crate) fn encode_streams(&self) -> Result<Vec<u8>> {
-        Ok(postcard::to_vec(&(&self.table, self.timers.snapshot(self.now)))?)
+    /// Forgets what earlier moves have copied, and returns the id of every entry.
+    pub(crate) fn start_table_copy(&mut self) -> Vec<u64> {
+        let StreamTable { streams, connections, removed_copies, .. } = &mut self.table;
+        removed_copies.clear();
+        streams.values_mut().for_each(|state| state.is_copied = false);
+        connections.values_mut().for_each(|state| state.is_copied = false);
+        streams.keys().map(|id| id.0).chain(connections.keys().map(|id| id.0)).collect()
     }
 
-    pub(crate) fn restore_streams(&mut self, checkpoint: &[u8]) -> Result {
-        let (table, timers): (StreamTable, TimerSnapshot) = postcard::from_bytes_exact(checkpoint)
-            .map_err(|error| format!("the checkpoint's stream table is malformed: {error}"))?;
-        for state in table.streams.values() {
-            self.request_bytes += state.framing.request_bytes();
-            let reserved_bytes = &mut self.reassembly_pool.reserved_bytes;
-            *reserved_bytes = (reserved_bytes.checked_add(state.framing.reassembly_bytes()))
-                .ok_or("the checkpoint's reassembly reservations overflow")?;
+    /// Encodes those entries of `ids` that are unlikely to change before the pause.
+    pub(crate) fn encode_steady_streams(&mut self, ids: &[u64]) -> Result<Vec<u8>> {
+        let StreamTable { streams, connections, .. } = &mut self.table;
+        for &id in ids {
+            if let Some(state) = streams.get_mut(&StreamId(id)) {
+                state.is_copied = state.is_steady();
+            } else if let Some(state) = connections.get_mut(&ConnectionId(id)) {
+                (state.is_copied, state.is_dirty) = (true, false);
+            }
         }
-        self.table = table;
+        let streams = ids.iter().filter_map(|&id| streams.get_key_value(&StreamId(id)));
+        let streams: Vec<_> = streams.filter(|(_, state)| state.is_copied).collect();
+        let connections: Vec<_> =
+            ids.iter().filter_map(|&id| connections.get_key_value(&ConnectionId(id))).collect();
+        Ok(postcard::to_vec(&(streams, connections))?)
+    }
+
+    pub(crate) fn restore_steady_streams(&mut self, record: &[u8]) -> Result {
+        self.insert_entries(decode_record(record)?)
+    }
+
+    /// Encodes everything that the target does not have yet.
+    pub(crate) fn encode_streams(&self) -> Result<Vec<u8>> {
+        let StreamTable {
+            last_id,
+            streams,
+            connections,
+            notifications,
+            waiting_streams,
+            removed_copies,
+        } = &self.table;
+        let entries: (Vec<_>, Vec<_>) = (
+            streams.iter().filter(|(_, state)| !state.is_copied || !state.is_steady()).collect(),
+            connections.iter().filter(|(_, state)| !state.is_copied || state.is_dirty).collect(),
+        );
+        let queues = (last_id, removed_copies, notifications, waiting_streams);
+        Ok(postcard::to_vec(&(entries, queues, self.timers.snapshot(self.now)))?)
+    }
+
+    pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
+        let (entries, queues, timers): (Entries, Queues, TimerSnapshot) = decode_record(record)?;
+        let removed_copies;
+        let table = &mut self.table;
+        (table.last_id, removed_copies, table.notifications, table.waiting_streams) = queues;
+        for id in removed_copies {
+            table.streams.remove(&StreamId(id));
+            table.connections.remove(&ConnectionId(id));
+        }
         self.timers = Timers::restore(timers, self.now);
-        Ok(())
+        self.insert_entries(entries)
     }
 
     /// Forgets what a restored service would have been told, for a target that starts empty.
@@ -45,14 +102,27 @@ impl Context {
         self.table.notifications.clear();
     }
 
-    /// Returns the number of streams and QUIC connections together.
-    pub(crate) fn count_streams(&self) -> usize {
-        self.table.streams.len() + self.table.connections.len()
-    }
-
     /// Returns the number of client connections.
     pub(crate) fn count_connections(&self) -> usize {
         let streams = self.table.streams.values();
         self.table.connections.len() + streams.filter(|it| it.info.connection.is_none()).count()
     }
+
+    /// An entry that is replaced was steady, and so held no memory.
+    fn insert_entries(&mut self, (streams, connections): Entries) -> Result {
+        for (_, state) in &streams {
+            self.request_bytes += state.framing.request_bytes();
+            let reserved_bytes = &mut self.reassembly_pool.reserved_bytes;
+            *reserved_bytes = (reserved_bytes.checked_add(state.framing.reassembly_bytes()))
+                .ok_or("the checkpoint's reassembly reservations overflow")?;
+        }
+        self.table.streams.extend(streams);
+        self.table.connections.extend(connections);
+        Ok(())
+    }
+}
+
+fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
+    postcard::from_bytes_exact(record)
+        .map_err(|error| format!("the checkpoint's stream table is malformed: {error}").into())
 }

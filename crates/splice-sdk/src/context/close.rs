@@ -103,6 +103,7 @@ impl Context {
         reason: CloseReason,
     ) {
         let Some(state) = self.table.connections.remove(&connection) else { return };
+        self.table.removed_copies.extend(state.is_copied.then_some(connection.0));
         self.remove_leg(state.leg, abort_reason);
         for stream in state.streams {
             self.abort_stream(stream, abort_reason);

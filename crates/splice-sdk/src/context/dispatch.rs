@@ -147,7 +147,13 @@ impl Context {
         let id = self.assign_id(leg);
         let info = StreamInfo { client, connection: None, direction: Direction::Bidirectional };
         if matches!(client.protocol, Protocol::Quic | Protocol::WebTransport) {
-            let state = ConnectionState { leg, client, streams: Default::default() };
+            let state = ConnectionState {
+                leg,
+                client,
+                streams: Default::default(),
+                is_copied: false,
+                is_dirty: false,
+            };
             self.table.connections.insert(ConnectionId(id), state);
             service.handle_connection_open(self, ConnectionId(id));
             if let Some(path) = &request.path {

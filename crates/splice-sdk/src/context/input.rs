@@ -25,6 +25,8 @@ impl Context {
         stream: StreamId,
         mut data: &[u8],
     ) {
+        let Some(state) = self.table.streams.get_mut(&stream) else { return };
+        state.unconsumed_bytes += data.len() as u32;
         self.deliver_input(service, stream, &mut data);
         if !data.is_empty()
             && let Some(state) = self.table.streams.get_mut(&stream)

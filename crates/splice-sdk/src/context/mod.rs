@@ -107,8 +107,9 @@ impl Context {
     /// Returns the byte counts of an open stream.
     pub fn offsets(&self, stream: StreamId) -> Option<Offsets> {
         let state = self.table.streams.get(&stream)?;
-        let sent = self.holder.tunnel(state.leg.tunnel)?.offsets(state.leg.stream)?.sent;
-        Some(Offsets { received: state.consumed_offset, sent })
+        let offsets = self.holder.tunnel(state.leg.tunnel)?.offsets(state.leg.stream)?;
+        let received = offsets.received - u64::from(state.unconsumed_bytes);
+        Some(Offsets { received, sent: offsets.sent })
     }
 
     /// Delivers no input of `stream` until [`resume_reading`](Self::resume_reading), also after a

@@ -18,15 +18,17 @@ use crate::{
     websocket::{decoder::Decoder, frame::CLOSE_NORMAL},
 };
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct StreamTable {
-    last_id: u64,
+    pub(super) last_id: u64,
     pub(super) streams: FxHashMap<StreamId, StreamState>,
     pub(super) connections: FxHashMap<ConnectionId, ConnectionState>,
     /// Events that arose inside a handler, or while the service took none.
     pub(super) notifications: VecDeque<Notification>,
     /// Streams whose input waits for reassembly space or for `set_input_paused`, oldest first.
     pub(super) waiting_streams: IndexSet<StreamId>,
+    /// The ids of removed entries that the target of the current move has a copy of.
+    pub(super) removed_copies: Vec<u64>,
 }
 
 /// The backend leg of a stream or connection.
@@ -44,14 +46,17 @@ pub(super) struct StreamState {
     pub(super) input_state: InputState,
     /// Input that could not be delivered yet. Its credit is not returned, which bounds it.
     pub(super) unread_input: Option<Box<BytesMut>>,
-    /// The offset of the first byte of `unread_input`.
-    pub(super) consumed_offset: u64,
+    /// Received bytes that are not consumed: `unread_input`, and the rest of the current frame.
+    pub(super) unconsumed_bytes: u32,
     pub(super) is_paused: bool,
     pub(super) is_sending: bool,
     /// The code of the client's QUIC `STOP_SENDING`.
     pub(super) stop_code: Option<u64>,
     /// The last sweep found the current request or message incomplete.
     pub(super) is_overdue: bool,
+    /// The target of the current move has this entry in its [steady](Self::is_steady) state.
+    #[serde(skip)]
+    pub(super) is_copied: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -80,6 +85,12 @@ pub(super) struct ConnectionState {
     pub(super) leg: Leg,
     pub(super) client: ClientInfo,
     pub(super) streams: SmallVec<[StreamId; 2]>,
+    /// The target of the current move has this entry, although perhaps with other `streams`.
+    #[serde(skip)]
+    pub(super) is_copied: bool,
+    /// `streams` has changed since the copy.
+    #[serde(skip)]
+    pub(super) is_dirty: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
@@ -104,6 +115,34 @@ impl Framing {
 }
 
 impl StreamState {
+    /// Returns whether every mutable field has its usual value, so that any two steady states of
+    /// one stream are equal. The pattern is exhaustive, so a new field cannot be overlooked.
+    pub(super) fn is_steady(&self) -> bool {
+        let Self {
+            leg: _,
+            info: _,
+            framing,
+            input_state: InputState::Open,
+            unread_input: None,
+            unconsumed_bytes: 0,
+            is_paused: false,
+            is_sending: true,
+            stop_code: None,
+            is_overdue: false,
+            is_copied: _,
+        } = self
+        else {
+            return false;
+        };
+        match framing {
+            Framing::Bytes => true,
+            Framing::Handshake(_) => false,
+            Framing::WebSocket { decoder, close_code } => {
+                decoder.is_idle() && *close_code == CLOSE_NORMAL
+            }
+        }
+    }
+
     /// Returns whether the service may send, and if so whether its messages need framing.
     #[inline]
     pub(super) fn get_output_framing(&self) -> Option<bool> {
@@ -117,7 +156,7 @@ impl StreamState {
     /// Returns the credit of `byte_count` bytes of input to the gateway.
     #[inline]
     pub(super) fn consume_input(&mut self, tunnel: &mut Tunnel<u64>, byte_count: usize) {
-        self.consumed_offset += byte_count as u64;
+        self.unconsumed_bytes -= byte_count as u32;
         tunnel.consume_input(self.leg.stream, byte_count);
     }
 }
@@ -137,6 +176,7 @@ impl StreamTable {
     ) {
         if let Some(connection) = info.connection.and_then(|id| self.connections.get_mut(&id)) {
             connection.streams.push(id);
+            connection.is_dirty = true;
         }
         let is_receiving = info.direction != Direction::SendOnly;
         let state = StreamState {
@@ -145,11 +185,12 @@ impl StreamTable {
             framing,
             input_state: if is_receiving { InputState::Open } else { InputState::Ended },
             unread_input: None,
-            consumed_offset: 0,
+            unconsumed_bytes: 0,
             is_paused: false,
             is_sending: info.direction != Direction::ReceiveOnly,
             stop_code: None,
             is_overdue: false,
+            is_copied: false,
         };
         self.streams.insert(id, state);
     }
@@ -162,7 +203,9 @@ impl StreamTable {
         let state = self.streams.remove(&id)?;
         if let Some(parent) = state.info.connection.and_then(|id| self.connections.get_mut(&id)) {
             parent.streams.retain(|stream| *stream != id);
+            parent.is_dirty = true;
         }
+        self.removed_copies.extend(state.is_copied.then_some(id.0));
         Some(state)
     }
 

@@ -5,9 +5,13 @@ use std::time::{Duration, Instant};
 
 use splice_proto::id;
 
-use super::harness::{Harness, restore_checkpoint};
+use super::harness::{Echo, Harness};
 use crate::{
     Options, StreamId,
+    transfer::{
+        record::{FORMAT_VERSION, Kind, Record},
+        target::Target,
+    },
     websocket::{decoder::tests::encode_client_frame, frame::Opcode},
 };
 
@@ -57,11 +61,25 @@ fn measure_checkpoint_cost() {
     for connection_count in CONNECTION_COUNTS {
         let mut harness = Harness::new(Options::default());
         connect_clients(&mut harness, connection_count);
+        harness.copy_table_ahead();
         let start_time = Instant::now();
-        let (checkpoint, mut target) = harness.freeze_source();
+        let (checkpoint, mut context) = harness.freeze_source();
         let encode = start_time.elapsed();
-        restore_checkpoint(&checkpoint, &mut target).unwrap();
-        let restore = start_time.elapsed() - encode;
+        let (mut target, mut service) = (Target::default(), Echo::default());
+        let mut apply_record = |kind, key, payload: &[u8]| {
+            let start_time = Instant::now();
+            target.apply_record(Record { kind, key, payload }, &mut service, &mut context).unwrap();
+            target.poll_service(&mut service, &mut context).unwrap();
+            start_time.elapsed()
+        };
+        let (ahead, paused) = checkpoint.split_at(2);
+        for (kind, payload) in ahead {
+            apply_record(*kind, FORMAT_VERSION, payload);
+        }
+        apply_record(Kind::SizeHint, connection_count as u64, &[]);
+        apply_record(Kind::Sync, 0, &[]);
+        let restore: Duration =
+            paused.iter().map(|(kind, payload)| apply_record(*kind, 0, payload)).sum();
         let sizes: Vec<_> = checkpoint.iter().map(|(kind, bytes)| (kind, bytes.len())).collect();
         println!(
             "{connection_count} connections: encode {encode:?}, restore {restore:?}, {sizes:?}"

@@ -31,13 +31,13 @@ fn unknown_format_version_is_named() {
 
 #[test]
 fn truncated_or_reordered_record_is_rejected() {
-    for index in 0..4 {
+    for index in 0..5 {
         let (mut checkpoint, mut target) = create_checkpoint();
         checkpoint[index].1.pop();
         assert!(restore_checkpoint(&checkpoint, &mut target).is_err(), "truncated record {index}");
 
         let (mut checkpoint, mut target) = create_checkpoint();
-        checkpoint.swap(index, (index + 1) % 4);
+        checkpoint.swap(index, (index + 1) % 5);
         assert!(restore_checkpoint(&checkpoint, &mut target).is_err(), "reordered record {index}");
     }
 }

@@ -82,6 +82,7 @@ pub(super) struct Harness {
     /// The link's id at the gateway and at the instance.
     link: (LinkId, LinkId),
     route: Route,
+    steady_streams: Option<Vec<u8>>,
 }
 
 impl Harness {
@@ -105,6 +106,7 @@ impl Harness {
             instance_duration: Duration::ZERO,
             link: Default::default(),
             route,
+            steady_streams: None,
         };
         harness.exchange_frames();
         harness
@@ -187,6 +189,14 @@ impl Harness {
         }
     }
 
+    /// Copies the stream table for the next move now, instead of just before its pause.
+    pub(super) fn copy_table_ahead(&mut self) {
+        if self.steady_streams.is_none() {
+            let ids = self.context.start_table_copy();
+            self.steady_streams = Some(self.context.encode_steady_streams(&ids).unwrap());
+        }
+    }
+
     /// Freezes the instance, and returns its checkpoint and an empty target.
     pub(super) fn freeze_source(&mut self) -> (Checkpoint, Context) {
         let epoch = self.context.holder.placement().epoch.0 + 1;
@@ -197,8 +207,10 @@ impl Harness {
         self.route.pending =
             Some(Grant { move_id: MoveId(epoch), target, force: false, cancel_requested: false });
         self.context.holder.handle_route(&self.route);
+        self.copy_table_ahead();
         let checkpoint = vec![
             (Kind::Hello, epoch.to_le_bytes().to_vec()),
+            (Kind::SteadyStreams, self.steady_streams.take().unwrap()),
             (Kind::Tunnels, self.context.freeze_holder(target.epoch).unwrap()),
             (Kind::Streams, self.context.encode_streams().unwrap()),
             (Kind::Snapshot, self.service.snapshot().unwrap()),

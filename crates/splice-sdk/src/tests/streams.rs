@@ -22,6 +22,7 @@ fn websocket_session_survives_a_move_after_every_byte() {
         encode_client_frame(true, Opcode::Close, &4000_u16.to_be_bytes()),
     ];
     for byte in input.concat() {
+        harness.copy_table_ahead();
         harness.send_data(client, &[byte]);
         harness.move_service();
     }
@@ -36,6 +37,7 @@ fn websocket_session_survives_a_move_after_every_byte() {
 fn paused_input_and_its_half_close_survive_a_move() {
     let mut harness = Harness::new(Options::default());
     let client = harness.connect_client(Protocol::Tcp);
+    harness.copy_table_ahead();
     harness.context.pause_reading(FIRST_STREAM);
     let input: Vec<u8> = (0..200_000_u32).map(|index| (index % 251) as u8).collect();
     harness.send_data(client, &input);
@@ -46,6 +48,7 @@ fn paused_input_and_its_half_close_survive_a_move() {
         harness.tunnel().backlog_size(client) > 100_000,
         "flow control did not stop the client"
     );
+    assert_eq!(harness.context.offsets(FIRST_STREAM).unwrap().received, 0);
 
     harness.context.resume_reading(FIRST_STREAM);
     harness.exchange_frames();
@@ -129,11 +132,24 @@ fn stalled_clients_lose_their_handshake_and_reassembly_space() {
 fn lost_connection_closes_its_streams_first() {
     let mut harness = Harness::new(Options::default());
     let connection = harness.connect_client(Protocol::Quic);
+    harness.copy_table_ahead();
     harness.open_stream(StreamKind::Substream { connection, is_bidirectional: true });
     harness.move_service();
     harness.tunnel().abort_stream(connection, AbortReason::Client(7));
     harness.exchange_frames();
     assert_eq!(harness.service.events, ["stream 2 client_reset", "connection 1 client_reset"]);
+}
+
+#[test]
+fn entries_that_close_after_their_copy_do_not_reach_the_target() {
+    let mut harness = Harness::new(Options::default());
+    let clients = [Protocol::Tcp, Protocol::Quic].map(|it| harness.connect_client(it));
+    harness.copy_table_ahead();
+    for client in clients {
+        harness.tunnel().abort_stream(client, AbortReason::Client(0));
+    }
+    harness.move_service();
+    assert!(harness.context.start_table_copy().is_empty());
 }
 
 #[test]

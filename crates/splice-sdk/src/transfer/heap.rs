@@ -6,7 +6,7 @@ use std::hint::black_box;
 const BLOCK_BYTES: usize = 64 * 1024;
 /// An estimate of what the tunnels, the SDK and a typical service allocate in a restore.
 const BASE_BYTES: usize = 256 * 1024;
-const BYTES_PER_STREAM: usize = 1536;
+const BYTES_PER_STREAM: usize = 1024;
 const MAX_BYTES: usize = 256 << 20;
 
 /// Fills the allocator's free lists with resident memory for a checkpoint of `stream_count` streams.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::VecDeque,
+    mem,
     time::{Duration, Instant},
 };
 
@@ -15,6 +16,17 @@ pub(crate) const SLICE_BYTES: usize = 128 * 1024;
 
 /// Bounds a slice whose parts are slow to serialize.
 const SLICE_DURATION: Duration = Duration::from_micros(300);
+
+/// A slice takes the parts that are due this soon, which saves wake-ups on both hosts.
+const PACING_QUANTUM: Duration = Duration::from_millis(5);
+
+/// The lowest rate of the first round, so that a small state is not held up.
+const MIN_BYTES_PER_SECOND: f64 = (4 << 20) as f64;
+
+/// A checkpoint's estimated size. Below the round trip, slow start is cheaper than a warm-up.
+const WARM_UP_BYTES_PER_STREAM: usize = 128;
+const MAX_WARM_UP_BYTES: usize = 1 << 20;
+const MIN_WARM_UP_ROUND_TRIP: Duration = Duration::from_millis(1);
 
 /// The source's progress in copying parts ahead.
 ///
@@ -31,18 +43,57 @@ pub(crate) struct PartCopier {
     /// Set once further rounds no longer shorten the pause.
     has_converged: bool,
     part_buffer: Vec<u8>,
+    pacer: Pacer,
+    /// Zero once the warm-up has begun.
+    warm_up_bytes: usize,
+    min_round_trip: Duration,
+}
+
+/// Spreads a round over time, so that it fills no queue that clients' traffic shares.
+struct Pacer {
+    /// A part gets the shorter of the two times that these give.
+    interval_per_part: Duration,
+    bytes_per_second: f64,
+    /// When the next part is due. `None` until the round's first part.
+    due_time: Option<Instant>,
+    /// Whether the current round has had to wait.
+    has_delayed: bool,
+}
+
+impl Pacer {
+    fn record_part(&mut self, part_bytes: usize, now: Instant) {
+        let interval = Duration::from_secs_f64(part_bytes as f64 / self.bytes_per_second);
+        *self.due_time.get_or_insert(now) += interval.min(self.interval_per_part);
+    }
+
+    /// Doubles the rate, and returns whether the round that ends was slowed down.
+    fn end_round(&mut self) -> bool {
+        self.interval_per_part /= 2;
+        self.bytes_per_second *= 2.0;
+        self.due_time = None;
+        mem::take(&mut self.has_delayed)
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum RoundPhase {
     Copying,
-    AwaitingSync,
+    AwaitingSync { send_time: Instant },
     Synced,
 }
 
 impl PartCopier {
-    pub(crate) fn new(keys: Vec<u64>) -> Self {
+    /// The first round takes at most about `duration`, if the network allows.
+    pub(crate) fn new(keys: Vec<u64>, duration: Duration, stream_count: usize) -> Self {
         Self {
+            pacer: Pacer {
+                interval_per_part: duration / keys.len().max(1).try_into().unwrap_or(u32::MAX),
+                bytes_per_second: MIN_BYTES_PER_SECOND,
+                due_time: None,
+                has_delayed: false,
+            },
+            warm_up_bytes: (stream_count * WARM_UP_BYTES_PER_STREAM).min(MAX_WARM_UP_BYTES),
+            min_round_trip: Duration::MAX,
             dirty_keys: keys.iter().copied().collect(),
             round_size: keys.len(),
             round_remaining: keys.len(),
@@ -65,12 +116,24 @@ impl PartCopier {
         self.has_converged && self.phase == RoundPhase::Synced
     }
 
-    /// Returns whether [`copy_slice`](Self::copy_slice) would write a record.
-    pub(crate) fn has_work(&self) -> bool {
+    /// Starts one more round behind padding of about the checkpoint's size, unless that is done or
+    /// needless. Pacing leaves the TCP windows small, which would cost round trips in the pause.
+    pub(crate) fn start_warm_up(&mut self, writer: &mut RecordWriter) -> bool {
+        let padding_bytes = mem::take(&mut self.warm_up_bytes);
+        let is_needed = padding_bytes > 0 && self.min_round_trip >= MIN_WARM_UP_ROUND_TRIP;
+        if is_needed {
+            writer.push(Kind::Padding, 0, &vec![0; padding_bytes]);
+            self.start_round();
+        }
+        is_needed
+    }
+
+    /// Returns when [`copy_slice`](Self::copy_slice) will next write a record.
+    pub(crate) fn next_slice_time(&self, now: Instant) -> Option<Instant> {
         match self.phase {
-            RoundPhase::Copying => true,
-            RoundPhase::AwaitingSync => false,
-            RoundPhase::Synced => !self.dirty_queue.is_empty(),
+            RoundPhase::Copying => Some(self.pacer.due_time.unwrap_or(now)),
+            RoundPhase::AwaitingSync { .. } => None,
+            RoundPhase::Synced => (!self.dirty_queue.is_empty()).then_some(now),
         }
     }
 
@@ -79,33 +142,38 @@ impl PartCopier {
         service: &mut impl Service,
         writer: &mut RecordWriter,
     ) -> Result {
-        if !self.has_work() {
+        let now = Instant::now();
+        if self.next_slice_time(now).is_none_or(|time| time > now) {
             return Ok(());
         }
         if self.phase == RoundPhase::Synced {
-            self.round_size = self.dirty_queue.len();
-            self.round_remaining = self.round_size;
-            self.phase = RoundPhase::Copying;
+            self.start_round();
         }
-        let deadline = Instant::now() + SLICE_DURATION;
         while self.round_remaining > 0 {
-            if writer.backlog_bytes() >= SLICE_BYTES || Instant::now() > deadline {
+            let is_early = self.pacer.due_time > Some(now + PACING_QUANTUM);
+            self.pacer.has_delayed |= is_early;
+            if is_early || writer.backlog_bytes() >= SLICE_BYTES || now.elapsed() > SLICE_DURATION {
                 return Ok(());
             }
             self.copy_next_part(service, writer)?;
+            self.pacer.record_part(self.part_buffer.len(), now);
             self.round_remaining -= 1;
         }
         writer.push(Kind::Sync, 0, &[]);
-        self.phase = RoundPhase::AwaitingSync;
+        self.phase = RoundPhase::AwaitingSync { send_time: now };
         Ok(())
     }
 
     pub(crate) fn handle_synced(&mut self) {
+        let RoundPhase::AwaitingSync { send_time } = self.phase else { return };
+        self.min_round_trip = self.min_round_trip.min(send_time.elapsed());
         self.phase = RoundPhase::Synced;
         let dirty_count = self.dirty_queue.len();
-        // Each unconverged round is at least a quarter smaller, so all of them together copy at
+        // At full speed each further round is at least a quarter smaller, so together they copy at
         // most four times the state.
-        self.has_converged |= dirty_count == 0 || 4 * dirty_count > 3 * self.round_size;
+        let was_paced = self.pacer.end_round();
+        self.has_converged |=
+            dirty_count == 0 || !was_paced && 4 * dirty_count > 3 * self.round_size;
     }
 
     /// Copies the oldest dirty part, and returns `false` if there is none.
@@ -120,6 +188,12 @@ impl PartCopier {
         let exists = service.snapshot_part(key, &mut self.part_buffer)?;
         push_part(writer, key, exists.then_some(&self.part_buffer));
         Ok(true)
+    }
+
+    fn start_round(&mut self) {
+        self.round_size = self.dirty_queue.len();
+        self.round_remaining = self.round_size;
+        self.phase = RoundPhase::Copying;
     }
 }
 
@@ -166,11 +240,11 @@ mod tests {
     }
 
     impl Transfer {
-        fn new() -> Self {
+        fn new(duration: Duration) -> Self {
             Self {
                 source: Store((0..10).map(|key| (key, 0)).collect()),
                 target: Store::default(),
-                copier: PartCopier::new((0..10).collect()),
+                copier: PartCopier::new((0..10).collect(), duration, 0),
                 writer: RecordWriter::default(),
             }
         }
@@ -202,7 +276,7 @@ mod tests {
 
     #[test]
     fn converges_although_every_part_stays_dirty() {
-        let mut transfer = Transfer::new();
+        let mut transfer = Transfer::new(Duration::ZERO);
         let has_converged = (0..100).any(|value| {
             (0..10).for_each(|key| transfer.write_part(key, Some(value)));
             transfer.run_slice();
@@ -211,12 +285,22 @@ mod tests {
         assert!(has_converged);
     }
 
+    #[test]
+    fn pacing_slows_the_first_round_to_the_minimum_rate() {
+        let (mut transfer, start_time) = (Transfer::new(Duration::MAX), Instant::now());
+        while !transfer.copier.is_ready() {
+            transfer.run_slice();
+        }
+        let expected = Duration::from_secs_f64(9.0 * PART_BYTES as f64 / MIN_BYTES_PER_SECOND);
+        assert!(start_time.elapsed() >= expected - PACING_QUANTUM);
+    }
+
     proptest! {
         #[test]
         fn target_equals_source_after_the_final_copy(
             turns in vec(vec((0..15_u64, any::<Option<u8>>()), 0..4), 0..20),
         ) {
-            let mut transfer = Transfer::new();
+            let mut transfer = Transfer::new(Duration::ZERO);
             for writes in turns {
                 transfer.run_slice();
                 writes.into_iter().for_each(|(key, value)| transfer.write_part(key, value));

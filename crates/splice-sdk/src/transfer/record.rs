@@ -45,6 +45,10 @@ pub(crate) enum Kind {
     Release,
     /// The key is the number of streams, for which the target may prepare memory.
     SizeHint,
+    /// Entries of the stream table, ahead of the pause.
+    SteadyStreams,
+    /// Ignored. It opens the TCP windows for the checkpoint.
+    Padding,
 }
 
 #[derive(Debug, PartialEq, Eq)]

@@ -12,12 +12,16 @@ use super::{
 };
 use crate::{Context, Result, Service};
 
+const STREAMS_PER_SLICE: usize = 512;
+
 /// An error from any method means that the move must be aborted.
 pub(crate) struct Source {
     pub(crate) epoch: Epoch,
     pub(crate) are_gateways_prepared: bool,
     step: Step,
     base: Option<BaseSnapshot>,
+    /// The entries of the stream table that are still to be copied ahead.
+    uncopied_ids: Vec<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,10 +42,18 @@ enum Step {
 impl Source {
     pub(crate) fn start(epoch: Epoch, service: &mut impl Service, context: &mut Context) -> Self {
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
-        context.record_writer.push(Kind::SizeHint, context.count_streams() as u64, &[]);
-        context.part_copier = Some(PartCopier::new(service.list_parts()));
+        let uncopied_ids = context.start_table_copy();
+        let (stream_count, duration) = (uncopied_ids.len(), context.options.copy_ahead_duration);
+        context.record_writer.push(Kind::SizeHint, stream_count as u64, &[]);
+        context.part_copier = Some(PartCopier::new(service.list_parts(), duration, stream_count));
         service.handle_prepare(context);
-        Self { epoch, are_gateways_prepared: false, step: Step::Preparing, base: None }
+        Self {
+            epoch,
+            are_gateways_prepared: false,
+            step: Step::Preparing,
+            base: None,
+            uncopied_ids,
+        }
     }
 
     pub(crate) fn pause_duration(&self) -> Duration {
@@ -58,11 +70,15 @@ impl Source {
 
     /// Returns when [`Self::advance`] must run again even without input.
     pub(crate) fn next_deadline(&self, channel: &Channel, context: &Context) -> Instant {
-        let has_output = context.record_writer.backlog_bytes() > 0
-            || self.step == Step::Copying
-                && context.part_copier.as_ref().is_some_and(PartCopier::has_work);
+        let has_output = context.record_writer.backlog_bytes() > 0;
+        let copier = context.part_copier.as_ref().filter(|_| channel.is_writable());
         match self.step {
             _ if channel.is_readable() || has_output && channel.is_writable() => context.now,
+            Step::Copying
+                if let Some(time) = copier.and_then(|it| it.next_slice_time(context.now)) =>
+            {
+                time
+            }
             Step::Preparing | Step::Copying => channel.idle_deadline(),
             Step::Quiescing { start_time } | Step::Frozen { start_time } => {
                 start_time + context.options.freeze_timeout
@@ -131,11 +147,16 @@ impl Source {
         let writer = &mut context.record_writer;
         let copier = context.part_copier.as_mut().filter(|_| writer.backlog_bytes() == 0);
         let Some(copier) = copier else { return Ok(()) };
-        if let Some(base) = self.base.as_mut().filter(|base| !base.is_sent()) {
+        if !self.uncopied_ids.is_empty() {
+            let start = self.uncopied_ids.len().saturating_sub(STREAMS_PER_SLICE);
+            let record = context.encode_steady_streams(&self.uncopied_ids[start..])?;
+            context.record_writer.push(Kind::SteadyStreams, 0, &record);
+            self.uncopied_ids.truncate(start);
+        } else if let Some(base) = self.base.as_mut().filter(|base| !base.is_sent()) {
             base.copy_slice(writer);
         } else if !(copier.is_ready() && self.are_gateways_prepared) {
             copier.copy_slice(service, writer)?;
-        } else {
+        } else if !copier.start_warm_up(writer) {
             tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
             self.step = Step::Quiescing { start_time: Instant::now() };
             if context.options.move_refusal.is_some() {

@@ -110,7 +110,7 @@ impl Target {
         let epoch = context.holder.placement().epoch;
         let (start_time, previous_step) = (Instant::now(), self.step);
         match (kind, self.step) {
-            (_, Step::Failed) => {}
+            (_, Step::Failed) | (Kind::Padding, _) => {}
             (Kind::Hello, Step::AwaitingHello) => {
                 check_hello(key, payload, epoch)?;
                 self.step = Step::AwaitingTunnels;
@@ -123,6 +123,9 @@ impl Target {
             }
             (Kind::SizeHint, Step::AwaitingTunnels) => {
                 self.expected_stream_count = Some(key as usize)
+            }
+            (Kind::SteadyStreams, Step::AwaitingTunnels) => {
+                context.restore_steady_streams(payload)?
             }
             (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
             (Kind::Tunnels, Step::AwaitingTunnels) => {
