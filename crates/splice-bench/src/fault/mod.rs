@@ -26,7 +26,7 @@ use splice_load::{
     Coordinator, FaultId, FaultScope, Handover,
     workload::{Fault, FaultKind, HandoverPhase},
 };
-pub use targets::Targets;
+pub use targets::{Targets, draw_gateways};
 use tokio::time::sleep;
 
 use self::{

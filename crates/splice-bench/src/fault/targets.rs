@@ -67,13 +67,26 @@ pub async fn draw_targets(
                 targets.instances.extend(holder.and_then(locate_instance));
             }
         }
-        _ => {
-            let names = scenario.list_node_names(Role::Gateway);
-            targets.gateways = shuffle(names.len()).take(count).collect();
-            targets.nodes = targets.gateways.iter().map(|index| names[*index].clone()).collect();
-        }
+        _ => targets = draw_gateways(scenario, fault_index).unwrap_or_default(),
     }
     Ok(targets)
+}
+
+/// Draws the targets of the fault at `fault_index`, if it acts on gateways.
+pub fn draw_gateways(scenario: &Scenario, fault_index: usize) -> Option<Targets> {
+    use FaultKind::*;
+    let fault = &scenario.size().faults[fault_index];
+    let (GatewayCrash | GatewayPause | MapDelay | ControlPartition | BackendCut | LinkNoise) =
+        fault.kind
+    else {
+        return None;
+    };
+    let names = scenario.list_node_names(Role::Gateway);
+    let mut gateways =
+        shuffle_indices(names.len(), scenario.spec.seed, DrawPurpose::Fault(fault_index));
+    gateways.truncate(fault.count.unwrap_or(1));
+    let nodes = gateways.iter().map(|index| names[*index].clone()).collect();
+    Some(Targets { gateways, nodes, ..Targets::default() })
 }
 
 /// Returns the source or destination of the handover in which `instance` has begun `phase`.

@@ -21,7 +21,10 @@ use splice_load::{
 };
 
 use super::{FLEET_PLAN_FILE, FLEET_PLAN_FORMAT_VERSION, FleetPlan};
-use crate::scenario::{Scenario, configure_nodes, get_address_count};
+use crate::{
+    fault::draw_gateways,
+    scenario::{Scenario, configure_nodes, get_address_count},
+};
 
 /// The agents of one machine divide these ports among their instances.
 const POOL_PORTS: Range<u16> = 3000..7000;
@@ -104,7 +107,19 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
     println!(
         "Prepared {node_count} nodes and {process_count} client processes on {machine_count} machines."
     );
+    print_gateway_faults(&scenario);
     Ok(())
+}
+
+fn print_gateway_faults(scenario: &Scenario) {
+    let spec = &scenario.spec;
+    for index in 0..spec.size.faults.len() {
+        let targets = draw_gateways(scenario, index).unwrap_or_default();
+        for (gateway, name) in targets.gateways.iter().zip(&targets.nodes) {
+            let (seed, ip) = (spec.seed, spec.gateway_ips[*gateway]);
+            println!("With seed {seed}, faults[{index}] hits {name} on {ip}.");
+        }
+    }
 }
 
 /// Spreads the nodes of each role over its machines, round-robin.

@@ -35,7 +35,10 @@ pub fn write_run(output: &mut impl Write, run: &RunReport) -> Result<()> {
     let traffic = &run.driver.traffic;
     writeln!(output, "\n== {}, {} ==", run.driver.workload, run.get_label())?;
     for (index, (moves, entry)) in run.driver.moves.iter().zip(&traffic.entries).enumerate() {
-        write_entry(output, &format!("moves[{index}]"), moves, entry)?;
+        write_entry(output, &format!("moves[{index}]"), entry)?;
+        if run.driver.has_moves {
+            write_moves(output, moves)?;
+        }
     }
     let rows = [
         ("probe lateness", traffic.probe_lateness),
@@ -105,12 +108,7 @@ pub fn format_time(milliseconds: f64) -> String {
     }
 }
 
-fn write_entry(
-    output: &mut impl Write,
-    title: &str,
-    moves: &MoveSummary,
-    entry: &EntryReport,
-) -> Result<()> {
+fn write_entry(output: &mut impl Write, title: &str, entry: &EntryReport) -> Result<()> {
     let stalls = [
         ("stall", entry.stall),
         ("  probes", entry.probe_stall),
@@ -125,7 +123,10 @@ fn write_entry(
         ("connect", entry.connect),
         ("export to import", entry.pause),
     ];
-    write_percentiles(output, title, stalls.into_iter().chain(protocols).chain(others))?;
+    write_percentiles(output, title, stalls.into_iter().chain(protocols).chain(others))
+}
+
+fn write_moves(output: &mut impl Write, moves: &MoveSummary) -> Result<()> {
     writeln!(
         output,
         "  {} of {} moves completed, {} retries; the longest round took {:.2} s",
