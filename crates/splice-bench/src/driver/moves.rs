@@ -195,7 +195,9 @@ impl<'a> MoveRunner<'a> {
             Some(AddressChoice::Return) => AddressPolicy::Return,
         };
         let service = self.scenario.plan.services[service].name.clone();
-        MoveRequest { service, mode, to, address, ..MoveRequest::default() }
+        // The scheduler paces a batch less when its queue timeout is short.
+        let queue_timeout_ms = entry.deadline_s.map(|deadline_s| (deadline_s * 1e3).ceil() as u64);
+        MoveRequest { service, mode, to, address, queue_timeout_ms, ..MoveRequest::default() }
     }
 
     /// Opens the stall window of a move, and returns the index of its record.
