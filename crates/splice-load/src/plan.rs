@@ -21,7 +21,7 @@ const SHARED_PORT_COUNT: usize = 8;
 /// Leaves descriptors for sessions that are closing or have vanished.
 const CONNECTIONS_PER_PROCESS: f64 = 10_000.0;
 /// Keeps a client process below about half a core, so that its queueing adds little lateness.
-const MESSAGES_PER_PROCESS_PER_S: f64 = 30_000.0;
+const MESSAGES_PER_PROCESS_PER_S: f64 = 20_000.0;
 const HANDSHAKES_PER_PROCESS_PER_S: f64 = 600.0;
 
 /// Everything that a client process or test service needs to know about a run.

@@ -88,8 +88,13 @@ impl<K: Ord + Copy> TimerQueue<K> {
         *current = deadline;
     }
 
+    /// Returns the earliest deadline and its key.
+    pub fn peek_timer(&self) -> Option<(Micros, K)> {
+        self.0.first().copied()
+    }
+
     pub fn get_next_deadline(&self) -> Micros {
-        self.0.first().map_or(NEVER, |&(deadline, _)| deadline)
+        self.peek_timer().map_or(NEVER, |(deadline, _)| deadline)
     }
 
     /// Removes the earliest timer that has expired at `now`. The caller resets the deadline that

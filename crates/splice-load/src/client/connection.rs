@@ -5,10 +5,11 @@ use super::network::{Network, Packet};
 use super::population::Dial;
 use super::quic::QuicTransport;
 use super::tcp::TcpTransport;
+use super::timers::Deadlines;
 use crate::random::Random;
 use crate::session::{ClientLabel, Environment, Output, Script, Session, Side, Violation};
 use crate::telemetry::{Counter, INFINITE, Reset, ResetCause};
-use crate::time::{Interval, Micros, NEVER};
+use crate::time::{Interval, Micros};
 use crate::workload::{Ending, Protocol};
 
 /// Why a connection closes.
@@ -164,7 +165,7 @@ enum AnyTransport {
 pub struct Connection<'a> {
     /// The index of its slot in the population.
     pub slot: usize,
-    pub timer_deadline: Micros,
+    pub deadlines: Deadlines,
     client: Client<'a>,
     transport: AnyTransport,
 }
@@ -184,7 +185,7 @@ impl<'a> Connection<'a> {
         };
         let Dial { slot, due, script, limiter, random, .. } = dial;
         let client = Client { session, script, random, limiter, dial_due: due, last_input: due };
-        Ok(Self { slot, timer_deadline: NEVER, client, transport })
+        Ok(Self { slot, deadlines: Deadlines::default(), client, transport })
     }
 
     pub fn get_label(&self) -> ClientLabel {

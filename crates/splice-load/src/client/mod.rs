@@ -6,6 +6,7 @@ mod network;
 mod population;
 mod quic;
 mod tcp;
+mod timers;
 mod tls;
 mod websocket;
 
@@ -22,11 +23,12 @@ use crate::random::{Domain, Random};
 use crate::session::{Environment, Script};
 use crate::telemetry::wire::{Directive, Role};
 use crate::telemetry::{CoordinatorLink, Counter, FaultRecord, ResetCause};
-use crate::time::{MILLISECOND, Micros, NEVER, Phases, SECOND, TimerQueue, from_seconds};
+use crate::time::{MILLISECOND, Micros, NEVER, Phases, SECOND, from_seconds};
 use crate::workload::FaultKind;
 use connection::{Closure, Connection};
 use network::{Network, UDP_TOKEN_BASE};
 use population::{Dial, Population};
+use timers::ConnectionTimers;
 pub use tls::build_client_config;
 
 /// Client machines may be started long before the driver.
@@ -35,6 +37,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const BATCH_LEN: usize = 64;
 /// The longest sleep, and so the longest delay in acting on a directive.
 const MAX_POLL_TIMEOUT: Micros = 5 * MILLISECOND;
+const NICE_VALUE: i32 = -10;
 const SUBMIT_INTERVAL: Micros = 100 * MILLISECOND;
 /// A vanished client's socket stays open this long past the service's idle timeout.
 const VANISH_MARGIN: Micros = 5 * SECOND;
@@ -42,6 +45,7 @@ const VANISH_MARGIN: Micros = 5 * SECOND;
 /// Runs the clients that the coordinator assigns to this process, until the end of the drain.
 pub fn run_client(coordinator: SocketAddr) -> Result<()> {
     splice_node::raise_descriptor_limit();
+    raise_priority();
     let link = CoordinatorLink::connect(coordinator, Role::Client, CONNECT_TIMEOUT)?;
     let scripts: Vec<_> =
         link.spec.size.groups.iter().map(|it| Script::new(&link.spec, it)).collect();
@@ -52,6 +56,17 @@ pub fn run_client(coordinator: SocketAddr) -> Result<()> {
     link.close(&mut recorder)
 }
 
+/// Asks for a higher CPU priority, which needs `CAP_SYS_NICE`. On a machine that it shares with the
+/// cluster, the generator then keeps its schedule, and a CPU shortage shows as the cluster's lateness.
+fn raise_priority() {
+    use rustix::process::{getpid, getsid, setpriority_process};
+    // With autogroup scheduling the session's priority counts. It is changed only if the session
+    // is this process's own.
+    if setpriority_process(None, NICE_VALUE).is_ok() && getsid(None) == Ok(getpid()) {
+        let _ = std::fs::write("/proc/self/autogroup", NICE_VALUE.to_string());
+    }
+}
+
 struct Generator<'a> {
     link: &'a CoordinatorLink,
     phases: Phases,
@@ -60,7 +75,7 @@ struct Generator<'a> {
     population: Population<'a>,
     /// The key of a TCP connection is also its token.
     connections: Slab<Connection<'a>>,
-    timers: TimerQueue<usize>,
+    timers: ConnectionTimers,
     /// The sockets of vanished clients, with the times at which to close them.
     silent_sockets: VecDeque<(Micros, splice_io::Stream)>,
     next_submission: Micros,
@@ -76,7 +91,7 @@ impl<'a> Generator<'a> {
             network: Network::new(&link.spec)?,
             connections: Slab::with_capacity(population.get_slot_count() * 5 / 4),
             population,
-            timers: TimerQueue::default(),
+            timers: ConnectionTimers::default(),
             silent_sockets: VecDeque::new(),
             next_submission: 0,
         })
@@ -147,8 +162,7 @@ impl<'a> Generator<'a> {
     fn handle_timers(&mut self) {
         let now = self.update_time();
         for _ in 0..BATCH_LEN {
-            let Some((_, key)) = self.timers.pop_expired(now) else { break };
-            self.connections[key].timer_deadline = NEVER;
+            let Some(key) = self.timers.find_expired(now) else { break };
             self.advance_connection(key);
         }
         for _ in 0..BATCH_LEN / 8 {
@@ -182,10 +196,12 @@ impl<'a> Generator<'a> {
     }
 
     fn advance_connection(&mut self, key: usize) {
-        self.update_time();
+        let now = self.update_time();
         let connection = &mut self.connections[key];
         match connection.advance(&mut self.environment, &mut self.network) {
-            Ok(deadline) => self.timers.set_deadline(key, &mut connection.timer_deadline, deadline),
+            Ok(deadline) => {
+                self.timers.schedule_timer(key, &mut connection.deadlines, deadline, now)
+            }
             Err(closure) => self.close_connection(key, closure),
         }
     }
@@ -193,7 +209,7 @@ impl<'a> Generator<'a> {
     fn close_connection(&mut self, key: usize, closure: Closure) {
         let now = self.environment.now;
         let mut connection = self.connections.remove(key);
-        self.timers.set_deadline(key, &mut connection.timer_deadline, NEVER);
+        self.timers.cancel_timer(key, &mut connection.deadlines);
         if matches!(closure, Closure::Reset(_) | Closure::Violation(_)) {
             self.population.schedule_redial(connection.slot, connection.get_label().id, now);
         }
@@ -225,11 +241,7 @@ impl<'a> Generator<'a> {
                     let labels = [connection.get_label().id, fault.id as u64];
                     let mut random = Random::new(self.link.spec.seed, Domain::Client, &labels);
                     if random.draw_bool(fault.scope.share) && connection.request_rebind() {
-                        self.timers.set_deadline(
-                            key,
-                            &mut connection.timer_deadline,
-                            self.environment.now,
-                        );
+                        self.timers.schedule_timer(key, &mut connection.deadlines, 0, 0);
                     }
                 }
             }

@@ -24,7 +24,7 @@ const DROP_ALL_PACKETS: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 pub struct TcpTransport {
     stream: Stream,
     phase: Phase,
-    websocket: Option<Box<WebSocket>>,
+    websocket: Option<WebSocket>,
     /// Incoming `None` stands for the end of the stream.
     transit: Option<Box<Transit<Option<Vec<u8>>>>>,
     /// Output that has not entered the transit yet.
@@ -65,7 +65,7 @@ impl TcpTransport {
         let websocket = protocol.is_websocket().then(|| {
             unsent_output.extend(websocket::encode_upgrade_request(dial.server_name).bytes());
             let mask = (dial.random.draw_word() as u32).to_le_bytes();
-            Box::new(WebSocket { decoder: Decoder::default(), mask, has_close_frame: false })
+            WebSocket { decoder: Decoder::default(), mask, has_close_frame: false }
         });
         Ok(Self {
             stream,

@@ -79,6 +79,13 @@ impl Decoder {
                 self.remaining_payload_len -= payload.len();
                 return Ok(Some(Item::Payload(payload)));
             }
+            if self.is_upgraded
+                && self.prefix.is_empty()
+                && let Some(len) = take_data_header(input)
+            {
+                self.remaining_payload_len = len;
+                continue;
+            }
             self.prefix.extend(input.split_off_first());
             let item = if self.is_upgraded { self.parse_frame() } else { self.parse_response() }?;
             if item.is_some() {
@@ -105,13 +112,12 @@ impl Decoder {
     }
 
     fn parse_frame(&mut self) -> Result<Option<Item<'static>>, String> {
+        if let Some(len) = take_data_header(&mut self.prefix.as_slice()) {
+            self.remaining_payload_len = len;
+            self.prefix.clear();
+        }
         let [first, len_code, remainder @ ..] = self.prefix.as_slice() else { return Ok(None) };
         match (first & !FINAL_FRAGMENT, *len_code, remainder.len()) {
-            (BINARY | CONTINUATION, ..126, _) => self.remaining_payload_len = (*len_code).into(),
-            (BINARY | CONTINUATION, 126, 2) | (BINARY | CONTINUATION, 127, 8) => {
-                self.remaining_payload_len =
-                    remainder.iter().fold(0, |len, &byte| len << 8 | usize::from(byte));
-            }
             (BINARY | CONTINUATION, 126 | 127, _) => return Ok(None),
             (CLOSE | PING | PONG, ..126, len) if len < (*len_code).into() => return Ok(None),
             (CLOSE, ..126, _) if remainder.starts_with(&NORMAL_CLOSURE) => {
@@ -123,6 +129,20 @@ impl Decoder {
         self.prefix.clear();
         Ok(None)
     }
+}
+
+/// If `input` starts with the whole header of a data frame, consumes it and returns the payload's
+/// length.
+fn take_data_header(input: &mut &[u8]) -> Option<usize> {
+    let (&[first, len_code], remainder) = input.split_first_chunk()?;
+    let (len_bytes, remainder) = match (first & !FINAL_FRAGMENT, len_code) {
+        (BINARY | CONTINUATION, ..126) => (&input[1..2], remainder),
+        (BINARY | CONTINUATION, 126) => remainder.split_at_checked(2)?,
+        (BINARY | CONTINUATION, 127) => remainder.split_at_checked(8)?,
+        _ => return None,
+    };
+    *input = remainder;
+    Some(len_bytes.iter().fold(0, |len, &byte| len << 8 | usize::from(byte)))
 }
 
 #[cfg(test)]

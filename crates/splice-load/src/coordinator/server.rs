@@ -53,10 +53,13 @@ async fn serve_peer(mut socket: TcpStream, state: SharedState) -> Result<()> {
     };
     let write_directives = async {
         writer.write_all(&wire::encode_frame(&Ok::<_, String>(assignment))).await?;
-        let mut batch = Vec::new();
-        while directives.recv_many(&mut batch, usize::MAX).await > 0 {
-            let frames: Vec<u8> = batch.drain(..).flat_map(|it| wire::encode_frame(&it)).collect();
-            writer.write_all(&frames).await?;
+        let mut frames = Vec::new();
+        while let Some(directive) = directives.recv().await {
+            frames.extend(wire::encode_frame(&directive));
+            // These wait for the next pong, so that a storm causes no packet per move per peer.
+            if !matches!(directive, Directive::Move(_) | Directive::Pause { .. }) {
+                writer.write_all(&std::mem::take(&mut frames)).await?;
+            }
         }
         Ok(())
     };

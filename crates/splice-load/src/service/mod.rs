@@ -164,7 +164,7 @@ impl<'a> TestService<'a> {
         if now >= self.next_submission {
             self.link.submit_observations(&mut self.server.environment.recorder);
             if self.next_submission == 0 {
-                // The driver needs to know the new holder.
+                // The coordinator needs to know the holder and the pause at once.
                 self.link.request_report();
             }
             self.next_submission = now + SUBMIT_INTERVAL;
@@ -265,6 +265,7 @@ impl Service for TestService<'_> {
         self.is_holder = true;
         self.pause.end = self.link.get_time();
         self.record_pause();
+        self.next_submission = 0;
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result {

@@ -18,8 +18,12 @@ use crate::session::Side;
 use crate::time::{Micros, SECOND};
 
 const DIAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
-const REPORT_INTERVAL: Duration = Duration::from_millis(500);
-/// Covers a freeze timeout, the service's next report and its relay by the coordinator.
+const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_REPORT_INTERVAL: Duration = Duration::from_secs(5);
+/// The rate at which all clients together, and all services together, aim to report.
+const REPORTS_PER_S: u32 = 500;
+const PONG_TIMEOUT: Duration = Duration::from_secs(5);
+/// Covers a freeze timeout, and the report of the pause that follows it.
 const ATTRIBUTION_DELAY: Micros = 3 * SECOND;
 const INITIAL_PING_COUNT: usize = 8;
 
@@ -45,15 +49,15 @@ enum ReporterInput {
 struct Writer(Arc<Mutex<Arc<TcpStream>>>);
 
 impl Writer {
-    fn send(&self, message: &PeerMessage) -> Result<()> {
-        let frame = wire::encode_frame(message);
+    fn send_messages(&self, messages: &[&PeerMessage]) -> Result<()> {
+        let frames: Vec<_> = messages.iter().map(wire::encode_frame).collect();
         let socket = self.0.lock().expect("no thread panics while it writes");
-        socket.as_ref().write_all(&frame).context("cannot write to the coordinator")
+        socket.as_ref().write_all(&frames.concat()).context("cannot write to the coordinator")
     }
+}
 
-    fn send_ping(&self) -> Result<()> {
-        self.send(&PeerMessage::Ping { sent_at: read_monotonic_clock() })
-    }
+fn create_ping() -> PeerMessage {
+    PeerMessage::Ping { sent_at: read_monotonic_clock() }
 }
 
 impl CoordinatorLink {
@@ -62,7 +66,10 @@ impl CoordinatorLink {
         let side = if role == Role::Client { Side::Client } else { Side::Service };
         let socket = Arc::new(dial_coordinator(address, timeout)?);
         let writer = Writer(Arc::new(Mutex::new(socket.clone())));
-        writer.send(&PeerMessage::Register { protocol_version: PROTOCOL_VERSION, role })?;
+        writer.send_messages(&[&PeerMessage::Register {
+            protocol_version: PROTOCOL_VERSION,
+            role,
+        }])?;
         let assignment = read_frame::<Result<Assignment, String>>(&mut socket.as_ref())?
             .map_err(|reason| anyhow!("the coordinator at {address} refused: {reason}"))?;
         let spec: RunSpec = serde_json::from_str(&assignment.spec_json)?;
@@ -78,7 +85,17 @@ impl CoordinatorLink {
         std::thread::spawn(move || router.run(&socket));
 
         let attributor = Attributor::new(&spec, &plan, side);
-        let reporter = Reporter { attributor, clock: clock.clone(), writer: writer.clone() };
+        let peer_count =
+            if side == Side::Client { spec.client_process_count } else { spec.size.services };
+        let interval = (Duration::from_secs(peer_count as u64) / REPORTS_PER_S)
+            .clamp(MIN_REPORT_INTERVAL, MAX_REPORT_INTERVAL);
+        let reporter = Reporter {
+            attributor,
+            clock: clock.clone(),
+            writer: writer.clone(),
+            interval,
+            horizon: 0,
+        };
         let reporter = std::thread::spawn(move || reporter.run(&inputs));
         let process_index = assignment.process_index;
         Ok(Self { spec, plan, process_index, clock, writer, directives, reporter_input, reporter })
@@ -102,7 +119,7 @@ impl CoordinatorLink {
     }
 
     pub fn send_message(&self, message: &PeerMessage) -> Result<()> {
-        self.writer.send(message)
+        self.writer.send_messages(&[message])
     }
 
     /// Returns the next `Fault`, `Watch` or `Resume` directive, if one has arrived.
@@ -143,7 +160,7 @@ impl Router {
             if self.clock.get_error_bound(read_monotonic_clock()) == 0 {
                 break;
             }
-            writer.send_ping()?;
+            writer.send_messages(&[&create_ping()])?;
             let mut has_pong = false;
             while !has_pong {
                 let directive = read_frame(&mut socket)?;
@@ -164,7 +181,8 @@ impl Router {
     fn route_directive(&self, directive: Directive) {
         let (is_for_event_loop, is_for_reporter) = match directive {
             Directive::Pong { sent_at, coordinator_time } => {
-                return self.clock.handle_sample(sent_at, coordinator_time, read_monotonic_clock());
+                self.clock.handle_sample(sent_at, coordinator_time, read_monotonic_clock());
+                (false, true)
             }
             Directive::Start { origin } => return self.clock.set_origin(origin),
             Directive::Fault(_) => (true, true),
@@ -185,45 +203,72 @@ struct Reporter {
     attributor: Attributor,
     clock: Arc<Clock>,
     writer: Writer,
+    interval: Duration,
+    /// All moves, pauses and faults before this time are known.
+    horizon: Micros,
+}
+
+/// Why the reporter stopped waiting.
+#[derive(PartialEq, Eq)]
+enum Wakeup {
+    Pong,
+    ReportDue,
+    Finish,
 }
 
 impl Reporter {
     fn run(mut self, inputs: &Receiver<ReporterInput>) -> Result<()> {
+        let mut deadline = Instant::now() + self.interval;
         loop {
-            let is_final = self.collect_inputs(inputs);
-            let now = self.clock.get_time();
-            if now > 0 {
-                let error_bound = self.clock.get_error_bound(read_monotonic_clock());
-                self.attributor.get_histogram(Series::ClockError).record(error_bound);
-            }
-            let horizon =
-                if is_final { Micros::MAX } else { now.saturating_sub(ATTRIBUTION_DELAY) };
-            let mut report = self.attributor.take_report(horizon);
-            report.is_final = is_final;
-            self.writer.send_ping()?;
-            self.writer.send(&PeerMessage::Report(Box::new(report)))?;
-            if is_final {
-                return Ok(());
+            match self.handle_inputs(inputs, deadline) {
+                Wakeup::Pong => {}
+                Wakeup::Finish => break,
+                Wakeup::ReportDue => {
+                    deadline = Instant::now() + self.interval;
+                    let report = self.take_report(false);
+                    self.writer.send_messages(&[&create_ping(), &report])?;
+                }
             }
         }
+        // The pong brings the directives that the coordinator has held back.
+        self.writer.send_messages(&[&create_ping()])?;
+        self.handle_inputs(inputs, Instant::now() + PONG_TIMEOUT);
+        let report = self.take_report(true);
+        self.writer.send_messages(&[&report])
     }
 
-    /// Handles inputs until a report is due, and returns whether it is the final one.
-    fn collect_inputs(&mut self, inputs: &Receiver<ReporterInput>) -> bool {
-        let deadline = Instant::now() + REPORT_INTERVAL;
+    fn handle_inputs(&mut self, inputs: &Receiver<ReporterInput>, deadline: Instant) -> Wakeup {
         loop {
             match inputs.recv_timeout(deadline.saturating_duration_since(Instant::now())) {
                 Ok(ReporterInput::Directive(Directive::Finish))
-                | Err(RecvTimeoutError::Disconnected) => return true,
-                Ok(ReporterInput::ReportRequest) | Err(RecvTimeoutError::Timeout) => return false,
+                | Err(RecvTimeoutError::Disconnected) => return Wakeup::Finish,
+                Ok(ReporterInput::ReportRequest) | Err(RecvTimeoutError::Timeout) => {
+                    return Wakeup::ReportDue;
+                }
+                Ok(ReporterInput::Directive(Directive::Pong { sent_at, .. })) => {
+                    let age = (read_monotonic_clock() - sent_at) as Micros;
+                    self.horizon = self.clock.get_time().saturating_sub(age + ATTRIBUTION_DELAY);
+                    return Wakeup::Pong;
+                }
                 Ok(ReporterInput::Directive(directive)) => {
                     self.attributor.handle_directive(directive)
                 }
                 Ok(ReporterInput::Observations(recorder)) => {
-                    self.attributor.handle_observations(*recorder);
+                    self.attributor.handle_observations(*recorder)
                 }
             }
         }
+    }
+
+    fn take_report(&mut self, is_final: bool) -> PeerMessage {
+        if self.clock.get_time() > 0 {
+            let error_bound = self.clock.get_error_bound(read_monotonic_clock());
+            self.attributor.get_histogram(Series::ClockError).record(error_bound);
+        }
+        let mut report =
+            self.attributor.take_report(if is_final { Micros::MAX } else { self.horizon });
+        report.is_final = is_final;
+        PeerMessage::Report(Box::new(report))
     }
 }
 
