@@ -37,6 +37,9 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const BATCH_LEN: usize = 64;
 /// The longest sleep, and so the longest delay in acting on a directive.
 const MAX_POLL_TIMEOUT: Micros = 5 * MILLISECOND;
+/// A process that has just had input sleeps instead of polling until this long after its turn began.
+/// Senders then need not wake it for each message. The wait counts as lateness.
+const MIN_TURN_INTERVAL: Micros = 500;
 const NICE_VALUE: i32 = -10;
 const SUBMIT_INTERVAL: Micros = 100 * MILLISECOND;
 /// A vanished client's socket stays open this long past the service's idle timeout.
@@ -105,10 +108,17 @@ impl<'a> Generator<'a> {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
+            let turn_start = self.update_time();
             events.iter().for_each(|event| self.handle_event(event));
             self.receive_packets();
             self.handle_timers();
             self.exchange_telemetry()?;
+            if (1..BATCH_LEN).contains(&events.iter().count()) {
+                let remainder = (turn_start + MIN_TURN_INTERVAL).saturating_sub(self.update_time());
+                if !self.network.udp.has_input() {
+                    std::thread::sleep(Duration::from_micros(remainder));
+                }
+            }
         }
         for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
             let cause =
