@@ -52,6 +52,11 @@ use crate::{
 
 const QUIC_VERSION: u32 = 1;
 
+/// Timers per turn, so that a burst of them does not delay the links and sockets.
+const MAX_TIMER_COUNT: usize = 128;
+/// Unread packets may acknowledge what a loss timer would send again, which would add to the load.
+const MAX_TIMER_COUNT_WITH_BACKLOG: usize = 8;
+
 type Tunnel = tunnel::Tunnel<worker::Leg>;
 
 /// Names a QUIC connection, or one of its streams, in a tunnel.
@@ -223,7 +228,12 @@ impl Frontend {
         self.serve_due_clients(context);
         self.read_sockets(context);
         self.serve_due_clients(context);
-        self.clients.expire_timers(context.now);
+        let timer_count = if self.readable_listeners.is_empty() {
+            MAX_TIMER_COUNT
+        } else {
+            MAX_TIMER_COUNT_WITH_BACKLOG
+        };
+        self.clients.expire_timers(context.now, timer_count);
         self.serve_due_clients(context);
     }
 

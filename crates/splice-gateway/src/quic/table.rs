@@ -15,9 +15,6 @@ use crate::backend::ServiceKey;
 /// Other workers free budget without waking this one, so waiting clients are also polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Keeps a burst of timers from delaying the links and sockets.
-const MAX_TIMERS_PER_TURN: usize = 256;
-
 pub(super) struct Entry {
     pub(super) client: Client,
     pub(super) listener: Arc<Listener>,
@@ -122,9 +119,9 @@ impl ClientTable {
         }
     }
 
-    /// Runs expired timers, and has their clients served.
-    pub(super) fn expire_timers(&mut self, now: Instant) {
-        while self.due_indexes.len() < MAX_TIMERS_PER_TURN
+    /// Runs the expired timers of up to `max_count` clients, and has those served.
+    pub(super) fn expire_timers(&mut self, now: Instant, max_count: usize) {
+        while self.due_indexes.len() < max_count
             && self.timers.first().is_some_and(|(deadline, _)| *deadline <= now)
             && let Some((_, index)) = self.timers.pop_first()
             && let Some(entry) = self.get_entry(index)
