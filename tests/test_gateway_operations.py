@@ -10,8 +10,24 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from cluster import is_process_running, run_dev_cluster, run_splice, wait_until
-from scripted_client import SMALL_CLUSTER_OPTIONS, ScriptedEndpoint, check_echo, read_until_reset
+import pytest
+
+from cluster import (
+    SPLICE_BINARY,
+    Cluster,
+    is_process_running,
+    run_dev_cluster,
+    run_splice,
+    wait_until,
+)
+from scripted_client import (
+    SMALL_CLUSTER_OPTIONS,
+    ScriptedEndpoint,
+    check_echo,
+    read_to_end,
+    read_until_reset,
+)
+from scripted_service import generate_payload
 
 
 @contextlib.contextmanager
@@ -127,6 +143,11 @@ def test_drain_and_shutdown_refuse_new_clients_and_follow_moves(tmp_path: Path) 
         cluster, gateway = endpoint.cluster, endpoint.gateway
         clients = [endpoint.connect("echo", scheme) for scheme in ("tcp", "tls")]
         check_echo(*clients)
+        cluster.run_command("gateway", "drain", gateway.name, "--timeout=1", check=False)
+        wait_until(lambda: not is_accepting(endpoint), "the drain")
+        cluster.run_command("gateway", "uncordon", gateway.name)
+        wait_until(lambda: is_accepting(endpoint), "the end of the drain")
+
         os.kill(gateway.pid, signal.SIGTERM)
         wait_until(lambda: not is_accepting(endpoint), "the listeners to close")
         assert not gateway.is_ready()
@@ -141,3 +162,43 @@ def test_drain_and_shutdown_refuse_new_clients_and_follow_moves(tmp_path: Path) 
         check_echo(*clients)
         gateway.kill()
         assert [read_until_reset(client) for client in clients] == [b"", b""]
+
+
+def test_tail_waits_for_a_paused_reader_until_the_linger_timeout(tmp_path: Path) -> None:
+    settings = ("timeouts.keepalive_ms=1000", "timeouts.linger_ms=6000")
+    with run_endpoint(tmp_path, *settings) as endpoint:
+        paused, stuck = (endpoint.connect("finish 40000", buffer_bytes=4096) for _ in range(2))
+        for client in (paused, stuck):
+            client.shutdown(socket.SHUT_WR)
+        # With this keepalive, the kernel abandons a closed socket after about 3 s.
+        time.sleep(4)
+        assert read_to_end(paused) == generate_payload(40_000)
+        wait_until(lambda: endpoint.count_closes("linger_timeout") == 1, "the linger timeout")
+        assert generate_payload(40_000).startswith(read_until_reset(stuck))
+        assert endpoint.count_closes("finished") == 1
+
+
+def test_server_name_and_alpn_select_a_tls_service_over_ipv6(cluster: Cluster) -> None:
+    with socket.create_server(("::1", 0), family=socket.AF_INET6) as probe:
+        port = probe.getsockname()[1]
+    queries = {"by-name": "server_name=a.test", "by-alpn": "server_name=a.test&alpn=game"}
+    for name, query in queries.items():
+        url = f"--listen=tls://[::1]:{port}?{query}"
+        cluster.run_command(
+            "service", "create", name, url, "--", SPLICE_BINARY, "example", "ledger"
+        )
+
+    def fetch_service_name(server_name: str, alpn: str) -> str:
+        context = cluster.create_tls_context()
+        context.check_hostname = False
+        context.maximum_version = ssl.TLSVersion.TLSv1_2
+        context.set_alpn_protocols([alpn])
+        connection = socket.create_connection(("::1", port), 30)
+        with context.wrap_socket(connection, server_hostname=server_name) as client:
+            client.sendall(b"request\n")
+            return client.makefile().readline().split()[3]
+
+    assert fetch_service_name("A.test", "h2") == "by-name"
+    assert fetch_service_name("a.test", "game") == "by-alpn"
+    with pytest.raises((ConnectionResetError, ssl.SSLEOFError)):
+        fetch_service_name("b.test", "game")

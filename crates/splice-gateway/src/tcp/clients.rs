@@ -43,7 +43,7 @@ pub(crate) struct Clients {
     socket_buffers: SocketBuffers,
     /// Clients whose service has no tunnel yet, or no space for another stream.
     waiting: FxHashMap<ServiceKey, VecDeque<NewClient>>,
-    /// Clients that the service has closed in both directions.
+    /// Clients whose stream has ended in both directions, but whose last bytes may be undelivered.
     lingering: FxHashMap<u32, Linger>,
     next_tick: Instant,
 }
@@ -211,13 +211,16 @@ impl Clients {
             (OutputState::Aborted(reason), ..) => {
                 self.close_client(index, reason.into(), None, context)
             }
-            (OutputState::Finished, InputState::Ended, _) => {
+            // The kernel soon abandons a closed socket whose peer does not read, so it stays open.
+            (OutputState::Finished, InputState::Ended, result)
+                if result.is_err() || client.count_undelivered_bytes() == 0 =>
+            {
                 self.close_client(index, CloseReason::Finished, None, context);
             }
             (.., Err(error)) => {
                 self.close_client(index, classify_error(&error).into(), Some(error), context)
             }
-            (_, InputState::Discarding, _) => {
+            (_, InputState::Discarding, _) | (OutputState::Finished, InputState::Ended, _) => {
                 self.lingering.entry(index).or_insert_with(|| Linger::new(client, context));
             }
             _ => {}
