@@ -17,6 +17,7 @@ mod settings;
 mod sockets;
 mod substreams;
 mod table;
+mod timers;
 mod tls;
 mod webtransport;
 mod window;

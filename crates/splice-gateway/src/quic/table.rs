@@ -1,7 +1,7 @@
 //! One worker's QUIC clients, and when each needs to be served.
 
 use std::{
-    collections::{BTreeSet, VecDeque},
+    collections::VecDeque,
     mem,
     sync::Arc,
     time::{Duration, Instant},
@@ -9,7 +9,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 
-use super::{client::Client, listener::Listener};
+use super::{client::Client, listener::Listener, timers::Timers};
 use crate::backend::ServiceKey;
 
 /// Other workers free budget without waking this one, so waiting clients are also polled.
@@ -20,10 +20,6 @@ pub(super) struct Entry {
     pub(super) listener: Arc<Listener>,
     is_due: bool,
     is_waiting: bool,
-    /// A copy, so that a timer that fires too early loads none of the connection's state.
-    client_deadline: Option<Instant>,
-    /// The entry's key in `timers`. It may be earlier than `client_deadline`.
-    timer_deadline: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -33,27 +29,18 @@ pub(super) struct ClientTable {
     due_indexes: VecDeque<usize>,
     /// Clients that wait for their service's tunnel, or for space in its log.
     waiting_indexes: FxHashMap<ServiceKey, VecDeque<usize>>,
-    timers: BTreeSet<(Instant, usize)>,
+    timers: Timers,
 }
 
 impl ClientTable {
     pub(super) fn insert(&mut self, index: usize, client: Client, listener: Arc<Listener>) {
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
-        let entry = Entry {
-            client,
-            listener,
-            is_due: false,
-            is_waiting: false,
-            client_deadline: None,
-            timer_deadline: None,
-        };
+        let entry = Entry { client, listener, is_due: false, is_waiting: false };
         self.entries[index] = Some(Box::new(entry));
     }
 
     pub(super) fn remove(&mut self, index: usize) {
-        if let Some(deadline) = self.entries[index].take().and_then(|entry| entry.timer_deadline) {
-            self.timers.remove(&(deadline, index));
-        }
+        self.entries[index] = None;
     }
 
     pub(super) fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
@@ -105,36 +92,19 @@ impl ClientTable {
         Some(index)
     }
 
-    /// Moves a client's timer only if its deadline became earlier. Most packets postpone the
-    /// deadline, and a timer that fires too early is just set again.
+    /// Sets the timer to the client's deadline, or clears it if the client is gone.
     pub(super) fn update_timer(&mut self, index: usize) {
-        let Some(entry) = &mut self.entries[index] else { return };
-        entry.client_deadline = entry.client.get_deadline();
-        let Some(deadline) = entry.client_deadline else { return };
-        if entry.timer_deadline.is_none_or(|current| deadline < current) {
-            if let Some(previous) = entry.timer_deadline.replace(deadline) {
-                self.timers.remove(&(previous, index));
-            }
-            self.timers.insert((deadline, index));
-        }
+        let deadline = self.get_entry(index).and_then(|entry| entry.client.get_deadline());
+        self.timers.set_timer(index, deadline);
     }
 
     /// Runs the expired timers of up to `max_count` clients, and has those served.
     pub(super) fn expire_timers(&mut self, now: Instant, max_count: usize) {
         while self.due_indexes.len() < max_count
-            && self.timers.first().is_some_and(|(deadline, _)| *deadline <= now)
-            && let Some((_, index)) = self.timers.pop_first()
-            && let Some(entry) = self.get_entry(index)
+            && let Some(index) = self.timers.pop_expired(now)
+            && let Some(client) = self.mark_due(index)
         {
-            entry.timer_deadline = None;
-            if entry.client_deadline.is_some_and(|deadline| deadline <= now) {
-                entry.client.session.quic.handle_timeout(now);
-                self.mark_due(index);
-            } else {
-                entry.timer_deadline = entry.client_deadline;
-                let timer = entry.client_deadline.map(|deadline| (deadline, index));
-                self.timers.extend(timer);
-            }
+            client.session.quic.handle_timeout(now);
         }
     }
 
@@ -143,6 +113,6 @@ impl ClientTable {
             return Some(now);
         }
         let retry = (!self.waiting_indexes.is_empty()).then(|| now + RETRY_INTERVAL);
-        self.timers.first().map(|timer| timer.0).into_iter().chain(retry).min()
+        self.timers.get_deadline().into_iter().chain(retry).min()
     }
 }
