@@ -32,7 +32,7 @@ pub struct Config {
     pub certificate_lifetime_s: u64,
     /// A follower starts an election after 1.5 to 2 times this much silence from the leader.
     pub election_timeout_ms: u64,
-    /// Log entries between snapshots. The log keeps at most 1.5 times as many.
+    /// Log entries between snapshots. A large map waits longer, until the log has about its size.
     pub snapshot_interval_entries: u64,
     /// `None` means one per core, from 2 to 8.
     pub worker_count: Option<usize>,

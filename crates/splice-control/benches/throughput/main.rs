@@ -63,7 +63,8 @@ fn main() -> anyhow::Result<()> {
 async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
     let mut cluster = Cluster::start_with(3, |config| {
         config.advertised_address = None;
-        // Pacing would set the rate, instead of the control plane's capacity.
+        // Pacing and one group's budget would set the rate, instead of control's capacity.
+        config.scheduler.max_moves_per_gateway = config.scheduler.max_active_moves;
         config.scheduler.pacing_period_ms = 0;
         config.snapshot_interval_entries = arguments.snapshot_interval_entries;
     })

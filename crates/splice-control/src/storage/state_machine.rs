@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt};
 use openraft::{
-    EntryPayload, RaftSnapshotBuilder,
+    EntryPayload, LogIdOptionExt, RaftSnapshotBuilder,
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
@@ -29,12 +29,15 @@ pub(super) const SNAPSHOT_FILE: &str = "snapshot";
 const PARTIAL_SNAPSHOT_FILE: &str = "snapshot.partial";
 /// Bounds the time for which readers of the map wait.
 const MAX_ENTRIES_PER_LOCK: usize = 256;
+const TYPICAL_ENTRY_BYTES: u64 = 128;
 
 pub(crate) struct StateMachine {
     replica: Arc<Replica>,
     metrics: MoveMetrics,
     applied: SnapshotMeta,
     file: SnapshotFile,
+    /// The index at which the log since the last snapshot is about as large as that snapshot.
+    next_snapshot_index: u64,
 }
 
 /// The latest snapshot. Every method blocks.
@@ -103,7 +106,13 @@ impl StateMachine {
         metrics: MoveMetrics,
     ) -> io::Result<Self> {
         let file = SnapshotFile::new(directory);
-        let mut machine = Self { replica, metrics, applied: SnapshotMeta::default(), file };
+        let mut machine = Self {
+            replica,
+            metrics,
+            applied: SnapshotMeta::default(),
+            file,
+            next_snapshot_index: 0,
+        };
         if let Some(Snapshot { meta, snapshot }) = machine.get_current_snapshot().await? {
             machine.replace_map(meta, decode_map(snapshot).await?).await;
         }
@@ -177,9 +186,19 @@ impl RaftStateMachine<Types> for StateMachine {
         Ok(())
     }
 
+    /// Defers the snapshots of a large map, so that their cost per entry does not grow with it.
+    async fn try_create_snapshot_builder(&mut self, force: bool) -> Option<SnapshotBuilder> {
+        if !force && self.applied.last_log_id.next_index() < self.next_snapshot_index {
+            return None;
+        }
+        Some(self.get_snapshot_builder().await)
+    }
+
     /// Encodes here, between two calls of `apply`, so that no writer queues ahead of readers.
     async fn get_snapshot_builder(&mut self) -> SnapshotBuilder {
         let encoded = self.replica.read_in_background(RouteMap::encode_snapshot).await;
+        self.next_snapshot_index =
+            self.applied.last_log_id.next_index() + encoded.len() as u64 / TYPICAL_ENTRY_BYTES;
         let snapshot = Snapshot { meta: self.applied.clone(), snapshot: encoded.into() };
         SnapshotBuilder { snapshot, file: self.file.clone() }
     }
