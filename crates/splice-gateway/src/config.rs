@@ -47,6 +47,8 @@ pub struct Config {
     pub buffer_mib: usize,
     /// Lets a busy worker hold small link writes for this long, to merge them.
     pub link_write_delay_us: Option<u16>,
+    /// The shortest turn of a loaded worker's event loop.
+    pub min_turn_us: Option<u16>,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
     pub link_proxy: Option<SocketAddr>,
     /// The cluster certificate, which also gives the gateway its name.
@@ -126,6 +128,7 @@ impl Config {
             control_addresses,
             credentials: CredentialFiles::default(),
             link_proxy: None,
+            min_turn_us: None,
             link_write_delay_us: None,
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),

@@ -14,6 +14,7 @@ mod descriptors;
 mod directory;
 mod mailbox;
 mod metrics;
+mod pacer;
 mod quic;
 mod service;
 mod shared;

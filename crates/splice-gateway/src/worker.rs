@@ -16,6 +16,7 @@ use splice_proto::{
 use crate::{
     backend::{Backend, Frontend, LinkInput, Notice, ServiceKey},
     mailbox::Message,
+    pacer::Pacer,
     quic,
     shared::Shared,
     tcp::{Acceptor, Clients, Handshakes},
@@ -84,11 +85,15 @@ impl Worker {
     /// Runs until [`Message::Stop`].
     pub(crate) fn run_loop(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
+        let mut pacer = self.context.shared.config.min_turn_us.map(Pacer::new);
         let mut is_running = true;
         while is_running {
-            let now = Instant::now();
-            self.context.backend.statistics.busy_time += now - self.context.now;
-            let timeout = self.get_deadline().map(|time| time.saturating_duration_since(now));
+            self.context.backend.statistics.busy_time += self.context.now.elapsed();
+            let deadline = self.get_deadline();
+            if let Some(pacer) = &mut pacer {
+                pacer.end_turn(self.context.now, events.iter().count(), deadline);
+            }
+            let timeout = deadline.map(|time| time.saturating_duration_since(Instant::now()));
             match self.poll.poll(&mut events, timeout) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => {}
                 result => result?,
