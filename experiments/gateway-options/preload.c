@@ -1,6 +1,6 @@
 /* Varies the socket options of links without a rebuild. See journal/gateway-cost.md.
  *
- *   cc -shared -fPIC -o /tmp/preload.so experiments/link-options/preload.c
+ *   cc -shared -fPIC -o /tmp/preload.so experiments/gateway-options/preload.c
  *   LD_PRELOAD=/tmp/preload.so LINK_CONGESTION=cubic splice bench peers --proxies splice
  *
  * LINK_CONGESTION=NAME selects the congestion control, LINK_DEFAULT_TIMERS=1 keeps the kernel's
