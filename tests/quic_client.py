@@ -19,6 +19,7 @@ from aioquic.h3.events import WebTransportStreamDataReceived as SessionData
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from cluster import Cluster
 
@@ -84,6 +85,10 @@ class QuicClient:
 
     def fileno(self) -> int:
         return self.socket.fileno()
+
+    def get_certificate(self) -> bytes:
+        assert self.quic.tls._peer_certificate
+        return self.quic.tls._peer_certificate.public_bytes(Encoding.DER)
 
     def impair_path(self, share: float) -> None:
         self._uplink, self._downlink = ImpairedPath(share, 1), ImpairedPath(share, 2)

@@ -20,6 +20,7 @@ from cluster import (
     run_splice,
     wait_until,
 )
+from quic_client import LedgerStream, QuicClient
 from scripted_client import (
     SMALL_CLUSTER_OPTIONS,
     ScriptedEndpoint,
@@ -121,11 +122,18 @@ def test_symlink_swap_reloads_certificates_and_keeps_out_a_bad_pair(tmp_path: Pa
         endpoint.tls_context.verify_mode = ssl.CERT_NONE
         established = endpoint.connect("echo", "tls")
         assert fetch_certificate() == certificates["old"]
+        cluster = endpoint.cluster
+        address = endpoint.gateway.public_ip, cluster.create_service("ledger", "quic")["quic"]
+        old_stream = LedgerStream(QuicClient(cluster, address, verify_mode=ssl.CERT_NONE))
         swap_link("new")
         wait_until(lambda: fetch_certificate() == certificates["new"], "the new certificate")
         swap_link("bad")
         wait_until(lambda: endpoint.read_metric("invalid_public_certificates"), "the report")
         assert fetch_certificate() == certificates["new"]
+        new_stream = LedgerStream(QuicClient(cluster, address, verify_mode=ssl.CERT_NONE))
+        for name, stream in [("old", old_stream), ("new", new_stream)]:
+            stream.exchange_requests()
+            assert stream.client.get_certificate() == certificates[name]
         assert "keeping the last valid" in Path(endpoint.gateway.log_file).read_text()
         result = run_splice(*endpoint.gateway.command[1:], "--check", check=False)
         assert result.returncode != 0

@@ -1,6 +1,5 @@
 """QUIC routing, rebinding, impaired paths, limits and gateway restarts, with the ledger."""
 
-import contextlib
 import os
 import signal
 import socket
@@ -12,7 +11,7 @@ from pathlib import Path
 import pytest
 from aioquic.quic.packet import QuicErrorCode
 
-from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_dev_cluster, wait_until
+from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
 from lab import Lab
 from quic_client import GATEWAY_ERROR_CODE, Address, LedgerStream, QuicClient, run_clients_until
 
@@ -54,12 +53,6 @@ def sum_metric(cluster: Cluster, name: str) -> float:
     return sum(node.read_metrics().get(f"splice_gateway_{name}", 0) for node in cluster.gateways)
 
 
-def is_serving(gateway: Node) -> bool:
-    with contextlib.suppress(OSError):
-        return gateway.read_metrics()["splice_gateway_map_version"] > 0
-    return False
-
-
 def repeat_during_command(cluster: Cluster, action: Callable[[], None], *arguments: str) -> None:
     with ThreadPoolExecutor() as executor:
         command = executor.submit(cluster.run_command, *arguments)
@@ -92,7 +85,7 @@ def test_impaired_packets_stay_exact_across_cutovers(cluster: Cluster, address: 
 
 def test_large_requests_and_many_streams_are_exact(cluster: Cluster, address: Address) -> None:
     client = QuicClient(cluster, address)
-    for _ in range(100):
+    for _ in range(255):
         LedgerStream(client).exchange_requests()
     LedgerStream(client).exchange_requests(2, 1 << 20)
 
@@ -179,7 +172,7 @@ def test_upgrade_completes_every_handshake_and_restart_resets(tmp_path: Path) ->
 
         def restart_new_gateway() -> None:
             cluster.restart_node(new)
-            wait_until(lambda: is_serving(new), "the new gateway")
+            wait_until(new.is_ready, "the new gateway")
 
         new.kill()
         old_streams = [LedgerStream(QuicClient(cluster, address)) for _ in range(10)]

@@ -129,7 +129,8 @@ impl Session {
         let needed_count = if self.uses_webtransport {
             u64::MAX
         } else {
-            4 * self.quic.streams().remote_open_streams(direction)
+            // quinn does not announce an increase of less than an eighth.
+            (4 * self.quic.streams().remote_open_streams(direction)).next_power_of_two()
         };
         let count = needed_count.min(max_count.into());
         if count > self.quic.max_concurrent_streams(direction) {
