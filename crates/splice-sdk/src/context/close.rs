@@ -95,8 +95,29 @@ impl Context {
         }
     }
 
+    /// Handles the clean end of `connection`. Its complete streams still deliver their input, which
+    /// the client was told had arrived.
+    pub(super) fn drain_connection(&mut self, connection: ConnectionId) {
+        let Some(state) = self.table.connections.get_mut(&connection) else { return };
+        (state.is_finished, state.is_dirty) = (true, true);
+        for stream in state.streams.clone() {
+            let state = self.table.streams.get(&stream);
+            if state.is_some_and(|state| state.input_state != InputState::Finishing) {
+                self.abort_stream(stream, AbortReason::Client(0));
+            }
+        }
+        self.remove_if_drained(connection);
+    }
+
+    fn remove_if_drained(&mut self, connection: ConnectionId) {
+        let state = self.table.connections.get(&connection);
+        if state.is_some_and(|state| state.is_finished && state.streams.is_empty()) {
+            self.remove_connection(connection, AbortReason::Client(0), CloseReason::Finished);
+        }
+    }
+
     /// Removes `connection`. Its remaining streams fail with `abort_reason`.
-    pub(super) fn remove_connection(
+    fn remove_connection(
         &mut self,
         connection: ConnectionId,
         abort_reason: AbortReason,
@@ -145,6 +166,9 @@ impl Context {
         }
         if !matches!(state.framing, Framing::Handshake(_)) {
             self.table.notifications.push_back(Notification::StreamClosed(stream, reason));
+        }
+        if let Some(connection) = state.info.connection {
+            self.remove_if_drained(connection);
         }
     }
 

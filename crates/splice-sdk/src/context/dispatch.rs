@@ -151,6 +151,7 @@ impl Context {
                 leg,
                 client,
                 streams: Default::default(),
+                is_finished: false,
                 is_copied: false,
                 is_dirty: false,
             };
@@ -202,13 +203,7 @@ impl Context {
                 self.table.notifications.push_back(Notification::Readable(StreamId(id)));
             }
             Some(_) => {}
-            None => {
-                self.remove_connection(
-                    ConnectionId(id),
-                    AbortReason::Client(0),
-                    CloseReason::Finished,
-                );
-            }
+            None => self.drain_connection(ConnectionId(id)),
         }
     }
 

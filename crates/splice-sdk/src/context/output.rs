@@ -105,7 +105,7 @@ impl Context {
         connection: ConnectionId,
     ) -> Option<(&ConnectionState, &mut Tunnel<u64>)> {
         self.assert_active();
-        let state = self.table.connections.get(&connection)?;
+        let state = self.table.connections.get(&connection).filter(|state| !state.is_finished)?;
         Some((state, self.holder.tunnel_mut(state.leg.tunnel)?))
     }
 

@@ -85,6 +85,8 @@ pub(super) struct ConnectionState {
     pub(super) leg: Leg,
     pub(super) client: ClientInfo,
     pub(super) streams: SmallVec<[StreamId; 2]>,
+    /// The connection has ended cleanly, and stays until `streams` have delivered their input.
+    pub(super) is_finished: bool,
     /// The target of the current move has this entry, although perhaps with other `streams`.
     #[serde(skip)]
     pub(super) is_copied: bool,

@@ -141,6 +141,24 @@ fn lost_connection_closes_its_streams_first() {
 }
 
 #[test]
+fn paused_upload_outlives_the_clean_close_of_its_connection() {
+    let mut harness = Harness::new(Options::default());
+    let connection = harness.connect_client(Protocol::Quic);
+    let upload = harness.open_stream(StreamKind::Substream { connection, is_bidirectional: false });
+    harness.copy_table_ahead();
+    harness.context.pause_reading(StreamId(2));
+    harness.send_data(upload, b"data");
+    harness.tunnel().finish_stream(upload);
+    harness.tunnel().finish_stream(connection);
+    harness.move_service();
+    assert!(harness.service.events.is_empty());
+
+    harness.context.resume_reading(StreamId(2));
+    harness.exchange_frames();
+    assert_eq!(harness.service.events, ["stream 2 finished", "connection 1 finished"]);
+}
+
+#[test]
 fn entries_that_close_after_their_copy_do_not_reach_the_target() {
     let mut harness = Harness::new(Options::default());
     let clients = [Protocol::Tcp, Protocol::Quic].map(|it| harness.connect_client(it));
