@@ -138,3 +138,19 @@ def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:
     send_commands(observer, "close_connection 6")
     expected = H3_INTERNAL_ERROR if isinstance(observer, WebTransportClient) else 6
     assert observer.wait_for_close().error_code == expected
+
+
+def test_paused_upload_within_the_window_outlives_a_clean_close(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    observer_id = send_commands(observer, "observe 1")
+    wait_for_event(observer, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    client.quic.send_stream_data(upload_id, b"x")
+    client.run_for(0.5)
+    client.quic.send_stream_data(upload_id, bytes(99), end_stream=True)
+    sender = client.quic._streams[upload_id].sender
+    client.run_until(lambda: sender.is_finished)
+    client.close()
+    observer.run_for(0.5)
+    send_commands(observer, "resume")
+    observer.run_until(lambda: b"input 100" in observer.streams[observer_id].data)
