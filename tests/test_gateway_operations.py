@@ -103,6 +103,9 @@ def create_certificate(directory: Path) -> bytes:
 def test_symlink_swap_reloads_certificates_and_keeps_out_a_bad_pair(tmp_path: Path) -> None:
     certificates = {name: create_certificate(tmp_path / name) for name in ("old", "new", "bad")}
     (tmp_path / "bad/key.pem").write_bytes((tmp_path / "old/key.pem").read_bytes())
+    for file in (tmp_path / "new").iterdir():
+        file.write_text(file.read_text(), encoding="utf-8-sig", newline="\r\n")
+        os.utime(file, (0, 0))
     link = tmp_path / "current"
 
     def swap_link(name: str) -> None:

@@ -112,7 +112,8 @@ fn load_certificate(files: &CertificateFiles) -> Result<Certificate> {
 }
 
 fn parse_certificate(chain_pem: &[u8], key_pem: &[u8]) -> Result<Certificate> {
-    let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<_, _>>()?;
+    let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<Vec<_>, _>>()?;
+    ensure!(!chain.is_empty(), "certificate_file contains no certificate");
     let key = CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_slice(key_pem)?, &PROVIDER)?;
     let validity =
         x509_parser::parse_x509_certificate(key.end_entity_cert()?)?.1.validity().clone();
@@ -126,5 +127,6 @@ fn parse_certificate(chain_pem: &[u8], key_pem: &[u8]) -> Result<Certificate> {
 fn read_file(path: &Path) -> Result<Vec<u8>> {
     let size = fs::metadata(path).map_or(0, |metadata| metadata.len());
     ensure!(size <= MAX_FILE_BYTES, "{} exceeds {MAX_FILE_BYTES} bytes", path.display());
-    fs::read(path).with_context(|| format!("cannot read {}", path.display()))
+    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
+    Ok(bytes.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&bytes).to_vec())
 }
