@@ -2,7 +2,7 @@
 
 python3 experiments/stall_table.py BINARY CASE...
 
-A case is a workload's name, then any of `:light`, `:small`, `:no-moves` and `:NODE.KEY=VALUE`.
+A case is a workload name, then any of `:light`, `:small`, `:lab`, `:no-moves` and `:NODE.KEY=VALUE`.
 """
 
 import json
@@ -56,6 +56,7 @@ def run_case(binary: str, case: str) -> str:
             workload = re.sub(pattern, replacement, workload)
     arguments = ["--json", "--no-moves" if "no-moves" in options else "--quick"]
     arguments += [f"--set={option}" for option in options if "=" in option]
+    arguments += ["--lab"] if "lab" in options else []
     ticks_before = read_cpu_ticks()
     with tempfile.NamedTemporaryFile("w") as file:
         Path(file.name).write_text(workload)
@@ -65,7 +66,7 @@ def run_case(binary: str, case: str) -> str:
     if not result.stdout:
         return f"failed: {result.stderr[-200:]}"
     report = json.loads(result.stdout)
-    frozen = report["runs"][0]["moves"][0]["phases"].get("frozen", {})
+    frozen = report["runs"][0]["moves"][0]["phases"].get("frozen", {}) if report["runs"] else {}
     return (
         f"stall {report['stall_p50_ms']:.1f}/{report['stall_p99_ms']:.1f}"
         f"/{report['stall_p999_ms']:.1f} bystander {report['bystander_p99_ms']:.1f}"
