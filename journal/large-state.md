@@ -1,0 +1,44 @@
+# Moving large state
+
+## Problem
+
+With plain `snapshot` and `restore`, the pause grows with the whole state: about 3.5 ms per MiB on
+loopback. At 1 GiB that breaks the 2 s promise, and the goal is 100 ms with 1% rewritten a second.
+
+## Options
+
+1. **Snapshot.** Everything in the pause.
+2. **Chunk differences.** The SDK takes a snapshot ahead and sends it. In the pause it takes another,
+   and sends the content-defined chunks that differ. The service does not change.
+3. **Keyed parts.** The service names parts and marks them dirty. The SDK copies them in rounds, at
+   most 128 KiB or 0.3 ms per turn of the event loop, and the target restores them as they arrive.
+4. Not built: `fork` or page-level dirty tracking. Heap pages hold pointers, so they would tie both
+   processes to one binary and one address layout, and a move could never upgrade a service.
+
+## Measurements
+
+`experiments/large_state.py` moves the `store` example while one client sends a probe every 0.5 ms, and
+then verifies every page. Each cell has the worst round trip of three alternating runs, in ms. The
+32-core machine had a load average near 70 from other work, which alone adds 5 to 10 ms.
+
+| state | snapshot | chunk differences | keyed parts |
+|---|---|---|---|
+| 8 MiB | 44, 33, 28 | 22, 36, 27 | 15, 6, 11 |
+| 128 MiB | 605, 533, 439 | 949, 363, 399 | 7, 6, 11 |
+| 1 GiB | 5,197, 3,165, 3,055 | 6,861, 3,368, 2,996 | 18, 17, 6 |
+
+**Wrong guess:** that sending the state was the cost, so that differences would do without a new API.
+On loopback they gain nothing. The pause still serializes, compares, rebuilds and restores every byte,
+mostly into memory that has to be faulted in. The snapshot taken ahead adds a second stall of 750 to
+1,180 ms at 1 GiB.
+
+## Decision
+
+Keyed parts. Their price is that a missed `mark_dirty` moves a stale part, and the SDK cannot tell.
+Chunk differences stay behind `Options::chunk_differences`, because they should win where the network
+is slower than memory. That case was not measured.
+
+A round ends with an answer from the target. Freezing as soon as the dirty queue is empty would put the
+checkpoint behind whatever the socket buffers still hold.
+
+The figures above predate the pacing of rounds, which [stall.md](stall.md) describes.
