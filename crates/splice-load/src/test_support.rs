@@ -25,7 +25,8 @@ pub fn create_spec(profile_fields: &str, size_fields: &str) -> RunSpec {
     );
     let gateway_ips = vec![[127, 0, 0, 1].into(), [127, 0, 0, 2].into()];
     let workload = Workload::parse(&text).unwrap();
-    RunSpec::new(&workload, SizeName::Small, 1, gateway_ips, String::new()).unwrap()
+    let spec = RunSpec::new(&workload, SizeName::Small, 1, gateway_ips, String::new()).unwrap();
+    RunSpec { client_process_count: 1, ..spec }
 }
 
 /// Returns an ordinary TCP client of service 0 on gateway 0.

@@ -65,7 +65,7 @@ impl Phases {
     /// messages have arrived, so that closing does not delay them.
     pub fn get_closing_interval(&self) -> Interval {
         let duration = self.drain_end - self.drain_start;
-        Interval { start: self.drain_start + duration / 10, end: self.drain_start + duration / 2 }
+        Interval { start: self.drain_start + duration / 20, end: self.drain_end - duration / 4 }
     }
 }
 

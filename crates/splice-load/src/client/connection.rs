@@ -8,7 +8,7 @@ use super::tcp::TcpTransport;
 use super::timers::Deadlines;
 use crate::random::Random;
 use crate::session::{ClientLabel, Environment, Output, Script, Session, Side, Violation};
-use crate::telemetry::{Counter, INFINITE, Reset, ResetCause};
+use crate::telemetry::{Counter, INFINITE, ResetCause};
 use crate::time::{Interval, Micros};
 use crate::workload::{Ending, Protocol};
 
@@ -134,7 +134,7 @@ impl Client<'_> {
     }
 
     fn record_closure(&self, closure: Closure, environment: &mut Environment) {
-        let (label, is_timed) = (self.session.client.label, self.session.client.is_timed);
+        let label = self.session.client.label;
         self.session.record_datagram_totals(environment);
         if self.session.is_joining() {
             self.record_connect_time(INFINITE, environment);
@@ -152,7 +152,7 @@ impl Client<'_> {
             _ => return,
         };
         let silence = Interval { start: self.last_input, end: *now };
-        recorder.events.resets.push(Reset { label, is_timed, silence, cause });
+        recorder.events.resets.push(self.session.describe_reset(silence, cause));
     }
 }
 

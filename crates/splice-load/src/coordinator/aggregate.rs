@@ -220,7 +220,7 @@ impl Aggregate {
         }
     }
 
-    /// Gives each failed connection an infinite stall in the moves that its silence overlaps, and
+    /// Gives each failed connection an infinite stall in the moves in which it lost messages, and
     /// describes each cause once.
     fn record_failures(&mut self, failures: &[&Reset]) {
         let mut causes: BTreeMap<_, (usize, &Reset)> = BTreeMap::new();
@@ -231,8 +231,10 @@ impl Aggregate {
                 .0 += 1;
             let stall =
                 Stall { worst_lateness: INFINITE, has_message_in_pause: true, ..Stall::default() };
-            if reset.is_timed {
-                for window in self.list_windows(reset.label.service, reset.silence) {
+            if let Some(start) = reset.lost_since {
+                for window in
+                    self.list_windows(reset.label.service, Interval { start, ..reset.silence })
+                {
                     self.record_stall(window.id, reset.label, stall);
                 }
             }

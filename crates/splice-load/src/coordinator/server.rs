@@ -1,6 +1,8 @@
 //! The coordinator's sockets.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use anyhow::{Result, bail};
@@ -9,12 +11,25 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::mpsc::{self, UnboundedSender};
 
 use super::state::{PeerId, SharedState};
-use crate::telemetry::read_monotonic_clock;
 use crate::telemetry::wire::{self, Assignment, Directive, PROTOCOL_VERSION, PeerMessage};
+use crate::telemetry::{Estimate, read_monotonic_clock};
 
 /// All targets of a storm register at once.
 const LISTEN_BACKLOG: u32 = 4_096;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The best clock estimate of one machine's peers. A process that starts during a storm sees only
+/// long round trips of its own.
+#[derive(Default)]
+struct MachineClock(Mutex<Option<Estimate>>);
+
+impl MachineClock {
+    fn merge_estimate(&self, estimate: Estimate, local_time: i64) -> Estimate {
+        let mut best = self.0.lock().expect("no thread panics while it holds the estimate");
+        let better = best.unwrap_or(estimate).select_better(estimate, local_time);
+        *best.insert(better)
+    }
+}
 
 pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
@@ -25,16 +40,24 @@ pub fn bind_listener(address: SocketAddr) -> std::io::Result<TcpListener> {
 }
 
 pub async fn accept_peers(listener: TcpListener, state: SharedState) {
+    let mut clocks: HashMap<_, Arc<MachineClock>> = HashMap::new();
     loop {
         match listener.accept().await {
             // Faults kill peers, so an error on one connection is not an error of the run.
-            Ok((socket, _)) => drop(tokio::spawn(serve_peer(socket, state.clone()))),
+            Ok((socket, address)) => {
+                let clock = clocks.entry(address.ip()).or_default().clone();
+                tokio::spawn(serve_peer(socket, clock, state.clone()));
+            }
             Err(_) => tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await,
         }
     }
 }
 
-async fn serve_peer(mut socket: TcpStream, state: SharedState) -> Result<()> {
+async fn serve_peer(
+    mut socket: TcpStream,
+    clock: Arc<MachineClock>,
+    state: SharedState,
+) -> Result<()> {
     let (reader, mut writer) = socket.split();
     let mut reader = BufReader::new(reader);
     let (sender, mut directives) = mpsc::unbounded_channel();
@@ -66,7 +89,7 @@ async fn serve_peer(mut socket: TcpStream, state: SharedState) -> Result<()> {
     let result = tokio::select! {
         biased;
         result = write_directives => result,
-        result = read_messages(&mut reader, peer, &sender, &state) => result,
+        result = read_messages(&mut reader, peer, &sender, &clock, &state) => result,
     };
     state.lock().remove_peer(peer);
     result
@@ -77,13 +100,18 @@ async fn read_messages(
     reader: &mut (impl AsyncRead + Unpin),
     peer: PeerId,
     sender: &UnboundedSender<Directive>,
+    clock: &MachineClock,
     state: &SharedState,
 ) -> Result<()> {
     loop {
         match read_message(reader).await? {
-            PeerMessage::Ping { sent_at } => {
-                sender
-                    .send(Directive::Pong { sent_at, coordinator_time: read_monotonic_clock() })?;
+            PeerMessage::Ping { sent_at, estimate } => {
+                let estimate = clock.merge_estimate(estimate, sent_at);
+                sender.send(Directive::Pong {
+                    sent_at,
+                    coordinator_time: read_monotonic_clock(),
+                    estimate,
+                })?;
                 // The pong leaves before the report behind the ping is processed.
                 tokio::task::yield_now().await;
             }

@@ -12,7 +12,7 @@ use crate::session::{
     Channel, ClientLabel, Environment, HELLO_LEN, Header, Hello, Kind, Script, Session, Side,
     Violation,
 };
-use crate::telemetry::{Counter, Reset, ResetCause};
+use crate::telemetry::{Counter, ResetCause};
 use crate::time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, from_seconds};
 use crate::workload::Ending;
 
@@ -390,8 +390,8 @@ impl Server {
         if let Some(cause) = cause {
             handles.reset_connection(host);
             let silence = Interval { start: last_input, end: self.environment.now };
-            let (label, is_timed) = (session.client.label, session.client.is_timed);
-            self.environment.recorder.events.resets.push(Reset { label, is_timed, silence, cause });
+
+            self.environment.recorder.events.resets.push(session.describe_reset(silence, cause));
         }
     }
 }

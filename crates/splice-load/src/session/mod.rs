@@ -21,8 +21,8 @@ pub use receiver::OwnStreamInput;
 pub use script::{Schedule, Script, Sender};
 
 use crate::random::{Domain, Random};
-use crate::telemetry::Recorder;
-use crate::time::Micros;
+use crate::telemetry::{Recorder, Reset, ResetCause};
+use crate::time::{Interval, Micros};
 use crate::workload::{Ending, Protocol};
 use message::Chain;
 use receiver::Receiver;
@@ -76,6 +76,8 @@ pub struct Session {
     room_key: u64,
     transmitter: Transmitter,
     receiver: Receiver,
+    /// The due time of the first echo request that was sent after the latest message arrived.
+    unanswered_since: Option<Micros>,
 }
 
 impl Session {
@@ -92,12 +94,19 @@ impl Session {
             room_key: script.get_room_key(client.label.service, client.room),
             transmitter: Transmitter::new(side, client.label, script, list_chains(side)),
             receiver: Receiver::new(side, list_chains(side.get_peer())),
+            unanswered_since: None,
         }
     }
 
     /// Returns whether this side ends its output first.
     pub fn is_initiator(&self) -> bool {
         (self.client.ending == Ending::ServerHalf) == (self.side == Side::Service)
+    }
+
+    /// Describes an early close after `silence`.
+    pub fn describe_reset(&self, silence: Interval, cause: ResetCause) -> Reset {
+        let lost_since = self.client.is_timed.then(|| self.unanswered_since.unwrap_or(silence.end));
+        Reset { label: self.client.label, lost_since, silence, cause }
     }
 
     /// Returns whether all output is written and all of the peer's output is verified.

@@ -133,6 +133,7 @@ impl Session {
 
     fn handle_message(&mut self, header: Header, channel: Channel, environment: &mut Environment) {
         let Environment { now, recorder, requests, .. } = environment;
+        self.unanswered_since = None;
         recorder.counters[Counter::MessagesReceived] += 1;
         recorder.counters[Counter::BytesVerified] += u64::from(header.len);
         if header.is_timed && self.is_timed_at(header.due) {

@@ -252,6 +252,9 @@ impl Session {
                 environment.recorder.record_scheduling_lag(header.due, environment.now);
             }
             header.is_timed = self.is_timed_at(header.due);
+            if header.kind == Kind::EchoRequest && channel != Some(Channel::Datagram) {
+                self.unanswered_since.get_or_insert(header.due);
+            }
             environment.recorder.counters[Counter::MessagesOffered] += 1;
             let channel = channel.unwrap_or_else(|| self.transmitter.select_stream());
             self.send_message(header, channel, script, environment, output);

@@ -15,7 +15,7 @@ use super::wire::{self, Assignment, Directive, PROTOCOL_VERSION, PeerMessage, Ro
 use super::{Attributor, Recorder, read_boot_id, read_monotonic_clock};
 use crate::plan::{Plan, RunSpec};
 use crate::session::Side;
-use crate::time::{Micros, SECOND};
+use crate::time::{MILLISECOND, Micros, SECOND};
 
 const DIAL_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const MIN_REPORT_INTERVAL: Duration = Duration::from_millis(500);
@@ -56,8 +56,8 @@ impl Writer {
     }
 }
 
-fn create_ping() -> PeerMessage {
-    PeerMessage::Ping { sent_at: read_monotonic_clock() }
+fn create_ping(clock: &Clock) -> PeerMessage {
+    PeerMessage::Ping { sent_at: read_monotonic_clock(), estimate: clock.get_estimate() }
 }
 
 impl CoordinatorLink {
@@ -157,10 +157,10 @@ struct Router {
 impl Router {
     fn synchronize_clock(&self, mut socket: &TcpStream, writer: &Writer) -> Result<()> {
         for _ in 0..INITIAL_PING_COUNT {
-            if self.clock.get_error_bound(read_monotonic_clock()) == 0 {
+            if self.clock.get_error_bound(read_monotonic_clock()) <= MILLISECOND {
                 break;
             }
-            writer.send_messages(&[&create_ping()])?;
+            writer.send_messages(&[&create_ping(&self.clock)])?;
             let mut has_pong = false;
             while !has_pong {
                 let directive = read_frame(&mut socket)?;
@@ -180,8 +180,13 @@ impl Router {
 
     fn route_directive(&self, directive: Directive) {
         let (is_for_event_loop, is_for_reporter) = match directive {
-            Directive::Pong { sent_at, coordinator_time } => {
-                self.clock.handle_sample(sent_at, coordinator_time, read_monotonic_clock());
+            Directive::Pong { sent_at, coordinator_time, estimate } => {
+                self.clock.handle_sample(
+                    sent_at,
+                    coordinator_time,
+                    read_monotonic_clock(),
+                    estimate,
+                );
                 (false, true)
             }
             Directive::Start { origin } => return self.clock.set_origin(origin),
@@ -226,12 +231,12 @@ impl Reporter {
                 Wakeup::ReportDue => {
                     deadline = Instant::now() + self.interval;
                     let report = self.take_report(false);
-                    self.writer.send_messages(&[&create_ping(), &report])?;
+                    self.writer.send_messages(&[&create_ping(&self.clock), &report])?;
                 }
             }
         }
         // The pong brings the directives that the coordinator has held back.
-        self.writer.send_messages(&[&create_ping()])?;
+        self.writer.send_messages(&[&create_ping(&self.clock)])?;
         self.handle_inputs(inputs, Instant::now() + PONG_TIMEOUT);
         let report = self.take_report(true);
         self.writer.send_messages(&[&report])

@@ -12,7 +12,7 @@ mod recorder;
 pub mod wire;
 
 pub use attribution::{Attributor, get_timeline_step};
-pub use clock::{read_boot_id, read_monotonic_clock};
+pub use clock::{Estimate, read_boot_id, read_monotonic_clock};
 pub use fault::{FaultRecord, FaultScope};
 pub use histogram::{Histogram, INFINITE, INFINITE_MS, Percentiles};
 pub use link::CoordinatorLink;

@@ -72,8 +72,9 @@ pub struct Sample {
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Reset {
     pub label: ClientLabel,
-    /// Whether the lost messages count as infinitely late.
-    pub is_timed: bool,
+    /// For a timed connection, the earliest due time that counts as infinitely late: that of an
+    /// unanswered echo, or else the time of the close.
+    pub lost_since: Option<Micros>,
     /// From the last input, or the dial, to the close.
     pub silence: Interval,
     pub cause: ResetCause,

@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::recorder::Events;
-use super::{Counters, FaultRecord, Histogram};
+use super::{Counters, Estimate, FaultRecord, Histogram};
 use crate::session::ClientLabel;
 use crate::time::{Interval, Micros};
 use crate::workload::HandoverPhase;
@@ -32,6 +32,7 @@ pub enum PeerMessage {
     Host(String),
     Ping {
         sent_at: i64,
+        estimate: Estimate,
     },
     Report(Box<Report>),
     /// The service begins a phase that the driver watches, and waits for [`Directive::Resume`].
@@ -55,6 +56,8 @@ pub enum Directive {
     Pong {
         sent_at: i64,
         coordinator_time: i64,
+        /// The best estimate that a ping from the peer's IP address has carried.
+        estimate: Estimate,
     },
     /// The ramp starts at `origin` on the coordinator's monotonic clock.
     Start {
