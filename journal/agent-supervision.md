@@ -19,7 +19,11 @@ These were compared by their failure cases, not by measurement.
 
 The agent uses the record and the marker together, since their gaps are unrelated. The marker's path
 stays visible after the file is deleted. No launch needs an fsync: a power loss ends the processes too.
-One gap remains: a command that redirects its input, on a host that also loses the record.
+
+With the marker only on standard input, `exec service </dev/null` and a lost data directory made the
+agent overlook a running holder, which was then replaced. `test_restarted_agent_adopts_its_instance`
+reproduces that. The marker is now also descriptor 10. One gap remains: a command that redirects its
+input and closes that descriptor too, on a host that also loses the record.
 
 ## Smaller decisions
 

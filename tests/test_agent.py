@@ -7,6 +7,8 @@ import socket
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_splice, wait_until
 
 
@@ -26,9 +28,11 @@ def wait_for_takeover(cluster: Cluster, name: str, old_holder: Any) -> Any:
     return get_holder(cluster, name)
 
 
-def test_restarted_agent_adopts_its_instance(isolated_cluster: Cluster) -> None:
+@pytest.mark.parametrize("redirection", ["", "</dev/null >/dev/null 2>&1"], ids=["plain", "null"])
+def test_restarted_agent_adopts_its_instance(isolated_cluster: Cluster, redirection: str) -> None:
     cluster = isolated_cluster
-    port = cluster.create_service("ledger", "tcp")["tcp"]
+    command = ["sh", "-c", f'exec "$0" example ledger {redirection}', SPLICE_BINARY]
+    port = cluster.create_service("ledger", "tcp", command=command)["tcp"]
     with socket.create_connection((cluster.gateways[0].public_ip, port), 30) as client:
         for sequence, is_disk_lost in enumerate([False, True], 1):
             holder = get_holder(cluster, "ledger")

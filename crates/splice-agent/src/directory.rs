@@ -15,7 +15,7 @@ use splice_proto::id::InstanceId;
 pub(crate) const LAUNCH_FILE_NAME: &str = "launch.json";
 /// In an instance's directory: its `ProcessRecord`.
 pub(crate) const RECORD_FILE_NAME: &str = "process.v1.json";
-/// In an instance's directory: an empty file that is the standard input of its processes.
+/// In an instance's directory: an empty file that its processes inherit as open descriptors.
 pub(crate) const MARKER_FILE_NAME: &str = "splice-instance";
 
 const LOCK_ATTEMPT_COUNT: u32 = 40;

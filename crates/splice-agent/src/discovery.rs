@@ -2,11 +2,12 @@
 //!
 //! Overlooking one would report a running instance as exited, so there are two independent sources.
 //! The record on disk misses a process after a crash right behind its start, or a loss of the disk.
-//! The marker on standard input misses one that has redirected its input.
+//! The marker misses one that has both redirected its input and closed its other descriptors.
 
 use std::{
     collections::{HashMap, HashSet},
     fs,
+    os::fd::RawFd,
     path::{Path, PathBuf},
     time::{Duration, Instant},
 };
@@ -16,7 +17,7 @@ use splice_proto::id::InstanceId;
 
 use crate::{
     directory::{DataDirectory, MARKER_FILE_NAME, RECORD_FILE_NAME},
-    process::{Process, ProcessRecord},
+    process::{MARKER_DESCRIPTOR, Process, ProcessRecord},
 };
 
 const KILL_TIMEOUT: Duration = Duration::from_secs(10);
@@ -56,7 +57,9 @@ pub(crate) fn find_instances(
     let mut marked_processes = Vec::new();
     for entry in fs::read_dir("/proc").context("cannot list /proc")? {
         if let Some(pid) = entry?.file_name().to_str().and_then(|name| name.parse().ok())
-            && let Some((instance_id, path)) = read_marker(pid)
+            && let Some((instance_id, path)) = [0, MARKER_DESCRIPTOR]
+                .into_iter()
+                .find_map(|descriptor| read_marker(pid, descriptor))
             && (path == directory.instance_path(instance_id) || listed_ids.contains(&instance_id))
             && let Some(record) = ProcessRecord::read_from_proc(pid)?
         {
@@ -73,9 +76,9 @@ pub(crate) fn find_instances(
     Ok(instances)
 }
 
-/// Returns the instance, and its directory, whose marker is the standard input of `pid`.
-fn read_marker(pid: i32) -> Option<(InstanceId, PathBuf)> {
-    let target = fs::read_link(format!("/proc/{pid}/fd/0")).ok()?;
+/// Returns the instance, and its directory, whose marker is open as `descriptor` in `pid`.
+fn read_marker(pid: i32, descriptor: RawFd) -> Option<(InstanceId, PathBuf)> {
+    let target = fs::read_link(format!("/proc/{pid}/fd/{descriptor}")).ok()?;
     let file_name = target.file_name()?.to_str()?.trim_end_matches(" (deleted)");
     let directory = target.parent().filter(|_| file_name == MARKER_FILE_NAME)?;
     Some((directory.file_name()?.to_str()?.parse().ok()?, directory.to_owned()))

@@ -26,7 +26,7 @@ use crate::{
         create_private_directory,
     },
     logs::InstanceLog,
-    process::Process,
+    process::{Process, attach_marker},
 };
 
 /// Bounds the connections that a burst of launches opens to a control node.
@@ -97,9 +97,9 @@ fn spawn_command(
         .args(arguments)
         .envs(&assignment.environment)
         .env(LAUNCH_FILE_VARIABLE, directory.join(LAUNCH_FILE_NAME))
-        .stdin(marker)
         .stdout(output.try_clone()?)
         .stderr(output);
+    attach_marker(&mut command, marker);
     let process =
         Process::spawn(&mut command).with_context(|| format!("cannot run {program:?}"))?;
     if let Err(error) = process.record().save(&directory.join(RECORD_FILE_NAME)) {

@@ -3,7 +3,7 @@
 use std::{
     fs, io,
     os::{
-        fd::{AsFd, OwnedFd},
+        fd::{AsFd, OwnedFd, RawFd},
         unix::process::CommandExt,
     },
     path::Path,
@@ -21,6 +21,9 @@ use tokio::{
     io::{Interest, unix::AsyncFd},
     time::{Instant, sleep},
 };
+
+/// A second descriptor of the marker, above those that shell redirections use.
+pub(crate) const MARKER_DESCRIPTOR: RawFd = 10;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long killed descendants get to close their sockets. The wait needs a limit, because one that
@@ -146,6 +149,18 @@ impl Process {
             _ => Pid::from_raw(self.record.group_id).filter(|group_id| !group_id.is_init()),
         }
     }
+}
+
+/// Opens `marker` as standard input and as [`MARKER_DESCRIPTOR`] in the process of `command`.
+#[allow(unsafe_code)]
+pub(crate) fn attach_marker(command: &mut Command, marker: fs::File) {
+    let duplicate_input = || {
+        // SAFETY: this runs just before exec, which would close the agent's own descriptor anyway.
+        let result = unsafe { nix::libc::dup2(nix::libc::STDIN_FILENO, MARKER_DESCRIPTOR) };
+        if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe { command.stdin(marker).pre_exec(duplicate_input) };
 }
 
 /// Gives the process its own session, and none of the agent's ambient capabilities.

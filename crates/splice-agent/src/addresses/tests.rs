@@ -1,6 +1,6 @@
 //! Runs in network namespaces of its own, and is skipped without the privilege to create them.
 
-use std::{fs::File, os::fd::AsRawFd, process::Command};
+use std::{fs::File, io::Write, os::fd::AsRawFd, process::Command};
 
 use nix::sched::{CloneFlags, unshare};
 
@@ -14,7 +14,12 @@ struct Namespace(File);
 impl Namespace {
     /// Moves the calling thread into a new namespace.
     fn enter_new() -> Option<Self> {
-        unshare(CloneFlags::CLONE_NEWNET).ok()?;
+        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
+            // Unlike `eprintln!`, this is not captured by the test harness.
+            writeln!(std::io::stderr(), "SKIPPED: cannot create a network namespace: {error}")
+                .unwrap();
+            return None;
+        }
         Some(Self(File::open("/proc/thread-self/ns/net").unwrap()))
     }
 
@@ -39,7 +44,6 @@ impl Namespace {
 
 /// Returns the host, which the calling thread has entered, and its neighbour.
 fn create_namespaces() -> Option<(Namespace, Namespace)> {
-    Command::new("ip").arg("-V").output().ok()?;
     let (neighbor, host) = (Namespace::enter_new()?, Namespace::enter_new()?);
     host.run_ip(&format!(
         "link add eth0 address {HOST_MAC} type veth peer eth0 netns {}",
