@@ -21,6 +21,14 @@ CHROMIUM_ARGUMENTS = [
 ]
 
 
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption(
+        "--fault-matrix",
+        metavar="NUMBER/COUNT",
+        help="run this shard of the full fault matrix instead of its quick subset; 1/1 is all",
+    )
+
+
 @pytest.fixture(scope="session")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     """A default cluster shared by all tests. Use unique service names and inject no faults."""

@@ -1,0 +1,16 @@
+"""Selects the quick fault tests, or with --fault-matrix one shard of all of them."""
+
+from pathlib import Path
+
+import pytest
+
+
+def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:
+    fault_items = [item for item in items if item.path.parent == Path(__file__).parent]
+    if shard := config.getoption("--fault-matrix"):
+        shard_number, shard_count = map(int, shard.split("/"))
+        excluded = set(fault_items) - set(fault_items[shard_number - 1 :: shard_count])
+    else:
+        excluded = {item for item in fault_items if item.get_closest_marker("full_matrix")}
+    config.hook.pytest_deselected(items=list(excluded))
+    items[:] = [item for item in items if item not in excluded]

@@ -1,0 +1,159 @@
+"""Clients that send without waiting for replies, reconnect after a failure and record it all."""
+
+import asyncio
+import contextlib
+import random
+import time
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+
+from cluster import Node, wait_until
+from faults.history import Session, TimedMessage, is_reply
+from faults.service import LedgerService
+from faults.transports import TRANSPORT_OPENERS, Transport
+from ledger_clients import SCHEMES
+
+SEND_INTERVAL_S = 0.05
+RECONNECT_DELAY_S = 0.2
+STOP_TIMEOUT_S = 30
+# The largest size spans two frames of a tunnel.
+STREAM_PAYLOAD_SIZES = [16] * 20 + [600] * 9 + [20_000]
+# Datagrams stay below the gateway's queue limit, so none may be dropped.
+DATAGRAM_PAYLOAD_SIZES = [16, 100]
+MAX_UNANSWERED_REQUESTS = 100
+
+
+@dataclass
+class Client:
+    """Runs one session at a time. With `is_short_lived`, each has only two requests."""
+
+    service: LedgerService
+    kind: str
+    gateway: Node
+    is_short_lived: bool = False
+    is_stopping: bool = False
+    # When the most recently answered request was sent.
+    progress_time: float = 0
+    reply_count: int = 0
+
+    async def run_sessions(self) -> None:
+        sessions = self.service.history.sessions
+        while not self.is_stopping:
+            name = f"{self.service.name}/{self.gateway.name}/{self.kind}/{len(sessions)}"
+            session = Session(name, self.kind, self.gateway.name, time.monotonic())
+            sessions.append(session)
+            try:
+                await self._run_session(session)
+                session.end = "completed"
+            except (OSError, EOFError) as error:
+                session.end = "reset" if isinstance(error, OSError) else "truncated"
+                session.error = repr(error)
+            session.end_time = time.monotonic()
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    async def _run_session(self, session: Session) -> None:
+        self.reply_count = 0
+        open_transport, ip = TRANSPORT_OPENERS[self.kind], self.gateway.public_ip
+        async with open_transport(self.service.endpoint, ip, self.kind) as transport:
+            tasks = [
+                asyncio.create_task(function(session, transport))
+                for function in (self._send_requests, self._receive_messages)
+            ]
+            try:
+                await asyncio.gather(*tasks)
+            finally:
+                for task in tasks:
+                    task.cancel()
+
+    async def _send_requests(self, session: Session, transport: Transport) -> None:
+        generator, gateway_pid = random.Random(session.name), self.gateway.pid
+        sizes = DATAGRAM_PAYLOAD_SIZES if self.kind == "datagram" else STREAM_PAYLOAD_SIZES
+        is_last = False
+        while not is_last:
+            if self.kind in ("quic", "datagram") and self.gateway.pid != gateway_pid:
+                raise ConnectionAbortedError("gateway restarted; aioquic ignores stateless resets")
+            if len(session.sent) - self.reply_count < MAX_UNANSWERED_REQUESTS:
+                is_last = self.is_stopping or (self.is_short_lived and bool(session.sent))
+                payload = generator.randbytes(generator.choice(sizes) // 2).hex()
+                request = f"{session.name} {'last' if is_last else payload}".encode()
+                session.sent.append(TimedMessage(time.monotonic(), request))
+                await transport.send_message(request)
+            await asyncio.sleep(generator.uniform(0, 2 * SEND_INTERVAL_S))
+
+    async def _receive_messages(self, session: Session, transport: Transport) -> None:
+        message = b""
+        while not message.endswith(b" last"):
+            message = (await transport.receive_message()).removesuffix(b"\n")
+            session.received.append(TimedMessage(time.monotonic(), message))
+            if is_reply(message) and self.reply_count < len(session.sent):
+                self.progress_time = session.sent[self.reply_count].time
+                self.reply_count += 1
+
+
+class Load:
+    """For each service and gateway, a lasting client on every scheme and a short-lived one.
+
+    Datagrams use only the last gateway, which tests must not pause, because that may drop them.
+    """
+
+    def __init__(self, services: tuple[LedgerService, ...], has_short_lived_clients: bool) -> None:
+        self.clients: list[Client] = []
+        for service in services:
+            for gateway in service.cluster.gateways:
+                self.clients += [Client(service, scheme, gateway) for scheme in SCHEMES]
+                if has_short_lived_clients:
+                    self.clients.append(Client(service, "tcp", gateway, is_short_lived=True))
+            self.clients.append(Client(service, "datagram", service.cluster.gateways[-1]))
+
+    def wait_for_progress(
+        self, service: LedgerService | None = None, gateway: Node | None = None
+    ) -> None:
+        """Wait until each client of `service` on `gateway` has a reply to a request sent later."""
+        start_time = time.monotonic()
+
+        def list_stalled_clients() -> list[str]:
+            return [
+                f"{client.service.name}/{client.gateway.name}/{client.kind}"
+                for client in self.clients
+                if service in (None, client.service) and gateway in (None, client.gateway)
+                if client.progress_time < start_time
+            ]
+
+        try:
+            wait_until(lambda: not list_stalled_clients(), "replies")
+        except TimeoutError as error:
+            raise TimeoutError(f"{error} to {list_stalled_clients()}") from None
+
+    async def run_clients(self) -> None:
+        """Run until the clients stop. A session that cannot complete stays "open"."""
+        clients = asyncio.gather(*(client.run_sessions() for client in self.clients))
+        while not self.clients[-1].is_stopping:
+            await asyncio.sleep(SEND_INTERVAL_S)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(clients, STOP_TIMEOUT_S)
+
+
+@contextlib.contextmanager
+def run_load(*services: LedgerService, has_short_lived_clients: bool = True) -> Iterator[Load]:
+    """Run clients during the context, and let them complete their sessions at its end."""
+    load = Load(services, has_short_lived_clients)
+    with ThreadPoolExecutor(1) as executor:
+        result = executor.submit(asyncio.run, load.run_clients())
+        try:
+            yield load
+        finally:
+            for client in load.clients:
+                client.is_stopping = True
+            result.result()
+
+
+@contextlib.contextmanager
+def run_checked_load(*services: LedgerService) -> Iterator[Load]:
+    """Run clients that must get replies before and after the context, and check the histories."""
+    with run_load(*services) as load:
+        load.wait_for_progress()
+        yield load
+        load.wait_for_progress()
+    for service in services:
+        service.check_history()

@@ -1,0 +1,106 @@
+"""Message transports that tell a reset (`OSError`) from a clean end (`EOFError`)."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator, Awaitable, Callable
+from typing import NamedTuple
+
+import websockets.asyncio.client
+from aioquic.asyncio.client import connect as connect_quic
+from aioquic.asyncio.protocol import QuicConnectionProtocol
+from aioquic.quic import events
+from aioquic.quic.configuration import QuicConfiguration
+from websockets.exceptions import ConnectionClosed, InvalidMessage
+
+from ledger_clients import QUIC_ALPN, Ledger, open_stream
+
+
+class Transport(NamedTuple):
+    send_message: Callable[[bytes], Awaitable[None]]
+    receive_message: Callable[[], Awaitable[bytes]]
+
+
+class QuicLines(QuicConnectionProtocol):
+    """Presents the input of stream 0, or the datagrams, as lines in `reader`."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        super().connection_made(transport)
+        self.reader = asyncio.StreamReader()
+
+    def quic_event_received(self, event: events.QuicEvent) -> None:
+        match event:
+            case events.DatagramFrameReceived():
+                self.reader.feed_data(event.data + b"\n")
+            case events.StreamDataReceived():
+                self.reader.feed_data(event.data)
+                if event.end_stream:
+                    self.reader.feed_eof()
+            case events.ConnectionTerminated(error_code=0):
+                self.reader.feed_eof()
+            case events.ConnectionTerminated() | events.StreamReset():
+                self.reader.set_exception(ConnectionResetError(repr(event)))
+
+    async def send_line(self, message: bytes) -> None:
+        if not self.reader.exception():
+            self._quic.send_stream_data(0, message + b"\n")
+            self.transmit()
+
+    async def send_datagram(self, message: bytes) -> None:
+        self._quic.send_datagram_frame(message)
+        self.transmit()
+
+
+@contextlib.asynccontextmanager
+async def open_quic_transport(ledger: Ledger, ip: str, kind: str) -> AsyncIterator[Transport]:
+    configuration = QuicConfiguration(alpn_protocols=[QUIC_ALPN], max_datagram_frame_size=1500)
+    configuration.server_name, configuration.cafile = "localhost", ledger.ca_file
+    async with connect_quic(
+        ip, ledger.ports["quic"], configuration=configuration, create_protocol=QuicLines
+    ) as connection:
+        assert isinstance(connection, QuicLines)
+        send_message = connection.send_line if kind == "quic" else connection.send_datagram
+        yield Transport(send_message, connection.reader.readuntil)
+
+
+@contextlib.asynccontextmanager
+async def open_websocket_transport(ledger: Ledger, ip: str, kind: str) -> AsyncIterator[Transport]:
+    socket_errors: list[Exception] = []
+
+    class Connection(websockets.asyncio.client.ClientConnection):
+        def connection_lost(self, error: Exception | None) -> None:
+            socket_errors.extend([error] if error else [])
+            super().connection_lost(error)
+
+    try:
+        async with websockets.asyncio.client.connect(
+            f"{kind}://localhost:{ledger.ports[kind]}/",
+            create_connection=Connection,
+            host=ip,
+            proxy=None,
+            ssl=ledger.tls_context if kind == "wss" else None,
+            open_timeout=None,
+            ping_interval=0.2,
+            ping_timeout=None,
+        ) as connection:
+            yield Transport(connection.send, lambda: connection.recv(decode=False))
+    except (ConnectionClosed, InvalidMessage) as error:
+        raise (socket_errors[0] if socket_errors else EOFError(str(error))) from error
+
+
+@contextlib.asynccontextmanager
+async def open_line_transport(ledger: Ledger, ip: str, kind: str) -> AsyncIterator[Transport]:
+    try:
+        async with open_stream(ledger, ip, kind) as channel:
+            yield Transport(channel.send_request, channel.receive_reply)
+    except AssertionError as error:  # `LineChannel` asserts that the stream has not ended.
+        raise EOFError(str(error)) from error
+
+
+TRANSPORT_OPENERS = {
+    "tcp": open_line_transport,
+    "tls": open_line_transport,
+    "ws": open_websocket_transport,
+    "wss": open_websocket_transport,
+    "quic": open_quic_transport,
+    "datagram": open_quic_transport,
+}
