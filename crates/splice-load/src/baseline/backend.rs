@@ -48,6 +48,7 @@ pub fn run_backend(
         backend.server.environment.now = now;
         backend.server.handle_timers(&mut backend.clients);
         backend.flush_clients();
+        backend.server.report_changes(&mut backend.clients);
         if now >= next_submission {
             next_submission = now + SUBMIT_INTERVAL;
             link.submit_observations(&mut backend.server.environment.recorder);

@@ -22,7 +22,7 @@ pub trait Host {
     fn send_datagram(&mut self, _connection: ConnectionId, _data: &[u8]) {}
     fn close_connection(&mut self, _connection: ConnectionId, _error_code: u64) {}
     fn set_reading(&mut self, _stream: StreamId, _is_reading: bool) {}
-    fn mark_dirty(&mut self, _page_key: u64) {}
+    fn mark_dirty(&mut self, _part: u64) {}
 }
 
 impl Host for Context {
@@ -66,7 +66,7 @@ impl Host for Context {
         if is_reading { self.resume_reading(stream) } else { self.pause_reading(stream) }
     }
 
-    fn mark_dirty(&mut self, page_key: u64) {
-        Context::mark_dirty(self, page_key);
+    fn mark_dirty(&mut self, part: u64) {
+        Context::mark_dirty(self, part);
     }
 }

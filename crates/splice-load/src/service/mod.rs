@@ -240,6 +240,7 @@ impl Service for TestService<'_> {
         if self.server.environment.now >= self.next_maintenance {
             self.run_maintenance(context, self.server.environment.now);
         }
+        self.server.report_changes(context);
         // Maintenance shares the turn of other work, and wakes only a service that has none.
         let deadline = self.server.get_deadline().min(self.next_maintenance + MAINTENANCE_INTERVAL);
         if deadline < self.timer_deadline {
@@ -250,7 +251,8 @@ impl Service for TestService<'_> {
     }
 
     /// The final export starts here, before the last dirty pages.
-    fn poll_freeze(&mut self, _context: &mut Context) -> Poll<Result> {
+    fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
+        self.server.report_changes(context);
         self.pause.start = self.link.get_time();
         self.announce_phase(HandoverPhase::Export);
         Poll::Ready(Ok(()))
@@ -276,15 +278,14 @@ impl Service for TestService<'_> {
     }
 
     fn list_parts(&self) -> Vec<u64> {
-        self.server.state.list_page_keys()
+        self.server.list_parts()
     }
 
     fn snapshot_part(&mut self, key: u64, output: &mut Vec<u8>) -> Result<bool> {
-        Ok(self.server.state.get_page(key).map(|page| output.extend_from_slice(page)).is_some())
+        self.server.encode_part(key, output)
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
-        self.server.state.set_page(key, part.map(Into::into));
-        Ok(())
+        self.server.restore_part(key, part)
     }
 }

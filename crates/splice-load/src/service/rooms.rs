@@ -1,21 +1,18 @@
 //! Rooms: sets of members that share broadcasts and each other's posts.
 
-use indexmap::IndexSet;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
-use slab::Slab;
 
 use super::Host;
-use super::members::Member;
+use super::members::{Member, MemberTable};
 use crate::random::{Domain, Random};
 use crate::session::{Channel, Environment, Header, Kind, Schedule, Script, Sender};
 use crate::time::{Micros, NEVER};
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Room {
-    pub member_keys: IndexSet<usize, FxBuildHasher>,
     pub schedule: Schedule,
     pub timer_deadline: Micros,
+    number: u32,
     key: u64,
     broadcast_count: u32,
     relay_count: u32,
@@ -36,7 +33,7 @@ impl Room {
         let mut schedule = Schedule::new(Sender::Room, random, 1.0);
         schedule.start(script, now);
         Self {
-            member_keys: IndexSet::default(),
+            number,
             schedule,
             timer_deadline: NEVER,
             key: script.get_room_key(service, number),
@@ -50,7 +47,7 @@ impl Room {
     pub fn send_message(
         &mut self,
         message: SharedMessage,
-        members: &mut Slab<Member>,
+        members: &mut MemberTable,
         script: &Script,
         environment: &mut Environment,
         host: &mut dyn Host,
@@ -63,12 +60,11 @@ impl Room {
         let header = Header { sequence: *count, ..message.header };
         let channel = message.channel.unwrap_or(Channel::Stream(header.sequence as usize));
         let tag = header.compute_tag(self.key);
-        let mut streams = Vec::with_capacity(self.member_keys.len());
+        let mut streams = Vec::with_capacity(32);
         let mut copied_keys = Vec::new();
-        for &key in self.member_keys.iter().filter(|&&key| Some(key) != message.author) {
-            let Member { session, handles, .. } = &mut members[key];
-            if !session.is_sending() {
-                continue;
+        members.visit_room(self.number, |key, Member { session, handles, .. }| {
+            if !session.is_sending() || Some(key) == message.author {
+                return;
             }
             if let Some(index) = session.join_broadcast(tag, channel, script) {
                 streams.push(handles.streams[index]);
@@ -77,7 +73,7 @@ impl Room {
                 session.send_message(header, channel, script, environment, &mut output);
                 copied_keys.push(key);
             }
-        }
+        });
         if !streams.is_empty() {
             header.encode_message(tag, &mut environment.scratch);
             host.broadcast_data(&streams, &environment.scratch);

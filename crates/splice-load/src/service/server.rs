@@ -1,16 +1,19 @@
 //! Routes the host's events to sessions and rooms.
 
+mod checkpoint;
+
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use splice_sdk::{CloseReason, ConnectionId, Direction, StreamId};
 
 use super::Host;
-use super::members::{Member, MemberTable, StreamRole};
+use super::members::{Member, MemberTable};
 use super::rooms::{Room, SharedMessage};
 use super::state::PagedState;
 use crate::random::{Domain, Random};
 use crate::session::{
-    Channel, ClientLabel, Environment, HELLO_LEN, Header, Hello, Kind, Script, Session, Side,
-    Violation,
+    Channel, ClientLabel, Environment, HELLO_LEN, Header, Hello, Kind, OwnStreamInput, Script,
+    Session, Side, Violation,
 };
 use crate::telemetry::{Counter, ResetCause};
 use crate::time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, from_seconds};
@@ -26,13 +29,25 @@ enum Timer {
     Room(u32),
 }
 
+/// An open stream that is not, or not yet, a member's long-lived stream.
+#[derive(Debug, Serialize, Deserialize)]
+enum TransientStream {
+    /// The start of a hello.
+    Unidentified(Vec<u8>),
+    OneWay {
+        connection: ConnectionId,
+        input: OwnStreamInput,
+    },
+}
+
 /// The clients and the state of one service.
 pub struct Server {
     pub index: u16,
     pub environment: Environment,
     pub state: PagedState,
     pub script: Script,
-    table: MemberTable,
+    members: MemberTable,
+    transient_streams: FxHashMap<StreamId, TransientStream>,
     rooms: FxHashMap<u32, Room>,
     is_read_stopped: bool,
     /// Derived from the members' and rooms' deadlines.
@@ -46,7 +61,8 @@ impl Server {
             environment: Environment::default(),
             state: PagedState::new(Random::new(script.seed, Domain::State, &[index.into()])),
             script,
-            table: MemberTable::default(),
+            members: MemberTable::default(),
+            transient_streams: FxHashMap::default(),
             rooms: FxHashMap::default(),
             is_read_stopped: false,
             timers: TimerQueue::default(),
@@ -54,7 +70,7 @@ impl Server {
     }
 
     pub fn get_member_count(&self) -> usize {
-        self.table.members.len()
+        self.members.get_member_count()
     }
 
     pub fn get_deadline(&self) -> Micros {
@@ -73,28 +89,6 @@ impl Server {
         self.state.rewrite_pages(share_per_s, self.environment.now, |key| host.mark_dirty(key));
     }
 
-    /// Encodes everything except the state's pages.
-    pub fn encode_snapshot(&self, export_start: Micros) -> splice_sdk::Result<Vec<u8>> {
-        let Self { state, table, rooms, is_read_stopped, .. } = self;
-        Ok(postcard::to_vec(&(export_start, state.get_summary(), table, rooms, is_read_stopped))?)
-    }
-
-    /// Restores the result of [`Self::encode_snapshot`], and returns its `export_start`.
-    pub fn restore_snapshot(&mut self, snapshot: &[u8]) -> splice_sdk::Result<Micros> {
-        let (export_start, summary);
-        (export_start, summary, self.table, self.rooms, self.is_read_stopped) =
-            postcard::from_bytes_exact(snapshot)
-                .inspect_err(|_| self.record_violation(Violation::StateMismatch, None))?;
-        if !self.state.restore_summary(summary) {
-            self.record_violation(Violation::StateMismatch, None);
-        }
-        let members = self.table.members.iter();
-        self.timers = (members.map(|(key, member)| (member.timer_deadline, Timer::Member(key))))
-            .chain(self.rooms.iter().map(|(&key, room)| (room.timer_deadline, Timer::Room(key))))
-            .collect();
-        Ok(export_start)
-    }
-
     /// Stops or resumes reading all streams. The drain ends a stop.
     pub fn set_read_stop(&mut self, host: &mut dyn Host, is_requested: bool) {
         let now = self.environment.now;
@@ -102,8 +96,13 @@ impl Server {
         if is_stopped == std::mem::replace(&mut self.is_read_stopped, is_stopped) {
             return;
         }
-        self.table.streams.keys().for_each(|&stream| host.set_reading(stream, !is_stopped));
-        self.table.members.iter_mut().for_each(|(_, member)| member.last_input = now);
+        let streams = self.members.list_streams().chain(self.transient_streams.keys());
+        streams.for_each(|&stream| host.set_reading(stream, !is_stopped));
+        for key in self.members.list_keys() {
+            if self.members.get_member(key).is_some() {
+                self.members[key].last_input = now;
+            }
+        }
     }
 
     pub fn record_violation(&mut self, violation: Violation, client: Option<ClientLabel>) {
@@ -115,74 +114,75 @@ impl Server {
     pub fn handle_open(&mut self, host: &mut dyn Host, stream: StreamId) {
         let role = match host.get_quic_stream(stream) {
             Some((connection, Direction::ReceiveOnly)) => {
-                let Some(&key) = self.table.connections.get(&connection) else { return };
-                let input = self.table.members[key].session.accept_own_stream(&self.script);
-                StreamRole::OneWay { connection, input: Box::new(input) }
+                let Some(key) = self.members.find_connection(connection) else { return };
+                let input = self.members[key].session.accept_own_stream(&self.script);
+                TransientStream::OneWay { connection, input }
             }
-            _ => StreamRole::Unidentified(Vec::new()),
+            _ => TransientStream::Unidentified(Vec::new()),
         };
-        self.table.streams.insert(stream, role);
+        self.transient_streams.insert(stream, role);
         if self.is_read_stopped {
             host.set_reading(stream, false);
         }
     }
 
     pub fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
-        let MemberTable { members, streams, connections } = &mut self.table;
-        let environment = &mut self.environment;
-        let (key, result) = match streams.get_mut(&stream) {
-            None => return,
-            Some(&mut StreamRole::LongLived { member, index }) => {
-                (member, members[member].session.handle_stream_data(index, data, environment))
+        let Self { members, environment, .. } = self;
+        if let Some((key, index)) = members.find_stream(stream) {
+            let result = members[key].session.handle_stream_data(index, data, environment);
+            return self.handle_input_result(host, key, result);
+        }
+        match self.transient_streams.get_mut(&stream) {
+            None => {}
+            Some(TransientStream::OneWay { connection, input }) => {
+                let Some(key) = members.find_connection(*connection) else { return };
+                let result = members[key].session.handle_own_stream_data(input, data, environment);
+                self.handle_input_result(host, key, result);
             }
-            Some(StreamRole::OneWay { connection, input }) => {
-                let Some(&key) = connections.get(connection) else { return };
-                (key, members[key].session.handle_own_stream_data(input, data, environment))
-            }
-            Some(StreamRole::Unidentified(prefix)) => {
+            Some(TransientStream::Unidentified(prefix)) => {
                 prefix.extend_from_slice(data);
                 if let Some((&hello, remainder)) = prefix.split_first_chunk() {
                     let remainder = remainder.to_vec();
+                    self.transient_streams.remove(&stream);
                     self.handle_hello(host, stream, &hello);
                     self.handle_data(host, stream, &remainder);
                 }
-                return;
             }
-        };
-        self.handle_input_result(host, key, result);
+        }
     }
 
     pub fn handle_datagram(&mut self, host: &mut dyn Host, connection: ConnectionId, data: &[u8]) {
-        let Some(&key) = self.table.connections.get(&connection) else { return };
-        let session = &mut self.table.members[key].session;
+        let Some(key) = self.members.find_connection(connection) else { return };
+        let session = &mut self.members[key].session;
         let result = session.handle_datagram(data, &self.script, &mut self.environment);
         self.handle_input_result(host, key, result);
     }
 
     pub fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
-        let MemberTable { members, streams, connections } = &mut self.table;
-        let (key, result) = match streams.get(&stream) {
-            None => return,
-            Some(&StreamRole::LongLived { member, index }) => {
-                (member, members[member].session.handle_stream_end(index))
+        if let Some((key, index)) = self.members.find_stream(stream) {
+            let result = self.members[key].session.handle_stream_end(index);
+            return self.handle_input_result(host, key, result);
+        }
+        match self.transient_streams.remove(&stream) {
+            None => {}
+            Some(TransientStream::OneWay { connection, input }) => {
+                let Some(key) = self.members.find_connection(connection) else { return };
+                let result = self.members[key].session.handle_own_stream_end(&input);
+                self.handle_input_result(host, key, result);
             }
-            Some(StreamRole::OneWay { connection, input }) => {
-                let Some(&key) = connections.get(connection) else { return };
-                (key, members[key].session.handle_own_stream_end(input))
+            Some(TransientStream::Unidentified(_)) => {
+                self.reject_stream(host, stream, Violation::Truncated)
             }
-            Some(StreamRole::Unidentified(_)) => {
-                return self.reject_stream(host, stream, Violation::Truncated);
-            }
-        };
-        self.handle_input_result(host, key, result);
+        }
     }
 
     pub fn handle_close(&mut self, host: &mut dyn Host, stream: StreamId, reason: CloseReason) {
         // A lost one-way stream shows in the session's totals.
-        if let Some(StreamRole::LongLived { member, .. }) = self.table.streams.remove(&stream)
-            && (!reason.is_clean() || self.table.members[member].handles.connection.is_none())
+        self.transient_streams.remove(&stream);
+        if let Some((key, _)) = self.members.find_stream(stream)
+            && (!reason.is_clean() || self.members[key].handles.connection.is_none())
         {
-            self.handle_member_close(host, member, reason);
+            self.handle_member_close(host, key, reason);
         }
     }
 
@@ -192,7 +192,7 @@ impl Server {
         connection: ConnectionId,
         reason: CloseReason,
     ) {
-        if let Some(&key) = self.table.connections.get(&connection) {
+        if let Some(key) = self.members.find_connection(connection) {
             self.handle_member_close(host, key, reason);
         }
     }
@@ -201,7 +201,7 @@ impl Server {
         while let Some((_, timer)) = self.timers.pop_expired(self.environment.now) {
             match timer {
                 Timer::Member(key) => {
-                    self.table.members[key].timer_deadline = NEVER;
+                    self.members[key].timer_deadline = NEVER;
                     self.advance_member(host, key);
                 }
                 Timer::Room(number) => self.send_broadcast(host, number),
@@ -215,31 +215,31 @@ impl Server {
             Err(violation) => return self.reject_stream(host, stream, violation),
         };
         let connection = host.get_quic_stream(stream).map(|(connection, _)| connection);
-        let known_key = connection.and_then(|it| self.table.connections.get(&it)).copied();
+        let known_key = connection.and_then(|it| self.members.find_connection(it));
         let key = known_key.unwrap_or_else(|| {
             let session = Session::new(Side::Service, hello.client, &self.script);
-            self.table.insert_member(session, connection, self.environment.now)
+            self.members.insert_member(session, connection, self.environment.now)
         });
-        if self.table.members[key].session.client != hello.client
-            || !self.table.attach_stream(key, hello.stream_index.into(), stream)
+        if self.members[key].session.client != hello.client
+            || !self.members.attach_stream(key, hello.stream_index.into(), stream)
         {
             let violation =
                 Violation::WrongBytes { byte_count: HELLO_LEN, reason: "foreign hello" };
             self.reject_stream(host, stream, violation);
-        } else if self.table.members[key].handles.has_all_streams() {
+        } else if self.members[key].handles.has_all_streams() {
             self.admit_member(host, key);
         }
     }
 
     fn reject_stream(&mut self, host: &mut dyn Host, stream: StreamId, violation: Violation) {
         self.record_violation(violation, None);
-        self.table.streams.remove(&stream);
+
         host.reset_stream(stream);
     }
 
     fn admit_member(&mut self, host: &mut dyn Host, key: usize) {
         let Self { script, environment, .. } = self;
-        let Member { session, handles, .. } = &mut self.table.members[key];
+        let Member { session, handles, .. } = &mut self.members[key];
         session.send_welcome(script, environment, &mut handles.create_output(host));
 
         let labels = [self.index.into(), session.client.label.id];
@@ -250,7 +250,7 @@ impl Server {
         let number = session.client.room;
         let create_room = || Room::new(self.index, number, script, environment.now);
         let room = self.rooms.entry(number).or_insert_with(create_room);
-        room.member_keys.insert(key);
+
         let deadline = room.schedule.get_next_due();
         self.timers.set_deadline(Timer::Room(number), &mut room.timer_deadline, deadline);
     }
@@ -263,11 +263,11 @@ impl Server {
     ) {
         let mut requests = std::mem::take(&mut self.environment.requests);
         if let Err(violation) = result {
-            self.record_violation(violation, Some(self.table.members[key].session.client.label));
+            self.record_violation(violation, Some(self.members[key].session.client.label));
             let cause = ResetCause::Failure("the service detected a violation".to_owned());
             return self.remove_member(host, key, Some(cause));
         }
-        self.table.members[key].last_input = self.environment.now;
+        self.members[key].last_input = self.environment.now;
         for (request, channel) in requests.drain(..) {
             self.answer_request(host, key, request, channel);
         }
@@ -282,7 +282,7 @@ impl Server {
         request: Header,
         channel: Channel,
     ) {
-        let Member { session, handles, .. } = &mut self.table.members[key];
+        let Member { session, handles, .. } = &mut self.members[key];
         if request.kind == Kind::RoomPost {
             let header = Header {
                 kind: Kind::Relay,
@@ -316,21 +316,21 @@ impl Server {
     }
 
     fn send_to_room(&mut self, host: &mut dyn Host, number: u32, message: SharedMessage) {
-        let Self { script, environment, table, .. } = self;
+        let Self { script, environment, members, .. } = self;
         let room = self.rooms.get_mut(&number).expect("rooms are never removed");
-        for key in room.send_message(message, &mut table.members, script, environment, host) {
+        for key in room.send_message(message, members, script, environment, host) {
             self.update_member_timer(key);
         }
     }
 
     fn advance_member(&mut self, host: &mut dyn Host, key: usize) {
         if self.is_read_stopped {
-            self.table.members[key].last_input = self.environment.now;
+            self.members[key].last_input = self.environment.now;
         }
         if self.environment.now >= self.get_idle_deadline(key) {
             return self.remove_member(host, key, Some(ResetCause::Planned));
         }
-        let Member { session, handles, .. } = &mut self.table.members[key];
+        let Member { session, handles, .. } = &mut self.members[key];
         let mut output = handles.create_output(host);
         session.send_due_messages(&self.script, &mut self.environment, &mut output);
         drop(output);
@@ -347,7 +347,7 @@ impl Server {
     fn get_idle_deadline(&self, key: usize) -> Micros {
         match from_seconds(self.script.profile.idle_timeout_s) {
             0 => NEVER,
-            timeout => self.table.members[key].last_input + timeout,
+            timeout => self.members[key].last_input + timeout,
         }
     }
 
@@ -355,13 +355,13 @@ impl Server {
     /// the idle deadline, which then costs no timer update.
     fn update_member_timer(&mut self, key: usize) {
         let idle_deadline = self.get_idle_deadline(key);
-        let Member { session, timer_deadline, .. } = &mut self.table.members[key];
+        let Member { session, timer_deadline, .. } = &mut self.members[key];
         let deadline = session.get_deadline().min(idle_deadline).min(*timer_deadline);
         self.timers.set_deadline(Timer::Member(key), timer_deadline, deadline);
     }
 
     fn handle_member_close(&mut self, host: &mut dyn Host, key: usize, reason: CloseReason) {
-        let session = &self.table.members[key].session;
+        let session = &self.members[key].session;
         let has_left = matches!(session.client.ending, Ending::Abort | Ending::Vanish)
             && self.environment.now + ABORT_TOLERANCE >= session.client.ends_at;
         let cause = match reason {
@@ -372,7 +372,7 @@ impl Server {
             _ => Some(ResetCause::Failure(format!("the service saw: {reason}"))),
         };
         if !reason.is_clean() {
-            self.table.members[key].handles.reset_connection(host);
+            self.members[key].handles.reset_connection(host);
         }
         self.remove_member(host, key, cause);
     }
@@ -380,12 +380,10 @@ impl Server {
     /// Forgets a member. With a `cause`, also resets its connection and reports that.
     fn remove_member(&mut self, host: &mut dyn Host, key: usize, cause: Option<ResetCause>) {
         let Member { session, handles, last_input, mut timer_deadline } =
-            self.table.remove_member(key);
+            self.members.remove_member(key);
         self.timers.set_deadline(Timer::Member(key), &mut timer_deadline, NEVER);
         self.state.free_pages(get_state_owner(key), |page| host.mark_dirty(page));
-        if let Some(room) = self.rooms.get_mut(&session.client.room) {
-            room.member_keys.swap_remove(&key);
-        }
+
         session.record_datagram_totals(&mut self.environment);
         if let Some(cause) = cause {
             handles.reset_connection(host);
