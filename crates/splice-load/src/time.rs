@@ -14,6 +14,9 @@ pub const SECOND: Micros = 1_000_000;
 /// Later than any event, and small enough to add durations to.
 pub const NEVER: Micros = 1 << 60;
 
+/// The time left for the last session to close, which on a lossy path takes retransmissions.
+const CLOSE_ALLOWANCE: Micros = 5 * SECOND;
+
 pub fn from_seconds(seconds: f64) -> Micros {
     ((seconds * 1e6) as Micros).min(NEVER)
 }
@@ -65,7 +68,8 @@ impl Phases {
     /// messages have arrived, so that closing does not delay them.
     pub fn get_closing_interval(&self) -> Interval {
         let duration = self.drain_end - self.drain_start;
-        Interval { start: self.drain_start + duration / 20, end: self.drain_end - duration / 4 }
+        let allowance = CLOSE_ALLOWANCE.clamp(duration / 4, duration / 2);
+        Interval { start: self.drain_start + duration / 20, end: self.drain_end - allowance }
     }
 }
 
