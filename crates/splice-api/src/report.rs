@@ -32,6 +32,8 @@ pub enum InstanceReport {
     MoveRequested,
     /// It will never run service code again. Without an agent, this also stands for its exit.
     Stopped { reason: String },
+    /// Precedes `Ready`. While it is the holder, only a forced move starts a target.
+    RefusesMoves { reason: String },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -258,6 +258,14 @@ impl RouteMap {
         let service = self.find_service(name)?;
         check_version(request.expected_version, service.version)?;
         check_range("max_attempts", request.max_attempts.unwrap_or(1), 1..=MAX_ATTEMPTS)?;
+        if request.mode == MoveMode::Move
+            && !request.force
+            && let Some(reason) =
+                service.get_holder().and_then(|holder| holder.move_refusal.as_ref())
+        {
+            let message = format!("the move of service {name} is refused: {reason}");
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
         let refusal = match (request.mode, &request.to) {
             _ if service.moves.len() >= MAX_MOVES_PER_SERVICE => {
                 format!("service {name} already has {MAX_MOVES_PER_SERVICE} unfinished moves")

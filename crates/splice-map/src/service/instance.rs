@@ -21,6 +21,8 @@ pub(crate) struct InstanceRecord {
     pub directive: Directive,
     /// Set by its `Ready` report.
     pub pid: Option<u32>,
+    /// Set by its `RefusesMoves` report.
+    pub move_refusal: Option<String>,
     /// It rejects every gateway that was removed at or before this version.
     pub roster_version: MapVersion,
     /// It is or was the holder or a granted target, and has neither released nor stopped.
@@ -74,6 +76,7 @@ impl ServiceRecord {
             addresses: vec![AssignedAddress { epoch: placement.epoch, address, state }],
             directive: Directive::Run,
             pid: None,
+            move_refusal: None,
             roster_version: cluster.get_group(self.spec.group_name()).roster_version,
             may_be_active: false,
             launched_at_ms: cluster.time_ms,

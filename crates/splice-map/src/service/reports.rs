@@ -17,6 +17,11 @@ impl ServiceRecord {
     ) {
         match report {
             InstanceReport::Ready { pid } => self.handle_ready(instance_id, pid, cluster),
+            InstanceReport::RefusesMoves { reason } => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.move_refusal = Some(truncate_reason(reason));
+                }
+            }
             InstanceReport::Released { epoch, statistics } => {
                 self.handle_released(instance_id, epoch, statistics, cluster);
             }

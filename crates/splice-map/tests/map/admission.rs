@@ -28,6 +28,21 @@ fn get_max_host_moves(status: &Status) -> u32 {
 }
 
 #[test]
+fn holder_that_refuses_moves_gets_a_target_only_by_force() {
+    let mut fleet = Fleet::with_service();
+    let holder = fleet.get_holder("s0");
+    let reason = "no snapshot".to_owned();
+    fleet.report(holder.instance_id, InstanceReport::RefusesMoves { reason });
+    for dry_run in [true, false] {
+        let mut plan = evacuate_host(&mut fleet, &holder.host, dry_run);
+        assert_contains(plan.moves.remove(0).refusal, "no snapshot");
+    }
+    for request in [build_readdress("s0"), MoveRequest { force: true, ..build_move("s0") }] {
+        assert_eq!(fleet.run_move(request).outcome, Some(MoveOutcome::Completed));
+    }
+}
+
+#[test]
 fn each_budget_limits_the_moves_in_flight() {
     let (limit, default) = (NonZeroU32::new(2).unwrap(), SchedulerConfig::default);
     for (config, max_concurrent_moves, expected_peak) in [
