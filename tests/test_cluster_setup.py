@@ -69,6 +69,7 @@ def test_init_writes_relocatable_nodes_and_adds_one_later(tmp_path: Path) -> Non
         start_node("control-1", "control")
         start_node("gateway-1", "gateway")
         assert "kept 2" in run_splice(*init, "--host=127.8.0.2").stdout
+        assert "original order" in run_splice(*init, "--host=127.8.0.3", check=False).stderr
         start_node("host-1", "agent")
 
         service = ["a", "--listen=tcp://127.8.0.1:10000", "--", SPLICE_BINARY, "example", "ledger"]

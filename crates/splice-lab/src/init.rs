@@ -55,7 +55,8 @@ pub fn initialize_cluster<'a>(
     let should_write = |node: &&NodeSpec| {
         purpose == Purpose::Test || !layout::get_config_file(directory, node).exists()
     };
-    let nodes: Vec<&NodeSpec> = topology.nodes.iter().filter(should_write).collect();
+    let (nodes, kept_nodes): (Vec<_>, Vec<_>) = topology.nodes.iter().partition(should_write);
+    kept_nodes.iter().try_for_each(|node| writer.check_kept_node(node))?;
     nodes.iter().try_for_each(|node| writer.write_node(node))?;
     writer.write_operator()?;
     if is_new_cluster {
@@ -104,6 +105,24 @@ impl<'a> NodeWriter<'a> {
             intermediate,
             public_certificate,
         })
+    }
+
+    /// Fails if the directory of `node` was written for another machine. Default names are list
+    /// indexes, so that happens when an address is removed from a list.
+    fn check_kept_node(&self, node: &NodeSpec) -> Result<()> {
+        const KEY: &str = "metrics_address";
+        let config_file = layout::get_config_file(self.cluster_directory, node);
+        let config: toml::Table = splice_node::load_toml(&config_file)?;
+        let expected = &generate_config(node, &self.control_addresses, self.purpose)?[KEY];
+        let (name, actual) = (&node.name, config.get(KEY).unwrap_or(expected));
+        ensure!(
+            actual == expected,
+            "{} has {KEY} {actual}, expected {expected}. List all earlier nodes in their original \
+             order, or delete the directory of {name} to write it again. If the file is correct, \
+             pass --set {name}.{KEY}={actual}",
+            config_file.display()
+        );
+        Ok(())
     }
 
     fn write_node(&self, node: &NodeSpec) -> Result<()> {

@@ -1,7 +1,7 @@
 //! Starts, signals and finds the processes of one cluster.
 
 use std::{
-    ffi::OsStr,
+    ffi::{OsStr, OsString},
     fs::{self, File},
     os::unix::ffi::OsStrExt,
     path::Path,
@@ -44,11 +44,20 @@ pub fn spawn_member(
     crate::syscalls::request_new_session(&mut Command::new(program))
         .args(arguments)
         .env(CLUSTER_DIRECTORY_VARIABLE, cluster_directory)
+        .env("PATH", build_search_path()?)
         .stdin(Stdio::null())
         .stdout(log.try_clone()?)
         .stderr(log)
         .spawn()
         .with_context(|| format!("cannot start {program}"))
+}
+
+/// Appends this binary's directory to `PATH`, so that services find `splice` in a build directory.
+fn build_search_path() -> Result<OsString> {
+    let mut search_path = std::env::var_os("PATH").unwrap_or_else(|| "/usr/bin:/bin".into());
+    search_path.push(":");
+    search_path.push(Path::new(&get_binary_path()?).parent().expect("a file has a directory"));
+    Ok(search_path)
 }
 
 /// Sends `signal` to `pid`. Returns whether the process existed.
