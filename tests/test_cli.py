@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import socket
 import stat
@@ -209,9 +210,53 @@ def test_restore_recreates_a_deleted_service(cluster: Cluster, tmp_path: Path) -
     assert_fails(cluster, "truncated or corrupt", "restore", str(backup_file))
 
 
+def test_dev_cluster_finds_its_own_binary_by_name(cluster: Cluster) -> None:
+    cluster.create_service("a", "tcp", command=[Path(SPLICE_BINARY).name, "example", "ledger"])
+
+
+def test_operation_started_without_waiting_can_be_followed(cluster: Cluster) -> None:
+    create_ledger(cluster, "a")
+    operation_id = str(cluster.run_json("reshuffle", "--no-wait")["operation_id"])
+    operation = cluster.run_json("operation", "wait", operation_id)
+    assert operation["completed_count"] == 1
+    assert operation == cluster.run_json("operation", "get", operation_id)
+    assert operation in cluster.run_json("operation", "list")
+    [move] = cluster.run_json("moves", "list", "--operation", operation_id)
+    assert move == cluster.run_json("moves", "get", str(move["move_id"]))
+    assert_fails(cluster, "not cancelled", "moves", "cancel", str(move["move_id"]))
+
+
+def test_queued_move_of_an_external_service_can_be_cancelled(cluster: Cluster) -> None:
+    listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+    assert cluster.run_json("service", "create", "a", listen, "--external")["holder"] is None
+    move_id = str(cluster.run_json("move", "a", "--no-wait")["move_id"])
+    assert cluster.run_json("moves", "cancel", move_id)["outcome"] == "cancelled"
+
+
+def test_nodes_of_each_role_can_be_removed(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    assert_fails(cluster, "control-9 is not a member", "member", "remove", "control-9")
+    for role, name in [("host", "host-1"), ("gateway", "gateway-1"), ("member", "control-3")]:
+        cluster.get_node(name).kill()
+        cluster.run_command(role, "remove", name)
+        assert name not in [node["name"] for node in cluster.run_json(role, "list")]
+
+    node = cluster.get_node("control-3")
+    shutil.rmtree(node.data_directory)
+    cluster.restart_node(node)
+    add = ["member", "add", node.name, f"{node.ip}:7400"]
+    wait_until(lambda: cluster.run_command(*add, check=False).returncode == 0, "the addition")
+    assert [member["is_voter"] for member in cluster.run_json("member", "list")] == [True] * 3
+
+    cluster.run_command("host", "cordon", "host-2")
+    create_ledger(cluster, "a")
+    assert get_holders(cluster)["a"]["host"] == "host-3"
+
+
 def test_commands_without_a_cluster() -> None:
     assert "evacuate" in run_splice("completions", "bash").stdout
     assert "/v1/moves" in json.loads(run_splice("openapi").stdout)["paths"]
-    result = run_splice("--config=/nonexistent.toml", "status", check=False)
+    result = run_splice("--config=/nonexistent.toml", "status", "--json", check=False)
     assert result.returncode == 1
+    assert "/nonexistent.toml" in json.loads(result.stdout)["message"]
     assert "/nonexistent.toml" in result.stderr

@@ -32,6 +32,7 @@ enum Command {
     Lab(splice_lab::command::LabCommand),
     /// Run a gateway, or list, drain and remove gateways.
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
+    #[command(arg_required_else_help = true)]
     Gateway {
         #[command(subcommand)]
         command: Option<GatewayCommand>,

@@ -83,7 +83,10 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
                 MemberCommand::Add { name, address } => {
                     client.post(path::MEMBERS).json(&AddMemberRequest { name, address })
                 }
-                MemberCommand::Remove { name } => client.delete(fill_parameter(path::MEMBER, name)),
+                MemberCommand::Remove { name } => {
+                    check_is_member(session, &name).await?;
+                    client.delete(fill_parameter(path::MEMBER, name))
+                }
             };
             output.print_response(request.timeout(long_timeout), format_members).await
         }
@@ -113,6 +116,14 @@ pub fn format_members(members: Vec<Member>) -> String {
         [member.name, member.address.to_string(), role.to_owned(), format_optional(member.log_lag)]
     });
     format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG"], rows)
+}
+
+/// The API accepts the removal of an unknown name so that a retry succeeds, which would hide a typo.
+async fn check_is_member(session: &Session, name: &str) -> Result<()> {
+    let members: Vec<Member> = session.client.get(path::MEMBERS).send().await?;
+    let is_member = members.iter().any(|member| member.name == name);
+    anyhow::ensure!(is_member, "control node {name} is not a member");
+    Ok(())
 }
 
 async fn restore_backup(session: &Session, file: &Path, no_wait: bool) -> Result<()> {

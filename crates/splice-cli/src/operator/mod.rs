@@ -15,8 +15,8 @@ mod status;
 use anyhow::Result;
 use clap::{Args, Subcommand};
 
-use self::session::Session;
 pub use self::{gateway::GatewayCommand, output::write_stdout, session::OperatorOptions};
+use self::{output::Output, session::Session};
 
 #[derive(Subcommand)]
 pub enum OperatorCommand {
@@ -65,7 +65,8 @@ pub fn add_operator_options(command: clap::Command) -> clap::Command {
 pub fn run_operator_command(options: &OperatorOptions, command: OperatorCommand) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
-        let session = Session::new(options)?;
+        let session = Session::new(options)
+            .inspect_err(|error| Output::new(options.json).print_error(error))?;
         let result = dispatch_command(&session, command).await;
         result.inspect_err(|error| session.output.print_error(error))
     })

@@ -1,6 +1,6 @@
 //! `splice move`, `splice readdress` and `splice moves`.
 
-use anyhow::{Result, bail};
+use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use splice_api::{
     AddressPolicy, Move, MoveMode, MoveOutcome, MovePhase, MoveQuery, MoveRequest,
@@ -103,7 +103,7 @@ pub async fn run_command(session: &Session, command: MovesCommand) -> Result<()>
         MovesCommand::Cancel { move_id } => {
             client.post(fill_parameter(path::MOVE_CANCEL, move_id)).send::<Move>().await?;
             let status = wait_for_move(session, MoveId(move_id)).await?;
-            print_outcome(session, &status, MoveOutcome::Cancelled)
+            print_outcome(session, &status, MoveOutcome::Cancelled).context("not cancelled")
         }
     }
 }

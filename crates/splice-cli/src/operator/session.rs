@@ -30,7 +30,7 @@ pub struct OperatorOptions {
     timeout: Option<Duration>,
     /// Print one JSON document on stdout.
     #[arg(long)]
-    json: bool,
+    pub(super) json: bool,
 }
 
 /// One command's connection, deadline and output.
