@@ -10,7 +10,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
-use splice_identity::{CONTROL_SERVER_NAME, Credentials};
+use splice_identity::{CONTROL_SERVER_NAME, Credentials, Identity};
 
 use crate::{Error, Request, failover::Nodes};
 
@@ -19,6 +19,10 @@ const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Short, so that an instance at rest costs a control node only its watch stream.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
+/// In an outage, 4,000 instances together make 2,000 attempts a second.
+const INSTANCE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
+/// Lets a heartbeat try several nodes within the 3 s after which its sender counts as silent.
+const HEARTBEAT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A handle to a cluster's control nodes. Clones share connections and the choice of node.
 #[derive(Clone)]
@@ -31,7 +35,17 @@ pub struct ControlClient {
 impl ControlClient {
     /// Creates a client that connects on first use, to a random one of `addresses`.
     pub fn new(addresses: Vec<SocketAddr>, credentials: &Credentials) -> Self {
-        Self::with_tls_config(addresses, credentials.build_control_client_config())
+        // The more processes a role has, the less often each may retry.
+        let max_retry_interval = match credentials.identity() {
+            Identity::Instance { .. } => INSTANCE_RETRY_INTERVAL,
+            Identity::Agent { .. } => HEARTBEAT_RETRY_INTERVAL,
+            _ => Duration::ZERO,
+        };
+        Self::with_tls_config(
+            addresses,
+            credentials.build_control_client_config(),
+            max_retry_interval,
+        )
     }
 
     /// Creates a client without a certificate. It can only join with a token.
@@ -39,6 +53,7 @@ impl ControlClient {
         Ok(Self::with_tls_config(
             addresses,
             splice_identity::build_anonymous_client_config(ca_pem)?,
+            INSTANCE_RETRY_INTERVAL,
         ))
     }
 
@@ -51,7 +66,17 @@ impl ControlClient {
     /// Returns a clone that calls only the nodes at `addresses`.
     #[must_use]
     pub fn with_addresses(&self, addresses: Vec<SocketAddr>) -> Self {
-        Self { nodes: Arc::new(Nodes::new(addresses)), ..self.clone() }
+        Self {
+            nodes: Arc::new(Nodes::new(addresses, self.nodes.gate.max_interval())),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a clone whose retries are frequent enough for heartbeats, and wait for no other call.
+    #[must_use]
+    pub fn with_heartbeat_retries(&self) -> Self {
+        let nodes = Nodes::new(self.addresses().to_vec(), HEARTBEAT_RETRY_INTERVAL);
+        Self { nodes: Arc::new(nodes), ..self.clone() }
     }
 
     /// Returns the addresses of the control nodes.
@@ -84,7 +109,11 @@ impl ControlClient {
         Request::new(self, Method::DELETE, path.into())
     }
 
-    fn with_tls_config(addresses: Vec<SocketAddr>, tls_config: rustls::ClientConfig) -> Self {
+    fn with_tls_config(
+        addresses: Vec<SocketAddr>,
+        tls_config: rustls::ClientConfig,
+        max_retry_interval: Duration,
+    ) -> Self {
         let mut tcp_connector = HttpConnector::new();
         tcp_connector.enforce_http(false);
         tcp_connector.set_nodelay(true);
@@ -100,6 +129,10 @@ impl ControlClient {
             .pool_timer(TokioTimer::new())
             .pool_idle_timeout(IDLE_TIMEOUT)
             .build(connector);
-        Self { http, nodes: Arc::new(Nodes::new(addresses)), timeout: DEFAULT_TIMEOUT }
+        Self {
+            http,
+            nodes: Arc::new(Nodes::new(addresses, max_retry_interval)),
+            timeout: DEFAULT_TIMEOUT,
+        }
     }
 }

@@ -13,6 +13,7 @@ mod failover;
 mod renewal;
 mod reporter;
 mod request;
+mod retry_gate;
 mod watch;
 
 pub use client::ControlClient;

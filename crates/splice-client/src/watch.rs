@@ -100,14 +100,17 @@ impl<View: DeserializeOwned> Watcher<View> {
         let reader = StreamReader::new(body.map_err(io::Error::other).into_data_stream());
         let mut lines =
             FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES));
+        // The jitter keeps a brief stall of one node from sending all its watchers away at once.
+        let silence_timeout =
+            SILENCE_TIMEOUT + self.client.nodes.gate.max_interval().mul_f64(rand::random());
         loop {
             let buffered_length = lines.read_buffer().len();
-            let line = match timeout(SILENCE_TIMEOUT, lines.next()).await {
+            let line = match timeout(silence_timeout, lines.next()).await {
                 Ok(Some(Ok(line))) => line,
                 Ok(Some(Err(error))) => return error.to_string(),
                 Ok(None) => return "the node ended the stream".into(),
                 Err(_) if lines.read_buffer().len() > buffered_length => continue,
-                Err(_) => return format!("no data for {SILENCE_TIMEOUT:?}"),
+                Err(_) => return format!("no data for {silence_timeout:.1?}"),
             };
             let event: WatchEvent<View> = match serde_json::from_str(&line) {
                 Ok(event) => event,

@@ -132,7 +132,7 @@ async fn forward_events(
 }
 
 async fn send_heartbeats(client: ControlClient, mut is_enabled: watch::Receiver<bool>) {
-    let client = client.with_timeout(2 * HEARTBEAT_INTERVAL);
+    let client = client.with_heartbeat_retries().with_timeout(2 * HEARTBEAT_INTERVAL);
     while is_enabled.wait_for(|&is_enabled| is_enabled).await.is_ok() {
         let request = client.post(path::INSTANCE_HEARTBEAT).json(&InstanceHeartbeat::default());
         if let (Err(error), ()) = tokio::join!(request.send::<()>(), sleep(HEARTBEAT_INTERVAL)) {

@@ -1,0 +1,75 @@
+//! Limits the rate of a client's attempts while control does not answer.
+//!
+//! An attempt can cost a control node a TLS handshake. Without a limit that spans calls and nodes,
+//! the retries of a few thousand instances overload control, and the overload causes more retries.
+
+use std::{pin::pin, sync::Mutex, time::Duration};
+
+use tokio::{
+    sync::Notify,
+    time::{Instant, timeout_at},
+};
+
+/// The first interval is the longest one divided by 2 to this power.
+const DOUBLING_COUNT: u32 = 3;
+
+/// Open until a call fails or is slow. It then passes one attempt per interval, until a reply.
+pub(crate) struct RetryGate {
+    max_interval: Duration,
+    closure: Mutex<Option<Closure>>,
+    opened: Notify,
+}
+
+#[derive(Clone, Copy)]
+struct Closure {
+    attempt_count: u32,
+    next_attempt: Instant,
+}
+
+impl RetryGate {
+    pub fn new(max_interval: Duration) -> Self {
+        Self { max_interval, closure: Mutex::new(None), opened: Notify::new() }
+    }
+
+    pub fn max_interval(&self) -> Duration {
+        self.max_interval
+    }
+
+    pub fn record_failure(&self) {
+        self.lock_closure().get_or_insert_with(|| self.draw_closure(0));
+    }
+
+    pub fn record_reply(&self) {
+        if self.lock_closure().take().is_some() {
+            self.opened.notify_waiters();
+        }
+    }
+
+    /// Returns when the caller may start an attempt.
+    pub async fn wait_for_turn(&self) {
+        loop {
+            let opened = pin!(self.opened.notified());
+            let next_attempt = match &mut *self.lock_closure() {
+                None => return,
+                Some(closure) if closure.next_attempt <= Instant::now() => {
+                    return *closure = self.draw_closure(closure.attempt_count + 1);
+                }
+                Some(closure) => closure.next_attempt,
+            };
+            // The jitter keeps one waiter from winning every turn.
+            let jitter = self.max_interval.mul_f64(rand::random_range(0.0..0.02));
+            let _ = timeout_at(next_attempt + jitter, opened).await;
+        }
+    }
+
+    fn draw_closure(&self, attempt_count: u32) -> Closure {
+        let attempt_count = attempt_count.min(DOUBLING_COUNT);
+        let mean = self.max_interval / (1 << (DOUBLING_COUNT - attempt_count));
+        let next_attempt = Instant::now() + mean.mul_f64(rand::random_range(0.5..1.5));
+        Closure { attempt_count, next_attempt }
+    }
+
+    fn lock_closure(&self) -> std::sync::MutexGuard<'_, Option<Closure>> {
+        self.closure.lock().expect("no thread panics with the lock")
+    }
+}
