@@ -3,7 +3,7 @@
 # Run it from the repository root, on 32 idle cores. Two variants run at a time, and swap their
 # halves of the machine in even rounds.
 #
-# usage: compare.sh build | messages ROUND | bulk | handshakes ROUND | scaling
+# usage: compare.sh build | peers | extras | messages ROUND | bulk | handshakes ROUND | scaling
 set -uo pipefail
 output=${TMPDIR:-/tmp}/gateway-options
 first=16-31 second=0-15
@@ -22,8 +22,9 @@ build_binaries() {
 
 # usage: measure_variant LABEL CORES CASES [OPTION...]
 measure_variant() {
-  LD_PRELOAD=$output/preload.so timeout 90 taskset -c "$2" "$output/sliced" bench peers \
-    --step-ms 400 --proxies splice --cases "${@:3}" 2>&1 >/dev/null | sed "/^Cores/d; s/^/$1 /"
+  LD_PRELOAD=$output/preload.so timeout 150 taskset -c "$2" "$output/sliced" bench peers \
+    --step-ms 400 --proxies "${PROXIES:-splice}" --cases "${@:3}" 2>&1 >/dev/null |
+    sed "/^Cores/d; s/^/$1 /"
 }
 
 measure_handshakes() {
@@ -33,6 +34,16 @@ measure_handshakes() {
 
 case $1 in
 build) build_binaries ;;
+peers)
+  measure_variant - $first room_broadcast,game_ticks,new_connections,bulk_throughput \
+    --proxies haproxy,nginx &
+  measure_variant - $second hot_echo,sparse_echo --proxies haproxy,nginx
+  ;;
+extras)
+  plaintext=haproxy_plaintext_backend,nginx_plaintext_backend
+  PROXIES=$plaintext measure_variant - $first room_broadcast,game_ticks,bulk_throughput &
+  PROXIES=$plaintext measure_variant - $second hot_echo,sparse_echo,new_connections,idle_memory
+  ;;
 messages)
   measure_variant default $first sparse_echo,hot_echo &
   measure_variant delay $second sparse_echo,hot_echo --set gateway.link_write_delay_us=2000
@@ -51,7 +62,7 @@ handshakes)
   measure_handshakes unsliced $second
   ;;
 scaling)
-  for count in 1 4 8; do
+  for count in 1 8; do
     measure_variant "$count-workers" 0-31 hot_echo --connections 8000 --proxy-cores $count
   done
   ;;
