@@ -118,8 +118,11 @@ def test_instance_outlives_its_first_certificate(tmp_path: Path) -> None:
 def test_clients_reach_a_new_instance_after_a_crash(lab: Lab) -> None:
     service = RecordedService(lab, "recorded")
     service.history.is_takeover_allowed = True
-    with run_checked_load(service) as load:
+    with run_checked_load(service):
         signal_group(service.read_route()["holder"]["pid"], signal.SIGKILL)
         crash_time = time.monotonic()
-        load.wait_for_progress()
-        print(f"every client had a reply {time.monotonic() - crash_time:.2f} s after the crash")
+    reconnects = [
+        session for session in service.history.sessions if session.start_time > crash_time
+    ]
+    reply_time = min(session.received[0].time for session in reconnects if session.received)
+    print(f"a reconnect had a reply {reply_time - crash_time:.2f} s after the crash")

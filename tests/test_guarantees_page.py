@@ -1,0 +1,15 @@
+"""docs/guarantees.md names only tests that exist."""
+
+import re
+
+from cluster import REPOSITORY_ROOT
+
+
+def test_every_named_test_exists() -> None:
+    paths = [*REPOSITORY_ROOT.glob("tests/**/*.py"), *REPOSITORY_ROOT.glob("crates/**/*.rs")]
+    defined = {name for path in paths for name in re.findall(r"(?:def|fn) (\w+)", path.read_text())}
+    page = (REPOSITORY_ROOT / "docs/guarantees.md").read_text()
+    # A test's name has at least four words, unlike the configuration keys on the page.
+    named = set(re.findall(r"`([a-z0-9]+(?:_[a-z0-9]+){3,})`", page))
+    assert named
+    assert named - defined == set()
