@@ -154,6 +154,19 @@ def test_lost_service_resets_its_clients_and_logs_why(cluster: Cluster, reason: 
     wait_until(has_log_line, "the close log line")
 
 
+def test_urgent_data_is_delivered_inline(endpoint: ScriptedEndpoint) -> None:
+    with endpoint.connect("echo") as client:
+        check_echo(client)
+        # The gateway then gets one readiness event for the bytes on both sides of the urgent mark.
+        os.kill(endpoint.gateway.pid, signal.SIGSTOP)
+        try:
+            for data, flags in [(b"abc", 0), (b"!", socket.MSG_OOB), (b"def", 0)]:
+                client.sendall(data, flags)
+        finally:
+            os.kill(endpoint.gateway.pid, signal.SIGCONT)
+        assert read_exactly(client, 7) == b"abc!def"
+
+
 def test_client_reset_reaches_a_service_that_does_not_read(cluster: Cluster) -> None:
     endpoint = ScriptedEndpoint(cluster)
     with endpoint.connect("pause") as client:

@@ -19,13 +19,14 @@ pub(crate) enum Source {
 }
 
 impl Source {
-    /// Registers `socket` for edge-triggered events in both directions.
+    /// Registers `socket` for edge-triggered events in both directions, and for TCP urgent data.
     pub(crate) fn register_socket(
         self,
         registry: &Registry,
         socket: &mut impl event::Source,
     ) -> io::Result<()> {
-        registry.register(socket, self.into(), Interest::READABLE | Interest::WRITABLE)
+        let interest = Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY;
+        registry.register(socket, self.into(), interest)
     }
 }
 

@@ -65,6 +65,8 @@ pub fn configure_client(socket: &impl AsFd, keepalive_interval: Duration) -> io:
     let options = SockRef::from(socket);
     options.set_tcp_nodelay(true)?;
     options.set_linger(Some(Duration::ZERO))?;
+    // Otherwise the kernel removes each urgent byte from the stream.
+    options.set_out_of_band_inline(true)?;
     let (min_ms, max_ms) = RTO_MAX_RANGE_MS;
     let rto_max_ms =
         (keepalive_interval / RTO_MAX_DIVISOR).as_millis().clamp(min_ms, max_ms) as c_int;

@@ -60,7 +60,8 @@ enum OutputState {
 
 /// A non-blocking TCP or TLS connection.
 ///
-/// Register it once, for `READABLE | WRITABLE`. On each event:
+/// Register it once, for `READABLE | WRITABLE`, and for `PRIORITY` if the peer may send TCP urgent
+/// data. On each event:
 ///
 /// 1. Call [`handle_event`](Self::handle_event).
 /// 2. Call [`handshake`](Self::handshake) until it has returned `true`, and then continue at once:

@@ -14,18 +14,19 @@ pub(crate) struct Tcp {
     pub(crate) socket: TcpStream,
     pub(crate) is_readable: bool,
     pub(crate) is_writable: bool,
-    /// A FIN or an error is queued behind the data, and no later event will report it.
-    is_end_pending: bool,
+    /// A short read no longer proves that the socket is drained, and no later event will report
+    /// what remains: a FIN, an error, or the data behind an urgent mark.
+    must_read_until_blocked: bool,
 }
 
 impl Tcp {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, is_readable: true, is_writable: true, is_end_pending: false }
+        Self { socket, is_readable: true, is_writable: true, must_read_until_blocked: false }
     }
 
     pub(crate) fn handle_event(&mut self, event: &Event) {
-        self.is_end_pending |= event.is_read_closed() || event.is_error();
-        self.is_readable |= event.is_readable() || self.is_end_pending;
+        self.must_read_until_blocked |= event.is_read_closed() || event.is_error() || event.is_priority();
+        self.is_readable |= event.is_readable() || self.must_read_until_blocked;
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }
 
@@ -41,7 +42,7 @@ impl Tcp {
             Some(0) => Ok(Read::End),
             Some(read_len) => {
                 // A short read drained the socket, and more data raises a new event.
-                self.is_readable = read_len == buffer.len() || self.is_end_pending;
+                self.is_readable = read_len == buffer.len() || self.must_read_until_blocked;
                 Ok(Read::Data(&buffer[..read_len]))
             }
         }
