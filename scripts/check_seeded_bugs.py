@@ -1,4 +1,4 @@
-"""Put one bug at a time into a copy of the protocol code, and check that the simulator fails."""
+"""Put bugs into a copy of the protocol code, and check that the simulator catches each one."""
 
 import os
 import shutil
@@ -9,11 +9,19 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 SEED_COUNT = 2000
+# One build holds all bugs, and this selects one of them at run time.
+SELECTOR_SOURCE = """
+static SEEDED_BUG: std::sync::LazyLock<String> =
+    std::sync::LazyLock::new(|| std::env::var("SEEDED_BUG").unwrap());
+"""
 
 
 @dataclass(frozen=True)
 class Bug:
-    """A replacement in one file of splice-proto, and the promise that it must break."""
+    """A replacement in one file of splice-proto, and the promise that it must break.
+
+    `IS_ENABLED` in `replacement` stands for whether the bug is selected.
+    """
 
     name: str
     file: str
@@ -27,14 +35,14 @@ BUGS = [
         "skip the identity check",
         "follower/mod.rs",
         "if dialer.placement.instance_id != peer {",
-        "if false && dialer.placement.instance_id != peer {",
+        "if !IS_ENABLED && dialer.placement.instance_id != peer {",
         "P1",
     ),
     Bug(
         "acknowledge while frozen",
         "holder/input.rs",
         "let tunnel_id = link.tunnel_id.filter(|_| is_running);",
-        """if let Some(cursor) = link.link.receive_cursor.filter(|_| !is_running) {
+        """if let Some(cursor) = link.link.receive_cursor.filter(|_| IS_ENABLED && !is_running) {
             link.link.send_message(LinkMessage::Acknowledge(cursor + size as u64));
         }
         let tunnel_id = link.tunnel_id.filter(|_| is_running);""",
@@ -44,7 +52,7 @@ BUGS = [
         "activate on a timeout",
         "holder/timers.rs",
         "self.expire_links_and_tunnels();",
-        """if self.next_tunnel_id > 0 { self.handle_release(self.placement.epoch); }
+        """if IS_ENABLED && self.next_tunnel_id > 0 { self.handle_release(self.placement.epoch); }
         self.expire_links_and_tunnels();""",
         "P1",
     ),
@@ -52,39 +60,49 @@ BUGS = [
         "resume one byte off",
         "tunnel/checkpoint.rs",
         "push_buffer(Arc::clone(buffer), start_index)",
-        "push_buffer(Arc::clone(buffer), start_index.saturating_sub(1))",
+        "push_buffer(Arc::clone(buffer), start_index.saturating_sub(IS_ENABLED.into()))",
         "P2",
     ),
 ]
 
 
-def find_violation(copy_directory: Path, bug: Bug) -> str | None:
-    """Return the simulator's message about `bug.promise`, if it prints one."""
-    path = copy_directory / "crates/splice-proto/src" / bug.file
+def build_simulator(copy_directory: Path) -> Path:
+    """Build a copy of the simulator with all bugs, and return the path of its binary."""
+    shutil.rmtree(copy_directory / "crates", ignore_errors=True)
+    for crate in ["splice-api", "splice-map", "splice-proto", "splice-sim"]:
+        shutil.copytree(ROOT / "crates" / crate, copy_directory / "crates" / crate)
+    for name in ["Cargo.toml", "Cargo.lock"]:
+        shutil.copy(ROOT / name, copy_directory)
+    source_directory = copy_directory / "crates/splice-proto/src"
+    with (source_directory / "lib.rs").open("a") as library:
+        library.write(SELECTOR_SOURCE)
+    for bug in BUGS:
+        insert_bug(source_directory / bug.file, bug)
+    command = ["cargo", "build", "--quiet", "--package=splice-sim", "--target-dir=target"]
+    subprocess.run(command, cwd=copy_directory, check=True)
+    return copy_directory / "target/debug/splice-sim"
+
+
+def insert_bug(path: Path, bug: Bug) -> None:
     source = path.read_text()
     if source.count(bug.original) != 1:
         sys.exit(f"{bug.file} must contain {bug.original!r} exactly once")
-    path.write_text(source.replace(bug.original, bug.replacement))
-    command = ["cargo", "run", "--quiet", "-p", "splice-sim", "--", "--count", str(SEED_COUNT)]
-    environment = os.environ | {"CARGO_TARGET_DIR": str(copy_directory / "target")}
-    result = subprocess.run(
-        command, cwd=copy_directory, env=environment, capture_output=True, text=True, check=False
-    )
-    path.write_text(source)
+    replacement = bug.replacement.replace("IS_ENABLED", f'crate::SEEDED_BUG.eq("{bug.name}")')
+    path.write_text(source.replace(bug.original, replacement))
+
+
+def find_violation(simulator: Path, bug: Bug) -> str | None:
+    """Return the simulator's message about `bug.promise`, if it prints one."""
+    command = [str(simulator), "--count", str(SEED_COUNT)]
+    environment = os.environ | {"SEEDED_BUG": bug.name}
+    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     return next((line for line in result.stderr.splitlines() if f"{bug.promise}: " in line), None)
 
 
 def main() -> int:
     """Return 0 if the simulator catches every bug."""
-    copy_directory = ROOT / "target/seeded-bugs"
-    shutil.rmtree(copy_directory / "crates", ignore_errors=True)
-    for crate in ["splice-api", "splice-map", "splice-proto", "splice-sim"]:
-        shutil.copytree(
-            ROOT / "crates" / crate, copy_directory / "crates" / crate, copy_function=shutil.copy
-        )
-    for name in ["Cargo.toml", "Cargo.lock"]:
-        shutil.copy(ROOT / name, copy_directory)
-    violations = [find_violation(copy_directory, bug) for bug in BUGS]
+    simulator = build_simulator(ROOT / "target/seeded-bugs")
+    violations = [find_violation(simulator, bug) for bug in BUGS]
     for bug, violation in zip(BUGS, violations, strict=True):
         print(f"{bug.name}: {violation or 'NOT CAUGHT'}")
     return int(None in violations)

@@ -1,6 +1,7 @@
 """`splice bench peers` at a tiny size."""
 
 import json
+import os
 
 from cluster import run_splice
 
@@ -13,3 +14,5 @@ def test_each_installed_proxy_relays_exact_bytes() -> None:
     for case in cases:
         assert {"unit", "splice", "haproxy", "nginx", "ratio"} <= case.keys()
         assert case["splice"] is not None
+        if os.environ.get("CI"):
+            assert None not in (case["haproxy"], case["nginx"])

@@ -25,7 +25,8 @@ impl Tcp {
     }
 
     pub(crate) fn handle_event(&mut self, event: &Event) {
-        self.must_read_until_blocked |= event.is_read_closed() || event.is_error() || event.is_priority();
+        self.must_read_until_blocked |=
+            event.is_read_closed() || event.is_error() || event.is_priority();
         self.is_readable |= event.is_readable() || self.must_read_until_blocked;
         self.is_writable |= event.is_writable() || event.is_write_closed() || event.is_error();
     }

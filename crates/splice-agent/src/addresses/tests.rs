@@ -14,9 +14,13 @@ struct Namespace(File);
 impl Namespace {
     /// Moves the calling thread into a new namespace.
     fn enter_new() -> Option<Self> {
-        if let Err(error) = unshare(CloneFlags::CLONE_NEWNET) {
+        let ip_version = Command::new("ip").arg("-V").output();
+        if let Err(error) = ip_version.and_then(|_| Ok(unshare(CloneFlags::CLONE_NEWNET)?)) {
+            let is_required =
+                std::env::var_os("CI").is_some() && rustix::process::geteuid().is_root();
+            assert!(!is_required, "CI is set, so this test must run: {error}");
             // Unlike `eprintln!`, this is not captured by the test harness.
-            writeln!(std::io::stderr(), "SKIPPED: cannot create a network namespace: {error}")
+            writeln!(std::io::stderr(), "SKIPPED: needs `ip` and network namespaces: {error}")
                 .unwrap();
             return None;
         }
