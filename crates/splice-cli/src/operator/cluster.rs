@@ -1,8 +1,7 @@
 //! `splice member`, `splice backup`, `splice restore`, `splice dashboard` and `splice audit`.
 
 use std::{
-    fs::{self, File},
-    io::Write,
+    fs,
     net::SocketAddr,
     path::{Path, PathBuf},
     time::{Duration, UNIX_EPOCH},
@@ -15,6 +14,7 @@ use splice_api::{
     AddMemberRequest, AuditEntry, AuditQuery, Committed, DashboardSession, Member, Status,
     path::{self, fill_parameter},
 };
+use splice_identity::write_private_file;
 use splice_proto::id::MapVersion;
 
 use super::{
@@ -93,8 +93,8 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
         ClusterCommand::Backup { file } => {
             let backup = client.get(path::BACKUP).send_for_bytes().await?;
             let (file_name, byte_count) = (file.display().to_string(), backup.len());
-            write_atomically(&file, &backup)
-                .with_context(|| format!("cannot write {file_name}"))?;
+            anyhow::ensure!(file.is_file() || !file.exists(), "{file_name} is not a regular file");
+            write_private_file(&file, &backup).context("cannot write the backup")?;
             let document = json!({ "file": file_name, "byte_count": byte_count });
             output.print(&document, |_| format!("wrote {byte_count} bytes to {file_name}"))
         }
@@ -160,18 +160,6 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
         Ok(Progress::WaitingFor(format!("{count} services to get a holder; see `splice status`")))
     };
     session.wait_with_default_timeout(DEFAULT_LONG_TIMEOUT, poll).await
-}
-
-/// Replaces `file` durably, with mode 0600. A failure leaves an earlier backup intact.
-fn write_atomically(file: &Path, contents: &[u8]) -> Result<()> {
-    let file = std::path::absolute(file)?;
-    anyhow::ensure!(file.is_file() || !file.exists(), "it is not a regular file");
-    let directory = file.parent().context("it has no parent directory")?;
-    let mut temporary_file = tempfile::NamedTempFile::new_in(directory)?;
-    temporary_file.write_all(contents)?;
-    temporary_file.as_file().sync_all()?;
-    temporary_file.persist(&file)?;
-    Ok(File::open(directory)?.sync_all()?)
 }
 
 fn format_audit(entries: Vec<AuditEntry>) -> String {
