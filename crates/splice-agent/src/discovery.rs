@@ -17,7 +17,8 @@ use splice_proto::id::InstanceId;
 
 use crate::{
     directory::{DataDirectory, MARKER_FILE_NAME, RECORD_FILE_NAME},
-    process::{MARKER_DESCRIPTOR, Process, ProcessRecord},
+    process::{Process, ProcessRecord},
+    syscalls::MARKER_DESCRIPTOR,
 };
 
 const KILL_TIMEOUT: Duration = Duration::from_secs(10);

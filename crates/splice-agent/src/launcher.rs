@@ -26,7 +26,8 @@ use crate::{
         create_private_directory,
     },
     logs::InstanceLog,
-    process::{Process, attach_marker},
+    process::Process,
+    syscalls::attach_marker,
 };
 
 /// Bounds the connections that a burst of launches opens to a control node.

@@ -16,6 +16,7 @@ mod launcher;
 mod logs;
 mod metrics;
 mod process;
+mod syscalls;
 
 pub use config::Config;
 pub use discovery::stop_instances;

@@ -2,10 +2,7 @@
 
 use std::{
     fs, io,
-    os::{
-        fd::{AsFd, OwnedFd, RawFd},
-        unix::process::CommandExt,
-    },
+    os::fd::{AsFd, OwnedFd},
     path::Path,
     process::{Child, Command, ExitStatus},
     time::Duration,
@@ -17,13 +14,9 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open, test_kill_process_group},
 };
 use serde::{Deserialize, Serialize};
-use tokio::{
-    io::{Interest, unix::AsyncFd},
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
-/// A second descriptor of the marker, above those that shell redirections use.
-pub(crate) const MARKER_DESCRIPTOR: RawFd = 10;
+use crate::syscalls::{detach_from_agent, register_descriptor};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long killed descendants get to close their sockets. The wait needs a limit, because one that
@@ -102,12 +95,8 @@ impl Process {
         poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
     }
 
-    #[allow(unsafe_code)]
     pub async fn wait_for_exit(&self) {
-        // SAFETY: the borrow keeps the descriptor open until the registration is dropped.
-        let registration =
-            unsafe { AsyncFd::register_with_interest(self.pidfd.as_fd(), Interest::READABLE) };
-        if let Ok(pidfd) = registration {
+        if let Ok(pidfd) = register_descriptor(self.pidfd.as_fd()) {
             let _ = pidfd.readable().await;
         }
         while !self.has_exited() {
@@ -149,31 +138,4 @@ impl Process {
             _ => Pid::from_raw(self.record.group_id).filter(|group_id| !group_id.is_init()),
         }
     }
-}
-
-/// Opens `marker` as standard input and as [`MARKER_DESCRIPTOR`] in the process of `command`.
-#[allow(unsafe_code)]
-pub(crate) fn attach_marker(command: &mut Command, marker: fs::File) {
-    let duplicate_input = || {
-        // SAFETY: this runs just before exec, which would close the agent's own descriptor anyway.
-        let result = unsafe { nix::libc::dup2(nix::libc::STDIN_FILENO, MARKER_DESCRIPTOR) };
-        if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
-    };
-    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
-    unsafe { command.stdin(marker).pre_exec(duplicate_input) };
-}
-
-/// Gives the process its own session, and none of the agent's ambient capabilities.
-///
-/// A new process group alone is not enough: when the agent exits, the kernel would send SIGHUP to
-/// each orphaned group that has a stopped member.
-#[allow(unsafe_code)]
-fn detach_from_agent(command: &mut Command) -> &mut Command {
-    let detach = || {
-        // This fails only on a kernel that has no ambient capabilities.
-        let _ = rustix::thread::clear_ambient_capability_set();
-        Ok(rustix::process::setsid().map(drop)?)
-    };
-    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
-    unsafe { command.pre_exec(detach) }
 }

@@ -1,0 +1,49 @@
+//! The calls of this crate that need `unsafe`.
+#![allow(unsafe_code)]
+
+use std::{
+    fs, io,
+    os::{
+        fd::{BorrowedFd, RawFd},
+        unix::process::CommandExt,
+    },
+    process::Command,
+};
+
+use tokio::io::{Interest, unix::AsyncFd};
+
+/// A second descriptor of the marker, above those that shell redirections use.
+pub(crate) const MARKER_DESCRIPTOR: RawFd = 10;
+
+/// Opens `marker` as standard input and as [`MARKER_DESCRIPTOR`] in the process of `command`.
+pub(crate) fn attach_marker(command: &mut Command, marker: fs::File) {
+    let duplicate_input = || {
+        // SAFETY: this runs just before exec, which would close the agent's own descriptor anyway.
+        let result = unsafe { nix::libc::dup2(nix::libc::STDIN_FILENO, MARKER_DESCRIPTOR) };
+        if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
+    unsafe { command.stdin(marker).pre_exec(duplicate_input) };
+}
+
+/// Registers `descriptor` with the Tokio reactor, for read readiness.
+pub(crate) fn register_descriptor(
+    descriptor: BorrowedFd<'_>,
+) -> io::Result<AsyncFd<BorrowedFd<'_>>> {
+    // SAFETY: the borrow keeps the descriptor open until the registration is dropped.
+    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
+}
+
+/// Gives the process its own session, and none of the agent's ambient capabilities.
+///
+/// A new process group alone is not enough: when the agent exits, the kernel would send SIGHUP to
+/// each orphaned group that has a stopped member.
+pub(crate) fn detach_from_agent(command: &mut Command) -> &mut Command {
+    let detach = || {
+        // This fails only on a kernel that has no ambient capabilities.
+        let _ = rustix::thread::clear_ambient_capability_set();
+        Ok(rustix::process::setsid().map(drop)?)
+    };
+    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+    unsafe { command.pre_exec(detach) }
+}
