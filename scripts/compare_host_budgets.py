@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parent.parent / "tests"))
-from cluster import Cluster, run_dev_cluster, wait_until
+from cluster import Cluster, run_dev_cluster
 
 SERVICE_COUNT = 500
 BUDGETS = [2, 8, 64]
@@ -30,12 +30,10 @@ def measure_reshuffle(cluster: Cluster) -> str:
 
 
 def measure_takeover(cluster: Cluster, name: str) -> str:
-    holder = cluster.run_json("service", "get", name)["holder"]
+    holder = cluster.get_holder(name)
     started_at = time.perf_counter()
     os.kill(holder["pid"], signal.SIGKILL)
-    wait_until(
-        lambda: cluster.run_json("service", "get", name)["holder"] not in (None, holder), "a holder"
-    )
+    cluster.wait_for_new_holder(name, holder)
     return f"takeover {(time.perf_counter() - started_at) * 1000:.0f} ms"
 
 

@@ -152,6 +152,15 @@ class Cluster:
     def get_leader(self) -> Node:
         return self.get_node(self.run_json("status")["leader"])
 
+    def get_holder(self, service_name: str) -> Any:
+        """Return the instance that holds the service, or None."""
+        return self.run_json("service", "get", service_name)["holder"]
+
+    def wait_for_new_holder(self, service_name: str, old_holder: Any) -> Any:
+        """Return the holder of the service once there is one other than `old_holder`."""
+        wait_until(lambda: self.get_holder(service_name) not in (None, old_holder), "a new holder")
+        return self.get_holder(service_name)
+
     def restart_node(self, node: Node) -> None:
         """Start a killed node again from its recorded command."""
         with open(node.log_file, "ab") as log:

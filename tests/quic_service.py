@@ -18,7 +18,7 @@ class State:
     observer: int = 0
 
 
-class ScriptedService(Service):
+class ScriptedQuicService(Service):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self.state = State()
@@ -95,4 +95,4 @@ class ScriptedService(Service):
 
 
 if __name__ == "__main__":
-    run(ScriptedService)
+    run(ScriptedQuicService)

@@ -7,7 +7,7 @@ from typing import Any
 from splice_sdk import Context, Message, Service, StreamInfo, StreamStatus, run
 
 
-class ScriptedService(Service):
+class FaultyService(Service):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self.state: dict[str, Any] = {"received_bytes": 0, "block_index": 0, "tick_count": 0}
@@ -63,4 +63,4 @@ class ScriptedService(Service):
 
 
 if __name__ == "__main__":
-    run(ScriptedService)
+    run(FaultyService)

@@ -5,15 +5,10 @@ import shutil
 import signal
 import socket
 from pathlib import Path
-from typing import Any
 
 import pytest
 
 from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_splice, wait_until
-
-
-def get_holder(cluster: Cluster, name: str) -> Any:
-    return cluster.run_json("service", "get", name)["holder"]
 
 
 def count_instances(agent: Node) -> float | None:
@@ -23,11 +18,6 @@ def count_instances(agent: Node) -> float | None:
         return None
 
 
-def wait_for_takeover(cluster: Cluster, name: str, old_holder: Any) -> Any:
-    wait_until(lambda: get_holder(cluster, name) not in (None, old_holder), "the takeover")
-    return get_holder(cluster, name)
-
-
 @pytest.mark.parametrize("redirection", ["", "</dev/null >/dev/null 2>&1"], ids=["plain", "null"])
 def test_restarted_agent_adopts_its_instance(isolated_cluster: Cluster, redirection: str) -> None:
     cluster = isolated_cluster
@@ -35,26 +25,26 @@ def test_restarted_agent_adopts_its_instance(isolated_cluster: Cluster, redirect
     port = cluster.create_service("ledger", "tcp", command=command)["tcp"]
     with socket.create_connection((cluster.gateways[0].public_ip, port), 30) as client:
         for sequence, is_disk_lost in enumerate([False, True], 1):
-            holder = get_holder(cluster, "ledger")
+            holder = cluster.get_holder("ledger")
             agent = cluster.get_node(holder["host"])
             agent.kill()
             if is_disk_lost:
                 shutil.rmtree(agent.data_directory)
             cluster.restart_node(agent)
             wait_until(lambda: count_instances(agent) == 1, "the adoption")  # noqa: B023
-            assert get_holder(cluster, "ledger") == holder
+            assert cluster.get_holder("ledger") == holder
 
             cluster.run_command("move", "ledger")
             client.sendall(b"request\n")
             assert client.recv(1000).startswith(b"%d " % sequence)
             wait_until(lambda: count_instances(agent) == 0, "the exit")  # noqa: B023
 
-    holder = get_holder(cluster, "ledger")
+    holder = cluster.get_holder("ledger")
     agent = cluster.get_node(holder["host"])
     agent.kill()
     os.kill(holder["pid"], signal.SIGKILL)
     cluster.restart_node(agent)
-    wait_for_takeover(cluster, "ledger", holder)
+    cluster.wait_for_new_holder("ledger", holder)
     directory = Path(agent.data_directory, "instances", holder["instance_id"])
     wait_until(lambda: not directory.exists(), "the removal of the launch file")
 
@@ -63,9 +53,9 @@ def test_instance_does_not_outlive_its_wrapper_or_its_service(cluster: Cluster) 
     cluster.create_service(
         "wrapped", "tcp", command=["sh", "-c", '"$0" example ledger; :', SPLICE_BINARY]
     )
-    first = get_holder(cluster, "wrapped")
+    first = cluster.get_holder("wrapped")
     os.kill(os.getpgid(first["pid"]), signal.SIGKILL)
-    second = wait_for_takeover(cluster, "wrapped", first)
+    second = cluster.wait_for_new_holder("wrapped", first)
     assert not is_process_running(first["pid"])
 
     os.killpg(os.getpgid(second["pid"]), signal.SIGSTOP)

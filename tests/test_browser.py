@@ -27,7 +27,7 @@ def test_chat_pages_stay_connected_through_moves(cluster: Cluster, browser: Brow
 
     for move_count in range(1, 4):
         cluster.run_command("move", "browser-chat")
-        host = cluster.run_json("service", "get", "browser-chat")["holder"]["host"]
+        host = cluster.get_holder("browser-chat")["host"]
         for transport, sender in pages.items():
             text = f"{transport} after move {move_count}"
             sender.fill("#text", text)

@@ -20,7 +20,7 @@ SMALL_CLUSTER = ["--control-nodes=1", "--gateways=1", "--hosts=1"]
 
 def get_holder_pid(cluster: Cluster) -> int:
     """Return the process id of the holder of the service `a`, or 0 if it has none."""
-    holder = cluster.run_json("service", "get", "a")["holder"]
+    holder = cluster.get_holder("a")
     return int(holder["pid"]) if holder else 0
 
 

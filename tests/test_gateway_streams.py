@@ -140,7 +140,7 @@ def test_lost_service_resets_its_clients_and_logs_why(cluster: Cluster, reason: 
     check_echo(*clients)
     client_address = "{}:{} ".format(*clients[0].getsockname())
     if reason == "takeover":
-        os.kill(cluster.run_json("service", "get", endpoint.name)["holder"]["pid"], signal.SIGKILL)
+        os.kill(cluster.get_holder(endpoint.name)["pid"], signal.SIGKILL)
     else:
         cluster.run_command("service", "delete", endpoint.name)
     assert [read_until_reset(client) for client in clients] == [b"", b""]

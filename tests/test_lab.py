@@ -44,7 +44,7 @@ def test_anycast_clients_use_every_gateway_and_survive_a_move(lab: Lab) -> None:
         return all(entry["load"]["connection_count"] for entry in lab.run_json("gateway", "list"))
 
     wait_until(has_clients_on_every_gateway, "connections on every gateway")
-    ip, port = lab.run_json("service", "get", "a")["holder"]["private_address"].split(":")
+    ip, port = lab.get_holder("a")["private_address"].split(":")
     socket.create_connection((ip, port), 30).close()
     with lab.enter_namespace("clients-1"), pytest.raises(OSError, match="unreachable"):
         socket.create_connection((ip, port), 30)
@@ -66,7 +66,7 @@ def test_partitions_drop_only_the_selected_packets(lab: Lab) -> None:
 def test_down_removes_every_process_and_namespace(tmp_path: Path) -> None:
     with run_lab(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=1") as lab:
         lab.create_service("a", "tcp")
-        instance_pid = lab.run_json("service", "get", "a")["holder"]["pid"]
+        instance_pid = lab.get_holder("a")["pid"]
 
     assert not any(map(is_process_running, [instance_pid, *(node.pid for node in lab.nodes)]))
     assert not list(Path("/run/netns").glob(lab.get_namespace("*")))

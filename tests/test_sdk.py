@@ -136,7 +136,7 @@ def test_standby_with_a_join_token_replaces_a_terminated_holder(cluster: Cluster
     with run_joined_store(cluster, "invalid-token") as refused:
         assert refused.wait(REPLY_TIMEOUT_S) != 0
     with run_joined_store(cluster, token) as holder:
-        wait_until(lambda: cluster.run_json("service", "get", name)["holder"], "the first holder")
+        wait_until(lambda: cluster.get_holder(name), "the first holder")
         with connect_store(cluster, port) as client, run_joined_store(cluster, token) as standby:
             holder.terminate()
             assert holder.wait(REPLY_TIMEOUT_S) == 0

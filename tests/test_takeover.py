@@ -8,7 +8,6 @@ import subprocess
 import time
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -37,30 +36,22 @@ def request_total(client: socket.socket) -> int:
     return int(client.recv(100).split()[2])
 
 
-def get_holder(cluster: Cluster, name: str = "ledger") -> Any:
-    return cluster.run_json("service", "get", name)["holder"]
-
-
-def wait_for_replacement(cluster: Cluster, holder: Any) -> None:
-    wait_until(lambda: get_holder(cluster) not in (None, holder), "a new holder")
-
-
 def test_holder_outlives_its_agent_and_is_replaced_when_it_dies_too(cluster: Cluster) -> None:
     port = cluster.create_service("ledger", "tcp")["tcp"]
-    holder = get_holder(cluster)
+    holder = cluster.get_holder("ledger")
     cluster.get_node(holder["host"]).kill()
     time.sleep(3 * SILENCE_TIMEOUT_S)
-    assert get_holder(cluster) == holder
+    assert cluster.get_holder("ledger") == holder
 
     os.kill(holder["pid"], signal.SIGKILL)
-    wait_for_replacement(cluster, holder)
+    cluster.wait_for_new_holder("ledger", holder)
     with connect_client(cluster, port) as client:
         assert request_total(client) == 1
 
 
 def test_takeover_waits_for_a_silent_gateway_until_it_restarts(cluster: Cluster) -> None:
     port = cluster.create_service("ledger", "tcp")["tcp"]
-    holder, gateway = get_holder(cluster), cluster.gateways[1]
+    holder, gateway = cluster.get_holder("ledger"), cluster.gateways[1]
     with connect_client(cluster, port) as client:
         assert request_total(client) == 1
         gateway.kill()
@@ -72,10 +63,10 @@ def test_takeover_waits_for_a_silent_gateway_until_it_restarts(cluster: Cluster)
         lambda: f"or gateway {gateway.name}" in cluster.run_command("status").stdout, "status"
     )
     assert cluster.run_json("service", "get", "ledger")["target"] is None
-    assert get_holder(cluster) is None
+    assert cluster.get_holder("ledger") is None
 
     cluster.restart_node(gateway)
-    wait_for_replacement(cluster, holder)
+    cluster.wait_for_new_holder("ledger", holder)
     os.kill(holder["pid"], signal.SIGCONT)
     wait_until(lambda: not is_process_running(holder["pid"]), "the fenced holder to exit")
 
@@ -108,7 +99,7 @@ def test_connection_survives_the_loss_of_every_control_disk(
         cluster.run_command("move", "ledger")
         assert request_total(client) == 2
 
-    wait_until(lambda: get_holder(cluster, "moved"), "a new generation of the moved service")
+    wait_until(lambda: cluster.get_holder("moved"), "a new generation of the moved service")
     after = cluster.run_json("service", "get", "moved")
     assert all(after[field] > before[field] for field in ("version", "generation", "epoch"))
     wait_until(lambda: not is_process_running(before["holder"]["pid"]), "its last holder to exit")
