@@ -2,7 +2,7 @@
 
 python3 experiments/stall_table.py BINARY CASE...
 
-A case is a workload name, then any of `:light`, `:small`, `:lab`, `:no-moves` and `:NODE.KEY=VALUE`.
+A case is a workload name plus any of `:light`, `:small`, `:lab`, `:no-moves` and `:NODE.KEY=VALUE`.
 """
 
 import json
