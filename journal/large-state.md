@@ -42,3 +42,17 @@ A round ends with an answer from the target. Freezing as soon as the dirty queue
 checkpoint behind whatever the socket buffers still hold.
 
 The figures above predate the pacing of rounds, which [stall.md](stall.md) describes.
+
+## Backlogs are large state too
+
+Output that waits for stuck readers first travelled in the checkpoint, so those readers stalled every
+other client of the service. Backlog buffers are now copied ahead in up to three rounds. They need no
+dirty tracking: the source holds a weak reference to each copied buffer, which makes later output go
+to a new one. Pauses of the ledger with 1 MB unread per client, on a machine at load average 110:
+
+| stuck readers | in the checkpoint | copied ahead |
+|---|---|---|
+| 40 | 164, 174, 233 ms | 0.1, 0.1, 0.1 ms |
+| 400 | Aborted at the 1 s freeze timeout, three times | 0.5, 0.4, 0.3 ms |
+
+Unacknowledged log frames, unread input and incomplete WebSocket messages still travel in the pause.

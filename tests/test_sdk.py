@@ -3,6 +3,7 @@
 import contextlib
 import os
 import signal
+import socket
 import subprocess
 import tomllib
 from collections.abc import Iterator
@@ -149,3 +150,18 @@ def test_start_outside_a_cluster_explains_how_to_start() -> None:
     result = subprocess.run(command, env={}, capture_output=True, text=True)
     assert result.returncode != 0
     assert "splice service create" in result.stderr
+
+
+def test_backlogs_of_stuck_readers_survive_a_move(cluster: Cluster) -> None:
+    address = (cluster.gateways[0].public_ip, cluster.create_service("stuck", "tcp")["tcp"])
+    requests = [os.urandom(450_000).hex().encode() + b"\n" for _ in range(20)]
+    with contextlib.ExitStack() as stack:
+        readers = []
+        for request in requests:
+            client = stack.enter_context(socket.create_connection(address, REPLY_TIMEOUT_S))
+            client.sendall(request)
+            client.recv(1, socket.MSG_PEEK)
+            readers.append(stack.enter_context(client.makefile("rb")))
+        cluster.run_command("move", "stuck")
+        for reader, request in zip(readers, requests, strict=True):
+            assert reader.readline().split(b" ")[5] == request

@@ -22,6 +22,27 @@ struct Header {
 }
 
 impl<T: Serialize + DeserializeOwned> Holder<T> {
+    /// Selects the backlogs that the target of the current move has no copy of, for
+    /// [`Self::write_backlogs`], and returns their size in bytes.
+    pub fn select_backlogs(&mut self) -> usize {
+        let Phase::Holding(Some(handover)) = &mut self.phase else { return 0 };
+        let tunnels = self.tunnels.values().filter(|_| self.settings.budget.backlogs.used() > 0);
+        tunnels.map(|owned| handover.sent_buffers.select_buffers(&owned.tunnel)).sum()
+    }
+
+    /// Appends about `size_limit` bytes of selected backlogs to `output`. The checkpoint then
+    /// omits them, so each output must reach the target's [`Self::restore_backlogs`], in order.
+    pub fn write_backlogs(&mut self, output: &mut Vec<u8>, size_limit: usize) {
+        if let Some(handover) = self.handover_mut() {
+            handover.sent_buffers.write_buffers(output, size_limit);
+        }
+    }
+
+    /// Keeps one output of the source's [`Self::write_backlogs`] for the checkpoint.
+    pub fn restore_backlogs(&mut self, input: &[u8]) -> Result<(), CheckpointError> {
+        self.received_buffers.read_buffers(input, &self.settings.budget.backlogs)
+    }
+
     /// Stops delivering events and appends the checkpoint to `output`. Call it between two events.
     ///
     /// Returns false, and does nothing, unless the move to `epoch` is prepared and every
@@ -34,6 +55,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         let handover = self.find_handover(epoch).filter(|it| it.step == Step::Prepared);
         let Some(handover) = handover.filter(|_| !has_lost_tunnel) else { return false };
         handover.step = Step::Frozen { start_time };
+        let copies = std::mem::take(&mut handover.sent_buffers);
         let instance_id = handover.grant.target.instance_id;
         let header = Header {
             target: (self.generation, epoch, instance_id),
@@ -44,7 +66,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         append_encoded(&(CHECKPOINT_VERSION, header), output);
         for owned in self.tunnels.values() {
             append_encoded(&owned.owner, output);
-            owned.tunnel.write_checkpoint(output);
+            owned.tunnel.write_checkpoint(&copies, output);
         }
         true
     }
@@ -71,14 +93,16 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         if header.target != (self.generation, self.placement.epoch, self.placement.instance_id) {
             return Err(CheckpointError::WrongTarget);
         }
+        let copies = std::mem::take(&mut self.received_buffers);
         for _ in 0..header.tunnel_count {
             let owner = take_decoded(&mut input)?;
-            let tunnel = Tunnel::read_checkpoint(&mut input, &self.settings, self.now)?;
+            let tunnel = Tunnel::read_checkpoint(&mut input, &copies, &self.settings, self.now)?;
             self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner });
         }
         if !input.is_empty() {
             return Err(CheckpointError::Malformed);
         }
+        drop(copies);
         let budget = &self.settings.budget;
         let pools = [&budget.base_windows, &budget.extra_windows, &budget.backlogs];
         match pools.into_iter().find(|pool| pool.used() > pool.limit()) {

@@ -8,6 +8,7 @@ use crate::{
     id::{Epoch, LinkId},
     link::CloseReason,
     route::{Grant, Route},
+    tunnel::SentBuffers,
 };
 
 /// A granted move or readdress that the source has neither released nor aborted.
@@ -15,6 +16,7 @@ use crate::{
 pub(super) struct Handover {
     pub grant: Grant,
     pub step: Step,
+    pub sent_buffers: SentBuffers,
     /// Links that have not answered `Prepare`.
     pub unanswered: Vec<LinkId>,
     /// The gateway whose veto `force` has overridden.
@@ -218,6 +220,7 @@ impl<T> Holder<T> {
         self.phase = Phase::Holding(Some(Handover {
             grant,
             step: Step::Binding,
+            sent_buffers: SentBuffers::default(),
             unanswered: Vec::new(),
             overridden_gateway: None,
         }));

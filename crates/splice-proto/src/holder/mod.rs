@@ -24,7 +24,7 @@ use crate::{
     link::{CloseReason, Link},
     route::{GatewayRoster, Placement},
     settings::Settings,
-    tunnel::{Event, Tunnel},
+    tunnel::{Event, ReceivedBuffers, Tunnel},
 };
 
 /// The protocol state of one instance, from its start to its exit.
@@ -47,6 +47,7 @@ pub struct Holder<T> {
     roster: GatewayRoster,
     links: BTreeMap<LinkId, GatewayLink>,
     tunnels: FxHashMap<TunnelId, OwnedTunnel<T>>,
+    received_buffers: ReceivedBuffers,
     next_link_id: u64,
     next_tunnel_id: u64,
     actions: VecDeque<Action<T>>,
@@ -135,6 +136,7 @@ impl<T> Holder<T> {
             roster: GatewayRoster::default(),
             links: BTreeMap::new(),
             tunnels: FxHashMap::default(),
+            received_buffers: ReceivedBuffers::default(),
             next_link_id: 0,
             next_tunnel_id: 0,
             actions: VecDeque::new(),

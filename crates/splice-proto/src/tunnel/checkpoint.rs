@@ -6,7 +6,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::Bytes;
 
-use super::{Side, Tunnel, backlog::Buffer, writer::Writer};
+use super::{ReceivedBuffers, SentBuffers, Side, Tunnel, backlog::Buffer, writer::Writer};
 use crate::{
     frame::append_encoded,
     id::{StreamId, TunnelId},
@@ -37,15 +37,17 @@ struct Header<'a> {
     log_start: u64,
     #[serde(borrow)]
     log_chunks: Vec<&'a Bytes>,
+    /// The number of buffers that were copied ahead. Their indexes precede `backlog_buffers`.
+    copied_buffer_count: usize,
     backlog_buffers: Vec<&'a Bytes>,
-    /// Stream, index into `backlog_buffers`, and index of the first unsent byte.
+    /// Stream, buffer index, and index of the first unsent byte.
     backlog_segments: Vec<(StreamId, usize, usize)>,
     send_queue: VecDeque<StreamId>,
     overflowed: Vec<StreamId>,
 }
 
 impl<T: Serialize> Tunnel<T> {
-    pub(crate) fn write_checkpoint(&self, output: &mut Vec<u8>) {
+    pub(crate) fn write_checkpoint(&self, copies: &SentBuffers, output: &mut Vec<u8>) {
         let log = &self.writer.log;
         let mut header = Header {
             id: self.id,
@@ -55,6 +57,7 @@ impl<T: Serialize> Tunnel<T> {
             broadcast_cursor: self.broadcast_cursor,
             log_start: log.start(),
             log_chunks: log.read_from(log.start()).map(Bytes::new).collect(),
+            copied_buffer_count: copies.count(),
             backlog_buffers: Vec::new(),
             backlog_segments: Vec::new(),
             send_queue: self.send_queue.clone(),
@@ -63,11 +66,12 @@ impl<T: Serialize> Tunnel<T> {
         let mut buffer_indexes = FxHashMap::default();
         for (id, stream) in &self.streams {
             for (buffer, start_index) in stream.backlog.iter().flat_map(|queue| &queue.segments) {
-                let buffer_index =
+                let buffer_index = copies.find_index(buffer).unwrap_or_else(|| {
                     *buffer_indexes.entry(Arc::as_ptr(buffer)).or_insert_with(|| {
                         header.backlog_buffers.push(Bytes::new(&buffer.bytes));
-                        header.backlog_buffers.len() - 1
-                    });
+                        copies.count() + header.backlog_buffers.len() - 1
+                    })
+                });
                 header.backlog_segments.push((*id, buffer_index, *start_index));
             }
         }
@@ -78,11 +82,14 @@ impl<T: Serialize> Tunnel<T> {
 impl<T: DeserializeOwned> Tunnel<T> {
     pub(crate) fn read_checkpoint(
         input: &mut &[u8],
+        copies: &ReceivedBuffers,
         settings: &Arc<Settings>,
         now: Instant,
     ) -> Result<Self, CheckpointError> {
         let header: Header = take_decoded(input)?;
-        if header.log_start.max(header.received).max(header.next_local_stream) > u64::MAX / 2 {
+        if header.log_start.max(header.received).max(header.next_local_stream) > u64::MAX / 2
+            || header.copied_buffer_count != copies.0.len()
+        {
             return Err(CheckpointError::Malformed);
         }
         let mut tunnel = Self {
@@ -109,7 +116,8 @@ impl<T: DeserializeOwned> Tunnel<T> {
             header.backlog_buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
         for (id, buffer_index, start_index) in header.backlog_segments {
             let buffer =
-                buffers.get(buffer_index).filter(|buffer| start_index < buffer.bytes.len());
+                copies.0.get(buffer_index).or_else(|| buffers.get(buffer_index - copies.0.len()));
+            let buffer = buffer.filter(|buffer| start_index < buffer.bytes.len());
             let (stream, buffer) =
                 tunnel.streams.get_mut(&id).zip(buffer).ok_or(CheckpointError::Malformed)?;
             stream.backlog.get_or_insert_default().push_buffer(Arc::clone(buffer), start_index);

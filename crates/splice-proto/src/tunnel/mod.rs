@@ -2,6 +2,7 @@
 
 mod backlog;
 mod checkpoint;
+mod copied;
 mod log;
 mod receive;
 mod send;
@@ -17,6 +18,7 @@ use std::{
 
 pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
+pub(crate) use copied::{ReceivedBuffers, SentBuffers};
 use rustc_hash::FxHashMap;
 pub use send::SendError;
 use stream::{Directions, SendState, Stream};

@@ -78,6 +78,8 @@ pub(super) struct Harness {
     pub(super) clients: BTreeMap<id::StreamId, Client>,
     /// Time spent in the instance during [`Self::exchange_frames`].
     pub(super) instance_duration: Duration,
+    /// Runs after everything is copied ahead.
+    pub(super) before_freeze: fn(&mut Context),
     follower: Follower<()>,
     /// The link's id at the gateway and at the instance.
     link: (LinkId, LinkId),
@@ -107,6 +109,7 @@ impl Harness {
             link: Default::default(),
             route,
             steady_streams: None,
+            before_freeze: |_| {},
         };
         harness.exchange_frames();
         harness
@@ -201,20 +204,26 @@ impl Harness {
     pub(super) fn freeze_source(&mut self) -> (Checkpoint, Context) {
         let epoch = self.context.holder.placement().epoch.0 + 1;
         let target = create_placement(epoch);
-        self.exchange_frames();
         // Without a link the source waits for no gateway. The gateway follows the route later.
         self.context.holder.handle_link_closed(self.link.1);
         self.route.pending =
             Some(Grant { move_id: MoveId(epoch), target, force: false, cancel_requested: false });
         self.context.holder.handle_route(&self.route);
         self.copy_table_ahead();
-        let checkpoint = vec![
+        let mut backlogs = Vec::new();
+        self.context.holder.select_backlogs();
+        self.context.holder.write_backlogs(&mut backlogs, usize::MAX);
+        (self.before_freeze)(&mut self.context);
+        let mut checkpoint = vec![
             (Kind::Hello, epoch.to_le_bytes().to_vec()),
             (Kind::SteadyStreams, self.steady_streams.take().unwrap()),
             (Kind::Tunnels, self.context.freeze_holder(target.epoch).unwrap()),
             (Kind::Streams, self.context.encode_streams().unwrap()),
             (Kind::Snapshot, self.service.snapshot().unwrap()),
         ];
+        if !backlogs.is_empty() {
+            checkpoint.insert(1, (Kind::Backlogs, backlogs));
+        }
         (checkpoint, create_context(epoch, self.context.options.clone()))
     }
 

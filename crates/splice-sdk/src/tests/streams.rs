@@ -42,6 +42,7 @@ fn paused_input_and_its_half_close_survive_a_move() {
     let input: Vec<u8> = (0..200_000_u32).map(|index| (index % 251) as u8).collect();
     harness.send_data(client, &input);
     harness.tunnel().finish_stream(client);
+    harness.exchange_frames();
     harness.move_service();
     assert!(harness.take_received(client).is_empty());
     assert!(
@@ -150,12 +151,26 @@ fn paused_upload_outlives_the_clean_close_of_its_connection() {
     harness.send_data(upload, b"data");
     harness.tunnel().finish_stream(upload);
     harness.tunnel().finish_stream(connection);
+    harness.exchange_frames();
     harness.move_service();
     assert!(harness.service.events.is_empty());
 
     harness.context.resume_reading(StreamId(2));
     harness.exchange_frames();
     assert_eq!(harness.service.events, ["stream 2 finished", "connection 1 finished"]);
+}
+
+#[test]
+fn backlogs_that_grow_after_their_copy_arrive_exactly() {
+    let mut harness = Harness::new(Options::default());
+    let clients = [(); 2].map(|()| harness.connect_client(Protocol::Tcp));
+    let shared: Vec<u8> = (0..100_000_u32).map(|index| (index % 251) as u8).collect();
+    harness.context.broadcast([FIRST_STREAM, StreamId(2)], &shared);
+    harness.context.send(FIRST_STREAM, "copied");
+    harness.before_freeze = |context| context.send(FIRST_STREAM, " appended");
+    harness.move_service();
+    assert!(harness.take_received(clients[0]) == [&shared[..], b"copied appended"].concat());
+    assert!(harness.take_received(clients[1]) == shared);
 }
 
 #[test]
@@ -166,6 +181,7 @@ fn entries_that_close_after_their_copy_do_not_reach_the_target() {
     for client in clients {
         harness.tunnel().abort_stream(client, AbortReason::Client(0));
     }
+    harness.exchange_frames();
     harness.move_service();
     assert!(harness.context.start_table_copy().is_empty());
 }

@@ -190,7 +190,7 @@ impl PartCopier {
         Ok(true)
     }
 
-    fn start_round(&mut self) {
+    pub(crate) fn start_round(&mut self) {
         self.round_size = self.dirty_queue.len();
         self.round_remaining = self.round_size;
         self.phase = RoundPhase::Copying;

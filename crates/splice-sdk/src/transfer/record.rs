@@ -49,6 +49,8 @@ pub(crate) enum Kind {
     SteadyStreams,
     /// Ignored. It opens the TCP windows for the checkpoint.
     Padding,
+    /// Output that waits for slow clients, ahead of the pause.
+    Backlogs,
 }
 
 #[derive(Debug, PartialEq, Eq)]

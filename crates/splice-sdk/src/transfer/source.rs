@@ -13,6 +13,9 @@ use super::{
 use crate::{Context, Result, Service};
 
 const STREAMS_PER_SLICE: usize = 512;
+/// Backlogs get another round of copying while this much of them has no copy.
+const MIN_BACKLOG_ROUND_BYTES: usize = 128 * 1024;
+const MAX_BACKLOG_ROUND_COUNT: u32 = 3;
 
 /// An error from any method means that the move must be aborted.
 pub(crate) struct Source {
@@ -22,6 +25,7 @@ pub(crate) struct Source {
     base: Option<BaseSnapshot>,
     /// The entries of the stream table that are still to be copied ahead.
     uncopied_ids: Vec<u64>,
+    backlog_round_count: u32,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -53,6 +57,7 @@ impl Source {
             step: Step::Preparing,
             base: None,
             uncopied_ids,
+            backlog_round_count: 0,
         }
     }
 
@@ -144,27 +149,50 @@ impl Source {
     }
 
     fn copy_ahead(&mut self, service: &mut impl Service, context: &mut Context) -> Result {
-        let writer = &mut context.record_writer;
-        let copier = context.part_copier.as_mut().filter(|_| writer.backlog_bytes() == 0);
-        let Some(copier) = copier else { return Ok(()) };
+        if context.record_writer.backlog_bytes() > 0 || self.copy_own_state(context)? {
+            return Ok(());
+        }
+        let Some(copier) = &mut context.part_copier else { return Ok(()) };
+        if !(copier.is_ready() && self.are_gateways_prepared) {
+            copier.copy_slice(service, &mut context.record_writer)?;
+        } else if self.backlog_round_count < MAX_BACKLOG_ROUND_COUNT
+            && context.holder.select_backlogs() >= MIN_BACKLOG_ROUND_BYTES
+        {
+            self.backlog_round_count += 1;
+            copier.start_round();
+        } else if !copier.start_warm_up(&mut context.record_writer) {
+            self.start_pause(service, context);
+        }
+        Ok(())
+    }
+
+    /// Copies a slice of the stream table, the base snapshot or the backlogs, if any is left.
+    fn copy_own_state(&mut self, context: &mut Context) -> Result<bool> {
         if !self.uncopied_ids.is_empty() {
             let start = self.uncopied_ids.len().saturating_sub(STREAMS_PER_SLICE);
             let record = context.encode_steady_streams(&self.uncopied_ids[start..])?;
             context.record_writer.push(Kind::SteadyStreams, 0, &record);
             self.uncopied_ids.truncate(start);
         } else if let Some(base) = self.base.as_mut().filter(|base| !base.is_sent()) {
-            base.copy_slice(writer);
-        } else if !(copier.is_ready() && self.are_gateways_prepared) {
-            copier.copy_slice(service, writer)?;
-        } else if !copier.start_warm_up(writer) {
-            tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
-            self.step = Step::Quiescing { start_time: Instant::now() };
-            if context.options.move_refusal.is_some() {
-                context.abort_all(AbortReason::Takeover);
-                context.dispatch_notifications(service);
+            base.copy_slice(&mut context.record_writer);
+        } else {
+            let mut record = Vec::new();
+            context.holder.write_backlogs(&mut record, SLICE_BYTES);
+            if record.is_empty() {
+                return Ok(false);
             }
+            context.record_writer.push(Kind::Backlogs, 0, &record);
         }
-        Ok(())
+        Ok(true)
+    }
+
+    fn start_pause(&mut self, service: &mut impl Service, context: &mut Context) {
+        tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
+        self.step = Step::Quiescing { start_time: Instant::now() };
+        if context.options.move_refusal.is_some() {
+            context.abort_all(AbortReason::Takeover);
+            context.dispatch_notifications(service);
+        }
     }
 
     /// Writes each record as soon as it exists, so that the target decodes it while the source

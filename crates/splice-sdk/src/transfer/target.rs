@@ -127,6 +127,7 @@ impl Target {
             (Kind::SteadyStreams, Step::AwaitingTunnels) => {
                 context.restore_steady_streams(payload)?
             }
+            (Kind::Backlogs, Step::AwaitingTunnels) => context.holder.restore_backlogs(payload)?,
             (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
             (Kind::Tunnels, Step::AwaitingTunnels) => {
                 context.holder.restore_checkpoint(payload)?;

@@ -1,0 +1,71 @@
+//! Backlog buffers that reach the target ahead of the pause. The checkpoint names them by index.
+
+use std::sync::{Arc, Weak};
+
+use rustc_hash::{FxHashMap, FxHashSet};
+use serde_bytes::Bytes;
+
+use super::{CheckpointError, Tunnel, backlog::Buffer, take_decoded};
+use crate::{budget::Pool, frame::append_encoded};
+
+/// The target may hold this many times its backlog pool, because copies become obsolete.
+const MAX_POOL_MULTIPLE: usize = 4;
+
+/// The source's record of the copies.
+#[derive(Debug, Default)]
+pub(crate) struct SentBuffers {
+    selected: Vec<Weak<Buffer>>,
+    /// By address. A weak reference lets a drained buffer's bytes be freed, but stops both appends
+    /// to the buffer and the reuse of its address.
+    indexes: FxHashMap<usize, (usize, Weak<Buffer>)>,
+}
+
+/// The target's copies, in the order sent.
+#[derive(Debug, Default)]
+pub(crate) struct ReceivedBuffers(pub(super) Vec<Arc<Buffer>>);
+
+impl SentBuffers {
+    /// Selects the buffers of `tunnel` that have no copy, and returns their size in bytes.
+    pub fn select_buffers<T>(&mut self, tunnel: &Tunnel<T>) -> usize {
+        let backlogs = tunnel.streams.values().flat_map(|stream| &stream.backlog);
+        let (mut visited, mut size) = (FxHashSet::default(), 0);
+        for (buffer, _) in backlogs.flat_map(|backlog| &backlog.segments) {
+            if self.find_index(buffer).is_none() && visited.insert(Arc::as_ptr(buffer)) {
+                self.selected.push(Arc::downgrade(buffer));
+                size += buffer.bytes.len();
+            }
+        }
+        size
+    }
+
+    /// Appends selected buffers to `output`, stopping once it has `size_limit` bytes.
+    pub fn write_buffers(&mut self, output: &mut Vec<u8>, size_limit: usize) {
+        while let Some(reference) = self.selected.pop_if(|_| output.len() < size_limit) {
+            if let Some(buffer) = reference.upgrade().filter(|it| self.find_index(it).is_none()) {
+                append_encoded(&Bytes::new(&buffer.bytes), output);
+                self.indexes.insert(reference.as_ptr().addr(), (self.indexes.len(), reference));
+            }
+        }
+    }
+
+    pub(super) fn count(&self) -> usize {
+        self.indexes.len()
+    }
+
+    pub(super) fn find_index(&self, buffer: &Arc<Buffer>) -> Option<usize> {
+        self.indexes.get(&Arc::as_ptr(buffer).addr()).map(|(index, _)| *index)
+    }
+}
+
+impl ReceivedBuffers {
+    pub fn read_buffers(&mut self, mut input: &[u8], pool: &Pool) -> Result<(), CheckpointError> {
+        let (required, limit) = (pool.used() + input.len(), MAX_POOL_MULTIPLE * pool.limit());
+        if required > limit {
+            return Err(CheckpointError::BudgetExceeded { required, limit });
+        }
+        while !input.is_empty() {
+            self.0.push(Buffer::new(take_decoded::<&Bytes>(&mut input)?, pool));
+        }
+        Ok(())
+    }
+}
