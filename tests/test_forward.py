@@ -97,6 +97,8 @@ def test_redis_is_readdressed_and_moves_only_by_force(cluster: Cluster) -> None:
         refusal = cluster.run_command("move", "redis", check=False)
         assert refusal.returncode != 0
         assert "unmodified server" in refusal.stderr
+        moves = cluster.run_json("moves", "list", "--service=redis")
+        assert {move["mode"] for move in moves} == {"readdress"}, "a second server was started"
         check_increments()
 
         cluster.run_command("move", "redis", "--force")

@@ -120,6 +120,9 @@ impl<S: Service> EventLoop<S> {
 
     fn run_until_exit(&mut self) -> Result<StopReason, RunError> {
         self.service.handle_start(&mut self.context).map_err(RunError::Service)?;
+        if let Some(reason) = self.context.options.move_refusal.clone() {
+            self.control.queue_report(InstanceReport::RefusesMoves { reason });
+        }
         self.control.queue_report(InstanceReport::Ready { pid: std::process::id() });
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         loop {
