@@ -162,13 +162,21 @@ impl Instance {
 
     fn run_source(&mut self, environment: &mut Environment) {
         let Some((Placement { epoch, .. }, socket)) = &mut self.to_target else { return };
-        let mut checkpoint = Vec::new();
-        if self.is_prepared
+        if environment.draw_bool(0.5) {
+            self.holder.select_backlogs();
+        }
+        // The last byte of a record says whether it is the checkpoint or a slice of backlogs.
+        let mut record = Vec::new();
+        let is_checkpoint = self.is_prepared
             && environment.draw_bool(0.5)
-            && self.holder.freeze(*epoch, &mut checkpoint)
-        {
-            socket.send_bytes(&checkpoint.len().to_le_bytes());
-            socket.send_bytes(&checkpoint);
+            && self.holder.freeze(*epoch, &mut record);
+        if self.holder.is_running() {
+            self.holder.write_backlogs(&mut record, 4096);
+        }
+        if !record.is_empty() {
+            record.push(is_checkpoint.into());
+            socket.send_bytes(&record.len().to_le_bytes());
+            socket.send_bytes(&record);
         }
         let is_open = socket.receive_bytes(environment) && !self.health.should_break_links;
         if !socket.input.is_empty() {
@@ -183,13 +191,19 @@ impl Instance {
         let is_open = socket.receive_bytes(environment) && !self.health.should_break_links;
         if self.is_staged && !socket.input.is_empty() {
             self.holder.handle_release(self.launch.placement.epoch);
-        } else if let Some((length, checkpoint)) = socket.input.split_first_chunk()
-            && usize::from_le_bytes(*length) == checkpoint.len()
+        }
+        while let Some((length, rest)) = socket.input.split_first_chunk()
+            && let Some(([record @ .., is_checkpoint], rest)) =
+                rest.split_at_checked(usize::from_le_bytes(*length))
         {
-            self.holder.restore_checkpoint(checkpoint).expect("the checkpoint is intact");
-            self.is_staged = true;
-            socket.input.clear();
-            socket.send_bytes(&[1]);
+            self.is_staged = *is_checkpoint == 1;
+            let restore =
+                if self.is_staged { Holder::restore_checkpoint } else { Holder::restore_backlogs };
+            restore(&mut self.holder, record).expect("the record is intact");
+            socket.input = rest.to_vec();
+            if self.is_staged {
+                socket.send_bytes(&[1]);
+            }
         }
         self.from_source.take_if(|_| !is_open);
     }
