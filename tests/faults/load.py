@@ -22,6 +22,7 @@ STREAM_PAYLOAD_SIZES = [16] * 20 + [600] * 9 + [20_000]
 # Datagrams stay below the gateway's queue limit, so none may be dropped.
 DATAGRAM_PAYLOAD_SIZES = [16, 100]
 MAX_UNANSWERED_REQUESTS = 100
+BACKLOG_PAYLOAD_BYTES = 1_000_000
 
 
 @dataclass
@@ -91,8 +92,25 @@ class Client:
                 self.reply_count += 1
 
 
+class BackloggedClient(Client):
+    """Reads its large replies only at the end, so that checkpoints carry unsent output."""
+
+    async def _send_requests(self, session: Session, transport: Transport) -> None:
+        generator = random.Random(session.name)
+        for suffix in ("first", "last"):
+            payload = generator.randbytes(BACKLOG_PAYLOAD_BYTES // 2).hex()
+            request = f"{session.name} {payload} {suffix}".encode()
+            session.sent.append(TimedMessage(time.monotonic(), request))
+            await transport.send_message(request)
+
+    async def _receive_messages(self, session: Session, transport: Transport) -> None:
+        while not self.is_stopping:
+            await asyncio.sleep(SEND_INTERVAL_S)
+        await super()._receive_messages(session, transport)
+
+
 class Load:
-    """For each service and gateway, a lasting client on every scheme and a short-lived one.
+    """For each service and gateway, a client on every scheme, a backlogged and a short-lived one.
 
     Datagrams use only the last gateway, which tests must not pause, because that may drop them.
     """
@@ -102,6 +120,7 @@ class Load:
         for service in services:
             for gateway in service.cluster.gateways:
                 self.clients += [Client(service, scheme, gateway) for scheme in SCHEMES]
+                self.clients.append(BackloggedClient(service, "small_buffer", gateway))
                 if has_short_lived_clients:
                     self.clients.append(Client(service, "tcp", gateway, is_short_lived=True))
             self.clients.append(Client(service, "datagram", service.cluster.gateways[-1]))
@@ -117,7 +136,7 @@ class Load:
                 f"{client.service.name}/{client.gateway.name}/{client.kind}"
                 for client in self.clients
                 if service in (None, client.service) and gateway in (None, client.gateway)
-                if client.progress_time < start_time
+                if client.progress_time < start_time and not isinstance(client, BackloggedClient)
             ]
 
         try:

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 from collections.abc import AsyncIterator, Awaitable, Callable
 from typing import NamedTuple
 
@@ -96,7 +97,34 @@ async def open_line_transport(ledger: Ledger, ip: str, kind: str) -> AsyncIterat
         raise EOFError(str(error)) from error
 
 
+@contextlib.asynccontextmanager
+async def open_small_buffer_transport(
+    ledger: Ledger, ip: str, kind: str
+) -> AsyncIterator[Transport]:
+    """Open TCP with a fixed receive buffer. An autotuned one would absorb megabytes."""
+    client = socket.socket()
+    client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16 << 10)
+    client.setblocking(False)
+    await asyncio.get_running_loop().sock_connect(client, (ip, ledger.ports["tcp"]))
+    reader, writer = await asyncio.open_connection(sock=client)
+
+    async def send_line(message: bytes) -> None:
+        writer.write(message + b"\n")
+
+    async def receive_line() -> bytes:
+        prefix = b""
+        while True:
+            try:
+                return prefix + await reader.readuntil()
+            except asyncio.LimitOverrunError as overrun:
+                prefix += await reader.readexactly(overrun.consumed)
+
+    with contextlib.closing(writer):
+        yield Transport(send_line, receive_line)
+
+
 TRANSPORT_OPENERS = {
+    "small_buffer": open_small_buffer_transport,
     "tcp": open_line_transport,
     "tls": open_line_transport,
     "ws": open_websocket_transport,
