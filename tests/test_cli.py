@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 from cluster import (
+    REPOSITORY_ROOT,
     SPLICE_BINARY,
     Cluster,
     is_process_running,
@@ -260,3 +261,9 @@ def test_commands_without_a_cluster() -> None:
     assert result.returncode == 1
     assert "/nonexistent.toml" in json.loads(result.stdout)["message"]
     assert "/nonexistent.toml" in result.stderr
+
+
+def test_cargo_run_selects_the_splice_binary() -> None:
+    command = ["cargo", "metadata", "--no-deps", "--format-version=1"]
+    packages = json.loads(subprocess.check_output(command, cwd=REPOSITORY_ROOT))["packages"]
+    assert [package["default_run"] for package in packages if package["default_run"]] == ["splice"]
