@@ -1,0 +1,72 @@
+# The load generator
+
+## Problem
+
+A stall is one sample per connection per move, over both directions. The windows are known only to
+the driver, and the upstream half only to the service. A fleet run has 2,000,000 connections on
+machines without a shared disk, and a soak has 20 million samples. The generator also has to share
+32 cores with the cluster and keep its own scheduling lag under 5 ms.
+
+## Where the samples are joined
+
+| Option | Size | Outcome |
+|---|---|---|
+| Log each message, join afterwards | 5 million records a second at fleet size | Rejected on paper |
+| Send upstream lateness back in the stream | Changes the offered load | Rejected on paper |
+| Announce moves to each process, and stream one value per connection per move to the driver | About 15 bytes per sample, kept for 15 s | Built |
+
+The third needs no result files, and a killed process loses only its last seconds. It failed twice
+at fleet size:
+
+- Reporting twice a second, 420 processes sent the driver about 5,000 packets a second, so 4,200 would
+  have filled its network. The interval now grows with the fleet, and announcements wait for the next pong.
+- With fewer pings, the clock error bound rose from 2.3 to 14.9 ms at p99, which made the run invalid.
+  The processes of one machine now share their best estimate.
+
+Two wrong guesses showed in the same run. Closing 2,000,000 sessions within 4 s left 148,838 of them
+unfinished. And each of those counted as infinitely late for its whole silence before the close, which
+for a quiet client reached back into earlier storms. Now only an unanswered echo extends the loss backwards.
+
+## Checking a broadcast
+
+A payload that depends on its connection and offset cannot be broadcast. Per-member copies would not
+exercise the tunnel's broadcast frame, so a room shares one payload, and its tag enters a hash chain
+that keys the member's next unicast message. A missing, repeated or reordered broadcast fails there or
+at the end message.
+
+## CPU
+
+**Wrong guess:** 15 µs per message, and so 6 cores for the storm's 380,000 messages a second. With 13
+processes, every client thread was saturated on an idle 32-core virtual machine, and the lag was above
+100 ms. The profile was flat: 46% kernel, no function above 4%, and about a third in sleeping and waking.
+
+These figures come from a machine that other work kept at a load average of 50 to 130, with both
+variants running at the same time, once, at a quarter of the storm.
+
+| Change | Effect | Kept |
+|---|---|---|
+| Huge pages for the heap | Client user time 1.0 to 0.9 cores, 7% more memory | No: it needs an environment variable |
+| CPU priority, 20,000 messages per process instead of 30,000, a separate queue for short timers, no allocation per WebSocket header | Lag p99 73 to 5.4 ms. Measured together. | Yes |
+| A busy loop sleeps out its turn instead of polling | 2.65 to 2.2 client cores with 0.3 or 1 ms in every process, in separate runs | Yes, 0.5 ms in clients |
+
+Acknowledging QUIC packets less often would save more, but real clients do not, so it was not tried.
+
+## The test service's own share of the pause
+
+The service first copied only its state pages ahead, and put its sessions into the final snapshot.
+At 60,000 connections that snapshot was 7.4 MB, and took about 80 of the pause's 111 ms. Each session
+is now a part with dirty tracking. Median export-to-import time in three runs, both variants at the same
+time on the same busy machine:
+
+| Connections | In the snapshot | Copied ahead |
+|---|---|---|
+| 2,000 | 4.2, 4.1, 3.8 ms | 1.4, 1.0, 1.1 ms |
+| 10,000 | 24.3, 39.7, 24.8 ms | 3.6, 8.4, 5.4 ms |
+
+At 60,000 connections on a CPU-starved service it gained nothing (97 and 154 ms against 96 and 111 ms).
+
+## Workloads that did not fit
+
+The first `matches` (4,000 players) and `storm-500` (the storm's message rates) each took over 20 cores.
+On the busy machine they failed the stall gate, with bystanders nearly as late as the moving services,
+and TLS handshakes timed out in the ramp. The shipped files have half the players and a quarter of the rates.
