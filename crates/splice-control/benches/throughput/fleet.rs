@@ -76,8 +76,11 @@ async fn run_instance(
 ) -> anyhow::Result<()> {
     let instance_id = instance.instance_id;
     let SigningRequest { csr_pem, private_key_pem } = SigningRequest::generate()?;
-    let LaunchResponse { launch, certificate_chain_pem } =
-        agent.post(path::AGENT_LAUNCH).json(&LaunchRequest { instance_id, csr_pem }).send().await?;
+    let LaunchResponse { launch, certificate_chain_pem } = agent
+        .post(path::AGENT_LAUNCH)
+        .json(&LaunchRequest { instance_id, csr_pem })
+        .send_until_served()
+        .await?;
     let credentials = Credentials::from_pem(&ca_pem, &certificate_chain_pem, &private_key_pem)?;
     let client = ControlClient::new(agent.addresses().to_vec(), &credentials);
     let send_report = async |report: InstanceReport| {
@@ -107,7 +110,7 @@ async fn run_instance(
         }
     }
     let report = AgentReport::Exited { instance_id, reason: "exit status 0".into() };
-    agent.post(path::AGENT_REPORTS).json(&[report]).send_for_bytes().await?;
+    agent.post(path::AGENT_REPORTS).json(&[report]).send_until_served::<Committed>().await?;
     Ok(())
 }
 

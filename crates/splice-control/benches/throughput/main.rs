@@ -25,6 +25,7 @@ mod fixture;
 mod fleet;
 
 const MOVES_PER_BATCH: usize = 50;
+const STORM_MOVE_COUNT: usize = 500;
 const CONCURRENT_CREATIONS: usize = 500;
 const POLL_PERIOD: Duration = Duration::from_secs(5);
 
@@ -46,6 +47,12 @@ struct Arguments {
     seconds: u64,
     #[arg(long, default_value_t = Config::default().snapshot_interval_entries)]
     snapshot_interval_entries: u64,
+    #[arg(long, default_value_t = 3)]
+    control_nodes: usize,
+    /// Instead of the throughput, time 500 moves while all control nodes share these CPUs, such as
+    /// "0,1", and the leader stops without closing its connections.
+    #[arg(long, value_name = "LIST")]
+    failover_cpus: Option<String>,
     /// Finally write an operator's configuration to this directory, and run until SIGINT.
     #[arg(long, value_name = "DIRECTORY")]
     keep_running: Option<PathBuf>,
@@ -61,7 +68,7 @@ fn main() -> anyhow::Result<()> {
 }
 
 async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
-    let mut cluster = Cluster::start_with(3, |config| {
+    let mut cluster = Cluster::start_with(arguments.control_nodes, |config| {
         config.advertised_address = None;
         // Pacing and one group's budget would set the rate, instead of control's capacity.
         config.scheduler.max_moves_per_gateway = config.scheduler.max_active_moves;
@@ -73,6 +80,10 @@ async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
     let gateways = start_fleet(&cluster, &arguments);
     let names = create_services(&cluster.operator, &arguments).await;
     println!("{} routes created in {:.1?}", names.len(), started_at.elapsed());
+
+    if let Some(cpus) = &arguments.failover_cpus {
+        return measure_failover(&cluster, &names[..STORM_MOVE_COUNT], cpus).await;
+    }
 
     let cpu_before = read_cpu_seconds(&cluster)?;
     let started_at = Instant::now();
@@ -108,6 +119,30 @@ async fn run_benchmark(arguments: Arguments) -> anyhow::Result<()> {
         write_operator_config(&cluster, directory)?;
         splice_node::ShutdownSignal::install()?.wait().await;
     }
+    Ok(())
+}
+
+async fn measure_failover(cluster: &Cluster, names: &[String], cpus: &str) -> anyhow::Result<()> {
+    // Lets the idle connections from the set-up close.
+    sleep(2 * POLL_PERIOD).await;
+    let leader = cluster.find_leader().await;
+    for node in &cluster.nodes {
+        let pid = node.get_pid().as_raw_nonzero().to_string();
+        let output = std::process::Command::new("taskset").args(["-apc", cpus, &pid]).output()?;
+        anyhow::ensure!(output.status.success(), "taskset failed: {output:?}");
+    }
+    cluster.nodes[leader].send_signal(rustix::process::Signal::STOP);
+    let started_at = Instant::now();
+    let operation = run_batch(&cluster.operator, names).await;
+    println!(
+        "{} of {} moves completed {:.1?} after the leader stopped",
+        operation.completed_count,
+        names.len(),
+        started_at.elapsed()
+    );
+    let count_losses =
+        |node: &fixture::NodeProcess| node.read_log().matches("timed out after").count();
+    println!("{} losses of quorum", cluster.nodes.iter().map(count_losses).sum::<usize>());
     Ok(())
 }
 
@@ -156,24 +191,29 @@ async fn create_in_group(operator: &ControlClient, name: &str, group_index: usiz
 
 /// Moves `names` together until `deadline`, and returns the number of completed moves.
 async fn repeat_moves(operator: &ControlClient, names: &[String], deadline: Instant) -> u32 {
-    let moves =
-        names.iter().map(|name| MoveRequest { service: name.clone(), ..Default::default() });
-    let batch = MoveBatchRequest { moves: moves.collect(), dry_run: false };
     let mut completed_count = 0;
     while Instant::now() < deadline {
-        let plan: OperationPlan =
-            operator.post(path::MOVE_BATCHES).json(&batch).send().await.unwrap();
-        let poll = operator
-            .get(path::fill_parameter(path::OPERATION, plan.operation_id.unwrap()))
-            .wait(POLL_PERIOD);
-        let mut operation: Operation = poll.send().await.unwrap();
-        while operation.finished_at_ms.is_none() {
-            operation = poll.send().await.unwrap();
-        }
+        let operation = run_batch(operator, names).await;
         assert_eq!(operation.completed_count as usize, names.len(), "{:?}", operation.failures);
         completed_count += operation.completed_count;
     }
     completed_count
+}
+
+async fn run_batch(operator: &ControlClient, names: &[String]) -> Operation {
+    let moves =
+        names.iter().map(|name| MoveRequest { service: name.clone(), ..Default::default() });
+    let batch = MoveBatchRequest { moves: moves.collect(), dry_run: false };
+    let plan: OperationPlan = operator.post(path::MOVE_BATCHES).json(&batch).send().await.unwrap();
+    let poll = operator
+        .get(path::fill_parameter(path::OPERATION, plan.operation_id.unwrap()))
+        .wait(POLL_PERIOD);
+    loop {
+        let operation: Operation = poll.send().await.unwrap();
+        if operation.finished_at_ms.is_some() {
+            return operation;
+        }
+    }
 }
 
 /// Times writes to group 0, from the request until the last of its `gateways` has the change.
