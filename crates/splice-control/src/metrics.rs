@@ -54,6 +54,7 @@ pub(crate) struct Metrics {
     pub log_entries: Gauge,
     pub watchers: Gauge,
     pub connections: Gauge,
+    pub shed_connections: Counter,
     pub requests: Family<Labels<3>, Counter>,
     pub write_seconds: Histogram,
     pub disk_commit_seconds: Histogram,
@@ -99,6 +100,11 @@ impl Metrics {
             log_entries: add_metric(registry, "log_entries", "Entries that the Raft log retains"),
             watchers: add_metric(registry, "watchers", "Open watch streams"),
             connections: add_metric(registry, "connections", "Open API connections"),
+            shed_connections: add_metric(
+                registry,
+                "shed_connections",
+                "Connections closed before their handshake under overload",
+            ),
             requests: add_metric(registry, "requests", "API calls by method, path and status"),
             write_seconds: add_histogram(registry, "write_seconds", "Time to commit an API write"),
             disk_commit_seconds: add_histogram(

@@ -89,7 +89,11 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
     let _runtime = BackgroundRuntime(Some(runtime));
     let mut registry = Registry::with_prefix("splice_control");
     let node = Arc::new(Node {
-        connector: Connector::new(&certificates.credentials, config.listen_address.ip()),
+        connector: Connector::new(
+            &certificates.credentials,
+            config.listen_address.ip(),
+            raft_runtime.clone(),
+        ),
         metrics: Metrics::register(&mut registry),
         feeds: Feeds::default(),
         api_runtime: Handle::current(),
@@ -115,7 +119,11 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
         )
         .await?;
     }
-    tokio::spawn(server::serve_connections(listener, node.clone()));
+    let listener = {
+        let _context = node.raft_runtime.enter();
+        tokio::net::TcpListener::from_std(listener.into_std()?)?
+    };
+    node.raft_runtime.spawn(server::serve_connections(listener, node.clone()));
     let renewing_node = node.clone();
     tokio::spawn(async move { renewing_node.certificates.run_renewal().await });
     tokio::select! {

@@ -15,25 +15,33 @@ use hyper_util::{
     server::conn::auto,
 };
 use socket2::{SockRef, TcpKeepalive};
-use splice_identity::{CertificateInfo, Role};
+use splice_identity::CertificateInfo;
 use tokio::{
     net::{TcpListener, TcpStream},
-    runtime::Handle,
+    sync::{OwnedSemaphorePermit, Semaphore},
     task::AbortHandle,
     time::{sleep, timeout},
 };
 use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tokio_util::task::AbortOnDropHandle;
 use tower_service::Service;
 
 use crate::{
     api::{Caller, build_router},
     metrics::GaugeGuard,
     node::Node,
-    raft::transport::create_socket,
+    raft::transport::{PEER_MARKER, create_socket},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Bounds the handshake work that is queued ahead of established connections.
+const HANDSHAKES_PER_WORKER: usize = 8;
+/// A connection that waits longer is closed before any cryptography. Its client has tried another
+/// node by then, and handshakes that clients have abandoned would sustain an overload.
+const HANDSHAKE_QUEUE_TIMEOUT: Duration = Duration::from_millis(400);
+/// A slow client's handshake continues after this time without its permit.
+const MAX_PERMIT_DURATION: Duration = Duration::from_millis(50);
 /// Beyond this many connections without a certificate, handshakes included, the oldest is closed.
 const MAX_ANONYMOUS_CONNECTIONS: usize = 2048;
 const ANONYMOUS_CONNECTION_LIFETIME: Duration = Duration::from_secs(60);
@@ -45,6 +53,15 @@ const PEER_TIMEOUT: Duration = Duration::from_secs(30);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_HEADER_BYTES: u32 = 64 << 10;
 const MAX_CALLS_PER_CONNECTION: u32 = 4096;
+
+struct Server {
+    node: Arc<Node>,
+    acceptor: TlsAcceptor,
+    router: Router,
+    /// Separate from the clients' permits, so that an election never waits behind clients.
+    peer_handshakes: Arc<Semaphore>,
+    client_handshakes: Arc<Semaphore>,
+}
 
 pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
     let socket = create_socket(address)?;
@@ -59,8 +76,14 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     let mut config = node.certificates.credentials.build_control_server_config();
     config.alpn_protocols = vec![b"h2".to_vec(), b"http/1.1".to_vec()];
-    let acceptor = TlsAcceptor::from(Arc::new(config));
-    let router = build_router(node.clone());
+    let server = Arc::new(Server {
+        acceptor: TlsAcceptor::from(Arc::new(config)),
+        router: build_router(node.clone()),
+        peer_handshakes: Semaphore::new(HANDSHAKES_PER_WORKER).into(),
+        client_handshakes: Semaphore::new(HANDSHAKES_PER_WORKER * node.config.get_worker_count())
+            .into(),
+        node,
+    });
     let mut anonymous_tasks: VecDeque<AbortHandle> = VecDeque::new();
     loop {
         let result = listener.accept().await;
@@ -69,12 +92,7 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
         }
         match result {
             Ok((socket, _)) => {
-                let task = tokio::spawn(authenticate_connection(
-                    acceptor.clone(),
-                    socket,
-                    router.clone(),
-                    node.clone(),
-                ));
+                let task = tokio::spawn(server.clone().admit_connection(socket));
                 anonymous_tasks.push_back(task.abort_handle());
                 let excess = anonymous_tasks.len().saturating_sub(MAX_ANONYMOUS_CONNECTIONS);
                 anonymous_tasks.drain(..excess).for_each(|task| task.abort());
@@ -89,35 +107,58 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     }
 }
 
-/// Serves an anonymous connection itself, and gives an authenticated one a task of its own.
-async fn authenticate_connection(
-    acceptor: TlsAcceptor,
-    socket: TcpStream,
-    router: Router,
-    node: Arc<Node>,
-) -> io::Result<()> {
-    let count = GaugeGuard::new(&node.metrics.connections);
-    let mut stream = timeout(HANDSHAKE_TIMEOUT, acceptor.accept(socket)).await??;
-    match stream.get_ref().1.peer_certificates().and_then(<[_]>::first) {
-        Some(leaf) => {
-            let certificate = CertificateInfo::parse(leaf).map_err(io::Error::other)?;
-            let mut runtime = &node.api_runtime;
-            if certificate.identity.role() == Role::Control {
-                runtime = &node.raft_runtime;
-                move_socket(stream.get_mut().0, runtime)?;
-            }
-            runtime.spawn(serve_http(stream, router, Caller(Some(certificate.into())), count));
+impl Server {
+    /// Waits for the ClientHello and a permit, then passes a client to the API runtime.
+    async fn admit_connection(self: Arc<Self>, socket: TcpStream) -> io::Result<()> {
+        let mut hello = [0; 1024];
+        let length = timeout(HANDSHAKE_TIMEOUT, socket.peek(&mut hello)).await??;
+        let is_peer = hello[..length].windows(PEER_MARKER.len()).any(|bytes| bytes == PEER_MARKER);
+        let permits = if is_peer { &self.peer_handshakes } else { &self.client_handshakes };
+        let Ok(Ok(permit)) =
+            timeout(HANDSHAKE_QUEUE_TIMEOUT, permits.clone().acquire_owned()).await
+        else {
+            self.node.metrics.shed_connections.inc();
+            return Ok(());
+        };
+        if is_peer {
+            return self.authenticate_connection(socket, permit).await;
         }
-        None => serve_http(stream, router, Caller(None), count).await,
+        let (runtime, socket) = (self.node.api_runtime.clone(), socket.into_std()?);
+        let serving =
+            async move { self.authenticate_connection(TcpStream::from_std(socket)?, permit).await };
+        AbortOnDropHandle::new(runtime.spawn(serving)).await?
     }
-    Ok(())
-}
 
-/// Makes `runtime` poll `socket`.
-fn move_socket(socket: &mut TcpStream, runtime: &Handle) -> io::Result<()> {
-    let _context = runtime.enter();
-    *socket = TcpStream::from_std(SockRef::from(&*socket).try_clone()?.into())?;
-    Ok(())
+    /// Serves an anonymous connection itself, and gives an authenticated one a task of its own.
+    async fn authenticate_connection(
+        &self,
+        socket: TcpStream,
+        permit: OwnedSemaphorePermit,
+    ) -> io::Result<()> {
+        let count = GaugeGuard::new(&self.node.metrics.connections);
+        let mut handshake = self.acceptor.accept(socket);
+        let early_result = timeout(MAX_PERMIT_DURATION, &mut handshake).await;
+        drop(permit);
+        let stream = match early_result {
+            Ok(result) => result?,
+            Err(_) => timeout(HANDSHAKE_TIMEOUT, handshake).await??,
+        };
+        let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let certificate = leaf.map(CertificateInfo::parse).transpose().map_err(io::Error::other)?;
+        let is_authenticated = certificate.is_some();
+        let serving = Box::pin(serve_http(
+            stream,
+            self.router.clone(),
+            Caller(certificate.map(Arc::new)),
+            count,
+        ));
+        if is_authenticated {
+            tokio::spawn(serving);
+        } else {
+            serving.await;
+        }
+        Ok(())
+    }
 }
 
 /// Closes the connection before its certificate expires, so that the client presents its new one.
@@ -143,6 +184,7 @@ async fn serve_http(
     builder
         .http2()
         .max_concurrent_streams(MAX_CALLS_PER_CONNECTION)
+        .max_pending_accept_reset_streams(MAX_CALLS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEADER_BYTES);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
     if timeout(lifetime.saturating_sub(CLOSING_PERIOD), connection.as_mut()).await.is_err() {

@@ -1,7 +1,7 @@
 //! Watch streams. A stream holds only the last version that it sent, and reads the next event when
 //! the connection can take it. So a slow watcher has no queue and delays no other.
 
-use std::{convert::Infallible, marker::PhantomData, sync::Arc};
+use std::{convert::Infallible, marker::PhantomData, sync::Arc, time::Duration};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -24,6 +24,10 @@ use crate::{
     replica::Subscription,
 };
 
+/// An instance's stream outlives the node's quorum by a random time in this range, so that
+/// thousands of instances do not reconnect during an election, or all at once.
+const INSTANCE_GRACE_PERIOD_MS: std::ops::Range<u64> = 3_000..10_000;
+
 type WatchResult<View> = Result<EventLines<View>, ApiError>;
 
 enum Source {
@@ -41,6 +45,8 @@ struct Watcher {
     /// Every change that the stream has not sent will signal a subscription.
     is_current: bool,
     keepalive_at: Instant,
+    grace_period: Duration,
+    had_quorum_at: Instant,
     _count: GaugeGuard,
 }
 
@@ -76,6 +82,13 @@ async fn open_stream<View>(
         opening_version: replica.map.read().await.version(),
         is_current: false,
         keepalive_at: Instant::now(),
+        grace_period: match source {
+            Source::Instance(_) => {
+                Duration::from_millis(rand::random_range(INSTANCE_GRACE_PERIOD_MS))
+            }
+            _ => Duration::ZERO,
+        },
+        had_quorum_at: Instant::now(),
         _count: GaugeGuard::new(&call.node.metrics.watchers),
         call,
         source,
@@ -96,7 +109,11 @@ impl Watcher {
                     self.subscriptions.iter_mut().map(|topic| Box::pin(topic.wait_for_change()));
                 let _ = timeout_at(self.keepalive_at, select_all(changes)).await;
             }
-            self.call.consensus.check_quorum()?;
+            match self.call.consensus.check_quorum() {
+                Ok(()) => self.had_quorum_at = Instant::now(),
+                Err(_) if self.had_quorum_at.elapsed() < self.grace_period => {}
+                Err(error) => return Err(error),
+            }
             self.call.caller.get_identity()?;
             let Update { mut lines, version, is_current } = self.read_update().await?;
             self.call.query.since = Some(version);

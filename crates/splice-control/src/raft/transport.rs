@@ -13,7 +13,7 @@ use hyper::{Request, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_identity::{CONTROL_SERVER_NAME, Credentials};
-use tokio::{net::TcpSocket, sync::Mutex, time::timeout};
+use tokio::{net::TcpSocket, runtime::Handle, sync::Mutex, time::timeout};
 use tokio_rustls::TlsConnector;
 
 use crate::storage::record::{decode_record, encode_record};
@@ -26,6 +26,9 @@ pub(crate) const TRANSFER_PATH: &str = "/raft/transfer";
 pub(crate) const LEADER_PATH: &str = "/raft/leader";
 pub(crate) const PROBE_PATH: &str = "/raft/probe";
 
+/// Offered by ALPN and never selected. It marks the ClientHello of a control node.
+pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces a silent connection before TCP's retransmission backoff can outlast a partition.
@@ -34,6 +37,8 @@ const PING_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone)]
 pub(crate) struct Connector {
     tls: TlsConnector,
+    /// Drives every connection, whichever task makes the first call.
+    raft_runtime: Handle,
     /// Calls leave from the listener's IP, so that firewall rules need one address per node.
     source_ip: IpAddr,
 }
@@ -53,14 +58,36 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 }
 
 impl Connector {
-    pub fn new(credentials: &Credentials, source_ip: IpAddr) -> Self {
+    pub fn new(credentials: &Credentials, source_ip: IpAddr, raft_runtime: Handle) -> Self {
         let mut config = credentials.build_control_client_config();
-        config.alpn_protocols = vec![b"h2".to_vec()];
-        Self { tls: Arc::new(config).into(), source_ip }
+        config.alpn_protocols = vec![b"h2".to_vec(), PEER_MARKER.to_vec()];
+        Self { tls: Arc::new(config).into(), raft_runtime, source_ip }
     }
 
     pub fn create_client(&self, address: SocketAddr) -> PeerClient {
         PeerClient { connector: self.clone(), address, sender: Mutex::default() }
+    }
+
+    async fn connect(&self, address: SocketAddr) -> io::Result<http2::SendRequest<Full<Bytes>>> {
+        let socket = create_socket(address)?;
+        let source_ip = self.source_ip;
+        if !source_ip.is_unspecified() && source_ip.is_ipv4() == address.is_ipv4() {
+            socket.bind((source_ip, 0).into())?;
+        }
+        let socket = socket.connect(address).await?;
+
+        let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
+        let stream = self.tls.connect(server_name, socket).await?;
+        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
+            .timer(TokioTimer::new())
+            .keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .keep_alive_while_idle(true)
+            .handshake(TokioIo::new(stream))
+            .await
+            .map_err(io::Error::other)?;
+        tokio::spawn(connection);
+        Ok(sender)
     }
 }
 
@@ -97,31 +124,12 @@ impl PeerClient {
         let mut cached = self.sender.lock().await;
         match &*cached {
             Some(sender) if !sender.is_closed() => Ok(sender.clone()),
-            _ => Ok(cached
-                .insert(timeout(CONNECT_TIMEOUT, Box::pin(self.connect())).await??)
-                .clone()),
+            _ => {
+                let (connector, address) = (self.connector.clone(), self.address);
+                let connecting =
+                    async move { timeout(CONNECT_TIMEOUT, connector.connect(address)).await? };
+                Ok(cached.insert(self.connector.raft_runtime.spawn(connecting).await??).clone())
+            }
         }
-    }
-
-    async fn connect(&self) -> io::Result<http2::SendRequest<Full<Bytes>>> {
-        let socket = create_socket(self.address)?;
-        let source_ip = self.connector.source_ip;
-        if !source_ip.is_unspecified() && source_ip.is_ipv4() == self.address.is_ipv4() {
-            socket.bind((source_ip, 0).into())?;
-        }
-        let socket = socket.connect(self.address).await?;
-
-        let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
-        let stream = self.connector.tls.connect(server_name, socket).await?;
-        let (sender, connection) = http2::Builder::new(TokioExecutor::new())
-            .timer(TokioTimer::new())
-            .keep_alive_interval(PING_INTERVAL)
-            .keep_alive_timeout(PING_TIMEOUT)
-            .keep_alive_while_idle(true)
-            .handshake(TokioIo::new(stream))
-            .await
-            .map_err(io::Error::other)?;
-        tokio::spawn(connection);
-        Ok(sender)
     }
 }

@@ -94,7 +94,11 @@ async fn snapshot_replaces_a_shorter_log_of_a_later_term() {
         &pem.certificate_chain_pem,
         &pem.private_key_pem,
     );
-    let connector = Connector::new(&credentials.unwrap(), [127, 0, 0, 1].into());
+    let connector = Connector::new(
+        &credentials.unwrap(),
+        [127, 0, 0, 1].into(),
+        tokio::runtime::Handle::current(),
+    );
     let config = Arc::new(build_raft_config(&Config::default()));
     let raft = Raft::new(1, config, connector, log.clone(), machine).await.unwrap();
     let append_entry = async |term, prev_log_id: Option<LogId>| {

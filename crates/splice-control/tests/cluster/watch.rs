@@ -119,8 +119,9 @@ async fn isolated_watcher_is_cut_off_and_sees_a_deletion_after_compaction() {
     let update = json!({ "listen": ["tcp://0.0.0.0:1"] });
     operator.patch("/v1/services/changed").json(&update).send_for_bytes().await.unwrap();
     write_many_changes(&operator).await;
+    // The log no longer reaches back to the isolated node's last entry.
     wait_until("compaction", async || {
-        cluster.nodes[connected].read_metric("log_entries").await < 100.0
+        cluster.nodes[connected].read_metric("log_entries").await < 240.0
     })
     .await;
 
