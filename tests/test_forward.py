@@ -6,11 +6,14 @@ import socket
 import struct
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from websockets.sync.client import connect
 
-from cluster import Cluster, run_splice
+from cluster import Cluster, run_splice, wait_until
+from payload import generate_payload
+from quic_client import QuicClient
 from sidecar_commands import build_node_command, wrap_in_sidecar
 
 READDRESS_COUNT = 20
@@ -31,6 +34,16 @@ while True:
             break
         else:
             client.sendall(data)
+signal.pause()
+"""
+# Reads nothing until the file of its argument exists, and then stores the whole input there.
+DELAYED_SERVER = """
+import os, pathlib, signal, socket, sys, time
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+output_file = pathlib.Path(sys.argv[1])
+while not output_file.exists():
+    time.sleep(0.02)
+output_file.write_bytes(listener.accept()[0].makefile("rb").read())
 signal.pause()
 """
 
@@ -124,6 +137,21 @@ def test_proxy_header_half_close_and_reset_are_relayed(cluster: Cluster) -> None
     assert exchange_bytes(client, request) == header + request
     with pytest.raises(ConnectionResetError):
         exchange_bytes(socket.create_connection(address, TIMEOUT_S), b"R")
+
+
+def test_quic_upload_outlives_the_close_of_its_connection(cluster: Cluster, tmp_path: Path) -> None:
+    output_file, payload = tmp_path / "upload", generate_payload(300_000)
+    command = [sys.executable, "-c", DELAYED_SERVER, str(output_file)]
+    client = QuicClient(cluster, create_forwarded_service(cluster, "delayed", "quic", command))
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, payload, end_stream=True)
+    sender = client.quic._streams[stream_id].sender
+    client.run_until(lambda: sender.is_finished)
+    client.close()
+    # The close reaches the sidecar meanwhile.
+    cluster.run_command("readdress", "delayed")
+    output_file.touch()
+    wait_until(lambda: output_file.read_bytes() == payload, "the whole upload")
 
 
 def test_no_byte_reaches_the_next_owner_of_the_port(cluster: Cluster) -> None:

@@ -138,10 +138,11 @@ impl Service for Forwarder {
         }
     }
 
-    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
-        if let Some(key) = self.keys_by_stream.remove(&stream)
-            && !reason.is_clean()
-        {
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        let Some(key) = self.keys_by_stream.remove(&stream) else { return };
+        if matches!(reason, CloseReason::ClientReset(_)) && self.relays[key].has_complete_upload() {
+            self.update_relay(context, key, Relay::abandon_output);
+        } else if !reason.is_clean() {
             self.relays.remove(key);
         }
     }

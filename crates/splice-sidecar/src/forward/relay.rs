@@ -23,6 +23,10 @@ pub(super) struct Relay {
     pending_input: Vec<u8>,
     input_state: InputState,
     has_output_ended: bool,
+    /// A QUIC client has finished its input, which stays valid if the other direction fails.
+    has_complete_upload: bool,
+    /// The stream is gone, so the socket closes as soon as it has taken all input.
+    is_output_abandoned: bool,
     discarded_bytes: usize,
 }
 
@@ -47,6 +51,8 @@ impl Relay {
             pending_input: header.to_vec(),
             input_state: InputState::Open,
             has_output_ended: false,
+            has_complete_upload: false,
+            is_output_abandoned: false,
             discarded_bytes: 0,
         })
     }
@@ -60,7 +66,17 @@ impl Relay {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.input_state == InputState::Ended && self.has_output_ended
+        self.input_state == InputState::Ended && (self.has_output_ended || self.is_output_abandoned)
+    }
+
+    pub fn has_complete_upload(&self) -> bool {
+        self.has_complete_upload
+    }
+
+    /// Acts like a TCP client that writes the remaining input and then closes its socket.
+    pub fn abandon_output(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
+        self.is_output_abandoned = true;
+        self.transfer_bytes(context, buffer)
     }
 
     /// Records that the connection reached the child's listener.
@@ -91,6 +107,8 @@ impl Relay {
 
     pub fn finish_input(&mut self, context: &mut Context) -> io::Result<()> {
         self.input_state = InputState::Finishing;
+        self.has_complete_upload =
+            context.stream_info(self.stream).is_some_and(|info| info.connection.is_some());
         if self.is_checked { self.flush_input(context) } else { Ok(()) }
     }
 
