@@ -46,8 +46,14 @@ pub struct Config {
     #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
     /// Lets a busy worker hold small link writes for this long, to merge them.
+    ///
+    /// Off because it gained no throughput. Try it if the private network limits the packet rate.
+    /// See `journal/gateway-cost.md`.
     pub link_write_delay_us: Option<u16>,
     /// The shortest turn of a loaded worker's event loop.
+    ///
+    /// At moderate load, 250 saves about a tenth of the CPU time. Off because it adds 0.5 ms to a
+    /// round trip. Turn it on where workers share cores. See `journal/gateway-cost.md`.
     pub min_turn_us: Option<u16>,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
     pub link_proxy: Option<SocketAddr>,

@@ -175,7 +175,7 @@ impl Worker {
         legs.handle_notices(context);
     }
 
-    /// Handshakes cost a hundred times as much as a message, so they run last and in a time slice.
+    /// Handshakes cost far more than a message, so they run last and in a time slice.
     fn advance_handshakes(&mut self) {
         if self.context.backend.has_due_handshakes()
             || self.handshakes.has_due_handshakes()
