@@ -41,6 +41,9 @@ class QuicLines(QuicConnectionProtocol):
             case events.ConnectionTerminated() | events.StreamReset():
                 self.reader.set_exception(ConnectionResetError(repr(event)))
 
+    async def wait_closed(self) -> None:
+        """Skip the local draining period, which lasts very long after the client was starved."""
+
     async def send_line(self, message: bytes) -> None:
         if not self.reader.exception():
             self._quic.send_stream_data(0, message + b"\n")

@@ -1,0 +1,58 @@
+# Faults at exact handover steps, on real processes
+
+## Problem
+
+The simulator runs the state machines, but not sockets, TLS, processes or the drivers. On real
+processes the pause of a small service lasts about a millisecond, so a fault at a random time almost
+never falls between freeze and release.
+
+## Reaching a step
+
+These were compared by their failure cases, not by measurement.
+
+| option | drawback |
+|---|---|
+| Poll the move's phase in the API | It shows nothing between the grant and the commit. |
+| Failpoints in the binary | The tested binary differs from the shipped one. |
+| Breakpoints in a service's own handlers | No handler runs between `Staged` and activation. |
+
+The tests use breakpoints, and close that gap with signals: stop the source, let the target restore,
+and wait until `ss` shows `Staged` unread in the source's socket. Stopping the target and continuing
+the source then gives a release that the target has not read. The cost is a freeze timeout of 3 s in
+place of 1 s. The ledger example moves beside it on the defaults, and meets the fault at a random step.
+
+## Results
+
+There are 711 cells (369 short, 342 long), and 60 seeds of four rounds with three overlapping faults.
+None showed a broken promise. They ran on 32 shared cores at a load average of 70 to 190, where the
+Python clients were starved for seconds. So the runs say nothing about stall times.
+
+Two findings came from single scenarios:
+
+- An agent without its disk overlooked an instance that had redirected its input. See
+  [agent-supervision.md](agent-supervision.md).
+- A gateway with a 1 MiB budget refused a client after 6,879 stalled ones, while it reported 75% use.
+  Its log and driver pools were nearly empty, so the 90% pressure threshold did not apply. The
+  storm's 21 moves were exact anyway.
+
+## Do the checks find bugs?
+
+Three bugs of `scripts/check_seeded_bugs.py` were built into the real binary.
+
+| bug | found by |
+|---|---|
+| Acknowledge while frozen | A reset without a cause, with the source paused while `Staged` was in flight. |
+| Activate on a timeout | Two holders, in the same cell. |
+| Resume one byte off | **At first, none of the three cells tried.** |
+
+The third needs partly sent output in a checkpoint, and every client read promptly. A client that
+leaves 2 MB unread did not help either: its autotuned receive buffer took 1.6 MB. With that buffer
+fixed at 16 KiB, three of the four quick cells find the bug.
+
+## Failures that were the tests' own
+
+- At the release step, the source sometimes exited before the fault. It now waits at a breakpoint.
+- A restarted node leads no process group, so pausing its group failed.
+- A retiring gateway seemed not to exit. It had every close, but the clients had acknowledged packets
+  seconds late, which stretched QUIC's draining period past 30 s.
+- The same period in a starved client made a finished session look hung.
