@@ -4,7 +4,11 @@ import json
 import subprocess
 from pathlib import Path
 
+import pytest
+
 from cluster import COMMAND_TIMEOUT_S, REPOSITORY_ROOT, SPLICE_BINARY, run_splice
+
+pytestmark = pytest.mark.exclusive
 
 FAULT_WORKLOAD = str(REPOSITORY_ROOT / "tests/workloads/faults.toml")
 FAULT_KIND_COUNT = 12

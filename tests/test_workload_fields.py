@@ -3,7 +3,11 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from cluster import run_splice
+
+pytestmark = pytest.mark.exclusive
 
 WORKLOAD_FILE = Path(__file__).with_name("every_profile_field.toml")
 
