@@ -15,7 +15,7 @@ use splice_lab::{
     cleanup::ClusterGuard,
     local_cluster::LocalCluster,
     namespace::wrap_command,
-    process::{get_binary_path, is_member, read_log_tail, spawn_member},
+    process::{get_binary_path, is_member, raise_priority, read_log_tail, spawn_member},
     topology::{NodeSpec, Role},
 };
 use tokio::task::JoinHandle;
@@ -64,6 +64,7 @@ impl Machine {
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
         let networks_by_gateway = gateways.map(create_network).collect::<Result<_>>()?;
         let cluster = LocalCluster::start(guard, nodes)?;
+        prioritize_gateways(&cluster);
         Ok(Self {
             monitor: ResourceMonitor::start(cluster.list_running_nodes())?,
             cluster: cluster.into(),
@@ -90,6 +91,8 @@ impl Machine {
         ];
         let log_file = directory.join(format!("client-{}.log", clients.len() + 1));
         let child = spawn_member(directory, &wrap_command(namespace, command), &log_file)?;
+        // The generator keeps its schedule, and a CPU shortage shows as the cluster's lateness.
+        raise_priority(child.id());
         clients.push((child, log_file));
         Ok(())
     }
@@ -133,6 +136,7 @@ impl Machine {
         exit.await?;
         let mut cluster = self.cluster.borrow_mut();
         cluster.start_node(name)?;
+        prioritize_gateways(&cluster);
         self.monitor.set_nodes(cluster.list_running_nodes());
         Ok(())
     }
@@ -180,4 +184,11 @@ impl Drop for Machine {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
+}
+
+/// Otherwise a gateway gets the same CPU share as each of hundreds of instances on its machine.
+fn prioritize_gateways(cluster: &LocalCluster) {
+    let gateways =
+        cluster.list_running_nodes().into_iter().filter(|node| node.role == Role::Gateway);
+    gateways.for_each(|gateway| raise_priority(gateway.pid));
 }

@@ -12,11 +12,12 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use rustix::process::Signal;
-use rustix::process::{Pid, kill_process};
+use rustix::process::{Pid, kill_process, setpriority_pgrp};
 
 /// Marks a process and its descendants as members of the cluster in the named directory.
 const CLUSTER_DIRECTORY_VARIABLE: &str = "SPLICE_CLUSTER_DIRECTORY";
 const KILL_TIMEOUT: Duration = Duration::from_secs(60);
+const RAISED_NICE_VALUE: i32 = -15;
 const LOG_TAIL_LINE_COUNT: usize = 15;
 
 /// Returns the path of the running `splice` binary.
@@ -58,6 +59,16 @@ fn build_search_path() -> Result<OsString> {
     search_path.push(":");
     search_path.push(Path::new(&get_binary_path()?).parent().expect("a file has a directory"));
     Ok(search_path)
+}
+
+/// Raises the CPU priority of a process that [`spawn_member`] started. Without `CAP_SYS_NICE` it
+/// does nothing.
+pub fn raise_priority(pid: u32) {
+    let group = i32::try_from(pid).ok().and_then(Pid::from_raw);
+    if group.is_some() && setpriority_pgrp(group, RAISED_NICE_VALUE).is_ok() {
+        // With autogroup scheduling, the priority of the process's session counts.
+        let _ = fs::write(format!("/proc/{pid}/autogroup"), RAISED_NICE_VALUE.to_string());
+    }
 }
 
 /// Sends `signal` to `pid`. Returns whether the process existed.

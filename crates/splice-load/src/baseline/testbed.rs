@@ -14,7 +14,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use splice_identity::Authority;
 use splice_lab::cleanup::ClusterGuard;
 use splice_lab::loopback::LoopbackBlock;
-use splice_lab::process::{get_binary_path, read_log_tail, spawn_member};
+use splice_lab::process::{get_binary_path, raise_priority, read_log_tail, spawn_member};
 use tempfile::TempDir;
 
 use super::haproxy;
@@ -179,6 +179,10 @@ impl Testbed {
         for command in commands {
             processes.push(spawn_member(&layout.directory, &command, &log_file)?);
         }
+        // Proxies and clients get the priority that `bench run` gives gateways and clients.
+        let (proxies, others) = processes.split_at(layout.spec.gateway_ips.len());
+        let clients = &others[layout.plan.services.len()..];
+        proxies.iter().chain(clients).for_each(|process| raise_priority(process.id()));
         addresses
             .into_iter()
             .try_for_each(wait_for_listener)

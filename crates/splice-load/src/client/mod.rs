@@ -40,7 +40,6 @@ const MAX_POLL_TIMEOUT: Micros = 5 * MILLISECOND;
 /// A process that has just had input sleeps instead of polling until this long after its turn began.
 /// Senders then need not wake it for each message. The wait counts as lateness.
 const MIN_TURN_INTERVAL: Micros = 500;
-const NICE_VALUE: i32 = -10;
 const SUBMIT_INTERVAL: Micros = 100 * MILLISECOND;
 /// A vanished client's socket stays open this long past the service's idle timeout.
 const VANISH_MARGIN: Micros = 5 * SECOND;
@@ -48,7 +47,6 @@ const VANISH_MARGIN: Micros = 5 * SECOND;
 /// Runs the clients that the coordinator assigns to this process, until the end of the drain.
 pub fn run_client(coordinator: SocketAddr) -> Result<()> {
     splice_node::raise_descriptor_limit();
-    raise_priority();
     let link = CoordinatorLink::connect(coordinator, Role::Client, CONNECT_TIMEOUT)?;
     let scripts: Vec<_> =
         link.spec.size.groups.iter().map(|it| Script::new(&link.spec, it)).collect();
@@ -57,17 +55,6 @@ pub fn run_client(coordinator: SocketAddr) -> Result<()> {
     let mut recorder = std::mem::take(&mut generator.environment.recorder);
     drop(generator);
     link.close(&mut recorder)
-}
-
-/// Asks for a higher CPU priority, which needs `CAP_SYS_NICE`. On a machine that it shares with the
-/// cluster, the generator then keeps its schedule, and a CPU shortage shows as the cluster's lateness.
-fn raise_priority() {
-    use rustix::process::{getpid, getsid, setpriority_process};
-    // With autogroup scheduling the session's priority counts. It is changed only if the session
-    // is this process's own.
-    if setpriority_process(None, NICE_VALUE).is_ok() && getsid(None) == Ok(getpid()) {
-        let _ = std::fs::write("/proc/self/autogroup", NICE_VALUE.to_string());
-    }
 }
 
 struct Generator<'a> {
