@@ -9,7 +9,10 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use splice_proto::{id::ServiceId, route::Route};
+use splice_proto::{
+    id::{Generation, ServiceId},
+    route::{Placement, Route},
+};
 
 /// A service may use one more worker, and so one more link, for each this many connections.
 const CONNECTIONS_PER_TUNNEL: usize = 256;
@@ -20,6 +23,8 @@ pub(crate) struct Service {
     pub(crate) name: String,
     /// `None` once the service is deleted.
     route: Mutex<Option<Route>>,
+    /// The latest holder that a worker has followed. It is ahead of `route` while the map is stale.
+    followed_holder: Mutex<Option<(Generation, Placement)>>,
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
     connection_count: AtomicUsize,
@@ -45,6 +50,7 @@ impl Service {
             id: route.service_id,
             name,
             route: Mutex::new(Some(route)),
+            followed_holder: Mutex::default(),
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             last_holder_input: Mutex::default(),
@@ -58,6 +64,25 @@ impl Service {
 
     pub(crate) fn get_route(&self) -> Option<Route> {
         self.route.lock().clone()
+    }
+
+    /// Returns the route from which a worker starts to follow the service.
+    pub(crate) fn get_initial_route(&self) -> Option<Route> {
+        let mut route = self.get_route()?;
+        if let Some((generation, followed)) = *self.followed_holder.lock()
+            && generation == route.generation
+            && route.holder.is_some_and(|holder| holder.epoch < followed.epoch)
+        {
+            route.holder = Some(followed);
+        }
+        Some(route)
+    }
+
+    pub(crate) fn record_followed_holder(&self, generation: Generation, holder: Placement) {
+        let mut latest = self.followed_holder.lock();
+        if latest.is_none_or(|latest| (latest.0, latest.1.epoch) < (generation, holder.epoch)) {
+            *latest = Some((generation, holder));
+        }
     }
 
     pub(crate) fn set_route(&self, route: Option<Route>) {
@@ -104,6 +129,8 @@ impl Drop for Lease {
 pub(crate) mod tests {
     use std::collections::BTreeSet;
 
+    use splice_proto::id::{Epoch, InstanceId, LinkSecret};
+
     use super::*;
 
     pub(crate) fn create_service(id: u128) -> Arc<Service> {
@@ -115,6 +142,32 @@ pub(crate) mod tests {
             pending: None,
         };
         Arc::new(Service::new(format!("service-{id}"), route))
+    }
+
+    #[test]
+    fn additional_worker_starts_from_the_followed_holder_of_the_same_generation() {
+        let create_placement = |epoch| Placement {
+            epoch: Epoch(epoch),
+            instance_id: InstanceId(epoch.into()),
+            private_address: ([127, 0, 0, 1], 7000).into(),
+            link_secret: LinkSecret(0),
+        };
+        let service = create_service(1);
+        service.record_followed_holder(Generation(1), create_placement(3));
+        service.record_followed_holder(Generation(1), create_placement(2));
+        for (generation, mapped_epoch, expected_epoch) in [(1, 1, 3), (1, 4, 4), (2, 1, 1)] {
+            let (generation, holder) =
+                (Generation(generation), Some(create_placement(mapped_epoch)));
+            service.set_route(service.get_route().map(|route| Route {
+                generation,
+                holder,
+                ..route
+            }));
+            assert_eq!(
+                service.get_initial_route().unwrap().holder,
+                Some(create_placement(expected_epoch))
+            );
+        }
     }
 
     #[test]

@@ -148,7 +148,7 @@ impl Backend {
         let key = ServiceKey(
             self.entries.insert(Entry {
                 service: service.clone(),
-                follower: (service.get_route())
+                follower: (service.get_initial_route())
                     .map(|route| Follower::new(settings, gateway, networks, &route, self.now)),
                 links: Vec::new(),
                 is_dirty: false,
@@ -279,6 +279,11 @@ impl Backend {
                     self.notices.push_back(Notice::Reset { reason, legs });
                 }
                 Action::Moved { freeze_duration, .. } => {
+                    if let Some(follower) = &entry.follower
+                        && let Some(&holder) = follower.holder()
+                    {
+                        entry.service.record_followed_holder(follower.generation(), holder);
+                    }
                     entry.move_time = Some(self.now);
                     entry.stall_start = freeze_duration.and_then(|time| self.now.checked_sub(time));
                     self.shared.metrics.moves.inc();

@@ -120,6 +120,11 @@ impl<T> Follower<T> {
         self.private_pools = private_pools;
     }
 
+    /// Returns the generation of [`Self::holder`].
+    pub fn generation(&self) -> Generation {
+        self.generation
+    }
+
     /// Returns the placement that holds the service, as far as this follower knows.
     pub fn holder(&self) -> Option<&Placement> {
         self.holder.as_ref().map(|holder| &holder.placement)
