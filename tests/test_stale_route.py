@@ -3,9 +3,13 @@
 import json
 from pathlib import Path
 
+import pytest
+
 from cluster import run_splice
 
-WORKLOAD_FILE = Path(__file__).with_name("stale_route.toml")
+pytestmark = pytest.mark.exclusive
+
+WORKLOAD_FILE = Path(__file__).parent / "workloads" / "stale_route.toml"
 
 
 def test_additional_worker_finds_the_moved_service(tmp_path: Path) -> None:

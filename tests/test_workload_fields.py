@@ -9,7 +9,7 @@ from cluster import run_splice
 
 pytestmark = pytest.mark.exclusive
 
-WORKLOAD_FILE = Path(__file__).with_name("every_profile_field.toml")
+WORKLOAD_FILE = Path(__file__).parent / "workloads" / "every_profile_field.toml"
 
 
 def test_every_profile_field_passes_the_gates(tmp_path: Path) -> None:

@@ -47,7 +47,7 @@ fn draw_timeline(timeline: &[TimelinePoint], title: &str, svg: &mut String) -> a
                 .legend(move |(x, y)| PathElement::new([(x, y), (x + 20, y)], style));
         }
     }
-    (chart.configure_series_labels().position(SeriesLabelPosition::UpperRight))
+    (chart.configure_series_labels().position(SeriesLabelPosition::LowerRight))
         .label_font(("sans-serif", 15))
         .background_style(WHITE.mix(0.85))
         .draw()?;
