@@ -61,24 +61,15 @@ impl Listener {
         is_port_shared: bool,
         descriptors: &Descriptors,
     ) -> io::Result<Self> {
-        // A trial without `SO_REUSEPORT` detects another process on the address.
-        let program = match bind_socket(address, false) {
-            Ok(_) => build_steering_program(socket_count).to_vec(),
-            // Its sockets make the indexes unpredictable. An index out of range selects the
-            // kernel's hash, and workers then pass misdirected packets to each other.
-            Err(_) if is_port_shared => {
-                vec![libc::sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: u32::MAX }]
-            }
-            Err(error) => return Err(error),
-        };
         let reuse_port = is_port_shared || socket_count > 1;
         let mut sockets = Vec::new();
-        for _ in 0..socket_count {
-            let (socket, state) = bind_socket(address, reuse_port)?;
+        for index in 0..socket_count {
+            let (socket, state) = if reuse_port && index == 0 {
+                bind_first_socket(address, socket_count, is_port_shared)?
+            } else {
+                bind_socket(address, reuse_port)?
+            };
             sockets.push((socket, state, descriptors.acquire_reserved()));
-        }
-        if reuse_port && let Err(error) = attach_steering_program(sockets[0].0.as_fd(), &program) {
-            tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
         }
         Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
     }
@@ -178,7 +169,45 @@ impl Batch {
     }
 }
 
+/// Binds the first of `socket_count` sockets with `SO_REUSEPORT`, and sets their group's steering.
+fn bind_first_socket(
+    address: SocketAddr,
+    socket_count: usize,
+    is_port_shared: bool,
+) -> io::Result<(Socket, UdpSocketState)> {
+    let attach_program = |socket: &Socket, program: &[libc::sock_filter]| {
+        if let Err(error) = attach_steering_program(socket.as_fd(), program) {
+            tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
+        }
+    };
+    // A socket that has a program joins no existing group. So its bind detects another process on
+    // the address, even one that binds at the same time.
+    let (socket, state) = create_public_socket(address, true)?;
+    attach_program(&socket, &build_steering_program(socket_count));
+    match socket.bind(&address.into()) {
+        Err(error) if is_port_shared && error.kind() == io::ErrorKind::AddrInUse => {}
+        result => return result.map(|()| (socket, state)),
+    }
+    // The other process's sockets make the indexes unpredictable. An index out of range selects
+    // the kernel's hash, and workers then pass misdirected packets to each other.
+    let (socket, state) = bind_socket(address, true)?;
+    attach_program(
+        &socket,
+        &[libc::sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: u32::MAX }],
+    );
+    Ok((socket, state))
+}
+
 fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<(Socket, UdpSocketState)> {
+    let (socket, state) = create_public_socket(address, reuse_port)?;
+    socket.bind(&address.into())?;
+    Ok((socket, state))
+}
+
+fn create_public_socket(
+    address: SocketAddr,
+    reuse_port: bool,
+) -> io::Result<(Socket, UdpSocketState)> {
     let socket = create_socket(address)?;
     socket.set_reuse_port(reuse_port)?;
     if address.is_ipv6() {
@@ -194,7 +223,6 @@ fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<(Socket, Udp
         };
     }
     let state = UdpSocketState::new((&socket).into())?;
-    socket.bind(&address.into())?;
     Ok((socket, state))
 }
 
@@ -248,6 +276,23 @@ mod tests {
                 listener.receive_batch(decode_worker_index(&packet, 3).unwrap(), &mut batch);
                 assert_eq!(batch.iter_datagrams(address).next().unwrap().1, packet);
             }
+        }
+    }
+
+    #[test]
+    fn only_one_of_two_concurrent_binds_gets_an_unshared_address() {
+        for _ in 0..200 {
+            let address = std::net::UdpSocket::bind("127.0.0.2:0").unwrap().local_addr().unwrap();
+            let barrier = std::sync::Barrier::new(2);
+            let bind_address = || {
+                barrier.wait();
+                bind_first_socket(address, 4, false)
+            };
+            std::thread::scope(|scope| {
+                let other = scope.spawn(bind_address);
+                let results = [bind_address(), other.join().unwrap()];
+                assert_eq!(results.iter().flatten().count(), 1);
+            });
         }
     }
 }
