@@ -1,0 +1,31 @@
+# Which packages the test build optimizes
+
+The goal is a whole CI run in 15 minutes on two cores, so 1,800 CPU-seconds, build included.
+**It is missed:** a run from a fresh clone takes about 2,050, or an estimated 18 minutes.
+
+Every figure is from one run on a 32-core AMD EPYC with a load average of 80 to 190, which inflates
+CPU times by an unknown factor. The end-to-end tests were pinned to two cores that other work shared.
+
+| `opt-level = 1` for | build, CPU-s | end-to-end tests, CPU-s | result on two cores |
+|---|---|---|---|
+| Every package | Over 1,880; stopped early | Not run | The build alone exceeds the goal. |
+| The data path and the route map | About 950 | 751 | The demo missed its move deadlines. |
+| Those, the control node, Tokio, hyper and h2 (chosen) | Not timed alone | 416 | All passed, in 373 s. |
+
+The last row also runs the four tests with open-loop load alone. The linters take 320 CPU-seconds,
+nearly all in Clippy, and the seeded bugs take 80.
+
+## Wrong guesses
+
+- The control plane looked idle enough to leave unoptimized, and `splice-control` is the costliest
+  package: 200 CPU-seconds with optimization and 40 without. But its Raft threads then took 6.5
+  CPU-seconds of the demo instead of 0.9.
+- With unoptimized `crc32fast`, two tests with large backlogs passed the freeze timeout of 1 s.
+  The profile showed each SIMD intrinsic as a function call.
+- Three test workers on two cores saved little (531 s for 178 tests, against 581 s for 182), and
+  three tests missed a deadline instead of one. So the worker count equals the core count.
+
+## What remains
+
+`porcupine-rs` depends on `criterion` and `regex` outside its own tests, so the binary's build
+compiles them too. Running `scripts/lint` as a separate job would bring the rest near the goal.
