@@ -47,3 +47,8 @@ were about 1.5 times slower, probably because a client that is shed waits up to 
 
 They stay because they remove the dependency of elections on client load. The 400 ms queue stays because
 the longer one gave the worst run. We did not find the cause of that run.
+
+They may cost throughput when the machine is busy. With `--routes 4000 --seconds 5`, alternately, as
+the load average rose from 20 to 34, the unchanged server completed 1,842, 1,688 and 1,644 moves a
+second, and the changed one 1,745, 1,627 and 1,234. The figures in
+[control-throughput.md](control-throughput.md) predate these changes.
