@@ -34,7 +34,7 @@ class Client:
     gateway: Node
     is_short_lived: bool = False
     is_stopping: bool = False
-    # When the most recently answered request was sent.
+    # When the most recently answered request was sent or, if short-lived, its session started.
     progress_time: float = 0
     reply_count: int = 0
 
@@ -88,7 +88,8 @@ class Client:
             message = (await transport.receive_message()).removesuffix(b"\n")
             session.received.append(TimedMessage(time.monotonic(), message))
             if is_reply(message) and self.reply_count < len(session.sent):
-                self.progress_time = session.sent[self.reply_count].time
+                send_time = session.sent[self.reply_count].time
+                self.progress_time = session.start_time if self.is_short_lived else send_time
                 self.reply_count += 1
 
 

@@ -21,6 +21,7 @@ class LedgerService:
         self.cluster = cluster
         self.name = name
         self.history = History(name)
+        self._acknowledged_labels: dict[str, str] = {}
         ports = cluster.create_service(name, *SCHEMES, command=command)
         self.endpoint = Ledger(name, ports, cluster.ca_file)
         self.read_route()
@@ -29,9 +30,11 @@ class LedgerService:
         return self._record_route(self.cluster.run_json("service", "get", self.name))
 
     def write_label(self) -> None:
-        """Commit a change that raises the service's version."""
-        label = f"--label=write={len(self.history.routes)}"
-        self._record_route(self.cluster.run_json("service", "update", self.name, label))
+        """Commit a change that raises the service's version. Every later read must contain it."""
+        value = str(len(self.history.routes))
+        route = self.cluster.run_json("service", "update", self.name, f"--label=write={value}")
+        self._acknowledged_labels = {"write": value}
+        self._record_route(route)
 
     def run_move(self, *options: str) -> None:
         self.cluster.run_command("move", self.name, *options)
@@ -43,6 +46,8 @@ class LedgerService:
             check(self.history)
 
     def _record_route(self, route: Any) -> Any:
+        expected = self._acknowledged_labels
+        assert route["labels"] == expected, f"read labels {route['labels']}, expected {expected}"
         self.history.routes.append(RouteVersion(*(route[key] for key in RouteVersion._fields)))
         return route
 

@@ -11,11 +11,12 @@ from pathlib import Path
 
 import pytest
 
+from cluster import is_process_running
 from faults.handover import Handover, hold_handover
 from faults.load import Load, run_checked_load
 from faults.matrix import DURATIONS_S, NETWORK_FAULTS, VICTIM_FAULTS, Cell, Injector, list_cells
 from faults.service import LedgerService, RecordedService
-from lab import run_lab
+from lab import Lab, run_lab
 
 LAB_OPTIONS = ["--pool-size=8", "--set=gateway.worker_count=2"]
 SEED_COUNT = 60
@@ -50,6 +51,11 @@ def check_availability(
         load.wait_for_progress(service)
 
 
+def check_nodes_running(lab: Lab) -> None:
+    """Require that no daemon has crashed by itself, which redundancy would hide from clients."""
+    assert not [node.name for node in lab.nodes if not is_process_running(node.pid)]
+
+
 @pytest.mark.parametrize("cell", CELL_PARAMETERS)
 def test_promises_hold(cell: Cell, tmp_path: Path) -> None:
     with run_lab(tmp_path, *LAB_OPTIONS) as lab:
@@ -60,6 +66,7 @@ def test_promises_hold(cell: Cell, tmp_path: Path) -> None:
             service.history.is_takeover_allowed = cell.is_holder_affected()
             ledger.history.is_takeover_allowed = cell.fault in NETWORK_FAULTS
         with run_checked_load(service, ledger) as load:
+            ledger.write_label()
             lab.run_command("reshuffle", "policy", "--interval=1", "--service=ledger")
             with contextlib.ExitStack() as fault_stack:
                 with hold_handover(lab, service, cell.step) as handover:
@@ -70,6 +77,7 @@ def test_promises_hold(cell: Cell, tmp_path: Path) -> None:
                 time.sleep(max(0, end_time - time.monotonic()))
             load.wait_for_progress()
             service.run_move()
+        check_nodes_running(lab)
         print(*cell, service.history.format_summary(), ledger.history.format_summary())
 
 
@@ -103,4 +111,5 @@ def test_promises_hold_under_overlapping_faults(seed: int, tmp_path: Path) -> No
                 load.wait_for_progress()
             for service in services:
                 service.run_move()
+        check_nodes_running(lab)
         print(*(service.history.format_summary() for service in services))
