@@ -20,6 +20,13 @@ The first version required that half of the registered gateways be in contact. A
 control outage broke it: every gateway expired from the roster, zero of zero counted as half, and the
 service was fenced. At least one gateway must now be a witness.
 
+A gateway without a link also counted as a witness, and gateways dialled only for a client. So a
+healthy holder without clients lost its state when its host was cut off from control alone. The fault
+matrix missed that, because every service in it has clients. The same happened to one of 60 services
+in 2 of 5 runs when an agent died during a control outage: an instance starts its heartbeats only
+after it has reopened its watch, and the retry gate can delay that past both timeouts. Gateways now
+dial every suspected holder. The cost is a permanent link to each service that has no agent.
+
 ## When a restarted gateway may confirm
 
 Counting a registration as proof that the last incarnation exited is unsafe: a paused machine and

@@ -16,6 +16,7 @@ from lab import Lab, run_lab
 
 REDIRECT_TIMEOUT_S = 2
 CERTIFICATE_LIFETIME_S = 6
+IDLE_SERVICE_COUNT = 60
 
 pytestmark = pytest.mark.full_matrix
 
@@ -83,10 +84,10 @@ def test_takeover_waits_while_a_gateway_is_isolated_with_the_holder(lab: Lab) ->
     service, gateway = RecordedService(lab, "recorded"), lab.gateways[0]
     service.history.is_takeover_allowed = True
     with run_checked_load(service) as load:
-        lab.add_partition(f"--from={gateway.name},{service.read_route()['holder']['host']}")
-        wait_until(
-            lambda: f"or gateway {gateway.name}" in lab.run_command("status").stdout, "the fence"
-        )
+        host = service.read_route()["holder"]["host"]
+        lab.add_partition(f"--from={gateway.name},{host}")
+        expected = f"on host {host} to stop, or gateway {gateway.name} ("
+        wait_until(lambda: expected in lab.run_command("status").stdout, "the fence")
         time.sleep(DURATIONS_S["short"])
         load.wait_for_progress(gateway=gateway)
         assert service.read_route()["holder"] is None
@@ -126,3 +127,42 @@ def test_clients_reach_a_new_instance_after_a_crash(lab: Lab) -> None:
     ]
     reply_time = min(session.received[0].time for session in reconnects if session.received)
     print(f"a reconnect had a reply {reply_time - crash_time:.2f} s after the crash")
+
+
+def test_gateway_that_restarts_without_a_quorum_serves_nothing(lab: Lab) -> None:
+    service, gateway = LedgerService(lab, "ledger"), lab.gateways[0]
+    for node in (*lab.control_nodes[1:], gateway):
+        node.kill()
+    lab.restart_node(gateway)
+    time.sleep(DURATIONS_S["long"])
+    assert not gateway.is_ready()
+    with pytest.raises(ConnectionRefusedError):
+        socket.create_connection((gateway.public_ip, service.endpoint.ports["tcp"]), 30)
+    lab.restart_node(lab.control_nodes[1])
+    wait_until(gateway.is_ready, "the gateway to be ready")
+    with run_checked_load(service):
+        pass
+
+
+def test_idle_holders_survive_the_loss_of_their_agent_in_a_control_outage(tmp_path: Path) -> None:
+    """No gateway has a link to these holders, and their retries to control have backed off."""
+    with run_dev_cluster(tmp_path, "--control-nodes=5", "--hosts=3") as cluster:
+        services = [LedgerService(cluster, f"idle-{index}") for index in range(IDLE_SERVICE_COUNT)]
+        for node in (*cluster.control_nodes, cluster.agents[0]):
+            node.kill()
+        time.sleep(DURATIONS_S["long"])
+        for node in cluster.control_nodes[:3]:
+            cluster.restart_node(node)
+        time.sleep(3 * DURATIONS_S["long"])
+        for service in services:
+            service.read_route()
+        assert not [service.name for service in services if service.history.has_takeover()]
+
+
+def test_idle_holder_that_is_cut_off_only_from_control_keeps_its_service(lab: Lab) -> None:
+    """The gateways can reach the holder, but no client has made them dial it."""
+    service = LedgerService(lab, "ledger")
+    lab.add_partition(f"--from={service.read_route()['holder']['host']}", "--to=control")
+    time.sleep(2 * DURATIONS_S["long"])
+    with run_checked_load(service):
+        lab.heal_partitions()

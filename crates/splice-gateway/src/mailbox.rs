@@ -9,6 +9,7 @@ use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 use crate::{
     quic,
+    service::Service,
     tcp::{AcceptedSocket, Listener, NewClient},
     token::Source,
 };
@@ -33,6 +34,8 @@ pub(crate) struct MapUpdate {
     pub(crate) private_networks: Arc<[IpNet]>,
     /// The services whose route changed, deleted ones included.
     pub(crate) changed_services: Vec<ServiceId>,
+    /// The changed services whose holder control suspects, each with the worker that dials it.
+    pub(crate) suspects: Vec<(Arc<Service>, usize)>,
 }
 
 /// A queue that wakes its worker. The descriptor limit bounds the clients in it.

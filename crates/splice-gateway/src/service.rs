@@ -3,7 +3,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Instant,
 };
@@ -30,6 +30,8 @@ pub(crate) struct Service {
     connection_count: AtomicUsize,
     /// About when the holder last sent anything, unless its link has failed since.
     pub(crate) last_holder_input: Mutex<Option<Instant>>,
+    /// Control asks whether the holder answers, so it needs a link even without clients.
+    pub(crate) is_holder_suspected: AtomicBool,
 }
 
 /// Assigns connections to workers, and counts them.
@@ -54,6 +56,7 @@ impl Service {
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
             last_holder_input: Mutex::default(),
+            is_holder_suspected: AtomicBool::new(false),
         }
     }
 

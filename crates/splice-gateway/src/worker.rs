@@ -144,6 +144,7 @@ impl Worker {
                 Message::MapUpdate(update) => {
                     let version = update.version;
                     context.backend.apply_update(update);
+                    context.backend.dial_suspects(context.worker_index);
                     self.legs.handle_notices(context);
                     context.shared.confirm_version(context.worker_index, version);
                 }

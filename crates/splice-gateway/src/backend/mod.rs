@@ -9,7 +9,7 @@ use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
     mem,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
@@ -136,7 +136,10 @@ impl Backend {
 
     /// Returns the key of the leased service, and dials it if this is its first client.
     pub(crate) fn attach(&mut self, lease: &Lease) -> ServiceKey {
-        let service = &lease.service;
+        self.follow_service(&lease.service)
+    }
+
+    fn follow_service(&mut self, service: &Arc<Service>) -> ServiceKey {
         if let Some(&key) = self.keys.get(&service.id) {
             self.entries[key.0 as usize].last_use = self.now;
             return key;
@@ -227,6 +230,15 @@ impl Backend {
             }
         }
         self.map = update;
+    }
+
+    /// Dials the suspects of the latest update that are assigned to `worker_index`. Without a link,
+    /// this gateway would report a healthy holder that has no clients as unreachable.
+    pub(crate) fn dial_suspects(&mut self, worker_index: usize) {
+        let map = self.map.clone();
+        for (service, _) in map.suspects.iter().filter(|(_, index)| *index == worker_index) {
+            self.follow_service(service);
+        }
     }
 
     fn refresh_route(&mut self, key: ServiceKey) {
@@ -371,6 +383,7 @@ impl Entry {
         self.is_dirty
             || self.is_delayed
             || self.service.has_connections()
+            || (self.follower.is_some() && self.service.is_holder_suspected.load(Relaxed))
             || self.follower.as_ref().is_some_and(has_unique_state)
     }
 }

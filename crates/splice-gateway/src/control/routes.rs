@@ -2,7 +2,7 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
@@ -68,8 +68,17 @@ impl Routes {
         }
         self.shared.metrics.services.set(self.services.len() as i64);
         let private_networks = self.private_networks.clone();
-        let update =
-            Arc::new(MapUpdate { version, incarnation, private_networks, changed_services });
+        let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
+            .map(|id| self.shared.balancer.assign_worker(&self.services[id].0))
+            .map(|lease| (lease.service.clone(), lease.worker_index))
+            .collect();
+        let update = Arc::new(MapUpdate {
+            version,
+            incarnation,
+            private_networks,
+            changed_services,
+            suspects,
+        });
         for mailbox in &self.shared.mailboxes {
             mailbox.send(Message::MapUpdate(update.clone()));
         }
@@ -99,6 +108,7 @@ impl Routes {
             (Arc::new(Service::new(entry.name, entry.route.clone())), Vec::new())
         });
         service.set_route(Some(entry.route));
+        service.is_holder_suspected.store(entry.is_holder_suspected, Relaxed);
         self.replace_urls(&service, &previous_urls, &entry.listen);
         self.services.insert(id, (service, entry.listen));
         if entry.is_holder_suspected {
