@@ -149,6 +149,13 @@ impl<'a> Admission<'a, '_> {
         let period_ms = (config.pacing_period_ms)
             .min(config.max_pacing_interval_ms.saturating_mul(move_count))
             .min(timeout_ms / MIN_QUEUE_TIMEOUT_TO_PACING_RATIO);
+        // Gateways absorb one burst of standby links, but not that rate for long.
+        let excess_count = move_count.saturating_sub(config.max_moves_per_gateway.get().into());
+        let extension_ms = config.pacing_extension_ms.saturating_mul(excess_count);
+        let period_ms = match period_ms {
+            0 => 0,
+            _ => period_ms.saturating_add(extension_ms).min(timeout_ms / 4 * 3),
+        };
         let delay_ms = period_ms.saturating_mul(index) / move_count.max(1);
         require(now_ms.saturating_sub(record.status.requested_at_ms) >= delay_ms, Blocker::Pacing)
     }

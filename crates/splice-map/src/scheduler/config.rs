@@ -21,6 +21,8 @@ pub struct SchedulerConfig {
     pub pacing_period_ms: u64,
     /// Pacing separates two moves by at most this time, so that a small operation ends sooner.
     pub max_pacing_interval_ms: u64,
+    /// Each move of an operation beyond `max_moves_per_gateway` extends its pacing by this time.
+    pub pacing_extension_ms: u64,
     /// A gateway that uses this much of its buffer budget delays moves.
     pub gateway_pressure_percent: u64,
     /// Gateway pressure delays a move by at most this time.
@@ -55,6 +57,7 @@ impl Default for SchedulerConfig {
             max_transfer_bytes_per_host: 1 << 30,
             pacing_period_ms: 3_000,
             max_pacing_interval_ms: 100,
+            pacing_extension_ms: 10,
             gateway_pressure_percent: 90,
             max_pressure_delay_ms: 2_000,
             queue_timeout_ms: 60_000,

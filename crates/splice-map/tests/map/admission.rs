@@ -88,9 +88,13 @@ fn pressed_gateway_delays_a_move_but_does_not_block_it() {
 
 #[test]
 fn batch_is_paced_within_the_period_its_size_and_its_queue_timeout() {
-    for (move_count, queue_timeout_ms, expected_last_ms) in
-        [(60, None, 2_950), (3, None, 200), (60, Some(900), 300)]
-    {
+    for (move_count, queue_timeout_ms, expected_last_ms) in [
+        (60, None, 2_950),
+        (3, None, 200),
+        (60, Some(900), 300),
+        (612, None, 4_000),
+        (612, Some(2_000), 1_500),
+    ] {
         let mut fleet = Fleet::with_hosts(4, SchedulerConfig::default());
         fleet.create_services(move_count, None);
         let moves = (0..move_count)
