@@ -85,3 +85,24 @@ The last two share the run without moves, `readdress:small:no-moves`.
   without. That inflates the ratio by an unknown amount. The rest was not traced.
 - **Gateway crash:** 12,500 clients redial within the window, and their handshakes share the survivors'
   event loops. That is the likely cause; it was not profiled.
+
+## Total against the baseline commit
+
+`splice bench run workloads/storm.toml --quick`, unmodified, on an otherwise idle machine. Three
+alternating runs with one seed. Every run passed every gate. At `e1c9603` gateways and clients run at
+nice -15.
+
+| | `61f3a6f` | `e1c9603` | `e1c9603`, one worker per gateway |
+|---|---|---|---|
+| Valid | No: generator lag 57 to 61 ms | Yes | Yes |
+| Stall p99, ms | 524, 717, 512 | 90, 93, 78 | 110, 94, 120 |
+| Stall p99.9, ms | 602, 766, 643 | 115, 127, 94 | 117, 101, 132 |
+| Bystander p99, ms | 578, 688, 545 | 81, 60, 62 | 106, 98, 116 |
+| Export to import, median, ms | 7.0, 6.0, 6.0 | 1.4, 1.2, 1.2 | 1.0, 0.9, 0.9 |
+| Probe lateness over the run, median, ms | 25, 22, 23 | 4.3, 4.2, 3.7 | 24, 20, 19 |
+| Longest round, s | 0.9, 1.1, 0.8 | 3.4, 3.4, 3.4 | 3.3, 3.3, 3.3 |
+| Peak memory of a gateway, MiB | 168 | 151 | 151 |
+
+The median p99 is 5.9 times lower, and still misses the 25 ms target. The baseline's runs are invalid, so
+that ratio includes the generator's own gains and the priorities. The pause is 5 times shorter, much of it
+from the test service's copy ahead. One worker per gateway, tried for larger batches, made the stall worse.
