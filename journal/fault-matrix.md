@@ -56,3 +56,20 @@ fixed at 16 KiB, three of the four quick cells find the bug.
 - A retiring gateway seemed not to exit. It had every close, but the clients had acknowledged packets
   seconds late, which stretched QUIC's draining period past 30 s.
 - The same period in a starved client made a finished session look hung.
+
+## Independent run at 3d455d0
+
+`scripts/run-fault-matrix` with 24 labs and the dev profile, once, in 8 minutes at a load average near
+85: **816 of 818 tests passed.** That is 709 of 711 cells, all 60 seeds and all 47 other tests.
+
+`resume-source-pause-short` and `resume-leader-drop_inbound-long` failed before their fault was
+injected, so this run did not test them. They were not repeated. In both, the released source had
+already exited with status 0, and `hold_handover` requires that it runs. The resume step does not hold
+the source at its `stop` breakpoint, as the release step does. That race remains in the test.
+
+No short pause or partition caused a takeover, although the checks permit one for the holder.
+
+This run had three stricter checks: every read contains the last acknowledged label, a short-lived
+client makes progress only on a new connection, and no daemon exits by itself. The review before it
+found a loss of state that the matrix cannot see, because all its services have clients. See
+[takeover.md](takeover.md).
