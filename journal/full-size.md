@@ -55,3 +55,31 @@ Established traffic was not affected. No smaller test had enough clients to show
 The client now has one retry gate across its calls and nodes (`splice-client/src/retry_gate.rs`): in
 an outage an instance makes one attempt in 2 s, and an agent one in 0.5 s. Heartbeats keep the short
 interval, because a missed heartbeat can start a takeover.
+
+## Full size again, 104 machines
+
+A request for 137 machines could not be met, so hosts and clients were packed more densely. The build
+had the retry gate and the server's [handshake limits](control-failover.md) together, so these runs
+do not show what each gains alone.
+
+| run | result |
+|---|---|
+| 6. Faults, as in run 5 | Control recovered: 500 of 500 moves, takeovers 6 s after the host's loss, no unplanned reset. But the reshuffle of 4,000 services that followed failed P5, with a stall p99 of 3.6 s. |
+| 7. Three storms | Valid, and every gate passed. Stall p99 412, 631, 381 ms. |
+| 8. Faults, with slower pacing | Reshuffle p99 1.4 s. Failed the reset gate by one QUIC handshake in the ramp, on a machine that lost 10 to 30% of its CPU to the hypervisor. |
+| 9. No moves | Bystander p99 67, 117, 62 ms. Failed the reset gate with 121 resets, 104 of them QUIC handshakes, from the end of the ramp on. |
+
+**Run 6.** Pacing spread any operation over 3 s, so a large one ran at the limit of 512 concurrent moves:
+205 moves a second for 20 s, with 282 retries after vetoes. Each move beyond 512 now adds 10 ms. With
+the workload unchanged, the reshuffle took 39 s instead of 20 s, had 3 retries, and its p99 fell from
+3,637 to 1,425 ms (one run each).
+
+**Still open.**
+
+- On these machines a storm raises the p99 of all connections about sixfold, moving or not, while the
+  pause is 10 ms. Part of that is the longer window over which a storm's maximum is taken. The rest may
+  be the packets of the state copies and of 167 standby handshakes a second per gateway; it was not
+  traced. A gateway's profile during a storm of run 4 was flat: 43% kernel, and no function of ours above
+  2.2%. Admission that reacts to the gateways' link round trips is the next thing to try.
+- The failed handshakes of runs 8 and 9 were not traced beyond that one machine's CPU. Twelve resets of
+  run 9 were QUIC stateless resets, probably answers to clients whose handshake the gateway had dropped.
