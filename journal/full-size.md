@@ -21,6 +21,10 @@ that are ours:
 
 Lesson: run the control experiment before the diagnosis.
 
+On the same machines, three control nodes lost power during writes, each alone and twice all together,
+with and without their high-water marks. `scripts/check_durability.py` found all 17,513 acknowledged
+writes, and no version used twice.
+
 ## Full size, 136 machines
 
 | run | result | cause |
@@ -35,6 +39,8 @@ Lesson: run the control experiment before the diagnosis.
 spread over 4 gateways, so one link frame served five members. Over 40 gateways each member needs
 its own frame, and with 4,000 links each frame is its own packet and gets its own TCP
 acknowledgement. Smaller gateway groups are the remedy.
+
+From run 2 on, probes also echo every 50 ms instead of 20 ms, so they can miss up to 50 ms of a stall.
 
 **Runs 2 and 3 were mistakes in the workload.** At the lower rate the default idle timeout of 90 s
 closed 545,000 quiet clients, which all reconnected. The drain then closed 50,000 connections per

@@ -69,7 +69,8 @@ At 60,000 connections on a CPU-starved service it gained nothing (97 and 154 ms 
 
 The first `matches` (4,000 players) and `storm-500` (the storm's message rates) each took over 20 cores.
 On the busy machine they failed the stall gate, with bystanders nearly as late as the moving services,
-and TLS handshakes timed out in the ramp. The shipped files have half the players and a quarter of the rates.
+and TLS handshakes timed out in the ramp. The shipped files have half the players and a quarter of the rates,
+with fewer probes and longer ramps.
 
 That was not enough, and the real cause was the scheduler. Each process has its own session, so a
 gateway got the same CPU share as each instance: under half a core at a load average of 160. One run each,
