@@ -63,6 +63,9 @@ def hold_handover(lab: Lab, service: RecordedService, step: str) -> Iterator[Han
     source, target = route["holder"], route["target"] | {"pid": starts[-1].pid}
     handover = Handover({"source": source, "target": target})
     breakpoint_name = STEP_BREAKPOINTS[step]
+    is_source_released = step in ("release", "resume")
+    if is_source_released:
+        service.arm_breakpoint("stop")  # Otherwise it may exit before the fault.
     if step != "admit":
         service.arm_breakpoint(breakpoint_name)
         service.release_breakpoint("start")
@@ -71,8 +74,6 @@ def hold_handover(lab: Lab, service: RecordedService, step: str) -> Iterator[Han
         wait_until(lambda: service.read_route()["holder"] == target, "the commit of the move")
 
     with contextlib.ExitStack() as stack:
-        if step == "release":
-            service.arm_breakpoint("stop")
         if step in ("staged", "release"):
             with handover.pause_process(source["pid"]):
                 service.release_breakpoint(breakpoint_name)
@@ -81,7 +82,7 @@ def hold_handover(lab: Lab, service: RecordedService, step: str) -> Iterator[Han
                 stack.enter_context(handover.pause_process(paused_instance["pid"]))
         else:
             stack.callback(service.release_breakpoint, breakpoint_name)
-        if step == "release":
+        if is_source_released:
             service.wait_for_breakpoint("stop")
             stack.callback(service.release_breakpoint, "stop")
         assert all(is_process_running(instance["pid"]) for instance in (source, target))
