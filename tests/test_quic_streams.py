@@ -111,19 +111,28 @@ def test_clean_close_by_service_delivers_every_byte(cluster: Cluster, connect: C
     assert close.error_code == (H3_NO_ERROR if isinstance(client, WebTransportClient) else 0)
 
 
-def test_clean_close_by_client_delivers_every_byte(connect: Connect) -> None:
+def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tuple[QuicClient, int]:
+    """Upload `byte_count` bytes to a paused stream, close cleanly, and resume the service.
+
+    `delay_s` follows the first byte. Return the observer and the id of its event stream.
+    """
     observer, client = connect(), connect()
     observer_id = send_commands(observer, "observe 1")
     wait_for_event(observer, observer_id, "observing")
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, b"x")
-    client.run_for(0.1)
-    client.quic.send_stream_data(upload_id, bytes(199_999), end_stream=True)
+    client.run_for(delay_s)
+    client.quic.send_stream_data(upload_id, bytes(byte_count - 1), end_stream=True)
     sender = client.quic._streams[upload_id].sender
     client.run_until(lambda: sender.is_finished)
     client.close()
     observer.run_for(0.5)
     send_commands(observer, "resume")
+    return observer, observer_id
+
+
+def test_clean_close_by_client_delivers_every_byte(connect: Connect) -> None:
+    observer, observer_id = send_paused_upload(connect, byte_count=200_000, delay_s=0.1)
     wait_for_event(observer, observer_id, "input 200000")
     wait_for_event(observer, observer_id, "connection finished 0")
 
@@ -141,16 +150,5 @@ def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:
 
 
 def test_paused_upload_within_the_window_outlives_a_clean_close(connect: Connect) -> None:
-    observer, client = connect(), connect()
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
-    upload_id = client.open_stream(is_unidirectional=True)
-    client.quic.send_stream_data(upload_id, b"x")
-    client.run_for(0.5)
-    client.quic.send_stream_data(upload_id, bytes(99), end_stream=True)
-    sender = client.quic._streams[upload_id].sender
-    client.run_until(lambda: sender.is_finished)
-    client.close()
-    observer.run_for(0.5)
-    send_commands(observer, "resume")
+    observer, observer_id = send_paused_upload(connect, byte_count=100, delay_s=0.5)
     observer.run_until(lambda: b"input 100" in observer.streams[observer_id].data)
