@@ -9,8 +9,11 @@ import pytest
 from playwright.sync_api import Browser, expect, sync_playwright
 
 from cluster import Cluster, run_dev_cluster
+from failure_logs import format_recent_logs
 from lab import Lab, run_lab
 
+LOG_DIRECTORY_KEY = pytest.StashKey[Path]()
+START_TIME_KEY = pytest.StashKey[float]()
 CHROMIUM_ARGUMENTS = [
     "--disable-gpu",
     "--no-first-run",
@@ -60,10 +63,26 @@ def browser() -> Iterator[Browser]:
         yield playwright.chromium.launch(executable_path=executable, args=CHROMIUM_ARGUMENTS)
 
 
+@pytest.fixture(scope="session", autouse=True)
+def record_log_directory(
+    request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFactory
+) -> None:
+    request.config.stash[LOG_DIRECTORY_KEY] = tmp_path_factory.getbasetemp()
+
+
 @pytest.hookimpl(wrapper=True)
-def pytest_runtest_makereport() -> Generator[None, pytest.TestReport, pytest.TestReport]:
-    """Fail a skipped test if `CI` is set, because CI must provide every program and privilege."""
+def pytest_runtest_makereport(
+    item: pytest.Item, call: pytest.CallInfo[None]
+) -> Generator[None, pytest.TestReport, pytest.TestReport]:
+    """Add the logs of this worker's clusters to a failure.
+
+    Fail a skipped test if `CI` is set, because CI must provide every program and privilege.
+    """
     report = yield
+    start_time = item.stash.setdefault(START_TIME_KEY, call.start)
+    if report.failed and (directory := item.config.stash.get(LOG_DIRECTORY_KEY, None)):
+        title = f"Cluster logs at load average {os.getloadavg()[0]:.1f}"
+        report.sections.append((title, format_recent_logs(directory, start_time)))
     if report.skipped and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"skipped although CI is set: {report.longrepr}"
     return report
