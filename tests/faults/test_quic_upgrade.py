@@ -1,4 +1,8 @@
-"""The documented in-place upgrade of a gateway, while QUIC clients keep arriving."""
+"""The documented in-place upgrade of a gateway, while QUIC clients keep arriving.
+
+A client runs only during its own requests, so it acknowledges seconds late. That raises the
+gateway's round-trip estimate, and with it QUIC's draining period.
+"""
 
 import os
 import signal
@@ -15,13 +19,6 @@ HELD_CONNECTION_COUNT = 200
 UPGRADE_COUNT = 5
 
 
-def acknowledge_packets(streams: list[LedgerStream]) -> None:
-    """Late acknowledgements would raise the round-trip estimate, and so QUIC's draining period."""
-    for stream in streams:
-        stream.client.receive_packets()
-        stream.client.send_packets()
-
-
 def upgrade_gateway(
     cluster: Cluster, address: Address, old: Node, new: Node, streams: list[LedgerStream]
 ) -> None:
@@ -33,7 +30,6 @@ def upgrade_gateway(
             assert time.monotonic() < deadline, f"timed out after {TIMEOUT_S} s"
             streams.append(LedgerStream(QuicClient(cluster, address)))
             streams[-1].exchange_requests()
-            acknowledge_packets(streams)
 
     connect_until(lambda: len(streams) >= HELD_CONNECTION_COUNT)
     cluster.restart_node(new)
@@ -45,7 +41,6 @@ def upgrade_gateway(
     for _ in range(old_count):
         streams[0].exchange_requests()
         streams.pop(0).client.close()
-        acknowledge_packets(streams)
     connect_until(lambda: not is_process_running(old.pid))
     cluster.run_command("gateway", "remove", old.name)
 

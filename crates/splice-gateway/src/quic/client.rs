@@ -27,6 +27,9 @@ use crate::{
 
 /// How long the last datagrams, and the answer to the end of a WebTransport session, may take.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
+/// QUIC's closing and draining periods grow with the client's acknowledgement delay. A draining
+/// gateway ends them at the first multiple of this interval.
+const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Phase {
     Handshaking(
@@ -38,6 +41,8 @@ enum Phase {
     Open(StreamId),
     /// Gone from the tunnel. QUIC may still be exchanging its last packets.
     Closed,
+    /// QUIC's closing or draining period was ended early.
+    Discarded,
 }
 
 pub(super) struct Client {
@@ -91,7 +96,11 @@ impl Client {
 
     /// Returns whether nothing remains to be relayed or sent.
     pub(super) fn is_done(&self) -> bool {
-        matches!(self.phase, Phase::Closed) && self.session.quic.is_drained()
+        match self.phase {
+            Phase::Closed => self.session.quic.is_drained(),
+            Phase::Discarded => true,
+            _ => false,
+        }
     }
 
     /// Relays what the client sent. Returns `false` if part of it waits for the tunnel, in which
@@ -104,7 +113,7 @@ impl Client {
         let is_complete = match self.phase {
             Phase::Open(connection) => self.relay_queues(connection, context),
             Phase::Waiting(_) => false,
-            Phase::Handshaking(..) | Phase::Closed => true,
+            Phase::Handshaking(..) | Phase::Closed | Phase::Discarded => true,
         };
         if self.deadline.is_some_and(|deadline| deadline <= context.now) {
             self.handle_deadline(context);
@@ -170,7 +179,7 @@ impl Client {
             _ => {}
         }
         self.session.close(now, code, reason.as_str());
-        self.enter_closed_phase(reason, detail);
+        self.enter_closed_phase(reason, detail, now);
     }
 
     /// Fails the connection and logs that.
@@ -292,7 +301,7 @@ impl Client {
         tunnel.finish_stream(connection);
         tunnel.stop_receiving(connection, 0);
         tunnel.remove_stream(connection, AbortReason::Client(0));
-        self.enter_closed_phase(CloseReason::Finished, None);
+        self.enter_closed_phase(CloseReason::Finished, None, now);
         if self.is_client_closed {
             self.session.close(now, 0, "");
         } else {
@@ -302,16 +311,21 @@ impl Client {
     }
 
     fn handle_deadline(&mut self, context: &mut Context) {
-        self.deadline = None;
+        self.deadline = Some(context.now + CLOSE_CHECK_INTERVAL);
         let reason = match self.phase {
             Phase::Handshaking(..) => CloseReason::HandshakeTimeout,
             Phase::Waiting(_) => CloseReason::ConnectTimeout,
+            Phase::Closed if self.session.quic.is_closed() && !context.shared.is_accepting() => {
+                self.phase = Phase::Discarded;
+                return;
+            }
             Phase::Open(_) | Phase::Closed => CloseReason::LingerTimeout,
+            Phase::Discarded => return,
         };
         self.fail(reason, None, context);
     }
 
-    fn enter_closed_phase(&mut self, reason: CloseReason, detail: Option<String>) {
+    fn enter_closed_phase(&mut self, reason: CloseReason, detail: Option<String>, now: Instant) {
         let stream = match std::mem::replace(&mut self.phase, Phase::Closed) {
             Phase::Open(connection) => Some(connection),
             _ => None,
@@ -322,7 +336,7 @@ impl Client {
             detail,
             ..CloseRecord::new(reason, client_address)
         }));
-        self.deadline = None;
+        self.deadline = Some(now + CLOSE_CHECK_INTERVAL);
     }
 
     fn log_close(&mut self, context: &Context) {
