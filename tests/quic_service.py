@@ -1,6 +1,7 @@
 """A service whose QUIC operations the client scripts, with one command per line on a stream."""
 
 import pickle
+import time
 from dataclasses import dataclass, field
 
 from payload import generate_payload
@@ -22,8 +23,10 @@ class ScriptedQuicService(Service):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self.state = State()
+        self.snapshot_delay_ms = 0
 
     def snapshot(self) -> bytes:
+        time.sleep(self.snapshot_delay_ms / 1000)
         return pickle.dumps(self.state)
 
     def restore(self, snapshot: bytes) -> None:
@@ -57,6 +60,8 @@ class ScriptedQuicService(Service):
                 self.state.is_pausing = False
                 while self.state.paused_streams:
                     self.context.resume_reading(self.state.paused_streams.pop())
+            case "delay_snapshot":
+                self.snapshot_delay_ms = argument
             case "send":
                 self.context.send(stream, generate_payload(argument))
                 self.context.finish(stream)

@@ -1,11 +1,14 @@
 """Streams, datagrams and closes behave alike on QUIC and WebTransport, also across moves."""
 
+import os
+import signal
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster import Cluster
+from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from payload import generate_payload
 from quic_client import QuicClient, WebTransportClient
 from sidecar_commands import build_python_command, wrap_in_sidecar
@@ -17,10 +20,15 @@ FIRST_WEBTRANSPORT_ERROR = 0x52E4A40FA8DB
 Connect = Callable[[], QuicClient]
 
 
+def create_scripted_service(cluster: Cluster, *sidecar_options: str) -> dict[str, int]:
+    script = Path(__file__).with_name("quic_service.py")
+    command = wrap_in_sidecar(build_python_command(script), *sidecar_options)
+    return cluster.create_service(SERVICE, "quic", "webtransport", command=command)
+
+
 @pytest.fixture(scope="module")
 def ports(cluster: Cluster) -> dict[str, int]:
-    command = wrap_in_sidecar(build_python_command(Path(__file__).with_name("quic_service.py")))
-    return cluster.create_service(SERVICE, "quic", "webtransport", command=command)
+    return create_scripted_service(cluster)
 
 
 @pytest.fixture(params=["quic", "webtransport"])
@@ -111,6 +119,14 @@ def test_clean_close_by_service_delivers_every_byte(cluster: Cluster, connect: C
     assert close.error_code == (H3_NO_ERROR if isinstance(client, WebTransportClient) else 0)
 
 
+def finish_upload(client: QuicClient, stream_id: int, byte_count: int) -> None:
+    """Send `byte_count` bytes and a FIN, and close cleanly once they are acknowledged."""
+    client.quic.send_stream_data(stream_id, bytes(byte_count), end_stream=True)
+    sender = client.quic._streams[stream_id].sender
+    client.run_until(lambda: sender.is_finished)
+    client.close()
+
+
 def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tuple[QuicClient, int]:
     """Upload `byte_count` bytes to a paused stream, close cleanly, and resume the service.
 
@@ -122,10 +138,7 @@ def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tup
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, b"x")
     client.run_for(delay_s)
-    client.quic.send_stream_data(upload_id, bytes(byte_count - 1), end_stream=True)
-    sender = client.quic._streams[upload_id].sender
-    client.run_until(lambda: sender.is_finished)
-    client.close()
+    finish_upload(client, upload_id, byte_count - 1)
     observer.run_for(0.5)
     send_commands(observer, "resume")
     return observer, observer_id
@@ -152,3 +165,27 @@ def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:
 def test_paused_upload_within_the_window_outlives_a_clean_close(connect: Connect) -> None:
     observer, observer_id = send_paused_upload(connect, byte_count=100, delay_s=0.5)
     observer.run_until(lambda: b"input 100" in observer.streams[observer_id].data)
+
+
+def test_upload_to_a_frozen_service_outlives_a_gateway_shutdown(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--set=gateway.timeouts.shutdown_ms=60000") as cluster:
+        port = create_scripted_service(cluster, "--freeze-timeout-ms=20000")["quic"]
+        client, observer = (
+            QuicClient(cluster, (node.public_ip, port)) for node in cluster.gateways
+        )
+        wait_for_event(client, send_commands(client, "delay_snapshot 3000", "observe"), "observing")
+        observer_id = send_commands(observer, "observe")
+        wait_for_event(observer, observer_id, "observing")
+        upload_id = client.open_stream(is_unidirectional=True)
+        client.quic.send_stream_data(upload_id, b"x")
+        client.run_for(0.1)
+        with ThreadPoolExecutor(1) as executor:
+            move = executor.submit(cluster.run_command, "move", SERVICE)
+            client.run_for(1.5)
+            finish_upload(client, upload_id, 99)
+            os.kill(cluster.gateways[0].pid, signal.SIGTERM)
+            move.result()
+        wait_for_event(observer, observer_id, "input 100")
+        wait_for_event(observer, observer_id, "connection finished 0")
+        observer.close()
+        wait_until(lambda: not is_process_running(cluster.gateways[0].pid), "the gateway to exit")

@@ -6,6 +6,7 @@ use ipnet::IpNet;
 use mio::{Registry, Waker};
 use parking_lot::Mutex;
 use splice_proto::id::{Incarnation, MapVersion, ServiceId};
+use tokio::sync::oneshot;
 
 use crate::{
     quic,
@@ -22,6 +23,8 @@ pub(crate) enum Message {
     Handshake(AcceptedSocket),
     Client(NewClient),
     Quic(quic::Message),
+    /// Reply once the instances have acknowledged everything in this worker's tunnels.
+    FlushTunnels(oneshot::Sender<()>),
     /// Reset every connection and end the thread.
     Stop,
 }

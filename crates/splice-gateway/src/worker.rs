@@ -12,6 +12,7 @@ use splice_proto::{
     frame::{AbortReason, StreamKind},
     tunnel::{self, Tunnel},
 };
+use tokio::sync::oneshot;
 
 use crate::{
     backend::{Backend, Frontend, LinkInput, Notice, ServiceKey},
@@ -55,6 +56,8 @@ pub(crate) struct Worker {
     handshakes: Handshakes,
     legs: Legs,
     has_messages: bool,
+    /// The pending reply to [`Message::FlushTunnels`].
+    flush_reply: Option<oneshot::Sender<()>>,
 }
 
 /// The established client legs.
@@ -78,6 +81,7 @@ impl Worker {
             },
             link_input,
             has_messages: false,
+            flush_reply: None,
             context: Context { now: Instant::now(), worker_index, registry, shared, backend },
         })
     }
@@ -108,6 +112,10 @@ impl Worker {
             }
             self.relay_traffic();
             self.advance_handshakes();
+            if let Some(reply) = self.flush_reply.take_if(|_| self.context.backend.is_flushed()) {
+                // The receiver is gone after `timeouts.shutdown_ms`.
+                let _ = reply.send(());
+            }
         }
         Ok(())
     }
@@ -155,6 +163,7 @@ impl Worker {
                 Message::Handshake(socket) => self.handshakes.add_socket(socket, context),
                 Message::Client(client) => self.legs.tcp.add_client(client, context),
                 Message::Quic(message) => self.legs.quic.handle_message(message, context),
+                Message::FlushTunnels(reply) => self.flush_reply = Some(reply),
                 Message::Stop => {
                     self.legs.quic.close_all(AbortReason::GatewayShutdown, context);
                     self.legs.tcp.close_all(AbortReason::GatewayShutdown, context);

@@ -175,6 +175,12 @@ impl Backend {
         self.mark_dirty(key).follower.as_mut()?.tunnel_mut()
     }
 
+    /// Returns whether no tunnel has a stream or an unacknowledged frame.
+    pub(crate) fn is_flushed(&self) -> bool {
+        let followers = self.entries.iter().filter_map(|(_, entry)| entry.follower.as_ref());
+        followers.filter_map(Follower::tunnel).all(Tunnel::is_idle)
+    }
+
     pub(crate) fn is_deleted(&self, key: ServiceKey) -> bool {
         self.entries[key.0 as usize].follower.is_none()
     }

@@ -20,7 +20,10 @@ use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
 use splice_node::{Readiness, ShutdownSignal, spawn_monitoring_server};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use crate::{
     Config,
@@ -127,7 +130,8 @@ async fn sample_gauges(session: &Session, shared: &Shared) {
     }
 }
 
-/// Returns when the last client has left, at the deadline, or at a second signal.
+/// Returns when the last client has left and its input has reached its instance, at the deadline,
+/// or at a second signal.
 async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, shared: &Shared) {
     signal.wait().await;
     let (timeouts, connection_count) =
@@ -142,6 +146,12 @@ async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, shar
             if shared.balancer.count_connections() == 0 && shared.metrics.handshakes.get() == 0 {
                 break;
             }
+        }
+        for mailbox in &shared.mailboxes {
+            let (sender, reply) = oneshot::channel();
+            mailbox.send(Message::FlushTunnels(sender));
+            // An error means that the worker has ended.
+            let _ = reply.await;
         }
     };
     tokio::select! {
