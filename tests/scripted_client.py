@@ -17,11 +17,12 @@ SMALL_CLUSTER_OPTIONS = ("--gateways=1", "--hosts=2", "--control-nodes=1")
 class ScriptedEndpoint:
     """A new scripted service, reached through the cluster's first gateway."""
 
-    def __init__(self, cluster: Cluster) -> None:
+    def __init__(self, cluster: Cluster, *sidecar_options: str) -> None:
         self.cluster = cluster
         self.gateway = cluster.gateways[0]
         self.name = f"scripted-{uuid.uuid4().hex[:8]}"
-        command = [SPLICE_BINARY, "sidecar", "--", sys.executable, scripted_service.__file__]
+        child_command = [sys.executable, scripted_service.__file__]
+        command = [SPLICE_BINARY, "sidecar", *sidecar_options, "--", *child_command]
         self.ports = cluster.create_service(self.name, "tcp", "tls", command=command)
         self.tls_context = cluster.create_tls_context()
         self.tls_context.options &= ~ssl.OP_IGNORE_UNEXPECTED_EOF

@@ -3,6 +3,7 @@
 | first line | behaviour |
 |---|---|
 | `echo` | Echoes, and reads no faster than the client does. |
+| `slow_echo` | The same, but blocks the process for a moment before each reply. |
 | `store` | Keeps the input until another client sends `answer`, then echoes it and finishes. |
 | `finish N`, `close N` | Sends N seeded bytes, then calls that method. |
 | `reset N` | Sends N seeded bytes, and resets the stream at the client's next byte. |
@@ -15,6 +16,7 @@ import json
 import pickle
 import random
 import sys
+import time
 import zlib
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -51,7 +53,9 @@ class ScriptedService(Service):
 
     def handle_data(self, stream: int, data: bytes) -> None:
         command = self.state.commands.get(stream)
-        if command == "echo":
+        if command == "slow_echo":
+            time.sleep(0.01)
+        if command in ("echo", "slow_echo"):
             self.context.send(stream, data)
             self.context.pause_reading(stream)
             self.context.request_writable(stream)

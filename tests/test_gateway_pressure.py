@@ -157,3 +157,16 @@ def test_saturation_in_both_directions_does_not_deadlock(endpoint: ScriptedEndpo
                 key.data.handle_events(events)
         progress.result()
     assert endpoint.read_metric('link_failures_total{reason="timeout"}') == 0
+
+
+def test_pause_of_a_slow_service_takes_effect_before_its_backlog_overflows(
+    small_cluster: Cluster,
+) -> None:
+    endpoint = ScriptedEndpoint(small_cluster, f"--backlog-limit-bytes={64 << 10}")
+    payload = random.randbytes(2 << 20)
+    with endpoint.connect("slow_echo") as client, ThreadPoolExecutor() as executor:
+        upload = executor.submit(client.sendall, payload)
+        time.sleep(1.5)
+        assert read_exactly(client, len(payload)) == payload
+        upload.result()
+    small_cluster.run_command("service", "delete", endpoint.name)

@@ -171,6 +171,13 @@ def check_only_dirty_parts_are_copied_in_the_pause(sidecar: FakeSidecar) -> None
 
 
 @register_case
+def check_pong_follows_the_commands_of_earlier_events(sidecar: FakeSidecar) -> None:
+    activate_service(sidecar)
+    sidecar.send_frames(build_instruction("pause_reading", LARGE_ID), Frame("Ping", LARGE_ID))
+    sidecar.expect_frames(Frame("PauseReading", LARGE_ID), Frame("Pong", LARGE_ID))
+
+
+@register_case
 def check_restored_state_is_in_the_next_snapshot(sidecar: FakeSidecar) -> None:
     sidecar.send_frames(
         Frame("Part", 1, b"old"),

@@ -26,14 +26,14 @@ def number_names(first_number: int, names: str) -> dict[str, int]:
 EVENT_TYPES = number_names(
     1,
     "Activate Stop Open Data BinaryMessage TextMessage Finish Close Writable StreamStatus "
-    "ConnectionOpen Datagram ConnectionClose StreamOpened Timer",
+    "ConnectionOpen Datagram ConnectionClose StreamOpened Timer Ping",
 ) | number_names(32, "Prepare Copy Freeze Resume Part PartRemoved Restore Sync Unassigned")
 SERVICE_TYPES = number_names(
     64,
     "SendBinary SendText BroadcastBinary BroadcastText Finish Close CloseWebSocket Reset "
     "PauseReading ResumeReading RequestWritable RequestStatus SendDatagram OpenStream "
     "CloseConnection SetTimer CancelTimer FinishConnection",
-) | number_names(96, "Hello Part PartRemoved Copied Snapshot Restored Failed Synced")
+) | number_names(96, "Hello Part PartRemoved Copied Snapshot Restored Failed Synced Pong")
 SERVICE_TYPE_NAMES = {number: name for name, number in SERVICE_TYPES.items()}
 
 

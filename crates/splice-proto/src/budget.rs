@@ -56,6 +56,19 @@ impl Budget {
         share.clamp(MIN_BASE_WINDOW, MAX_BASE_WINDOW)
     }
 
+    /// Returns the bytes by which windows may still grow.
+    ///
+    /// An instance promises no more credit than its backlogs have space for. A service that echoes,
+    /// and pauses a stream while it has a backlog, therefore never exhausts them.
+    pub(crate) fn available_growth(&self) -> usize {
+        let available = self.extra_windows.available();
+        if self.backlogs.limit() == 0 {
+            return available;
+        }
+        let promised = self.base_windows.used() + self.extra_windows.used();
+        available.min(self.backlogs.available().saturating_sub(promised))
+    }
+
     fn pools(&self) -> [&Pool; 5] {
         [&self.base_windows, &self.extra_windows, &self.logs, &self.backlogs, &self.driver]
     }

@@ -69,7 +69,8 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
             Forwarder::start(&arguments.command, address, arguments.proxy_protocol, start_timeout)?;
         Ok(Runtime::new(options)?.run(forwarder)?)
     } else {
-        let bridge = Bridge::start(&arguments.command, arguments.subprotocols, start_timeout)?;
+        let bridge =
+            Bridge::start(&arguments.command, arguments.subprotocols, start_timeout, &options)?;
         Ok(Runtime::new(options)?.run(bridge)?)
     }
 }

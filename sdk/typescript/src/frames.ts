@@ -19,6 +19,7 @@ export enum Event {
   ConnectionClose = 13,
   StreamOpened = 14,
   Timer = 15,
+  Ping = 16,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,
@@ -61,4 +62,5 @@ export enum Reply {
   Restored = 101,
   Failed = 102,
   Synced = 103,
+  Pong = 104,
 }

@@ -24,6 +24,7 @@ export async function serve(createService: (context: Context) => Service): Promi
     ...catchErrors(buildStreamHandlers(service, context), (id) => context.reset(id)),
     ...catchErrors(buildConnectionHandlers(service), (id) => context.closeConnection(id)),
     ...buildInstanceHandlers(service, state, new Handover(service, state, writer)),
+    [Event.Ping]: (stream) => writer.writeFrame(Reply.Pong, stream),
   };
   const reader = new FrameReader((type, id, payload) => handlers[type]?.(id, payload));
   const socket = createConnection(path);

@@ -203,7 +203,7 @@ impl Windows {
         let size = window.size();
         let desired = (size + demand).max(4 * size).min(FAST_GROWTH_LIMIT).max(2 * size);
         // A stream takes at most an eighth, and a tunnel at most three times, what stays available.
-        let available = self.budget.extra_windows.available();
+        let available = self.budget.available_growth();
         let amount = (desired.min(self.max_window).saturating_sub(size))
             .min((available / 8).saturating_sub(window.extra as usize))
             .min((3 * available).saturating_sub(self.extra.size()) / 4);

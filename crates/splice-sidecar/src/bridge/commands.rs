@@ -8,7 +8,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use splice_sdk::{ConnectionId, Context, Direction, Message, StreamId};
 
-use super::frame::{Command, Event};
+use super::{
+    frame::{Command, Event},
+    input_quota::InputQuotas,
+};
 
 /// The answers that the sidecar owes to the service. They travel with its snapshot, because the
 /// service may ask between the sidecar's `Freeze` and its own `Snapshot`.
@@ -51,6 +54,7 @@ pub(super) fn apply_command(
     mut payload: &[u8],
     context: &mut Context,
     answers: &mut PendingAnswers,
+    quotas: &mut InputQuotas,
 ) -> Result<()> {
     let (stream, connection) = (StreamId(id), ConnectionId(id));
     match command {
@@ -70,8 +74,8 @@ pub(super) fn apply_command(
             context.close_websocket(stream, code, from_utf8(payload)?);
         }
         Command::Reset => context.reset(stream, payload.try_get_u64_le()?),
-        Command::PauseReading => context.pause_reading(stream),
-        Command::ResumeReading => context.resume_reading(stream),
+        Command::PauseReading => quotas.set_paused(context, stream, true),
+        Command::ResumeReading => quotas.set_paused(context, stream, false),
         Command::RequestWritable if context.backlog_bytes(stream) > 0 => {
             answers.writable_requests.insert(stream);
         }

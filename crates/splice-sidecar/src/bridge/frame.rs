@@ -27,6 +27,7 @@ pub(super) enum Event {
     ConnectionClose = 13,
     StreamOpened = 14,
     Timer = 15,
+    Ping = 16,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,
@@ -73,6 +74,7 @@ pub(super) enum Reply {
     Restored = 101,
     Failed = 102,
     Synced = 103,
+    Pong = 104,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

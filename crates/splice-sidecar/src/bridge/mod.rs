@@ -4,14 +4,15 @@ mod channel;
 mod commands;
 mod frame;
 mod handover;
+mod input_quota;
 
 use std::{collections::BTreeMap, os::fd::AsFd, task::Poll};
 
 use anyhow::{Context as _, ensure};
 use serde_json::{Value, json};
 use splice_sdk::{
-    Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Result,
-    Service, StopReason, StreamId,
+    Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Options,
+    Result, Service, StopReason, StreamId,
 };
 
 use self::{
@@ -19,6 +20,7 @@ use self::{
     commands::{PendingAnswers, apply_command},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
     handover::Handover,
+    input_quota::InputQuotas,
 };
 use crate::child::{Child, EXIT_KEY};
 
@@ -36,6 +38,7 @@ pub(crate) struct Bridge {
     child: Child,
     handover: Handover,
     answers: PendingAnswers,
+    quotas: InputQuotas,
     subprotocols: Vec<String>,
     /// Set by `handle_request` for the `handle_open` that follows it at once.
     upgrade_request: Option<(StreamId, Value)>,
@@ -46,10 +49,12 @@ impl Bridge {
         command: &[String],
         subprotocols: Vec<String>,
         timeout: std::time::Duration,
+        options: &Options,
     ) -> anyhow::Result<Self> {
         let (channel, child) = Channel::open(command, timeout)?;
         let (handover, answers) = Default::default();
-        Ok(Self { channel, child, handover, answers, subprotocols, upgrade_request: None })
+        let quotas = InputQuotas::new(options);
+        Ok(Self { channel, child, handover, answers, quotas, subprotocols, upgrade_request: None })
     }
 
     fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
@@ -61,13 +66,24 @@ impl Bridge {
                 );
                 // A fenced instance is inactive before its service knows.
                 if context.is_active() {
-                    apply_command(command, id, payload, context, &mut self.answers)
-                        .with_context(|| format!("the service sent an invalid {command:?}"))?;
+                    apply_command(
+                        command,
+                        id,
+                        payload,
+                        context,
+                        &mut self.answers,
+                        &mut self.quotas,
+                    )
+                    .with_context(|| format!("the service sent an invalid {command:?}"))?;
                 }
                 return Ok(());
             }
             let reply = Reply::from_repr(frame_type)
                 .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
+            if reply == Reply::Pong {
+                self.quotas.renew_quota(context, StreamId(id));
+                return Ok(());
+            }
             if self.handover.handle_reply(reply, id, payload)? {
                 context.copy_part(id, (reply == Reply::Part).then_some(payload));
             }
@@ -88,8 +104,17 @@ impl Bridge {
         self.channel.push_event(event, id, payload.to_string().as_bytes());
     }
 
-    fn push_input_event(&mut self, context: &mut Context, event: Event, id: u64, payload: &[u8]) {
-        self.channel.push_event(event, id, payload);
+    fn push_input_event(
+        &mut self,
+        context: &mut Context,
+        event: Event,
+        stream: StreamId,
+        payload: &[u8],
+    ) {
+        self.channel.push_event(event, stream.0, payload);
+        if self.quotas.record_input(context, stream, payload.len()) {
+            self.channel.push_event(Event::Ping, stream.0, &[]);
+        }
         if self.channel.is_congested() {
             self.flush_events(context);
         }
@@ -170,7 +195,7 @@ impl Service for Bridge {
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
-        self.push_input_event(context, Event::Data, stream.0, data);
+        self.push_input_event(context, Event::Data, stream, data);
     }
 
     fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message<'_>) {
@@ -178,7 +203,7 @@ impl Service for Bridge {
             Message::Text(_) => Event::TextMessage,
             Message::Binary(_) => Event::BinaryMessage,
         };
-        self.push_input_event(context, event, stream.0, message.as_bytes());
+        self.push_input_event(context, event, stream, message.as_bytes());
     }
 
     fn handle_finish(&mut self, _: &mut Context, stream: StreamId) {
@@ -187,6 +212,7 @@ impl Service for Bridge {
 
     fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
         self.answers.writable_requests.remove(&stream);
+        self.quotas.remove_stream(stream);
         self.push_json_event(Event::Close, stream.0, &describe_close(reason));
     }
 

@@ -95,6 +95,7 @@ class Dispatcher:
 
     def _build_part_handlers(self) -> dict[int, Handler]:
         return {
+            Event.PING: lambda stream, _: self._write_frame(Reply.PONG, stream, b""),
             Event.PREPARE: lambda *_: self._mark_all_parts_dirty(),
             Event.PART: self._service.restore_part,
             Event.PART_REMOVED: lambda key, _: self._service.restore_part(key, None),

@@ -26,6 +26,7 @@ class Event(IntEnum):
     CONNECTION_CLOSE = 13
     STREAM_OPENED = 14
     TIMER = 15
+    PING = 16
     PREPARE = 32
     COPY = 33
     FREEZE = 34
@@ -70,3 +71,4 @@ class Reply(IntEnum):
     RESTORED = 101
     FAILED = 102
     SYNCED = 103
+    PONG = 104
