@@ -52,3 +52,21 @@ They may cost throughput when the machine is busy. With `--routes 4000 --seconds
 the load average rose from 20 to 34, the unchanged server completed 1,842, 1,688 and 1,644 moves a
 second, and the changed one 1,745, 1,627 and 1,234. The figures in
 [control-throughput.md](control-throughput.md) predate these changes.
+
+## The gate hid the one live node
+
+`test_connection_survives_a_forced_new_cluster` failed in one of four runs on loaded CPUs: the holder did
+not confirm its epoch within 15 s of the restore, so it was replaced and lost its state. Our first guess
+was that the survivor's disk lacked the holder's entry, but the audit trail showed an expired query.
+
+The instance kept no log, so the cause is from the code. The gate passes one attempt in 2 s, a watch
+call lasts 3 s, and each new call started at a random node. With one live node of three, several calls
+in a row could try only the dead ones. A unit test with five nodes saw eight failed attempts where
+four suffice.
+
+| option | result |
+|---|---|
+| A longer `outage_timeout_ms` | Not built. It lowers the probability, and delays every real takeover. |
+| One node order per client, which a failed or slow node leaves last (chosen) | At most one failed attempt per node before the live one, in 200 simulated outages per test run. |
+
+The order starts shuffled, so the watchers that leave a node still spread over the others.

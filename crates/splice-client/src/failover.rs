@@ -4,14 +4,14 @@
 //! node. The first attempt keeps running: under overload, cancelling it would discard its work.
 
 use std::{
-    collections::VecDeque,
     net::SocketAddr,
     pin::pin,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{Mutex, MutexGuard},
     time::Duration,
 };
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use rand::seq::SliceRandom;
 use splice_api::ApiError;
 use tokio::time::sleep;
 
@@ -22,24 +22,33 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(400);
 const MIN_BACKOFF: Duration = Duration::from_millis(25);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
-/// The control nodes, and the one that gets each call first.
+/// The control nodes, and the order in which calls try them.
 pub(crate) struct Nodes {
     pub addresses: Vec<SocketAddr>,
-    preferred_index: AtomicUsize,
+    /// Node indexes: the last that replied is first, and the last that failed or was slow is last.
+    /// The gate may pass only one attempt per call, so the order has to outlast a call.
+    order: Mutex<Vec<usize>>,
     pub gate: RetryGate,
+}
+
+/// One call's attempts on one node.
+#[derive(Clone, Default)]
+struct NodeState {
+    is_running: bool,
+    failure_count: u32,
+    last_error: Option<String>,
 }
 
 impl Nodes {
     pub fn new(addresses: Vec<SocketAddr>, max_retry_interval: Duration) -> Self {
-        let preferred_index = rand::random_range(0..addresses.len().max(1)).into();
-        Self { addresses, preferred_index, gate: RetryGate::new(max_retry_interval) }
+        let mut order: Vec<_> = (0..addresses.len()).collect();
+        order.shuffle(&mut rand::rng());
+        Self { addresses, order: order.into(), gate: RetryGate::new(max_retry_interval) }
     }
 
-    /// Sends later calls to a random node other than `index` first.
+    /// Makes later calls try the node `index` last.
     pub fn avoid_node(&self, index: usize) {
-        let node_count = self.addresses.len();
-        let other_index = (index + rand::random_range(1..node_count.max(2))) % node_count;
-        let _ = self.preferred_index.compare_exchange(index, other_index, Relaxed, Relaxed);
+        self.lock_order().sort_by_key(|&other| other == index);
     }
 
     /// Runs `attempt`, at most once at a time on each node, until it succeeds, fails for good, or
@@ -50,15 +59,11 @@ impl Nodes {
         timeout: Duration,
         attempt: impl Fn(SocketAddr) -> F,
     ) -> Result<(usize, T), Error> {
-        let first_index = self.preferred_index.load(Relaxed);
-        // Nodes without a running attempt, in the order in which to try them.
-        let mut idle: VecDeque<_> =
-            (first_index..self.addresses.len()).chain(0..first_index).collect();
-        if idle.is_empty() {
+        let node_count = self.addresses.len();
+        if node_count == 0 {
             return Err(Error::NoAddresses);
         }
-        let mut last_errors = vec![None; idle.len()];
-        let mut failure_count = 0;
+        let mut states = vec![NodeState::default(); node_count];
         let mut attempts = FuturesUnordered::new();
         let mut deadline = pin!(sleep(timeout));
         let mut start_delay = Duration::ZERO;
@@ -66,9 +71,18 @@ impl Nodes {
             let (index, result): (usize, Result<T, ApiError>) = tokio::select! {
                 biased;
                 Some(outcome) = attempts.next() => outcome,
-                () = &mut deadline => return Err(self.build_timeout_error(timeout, &last_errors)),
-                () = self.wait_for_start(start_delay), if !idle.is_empty() => {
-                    attempts.extend(idle.pop_front().map(|index| attempt(self.addresses[index]).map(move |result| (index, result))));
+                () = &mut deadline => {
+                    // Such calls would otherwise retry a silent node for ever.
+                    if timeout <= hedge_delay {
+                        self.avoid_slow_nodes(&states);
+                    }
+                    return Err(self.build_timeout_error(timeout, &states));
+                }
+                () = self.wait_for_start(start_delay, &states), if attempts.len() < node_count => {
+                    if let Some(index) = self.select_node(&states) {
+                        states[index].is_running = true;
+                        attempts.push(attempt(self.addresses[index]).map(move |result| (index, result)));
+                    }
                     start_delay = hedge_delay;
                     continue;
                 }
@@ -76,40 +90,55 @@ impl Nodes {
             match result {
                 Err(error) if error.code.is_retryable() => {
                     self.gate.record_failure();
-                    last_errors[index] = Some(error.message);
-                    idle.push_back(index);
-                    failure_count += 1;
+                    self.avoid_node(index);
+                    let state = &mut states[index];
+                    (state.is_running, state.last_error) = (false, Some(error.message));
+                    state.failure_count += 1;
                     // Each node is tried once without a backoff, and then once per backoff.
-                    let node_count = last_errors.len() as u32;
-                    start_delay = match last_errors[idle[0]] {
-                        None => Duration::ZERO,
-                        Some(_) => draw_backoff(failure_count / node_count) / idle.len() as u32,
+                    let next_index = self.select_node(&states).unwrap_or(index);
+                    start_delay = match states[next_index].failure_count {
+                        0 => Duration::ZERO,
+                        count => draw_backoff(count) / (node_count - attempts.len()) as u32,
                     };
                 }
                 result => {
                     self.gate.record_reply();
-                    self.preferred_index.store(index, Relaxed);
+                    self.lock_order().sort_by_key(|&other| other != index);
                     return Ok((index, result?));
                 }
             }
         }
     }
 
+    /// Returns the first node, among those without a running attempt, that failed the call least.
+    fn select_node(&self, states: &[NodeState]) -> Option<usize> {
+        let order = self.lock_order();
+        let idle_indexes = order.iter().copied().filter(|&index| !states[index].is_running);
+        idle_indexes.min_by_key(|&index| states[index].failure_count)
+    }
+
     /// A `delay` precedes only an attempt that follows a slow or failed one.
-    async fn wait_for_start(&self, delay: Duration) {
+    async fn wait_for_start(&self, delay: Duration, states: &[NodeState]) {
         if !delay.is_zero() {
             sleep(delay).await;
             self.gate.record_failure();
+            self.avoid_slow_nodes(states);
         }
         self.gate.wait_for_turn().await;
     }
 
-    fn build_timeout_error(&self, timeout: Duration, last_errors: &[Option<String>]) -> Error {
-        // A timeout below the hedge delay would otherwise retry a silent node for ever.
-        self.avoid_node(self.preferred_index.load(Relaxed));
-        let failures: Vec<_> = std::iter::zip(&self.addresses, last_errors)
-            .map(|(address, error)| {
-                format!("{address}: {}", error.as_deref().unwrap_or("no response"))
+    fn avoid_slow_nodes(&self, states: &[NodeState]) {
+        self.lock_order().sort_by_key(|&index| states[index].is_running);
+    }
+
+    fn lock_order(&self) -> MutexGuard<'_, Vec<usize>> {
+        self.order.lock().expect("no thread panics with the lock")
+    }
+
+    fn build_timeout_error(&self, timeout: Duration, states: &[NodeState]) -> Error {
+        let failures: Vec<_> = std::iter::zip(&self.addresses, states)
+            .map(|(address, state)| {
+                format!("{address}: {}", state.last_error.as_deref().unwrap_or("no response"))
             })
             .collect();
         Error::Timeout { timeout, node_failures: failures.join("; ") }
@@ -149,5 +178,35 @@ mod tests {
         join_all([call(), call(), call()]).await;
         assert!((33..110).contains(&attempt_count.get()), "{attempt_count:?}");
         assert!(outage_end.elapsed() < Duration::from_secs(4));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_time_out_try_every_node_before_any_node_again() {
+        let addresses: Vec<SocketAddr> =
+            (1..=5).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        for (is_silent, call_count) in [(false, 3), (true, 1)].repeat(100) {
+            let nodes = Nodes::new(addresses.clone(), Duration::from_secs(2));
+            let failure_count = Cell::new(0);
+            let attempt = async |address: SocketAddr| {
+                if address.port() == 1 {
+                    return Ok(());
+                }
+                if is_silent {
+                    // An attempt that the call's timeout cancels sooner is no failure of the node.
+                    sleep(HEDGE_DELAY * 2).await;
+                }
+                failure_count.set(failure_count.get() + 1);
+                if is_silent {
+                    std::future::pending::<()>().await;
+                }
+                Err(ApiError::new(ErrorCode::Unavailable, "connection refused"))
+            };
+            let call = async || {
+                let timeout = Duration::from_secs(3);
+                while nodes.run_with_failover(HEDGE_DELAY, timeout, attempt).await.is_err() {}
+            };
+            join_all((0..call_count).map(|_| call())).await;
+            assert!(failure_count.get() < addresses.len(), "{failure_count:?}");
+        }
     }
 }
