@@ -90,7 +90,10 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         Command::Lab(command) => splice_lab::command::run_lab(command),
         Command::Control(arguments) => splice_control::command::run_control(arguments),
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
-        Command::Example(arguments) => splice_examples::command::run_example(arguments),
+        Command::Example(arguments) => {
+            splice_node::init_logging(splice_node::LogFormat::Text);
+            splice_examples::command::run_example(arguments)
+        }
         Command::Gateway { command: None, node } => {
             splice_gateway::command::run_gateway(node.expect("clap requires --config"))
         }
