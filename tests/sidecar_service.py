@@ -1,6 +1,7 @@
 """A sidecar service that misbehaves on request. Each text message is `INSTRUCTION NUMBER`."""
 
 import json
+import os
 import time
 from typing import Any
 
@@ -42,6 +43,14 @@ class FaultyService(Service):
                 self.context.request_writable(stream)
             case "tick":
                 self.context.set_timer(stream, 0)
+
+    def handle_datagram(self, connection: int, data: bytes) -> None:
+        if data == b"pid":
+            self.context.send_datagram(connection, b"%d" % os.getpid())
+        elif data == b"count":
+            self.context.send_datagram(connection, b"%d" % self.state["received_bytes"])
+        else:
+            self.state["received_bytes"] += len(data)
 
     def handle_writable(self, stream: int) -> None:
         self.context.send(stream, self.state["block_index"].to_bytes(4) * 4096)

@@ -3,6 +3,8 @@
 import asyncio
 import itertools
 import json
+import os
+import signal
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
@@ -14,6 +16,7 @@ from websockets.typing import Subprotocol
 
 from cluster import Cluster, is_process_running, run_splice, wait_until
 from ledger_clients import Ledger, ReplyChecker, open_channel
+from quic_client import QuicClient
 from sidecar_commands import (
     LANGUAGES,
     SDK_DIRECTORY,
@@ -24,6 +27,7 @@ from sidecar_commands import (
 
 MOVE_COUNT = 5
 TIMEOUT_S = 60
+SCRIPTED_COMMAND = build_python_command(Path(__file__).with_name("sidecar_service.py"))
 
 
 def move_repeatedly(cluster: Cluster, name: str) -> None:
@@ -33,8 +37,7 @@ def move_repeatedly(cluster: Cluster, name: str) -> None:
 
 def create_scripted_service(cluster: Cluster, name: str, *options: str) -> str:
     """Return the service's URL."""
-    command = build_python_command(Path(__file__).with_name("sidecar_service.py"))
-    ports = cluster.create_service(name, "ws", command=wrap_in_sidecar(command, *options))
+    ports = cluster.create_service(name, "ws", command=wrap_in_sidecar(SCRIPTED_COMMAND, *options))
     return f"ws://{cluster.gateways[0].public_ip}:{ports['ws']}"
 
 
@@ -177,6 +180,33 @@ def test_blocked_service_holds_input_at_the_client(cluster: Cluster) -> None:
         assert client.recv(TIMEOUT_S) == "0"
         assert send_instruction(client, "count 0") == message_count * len(message)
         assert read_peak_memory_kib() - initial_kib < 24 << 10
+
+
+def test_blocked_service_holds_datagrams_at_the_gateway(cluster: Cluster) -> None:
+    command = wrap_in_sidecar(SCRIPTED_COMMAND)
+    port = cluster.create_service("sidecar-datagrams", "quic", command=command)["quic"]
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, port))
+
+    def send_datagrams(*payloads: bytes) -> None:
+        for payload in payloads:
+            client.send_datagram(payload)
+        quic = client.quic
+        client.run_until(lambda: not (quic._datagrams_pending or quic._loss.bytes_in_flight))
+
+    def receive_number() -> int:
+        client.run_until(lambda: client.datagrams)
+        return int(client.datagrams.pop())
+
+    client.run_until(lambda: client.is_connected)
+    send_datagrams(b"pid")
+    child_pid = receive_number()
+    os.kill(child_pid, signal.SIGSTOP)
+    for _ in range(200):
+        send_datagrams(*[bytes(1000)] * 30)
+    send_datagrams(b"count")
+    os.kill(child_pid, signal.SIGCONT)
+    # The newest datagram is answered, and the sidecar has not buffered all 6 MB before it.
+    assert 64 << 10 < receive_number() < 4 << 20
 
 
 @pytest.mark.parametrize(

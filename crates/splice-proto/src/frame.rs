@@ -98,6 +98,8 @@ pub enum LinkMessage {
     Aborted(Epoch),
     /// `target` holds the service now. The source was frozen for `freeze_micros`.
     Released { target: Box<Placement>, freeze_micros: u64 },
+    /// Whether the gateway must keep datagrams out of its log. An instance's `Attach` clears it.
+    PauseDatagrams(bool),
 }
 
 /// Says who dials a link, and for what.

@@ -93,6 +93,11 @@ impl<T> Follower<T> {
                     holder.handle_attach(start);
                 }
             }
+            LinkMessage::PauseDatagrams(is_paused) => {
+                if let Some(tunnel) = &mut self.tunnel {
+                    tunnel.are_datagrams_paused = is_paused;
+                }
+            }
             LinkMessage::Standby => {}
             LinkMessage::Resend => self.attach_holder(),
             LinkMessage::UnknownTunnel => {

@@ -161,6 +161,9 @@ impl<T> Holder<T> {
         }
         if link.link.send_cursor.is_none() {
             link.link.attach_tunnel(&mut owned.tunnel);
+            if self.are_datagrams_paused {
+                link.link.send_message(LinkMessage::PauseDatagrams(true));
+            }
             owned.owner.process = hello.gateway;
             owned.owner.detached_duration = Duration::ZERO;
             for other in self.select_links(|link| link.attached_tunnel_id() == Some(tunnel_id)) {

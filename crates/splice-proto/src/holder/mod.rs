@@ -19,7 +19,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    frame::{AbortReason, GatewayProcess, Hello},
+    frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
     id::{Epoch, Generation, LinkId, TunnelId},
     link::{CloseReason, Link},
     route::{GatewayRoster, Placement},
@@ -48,6 +48,7 @@ pub struct Holder<T> {
     links: BTreeMap<LinkId, GatewayLink>,
     tunnels: FxHashMap<TunnelId, OwnedTunnel<T>>,
     received_buffers: ReceivedBuffers,
+    are_datagrams_paused: bool,
     next_link_id: u64,
     next_tunnel_id: u64,
     actions: VecDeque<Action<T>>,
@@ -137,6 +138,7 @@ impl<T> Holder<T> {
             links: BTreeMap::new(),
             tunnels: FxHashMap::default(),
             received_buffers: ReceivedBuffers::default(),
+            are_datagrams_paused: false,
             next_link_id: 0,
             next_tunnel_id: 0,
             actions: VecDeque::new(),
@@ -205,6 +207,16 @@ impl<T> Holder<T> {
             self.close_links(CloseReason::Identity, |link| {
                 link.hello.is_some_and(|hello| roster.is_removed(hello.gateway.incarnation))
             });
+        }
+    }
+
+    /// Tells the gateways whether to keep datagrams out of their logs. Datagrams have no credit, so
+    /// this is their only backpressure. Those that are already logged still arrive.
+    pub fn set_datagrams_paused(&mut self, is_paused: bool) {
+        if std::mem::replace(&mut self.are_datagrams_paused, is_paused) != is_paused {
+            for link in self.links.values_mut().filter(|link| link.attached_tunnel_id().is_some()) {
+                link.link.send_message(LinkMessage::PauseDatagrams(is_paused));
+            }
         }
     }
 

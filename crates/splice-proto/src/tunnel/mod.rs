@@ -63,6 +63,8 @@ pub struct Tunnel<T> {
     overflowed: Vec<StreamId>,
     /// Bytes of the current broadcast's recipient list that are already delivered.
     broadcast_cursor: usize,
+    /// The peer takes no further datagrams for now.
+    pub(crate) are_datagrams_paused: bool,
     next_sweep: Instant,
 }
 
@@ -228,6 +230,7 @@ impl<T> Tunnel<T> {
             send_queue: VecDeque::new(),
             overflowed: Vec::new(),
             broadcast_cursor: 0,
+            are_datagrams_paused: false,
             next_sweep: now + SWEEP_INTERVAL,
             settings,
         }
@@ -262,6 +265,7 @@ impl<T> Tunnel<T> {
         if start > self.writer.received {
             return Err(ProtocolError::Position { position: start, end: self.writer.received });
         }
+        self.are_datagrams_paused = false;
         self.handle_acknowledgement(received)
     }
 

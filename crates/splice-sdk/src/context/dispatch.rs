@@ -110,6 +110,8 @@ impl Context {
             Event::Datagram { connection, data } => {
                 let connection = ConnectionId(find_id(connection)?);
                 service.handle_datagram(self, connection, data);
+                // Pausing only now costs a service without datagrams no link message.
+                self.holder.set_datagrams_paused(self.is_input_paused);
             }
             Event::Opened { stream, kind: StreamKind::Connection(info) } => {
                 self.accept_connection(service, Leg { tunnel, stream }, &info);

@@ -129,8 +129,12 @@ impl Context {
 
     /// Pauses or resumes reading on all streams at once, independently of
     /// [`pause_reading`](Self::pause_reading). It may be called in any phase, and a move resets it.
+    ///
+    /// Datagrams that the gateways have already accepted still arrive. Later ones wait in their
+    /// connection's queue at the gateway, which drops the oldest.
     pub fn set_input_paused(&mut self, is_paused: bool) {
         if std::mem::replace(&mut self.is_input_paused, is_paused) && !is_paused {
+            self.holder.set_datagrams_paused(false);
             self.table.retry_waiting_streams();
         }
     }

@@ -55,6 +55,10 @@ impl Service for Echo {
         context.send(stream, message);
     }
 
+    fn handle_datagram(&mut self, _: &mut Context, _: ConnectionId, data: &[u8]) {
+        self.events.push(format!("datagram {}", data.escape_ascii()));
+    }
+
     fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
         self.events.push(format!("stream {stream} {reason}"));
     }
@@ -161,6 +165,13 @@ impl Harness {
             self.follower.handle_timeout(self.context.now);
             self.exchange_frames();
         }
+    }
+
+    /// Breaks the link, and lets the gateway resume the tunnel on a new one.
+    pub(super) fn replace_link(&mut self) {
+        self.follower.handle_link_closed(self.link.0, self.context.now);
+        self.context.holder.handle_link_closed(self.link.1);
+        self.advance_time(1);
     }
 
     /// Runs both sides until neither has output.

@@ -72,6 +72,27 @@ fn pause_of_all_input_ends_on_request_and_with_a_move() {
 }
 
 #[test]
+fn pause_of_all_input_refuses_datagrams_before_the_log() {
+    let mut harness = Harness::new(Options::default());
+    let connection = harness.connect_client(Protocol::Quic);
+    for resume in [Harness::move_service, |it: &mut Harness| it.context.set_input_paused(false)] {
+        harness.context.set_input_paused(true);
+        assert!(harness.tunnel().send_datagram(connection, b"a"));
+        assert!(harness.tunnel().send_datagram(connection, b"b"));
+        for step in [Harness::exchange_frames, Harness::replace_link] {
+            step(&mut harness);
+            assert!(!harness.tunnel().send_datagram(connection, b"refused"));
+        }
+        resume(&mut harness);
+        harness.exchange_frames();
+        assert!(harness.tunnel().send_datagram(connection, b"c"));
+        harness.exchange_frames();
+        let events = std::mem::take(&mut harness.service.events);
+        assert_eq!(events, ["datagram a", "datagram b", "datagram c"]);
+    }
+}
+
+#[test]
 fn broadcast_frames_only_for_upgraded_websockets() {
     let mut harness = Harness::new(Options::default());
     let websocket = harness.connect_websocket();

@@ -27,8 +27,6 @@ use crate::child::{Child, EXIT_KEY};
 const CHANNEL_KEY: u32 = 0;
 /// No more parts are requested while this much waits to be written to the target.
 const MAX_COPY_BACKLOG_BYTES: usize = 256 << 10;
-/// Datagrams cannot be paused, so they are dropped while the service is this far behind.
-const MAX_DATAGRAM_BACKLOG_BYTES: usize = 4 << 20;
 /// Opens and closes cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
@@ -115,6 +113,10 @@ impl Bridge {
         if self.quotas.record_input(context, stream, payload.len()) {
             self.channel.push_event(Event::Ping, stream.0, &[]);
         }
+        self.flush_if_congested(context);
+    }
+
+    fn flush_if_congested(&mut self, context: &mut Context) {
         if self.channel.is_congested() {
             self.flush_events(context);
         }
@@ -239,10 +241,9 @@ impl Service for Bridge {
         self.push_json_event(Event::ConnectionClose, connection.0, &describe_close(reason));
     }
 
-    fn handle_datagram(&mut self, _: &mut Context, connection: ConnectionId, data: &[u8]) {
-        if self.channel.backlog_bytes() < MAX_DATAGRAM_BACKLOG_BYTES {
-            self.channel.push_event(Event::Datagram, connection.0, data);
-        }
+    fn handle_datagram(&mut self, context: &mut Context, connection: ConnectionId, data: &[u8]) {
+        self.channel.push_event(Event::Datagram, connection.0, data);
+        self.flush_if_congested(context);
     }
 
     fn handle_timer(&mut self, _: &mut Context, key: u64) {
