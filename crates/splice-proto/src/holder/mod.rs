@@ -230,14 +230,14 @@ impl<T> Holder<T> {
         self.tunnels.iter_mut().find_map(|(id, owned)| Some((*id, owned.tunnel.poll_event()?)))
     }
 
-    /// Aborts the streams with the largest backlogs while backlogs exceed their pool.
+    /// Aborts the streams with the largest and longest stalls while backlogs exceed their pool.
     ///
     /// [`Self::poll_event`] does this too. Calling it after each send bounds a single handler.
     #[inline]
     pub fn enforce_backlog_budget(&mut self) {
         let pool = &self.settings.budget.backlogs;
         if pool.used() > pool.limit() && self.is_running() {
-            self.abort_largest_backlogs();
+            self.abort_stalled_backlogs();
         }
     }
 
@@ -270,10 +270,10 @@ impl<T> Holder<T> {
     }
 
     #[cold]
-    fn abort_largest_backlogs(&mut self) {
+    fn abort_stalled_backlogs(&mut self) {
         let mut backlogs: Vec<_> = self
             .tunnels()
-            .flat_map(|tunnel| tunnel.backlog_sizes().map(|(size, id)| (size, tunnel.id(), id)))
+            .flat_map(|tunnel| tunnel.stall_scores().map(|(score, id)| (score, tunnel.id(), id)))
             .collect();
         backlogs.sort_unstable();
         // Freeing a sixteenth of the pool keeps this scan rare.

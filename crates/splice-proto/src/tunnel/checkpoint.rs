@@ -1,12 +1,16 @@
 //! Encodes and restores the instance's end of a tunnel.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{collections::VecDeque, ops::Range, sync::Arc, time::Instant};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::Bytes;
 
-use super::{ReceivedBuffers, SentBuffers, Side, Tunnel, backlog::Buffer, writer::Writer};
+use super::{
+    ReceivedBuffers, SentBuffers, Side, Tunnel,
+    backlog::{Backlog, Buffer},
+    writer::Writer,
+};
 use crate::{
     frame::append_encoded,
     id::{StreamId, TunnelId},
@@ -40,10 +44,18 @@ struct Header<'a> {
     /// The number of buffers that were copied ahead. Their indexes precede `backlog_buffers`.
     copied_buffer_count: usize,
     backlog_buffers: Vec<&'a Bytes>,
-    /// Stream, buffer index, and index of the first unsent byte.
-    backlog_segments: Vec<(StreamId, usize, usize)>,
+    backlog_runs: Vec<SegmentRun>,
     send_queue: VecDeque<StreamId>,
     overflowed: Vec<StreamId>,
+}
+
+/// Consecutive segments of one backlog. A stream's queued broadcasts usually form a few runs.
+#[derive(Serialize, Deserialize)]
+struct SegmentRun {
+    stream: StreamId,
+    buffer_indexes: Range<usize>,
+    /// The first unsent byte of the first buffer.
+    start_index: usize,
 }
 
 impl<T: Serialize> Tunnel<T> {
@@ -59,7 +71,7 @@ impl<T: Serialize> Tunnel<T> {
             log_chunks: log.read_from(log.start()).map(Bytes::new).collect(),
             copied_buffer_count: copies.count(),
             backlog_buffers: Vec::new(),
-            backlog_segments: Vec::new(),
+            backlog_runs: Vec::new(),
             send_queue: self.send_queue.clone(),
             overflowed: self.overflowed.clone(),
         };
@@ -72,7 +84,16 @@ impl<T: Serialize> Tunnel<T> {
                         copies.count() + header.backlog_buffers.len() - 1
                     })
                 });
-                header.backlog_segments.push((*id, buffer_index, *start_index));
+                match header.backlog_runs.last_mut().filter(|run| run.stream == *id) {
+                    Some(run) if run.buffer_indexes.end == buffer_index && *start_index == 0 => {
+                        run.buffer_indexes.end += 1;
+                    }
+                    _ => header.backlog_runs.push(SegmentRun {
+                        stream: *id,
+                        buffer_indexes: buffer_index..buffer_index + 1,
+                        start_index: *start_index,
+                    }),
+                }
             }
         }
         append_encoded(&(header, &self.streams), output);
@@ -114,13 +135,15 @@ impl<T: DeserializeOwned> Tunnel<T> {
         let pool = &settings.budget.backlogs;
         let buffers: Vec<_> =
             header.backlog_buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
-        for (id, buffer_index, start_index) in header.backlog_segments {
-            let buffer =
-                copies.0.get(buffer_index).or_else(|| buffers.get(buffer_index - copies.0.len()));
-            let buffer = buffer.filter(|buffer| start_index < buffer.bytes.len());
-            let (stream, buffer) =
-                tunnel.streams.get_mut(&id).zip(buffer).ok_or(CheckpointError::Malformed)?;
-            stream.backlog.get_or_insert_default().push_buffer(Arc::clone(buffer), start_index);
+        for SegmentRun { stream, buffer_indexes, mut start_index } in header.backlog_runs {
+            let stream = tunnel.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
+            for index in buffer_indexes {
+                let buffer = (copies.0.get(index).or_else(|| buffers.get(index - copies.0.len())))
+                    .filter(|buffer| start_index < buffer.bytes.len())
+                    .ok_or(CheckpointError::Malformed)?;
+                let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
+                backlog.push_buffer(Arc::clone(buffer), std::mem::take(&mut start_index));
+            }
         }
         Ok(tunnel)
     }

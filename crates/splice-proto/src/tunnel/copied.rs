@@ -1,6 +1,9 @@
 //! Backlog buffers that reach the target ahead of the pause. The checkpoint names them by index.
 
-use std::sync::{Arc, Weak};
+use std::{
+    collections::VecDeque,
+    sync::{Arc, Weak},
+};
 
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde_bytes::Bytes;
@@ -14,7 +17,8 @@ const MAX_POOL_MULTIPLE: usize = 4;
 /// The source's record of the copies.
 #[derive(Debug, Default)]
 pub(crate) struct SentBuffers {
-    selected: Vec<Weak<Buffer>>,
+    /// In backlog order, so that the checkpoint can name consecutive buffers as one range.
+    selected: VecDeque<Weak<Buffer>>,
     /// By address. A weak reference lets a drained buffer's bytes be freed, but stops both appends
     /// to the buffer and the reuse of its address.
     indexes: FxHashMap<usize, (usize, Weak<Buffer>)>,
@@ -31,7 +35,7 @@ impl SentBuffers {
         let (mut visited, mut size) = (FxHashSet::default(), 0);
         for (buffer, _) in backlogs.flat_map(|backlog| &backlog.segments) {
             if self.find_index(buffer).is_none() && visited.insert(Arc::as_ptr(buffer)) {
-                self.selected.push(Arc::downgrade(buffer));
+                self.selected.push_back(Arc::downgrade(buffer));
                 size += buffer.bytes.len();
             }
         }
@@ -40,7 +44,7 @@ impl SentBuffers {
 
     /// Appends selected buffers to `output`, stopping once it has `size_limit` bytes.
     pub fn write_buffers(&mut self, output: &mut Vec<u8>, size_limit: usize) {
-        while let Some(reference) = self.selected.pop_if(|_| output.len() < size_limit) {
+        while let Some(reference) = self.selected.pop_front_if(|_| output.len() < size_limit) {
             if let Some(buffer) = reference.upgrade().filter(|it| self.find_index(it).is_none()) {
                 append_encoded(&Bytes::new(&buffer.bytes), output);
                 self.indexes.insert(reference.as_ptr().addr(), (self.indexes.len(), reference));

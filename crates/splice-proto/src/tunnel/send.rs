@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc};
 
 use super::{
     Event, Tunnel,
-    backlog::Buffer,
+    backlog::{Backlog, Buffer},
     stream::{SendState, Stream},
     writer::Writer,
 };
@@ -144,9 +144,11 @@ impl<T> Tunnel<T> {
         None
     }
 
-    /// Returns the size of each backlog.
-    pub(crate) fn backlog_sizes(&self) -> impl Iterator<Item = (usize, StreamId)> {
-        self.streams.iter().filter_map(|(id, stream)| Some((stream.backlog.as_ref()?.size(), *id)))
+    /// Returns the [`Backlog::stall_score`] of each backlog.
+    pub(crate) fn stall_scores(&self) -> impl Iterator<Item = (u128, StreamId)> {
+        self.streams.iter().filter_map(|(id, stream)| {
+            Some((stream.backlog.as_ref()?.stall_score(self.writer.now), *id))
+        })
     }
 
     pub(crate) fn abort_for_overflow(&mut self, id: StreamId) {
@@ -171,7 +173,7 @@ impl<T> Tunnel<T> {
         }
         if !rest.is_empty() {
             let pool = &self.settings.budget.backlogs;
-            let backlog = stream.backlog.get_or_insert_default();
+            let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, self.writer.now));
             match shared {
                 Some(buffer) => {
                     let buffer = buffer.get_or_insert_with(|| Buffer::new(data, pool));

@@ -106,7 +106,7 @@ impl<T> Stream<T> {
         if let Some(mut backlog) = self.backlog.take() {
             let size = backlog.front().len().min(self.send_capacity(writer)).min(MAX_PAYLOAD_SIZE);
             self.log_data(id, &backlog.front()[..size], writer);
-            backlog.advance(size);
+            backlog.advance(size, writer.now);
             self.backlog = (backlog.size() > 0).then_some(backlog);
         }
         if self.backlog.is_none() && self.send_state == SendState::Finishing {

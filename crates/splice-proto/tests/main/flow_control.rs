@@ -87,6 +87,44 @@ fn backlog_past_its_limit_aborts_the_stream() {
 }
 
 #[test]
+fn exhausted_backlog_pool_spares_a_larger_backlog_that_drains() {
+    let mut fixture = Fixture::new();
+    let stalled: Vec<_> = (0..50).map(|_| fixture.open_stream()).collect();
+    fixture.at_gateway.unread = stalled.clone();
+    for stream in stalled {
+        fixture.service_tunnel().send_data(stream, &create_payload(100_000)).unwrap();
+    }
+    fixture.advance_time(Duration::from_millis(500));
+    let (healthy, payload) = (fixture.open_stream(), create_payload(3 << 20));
+    fixture.service_tunnel().send_data(healthy, &payload).unwrap();
+    fixture.instances[0].enforce_backlog_budget();
+    fixture.run_until_idle();
+    assert!(!fixture.at_gateway.aborted.is_empty());
+    assert!(fixture.at_gateway.bytes[&healthy] == payload);
+}
+
+#[test]
+fn queued_broadcasts_move_exactly_in_a_small_checkpoint() {
+    let mut fixture = Fixture::new();
+    let streams: Vec<_> = (0..100).map(|_| fixture.open_stream()).collect();
+    fixture.grant_move(0);
+    let payload = create_payload(300_000);
+    for message in payload.chunks(300) {
+        fixture.service_tunnel().broadcast_data(streams.clone(), message);
+    }
+    let mut copies = Vec::new();
+    fixture.instances[0].select_backlogs();
+    fixture.instances[0].write_backlogs(&mut copies, usize::MAX);
+    fixture.instances[1].restore_backlogs(&copies).unwrap();
+    let checkpoint = fixture.freeze_source(0);
+    assert!(checkpoint.len() < 100_000, "{} bytes", checkpoint.len());
+    fixture.instances[1].restore_checkpoint(&checkpoint).unwrap();
+    fixture.release_source(0);
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(streams.iter().all(|stream| fixture.at_gateway.bytes[stream] == payload));
+}
+
+#[test]
 fn burst_of_streams_is_admitted_without_a_sweep() {
     let mut fixture = Fixture::without_tunnel(1 << 30);
     fixture.run_until_idle();
