@@ -5,6 +5,7 @@
 
 pub mod command;
 
+mod allocator;
 mod api;
 mod batch;
 mod bootstrap;

@@ -18,6 +18,7 @@ use tokio::{
 
 use crate::{
     Config, Peer,
+    allocator::limit_heap_retention,
     certificates::Certificates,
     consensus::{Consensus, build_unavailable_error},
     feed::Feeds,
@@ -64,9 +65,10 @@ impl Drop for BackgroundRuntime {
 }
 
 /// Runs a node until `shutdown` completes or its storage fails. It needs a multi-thread runtime of
-/// its own, whose end stops the node's tasks.
+/// its own, whose end stops the node's tasks. It changes the process's `malloc` thresholds.
 pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
     config.validate()?;
+    limit_heap_retention();
     let certificates = Certificates::load(&config)?;
 
     let (database, position) = open_disk(&config).with_context(|| {

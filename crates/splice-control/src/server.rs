@@ -87,6 +87,8 @@ pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     let mut anonymous_tasks: VecDeque<AbortHandle> = VecDeque::new();
     loop {
         let result = listener.accept().await;
+        // A handle keeps the memory of its finished task allocated.
+        while anonymous_tasks.pop_front_if(|task| task.is_finished()).is_some() {}
         if result.is_err() || anonymous_tasks.len() >= MAX_ANONYMOUS_CONNECTIONS {
             anonymous_tasks.retain(|task| !task.is_finished());
         }

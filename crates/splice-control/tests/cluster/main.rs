@@ -4,6 +4,7 @@ mod access;
 mod api;
 mod fixture;
 mod linearizability;
+mod memory;
 mod recovery;
 mod watch;
 

@@ -33,9 +33,10 @@ impl RouteMap {
         {
             return Applied { reply, topics: Vec::new() };
         }
+        let time_ms = proposal.time_ms;
         let reply = self.execute_proposal(proposal);
         if let Some((key, command_checksum)) = cache_entry {
-            self.cluster.history.insert_reply(key, command_checksum, &reply);
+            self.cluster.history.insert_reply(&key, command_checksum, &reply, time_ms);
         }
         let mut topics = std::mem::take(&mut self.cluster.topics);
         topics.sort_unstable();

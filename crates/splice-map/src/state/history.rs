@@ -1,6 +1,9 @@
 //! Bounded records of the past: finished moves, the audit trail and idempotency keys.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    sync::Arc,
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -11,6 +14,10 @@ use crate::{Reply, snapshot::encode_value};
 
 const MAX_FINISHED_MOVES: usize = 10_000;
 const MAX_AUDIT_ENTRIES: usize = 10_000;
+/// This many replies stay cached at any age.
+const MIN_CACHED_REPLIES: usize = 10_000;
+/// Further replies stay cached for this time, which is 30 times the default timeout of a call.
+const REPLY_LIFETIME_MS: u64 = 300_000;
 const MAX_CACHED_REPLIES: usize = 32_768;
 const MAX_CACHED_REPLY_BYTES: usize = 16 << 20;
 
@@ -20,9 +27,9 @@ pub(crate) struct History {
     /// The keys of `moves` in order of finishing, so that a long move is not evicted at once.
     move_order: VecDeque<MoveId>,
     pub audit: VecDeque<AuditEntry>,
-    replies: BTreeMap<String, CachedReply>,
-    /// The keys of `replies`, oldest first.
-    reply_order: VecDeque<String>,
+    replies: BTreeMap<Arc<str>, CachedReply>,
+    /// The keys of `replies` with their commit times, oldest first.
+    reply_order: VecDeque<(Arc<str>, u64)>,
     /// The size of the keys and encoded values of `replies`.
     reply_bytes: usize,
 }
@@ -63,20 +70,52 @@ impl History {
 
     pub fn insert_reply(
         &mut self,
-        key: String,
+        key: &str,
         command_checksum: u32,
         reply: &Result<Reply, ApiError>,
+        time_ms: u64,
     ) {
-        let encoded_reply = Bytes::from(encode_value(reply).into_boxed_slice());
+        // A copy of the exact size: shrinking the encoder's buffer would leave a gap in the heap.
+        let encoded_reply = Bytes::copy_from_slice(&encode_value(reply));
         self.reply_bytes += key.len() + encoded_reply.len();
-        while (self.replies.len() >= MAX_CACHED_REPLIES
-            || self.reply_bytes > MAX_CACHED_REPLY_BYTES)
-            && let Some(oldest) = self.reply_order.pop_front()
+        while self.should_evict_reply(time_ms)
+            && let Some((oldest, _)) = self.reply_order.pop_front()
             && let Some(evicted) = self.replies.remove(&oldest)
         {
             self.reply_bytes -= oldest.len() + evicted.encoded_reply.len();
         }
-        self.reply_order.push_back(key.clone());
+        let key = Arc::<str>::from(key);
+        self.reply_order.push_back((key.clone(), time_ms));
         self.replies.insert(key, CachedReply { command_checksum, encoded_reply });
+    }
+
+    fn should_evict_reply(&self, time_ms: u64) -> bool {
+        let is_oldest_expired = (self.reply_order.front())
+            .is_some_and(|(_, at_ms)| time_ms.saturating_sub(*at_ms) >= REPLY_LIFETIME_MS);
+        let max_count = if is_oldest_expired { MIN_CACHED_REPLIES } else { MAX_CACHED_REPLIES };
+        self.replies.len() >= max_count || self.reply_bytes > MAX_CACHED_REPLY_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Inserts 40,000 replies, `interval_ms` apart, and returns how many of the newest are cached.
+    fn count_cached_replies(interval_ms: u64) -> usize {
+        let mut history = History::default();
+        let reply = Err(ApiError::new(ErrorCode::Refused, ""));
+        for index in 0..40_000 {
+            history.insert_reply(&index.to_string(), 0, &reply, index * interval_ms);
+        }
+        let is_cached = |index: &u64| history.get_reply(&index.to_string(), 0).is_some();
+        (0..40_000).rev().take_while(is_cached).count()
+    }
+
+    #[test]
+    fn reply_cache_exceeds_its_minimum_only_for_unexpired_replies() {
+        assert_eq!(count_cached_replies(1), MAX_CACHED_REPLIES);
+        assert_eq!(count_cached_replies(REPLY_LIFETIME_MS / 20_000), 20_000);
+        assert_eq!(count_cached_replies(REPLY_LIFETIME_MS), MIN_CACHED_REPLIES);
     }
 }
