@@ -31,6 +31,7 @@ use crate::{
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 /// Descriptors kept for control connections and launches. Each instance takes one more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
+const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
 /// What the supervisors of all instances share.
 pub(crate) struct Host {
@@ -71,7 +72,9 @@ pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> 
 async fn register_host(client: &ControlClient, config: &Config) -> Result<()> {
     let capacity = splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
     let max_instances = config.max_instances.or(capacity.try_into().ok());
-    let registration = HostRegistration { pool: config.pool, max_instances };
+    let read_boot_id = || Some(std::fs::read_to_string(BOOT_ID_FILE).ok()?.trim().to_owned());
+    let failure_domain = config.failure_domain.clone().or_else(read_boot_id);
+    let registration = HostRegistration { pool: config.pool, max_instances, failure_domain };
     let request = client.post(path::AGENT_REGISTER).json(&registration);
     request.send_until_served::<Committed>().await.context("cannot register the host")?;
     tracing::info!(pool = %config.pool, max_instances, "registered the host");

@@ -24,6 +24,9 @@ pub struct Config {
     pub interface: Option<String>,
     /// `None` derives the limit from the descriptor limit.
     pub max_instances: Option<u32>,
+    /// Moves prefer a target with another value. `None` uses the kernel's boot id, which the agents
+    /// of one machine share even in containers.
+    pub failure_domain: Option<String>,
     #[serde(default = "default_data_directory")]
     pub data_directory: PathBuf,
     /// How long an instance that released its service may take to exit before it is stopped.

@@ -18,6 +18,8 @@ pub struct HostRegistration {
     pub pool: AddressPool,
     /// `None` leaves the pool's size as the only limit.
     pub max_instances: Option<u32>,
+    /// Hosts with equal values fail together. A move prefers a target with another value.
+    pub failure_domain: Option<String>,
 }
 
 /// An agent's liveness and load.
@@ -81,6 +83,8 @@ pub struct GatewayHeartbeat {
     pub available_link_count: Option<u64>,
     pub budget_used_bytes: u64,
     pub budget_limit_bytes: u64,
+    /// The use of the fuller of the two pools whose exhaustion stops clients: base windows and logs.
+    pub pressure_percent: u64,
     /// The listen URLs that the gateway cannot serve now.
     pub listen_errors: Vec<ListenError>,
     /// The services with `is_holder_suspected` whose holder still answers on a link.

@@ -14,7 +14,10 @@ use splice_api::{
 use splice_client::ControlClient;
 use splice_identity::Identity;
 use splice_node::Readiness;
-use splice_proto::id::Incarnation;
+use splice_proto::{
+    budget::{Budget, Pool},
+    id::Incarnation,
+};
 use tokio::time::{sleep, timeout};
 
 use super::routes::Routes;
@@ -176,8 +179,32 @@ impl Session {
             available_link_count: Some(shared.descriptors.count_available() as u64),
             budget_used_bytes: shared.settings.budget.used() as u64,
             budget_limit_bytes: shared.settings.budget.limit() as u64,
+            pressure_percent: compute_pressure_percent(&shared.settings.budget),
             listen_errors: routes.listeners.list_errors(),
             reachable_suspects: routes.list_reachable_suspects(),
         })
+    }
+}
+
+/// Ignores the extra windows and the driver's pool: healthy bulk transfers fill those.
+fn compute_pressure_percent(budget: &Budget) -> u64 {
+    let get_percent = |pool: &Pool| pool.used() as u64 * 100 / pool.limit() as u64;
+    get_percent(&budget.base_windows).max(get_percent(&budget.logs))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_pools_that_stop_clients_cause_pressure() {
+        let budget = Budget::for_gateway(1 << 20);
+        let Budget { base_windows, logs, extra_windows, driver, .. } = &budget;
+        let percents = [base_windows, logs, extra_windows, driver].map(|pool| {
+            let mut reservation = pool.create_reservation();
+            reservation.grow(pool.limit());
+            compute_pressure_percent(&budget)
+        });
+        assert_eq!(percents, [100, 100, 0, 0]);
     }
 }

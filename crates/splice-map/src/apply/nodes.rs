@@ -19,6 +19,9 @@ impl RouteMap {
         registration: HostRegistration,
     ) -> Result<(), ApiError> {
         validate_name("host", &name)?;
+        if let Some(domain) = &registration.failure_domain {
+            validate_name("failure domain", domain)?;
+        }
         self.check_pool(&name, &registration)?;
         let pool = registration.pool;
         match self.cluster.hosts.get_mut(&name) {

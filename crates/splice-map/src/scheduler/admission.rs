@@ -168,9 +168,7 @@ impl<'a> Admission<'a, '_> {
             return Ok(());
         }
         self.observation.iter_live_gateways(group).try_for_each(|(name, load)| {
-            let used_percent =
-                load.budget_used_bytes.saturating_mul(100).checked_div(load.budget_limit_bytes);
-            let has_memory = used_percent < Some(config.gateway_pressure_percent);
+            let has_memory = load.pressure_percent < config.gateway_pressure_percent;
             let has_link = load.available_link_count.is_none_or(|count| count > move_count.into());
             require(has_memory && has_link, Blocker::GatewayPressure(name))
         })

@@ -12,6 +12,10 @@ use crate::service::{MoveRecord, ServiceRecord};
 /// CPU use counts in steps of this size, so that noise does not decide between similar hosts.
 const CPU_PERCENT_STEP: u32 = 25;
 
+/// A host in the source's failure domain counts as this many times as loaded. A strict preference
+/// would put half of all services on a small domain.
+const SAME_DOMAIN_LOAD_FACTOR: u64 = 2;
+
 /// What a move or launch waits for.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 pub(super) enum Blocker<'a> {
@@ -63,6 +67,7 @@ type Rank = (u64, u32);
 
 struct HostUsage<'a> {
     name: &'a str,
+    failure_domain: Option<&'a str>,
     pool: AddressPool,
     is_live: bool,
     is_cordoned: bool,
@@ -160,15 +165,18 @@ impl<'a> Capacity<'a> {
         state_bytes: u64,
     ) -> Result<&'a str, Blocker<'a>> {
         let is_other = |host: &&HostUsage| Some(host.name) != source_host;
-        let mut eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
-            .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok())
-            .map(|host| host.name);
-        let untried = eligible.clone().find(|&name| failed_hosts.iter().all(|host| host != name));
-        untried.or_else(|| eligible.next()).ok_or_else(|| {
-            let example = self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
-            let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
-            blocker.unwrap_or(Blocker::NoHost)
-        })
+        let eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
+            .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok());
+        let untried = eligible.clone().filter(|host| failed_hosts.iter().all(|it| it != host.name));
+        let domain = source_host.and_then(|name| self.get_host(name).ok()?.failure_domain);
+        select_by_domain(untried, domain).or_else(|| select_by_domain(eligible, domain)).ok_or_else(
+            || {
+                let example =
+                    self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
+                let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
+                blocker.unwrap_or(Blocker::NoHost)
+            },
+        )
     }
 
     /// Charges the first instance of a generation that this plan starts.
@@ -193,6 +201,7 @@ impl<'a> Capacity<'a> {
             let max_instances = host.registration.max_instances;
             self.hosts.push(HostUsage {
                 name,
+                failure_domain: host.registration.failure_domain.as_deref(),
                 pool,
                 is_live,
                 is_cordoned: host.is_cordoned,
@@ -287,6 +296,19 @@ impl<'a> Capacity<'a> {
             self.candidates.insert((self.hosts[index].rank(), index));
         }
     }
+}
+
+/// Selects from `hosts`, which are ordered by load, with a preference against `source_domain`.
+fn select_by_domain<'a: 'b, 'b>(
+    hosts: impl Iterator<Item = &'b HostUsage<'a>>,
+    source_domain: Option<&str>,
+) -> Option<&'a str> {
+    let mut hosts = hosts.peekable();
+    let least_loaded = *hosts.peek()?;
+    let max_load = least_loaded.rank().0 * SAME_DOMAIN_LOAD_FACTOR;
+    let preferred = (hosts.take_while(|host| host.rank().0 <= max_load))
+        .find(|host| source_domain.is_none() || host.failure_domain != source_domain);
+    Some(preferred.unwrap_or(least_loaded).name)
 }
 
 pub(super) fn require(condition: bool, blocker: Blocker) -> Result<(), Blocker> {

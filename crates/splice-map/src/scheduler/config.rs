@@ -23,7 +23,7 @@ pub struct SchedulerConfig {
     pub max_pacing_interval_ms: u64,
     /// Each move of an operation beyond `max_moves_per_gateway` extends its pacing by this time.
     pub pacing_extension_ms: u64,
-    /// A gateway that uses this much of its buffer budget delays moves.
+    /// A gateway that uses this much of its pool of base windows or of logs delays moves.
     pub gateway_pressure_percent: u64,
     /// Gateway pressure delays a move by at most this time.
     pub max_pressure_delay_ms: u64,

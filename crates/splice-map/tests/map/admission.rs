@@ -73,7 +73,7 @@ fn service_larger_than_the_transfer_budget_moves_alone() {
 fn pressed_gateway_delays_a_move_but_does_not_block_it() {
     let default = GatewayHeartbeat::default;
     for load in [
-        GatewayHeartbeat { budget_used_bytes: 95, budget_limit_bytes: 100, ..default() },
+        GatewayHeartbeat { pressure_percent: 95, ..default() },
         GatewayHeartbeat { available_link_count: Some(0), ..default() },
     ] {
         let mut fleet = Fleet::with_service();
@@ -84,6 +84,40 @@ fn pressed_gateway_delays_a_move_but_does_not_block_it() {
         fleet.run_for(2_000);
         assert_eq!(fleet.get_move(move_id).outcome, Some(MoveOutcome::Completed));
     }
+}
+
+#[test]
+fn move_prefers_another_failure_domain_unless_it_is_overloaded_or_unavailable() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    for (index, domain) in ["a", "a", "a", "b"].into_iter().enumerate() {
+        let registration = HostRegistration {
+            pool: format!("10.{index}.0.0/16:7000").parse().unwrap(),
+            max_instances: None,
+            failure_domain: Some(domain.to_owned()),
+        };
+        fleet.apply(Command::RegisterHost { name: format!("h{index}"), registration }).unwrap();
+    }
+    fleet.create_services(4, Some("h0"));
+    let mut move_service = |name| fleet.run_move(build_move(name)).target.unwrap().host;
+    assert_eq!([move_service("s0"), move_service("s1")], ["h3", "h3"]);
+    assert_ne!(move_service("s2"), "h3");
+    fleet.apply(Command::CordonHost { name: "h3".to_owned(), is_cordoned: true }).unwrap();
+    assert_eq!(fleet.run_move(build_move("s3")).outcome, Some(MoveOutcome::Completed));
+}
+
+#[test]
+fn map_stops_growing_once_its_history_is_full() {
+    let mut fleet = create_fleet(100, SchedulerConfig::default());
+    let mut measure_after_reshuffles = |reshuffle_count| {
+        for _ in 0..reshuffle_count {
+            start_reshuffle(&mut fleet, None);
+            fleet.run_until_idle();
+        }
+        fleet.map.encode_snapshot().len()
+    };
+    let warm_bytes = measure_after_reshuffles(130);
+    let final_bytes = measure_after_reshuffles(20);
+    assert!(final_bytes < warm_bytes + warm_bytes / 100, "{warm_bytes} grew to {final_bytes}");
 }
 
 #[test]

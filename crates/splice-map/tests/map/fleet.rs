@@ -75,7 +75,11 @@ impl Fleet {
     }
 
     pub fn register_host(&mut self, name: &str, pool: &str) -> Result<Reply, ApiError> {
-        let registration = HostRegistration { pool: pool.parse().unwrap(), max_instances: None };
+        let registration = HostRegistration {
+            pool: pool.parse().unwrap(),
+            max_instances: None,
+            failure_domain: None,
+        };
         self.apply(Command::RegisterHost { name: name.to_owned(), registration })
     }
 
