@@ -2,12 +2,16 @@
 
 mod operator;
 
-use std::process::ExitCode;
+use std::{alloc::System, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
+use splice_quic::RecordingAllocator;
 
 use crate::operator::{GatewayCommand, OperatorCommand, OperatorOptions, run_operator_command};
+
+#[global_allocator]
+static ALLOCATOR: RecordingAllocator<System> = RecordingAllocator(System);
 
 /// Moves live services between hosts without dropping their connections.
 #[derive(Parser)]

@@ -9,7 +9,7 @@ use std::{
 use libc::c_int;
 
 /// Sets the integer `option` of `level`.
-pub(crate) fn set_integer_option(
+pub fn set_integer_option(
     socket: BorrowedFd,
     level: c_int,
     option: c_int,

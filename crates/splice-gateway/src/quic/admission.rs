@@ -3,9 +3,10 @@
 use std::{sync::Arc, time::Instant};
 
 use prometheus_client::metrics::gauge::Gauge;
-use quinn_proto::{ConnectionId, DatagramEvent, Incoming};
+use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
 use splice_proto::frame::{ConnectionInfo, Protocol};
+use splice_quic::PrefetchBox;
 
 use super::{
     Frontend, Message,
@@ -14,6 +15,7 @@ use super::{
     ingress::{Datagram, Hop},
     listener::{Listener, Path},
     session::Session,
+    table::Entry,
     window::FlowControl,
 };
 use crate::{
@@ -203,25 +205,29 @@ impl Frontend {
         }
         let Some(incoming) = attempt else { return };
         let config = self.settings.build_server_config(admission.alpn.as_deref(), shared);
-        let listener = admission.listener.clone();
-        match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
-            Ok((handle, quic)) => {
-                let flow_control = FlowControl::new(&shared.settings.budget.driver, now);
-                let session =
-                    Session::new(quic, flow_control, admission.scheme == Scheme::WebTransport);
-                self.clients.insert(
-                    handle.0,
-                    Client::new(handle.0, session, admission, context),
-                    listener,
-                );
-                self.serve_client(handle.0, context);
+        let (listener, client_address) =
+            (admission.listener.clone(), admission.path.client_address);
+        let mut index = 0;
+        let create_entry = || -> Result<_, Box<AcceptError>> {
+            let (handle, quic) =
+                self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config))?;
+            index = handle.0;
+            let flow_control = FlowControl::new(&context.shared.settings.budget.driver, now);
+            let session =
+                Session::new(quic, flow_control, admission.scheme == Scheme::WebTransport);
+            Ok(Entry::new(Client::new(index, session, admission, context), listener.clone()))
+        };
+        match PrefetchBox::try_new(create_entry) {
+            Ok(entry) => {
+                self.clients.insert(index, entry);
+                self.serve_client(index, context);
             }
             Err(error) => {
+                let shared = &context.shared;
                 if let Some(response) = error.response {
                     self.send_transmit(&listener, &response, shared);
                 }
-                let record =
-                    CloseRecord::new(CloseReason::HandshakeFailed, admission.path.client_address);
+                let record = CloseRecord::new(CloseReason::HandshakeFailed, client_address);
                 shared.close_log.record(record.with_detail(error.cause));
             }
         }

@@ -9,12 +9,13 @@ use std::{
 
 use quinn_proto::{ConnectionId, DatagramEvent};
 use splice_proto::budget::Reservation;
+use splice_quic::ReceiveBatch;
 
 use super::{
     Frontend, Message,
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
     forwarding::{Envelope, Owner},
-    listener::{Batch, Listener, Path},
+    listener::{Listener, Path},
 };
 use crate::{shared::Shared, token::Source, worker::Context};
 
@@ -56,7 +57,9 @@ impl Frontend {
         self.listeners.retain(|_, listener| listener.strong_count() > 0);
         let Some(live_listener) = listener.upgrade() else { return };
         let token = Source::QuicListener(self.listeners.insert(listener)).into();
-        if let Err(error) = live_listener.register(self.worker_index, &context.registry, token) {
+        if let Err(error) =
+            live_listener.get_socket(self.worker_index).register(&context.registry, token)
+        {
             tracing::error!(address = %live_listener.address, %error, "cannot poll a QUIC socket");
         }
     }
@@ -123,13 +126,18 @@ impl Frontend {
     }
 
     /// Returns whether the listener may have more datagrams for this worker.
-    fn read_listener(&mut self, index: usize, batch: &mut Batch, context: &mut Context) -> bool {
+    fn read_listener(
+        &mut self,
+        index: usize,
+        batch: &mut ReceiveBatch,
+        context: &mut Context,
+    ) -> bool {
         let Some(listener) = self.listeners.get(index).and_then(Weak::upgrade) else {
             return false;
         };
         let has_more = (0..MAX_BATCH_COUNT).all(|_| {
-            let is_full = listener.receive_batch(self.worker_index, batch);
-            for (path, packet) in batch.iter_datagrams(listener.address) {
+            let is_full = listener.get_socket(self.worker_index).receive_batch(batch);
+            for (path, packet) in listener.iter_datagrams(batch) {
                 self.route_datagram(
                     Datagram { listener: &listener, path, packet, hop: Hop::FromClient },
                     context,
@@ -142,7 +150,7 @@ impl Frontend {
             return has_more;
         };
         // Deregistering fails only if the socket is not registered.
-        let _ = listener.deregister(self.worker_index, &context.registry);
+        let _ = listener.get_socket(self.worker_index).deregister(&context.registry);
         Message::Listen(self.listeners.remove(index)).send(reader_index, &context.shared);
         false
     }
@@ -202,10 +210,10 @@ impl Frontend {
         }
         match self.decode_packet(&datagram.path, packet, context.now) {
             Some(DatagramEvent::ConnectionEvent(handle, event)) => {
-                if let Some(client) = self.clients.mark_due(handle.0) {
+                self.clients.update_client(handle.0, |client| {
                     client.session.flow_control.unread_len += packet.len();
                     client.session.quic.handle_event(event);
-                }
+                });
             }
             event => self.handle_unknown_id(ConnectionId::new(id), event, &datagram, context),
         }

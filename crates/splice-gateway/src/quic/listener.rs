@@ -1,33 +1,19 @@
 //! Public UDP sockets.
 
-use std::{
-    io::{self, IoSliceMut},
-    net::SocketAddr,
-    os::fd::{AsFd, AsRawFd},
-    sync::OnceLock,
-};
+use std::{io, net::SocketAddr, os::fd::AsFd, sync::OnceLock};
 
 use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET};
-use mio::{Interest, Registry, Token, unix::SourceFd};
 use quinn_proto::{EcnCodepoint, Transmit};
-use quinn_udp::{BATCH_SIZE, RecvMeta, UdpSocketState};
 use serde::{Deserialize, Serialize};
-use socket2::{Domain, Socket, Type};
+use socket2::Socket;
 use splice_io::socket::attach_steering_program;
+use splice_quic::{QuicSocket, ReceiveBatch, create_udp_socket};
 
 use super::connection_id::{LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET};
 use crate::{
     descriptors::{DescriptorPermit, Descriptors},
     metrics::Metrics,
 };
-
-/// Requested size of each socket buffer. `net.core.rmem_max` and `wmem_max` cap it.
-const SOCKET_BUFFER_LEN: usize = 4 << 20;
-/// Keeps a segmented send of full-size packets below the 64 KiB limit of a UDP datagram.
-const MAX_SEGMENT_COUNT: usize = 44;
-/// Holds the largest batch that receive offload coalesces. The odd number of cache lines keeps
-/// the slots in different cache sets.
-const SLOT_LEN: usize = (1024 + 25) * 64;
 
 /// Where a datagram came from and how it arrived.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,7 +35,7 @@ impl Path {
 pub(crate) struct Listener {
     pub(super) address: SocketAddr,
     /// One for each worker, or one that a single worker reads and all write.
-    sockets: Vec<(Socket, UdpSocketState, DescriptorPermit)>,
+    sockets: Vec<(QuicSocket, DescriptorPermit)>,
     /// The worker of the first connection. It usually carries all connections of the address.
     pub(super) first_worker_index: OnceLock<usize>,
 }
@@ -64,12 +50,12 @@ impl Listener {
         let reuse_port = is_port_shared || socket_count > 1;
         let mut sockets = Vec::new();
         for index in 0..socket_count {
-            let (socket, state) = if reuse_port && index == 0 {
+            let socket = if reuse_port && index == 0 {
                 bind_first_socket(address, socket_count, is_port_shared)?
             } else {
                 bind_socket(address, reuse_port)?
             };
-            sockets.push((socket, state, descriptors.acquire_reserved()));
+            sockets.push((socket, descriptors.acquire_reserved()));
         }
         Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
     }
@@ -80,28 +66,20 @@ impl Listener {
         (self.sockets.len() == 1 && first_index != reader_index).then_some(first_index)
     }
 
-    pub(super) fn register(
+    /// Returns the datagrams of `batch`, which one of this listener's sockets has filled.
+    pub(super) fn iter_datagrams<'a>(
         &self,
-        worker_index: usize,
-        registry: &Registry,
-        token: Token,
-    ) -> io::Result<()> {
-        let descriptor = self.get_socket(worker_index).0.as_raw_fd();
-        registry.register(&mut SourceFd(&descriptor), token, Interest::READABLE)
-    }
-
-    pub(super) fn deregister(&self, worker_index: usize, registry: &Registry) -> io::Result<()> {
-        registry.deregister(&mut SourceFd(&self.get_socket(worker_index).0.as_raw_fd()))
-    }
-
-    /// Fills `batch` with one system call. Returns whether more datagrams may be queued.
-    pub(super) fn receive_batch(&self, worker_index: usize, batch: &mut Batch) -> bool {
-        let (socket, state) = self.get_socket(worker_index);
-        let mut chunks = batch.buffer.chunks_mut(SLOT_LEN);
-        let mut slots: [_; BATCH_SIZE] =
-            std::array::from_fn(|_| IoSliceMut::new(chunks.next().unwrap_or_default()));
-        batch.len = state.recv(socket.into(), &mut slots, &mut batch.metadata).unwrap_or(0);
-        batch.len == BATCH_SIZE
+        batch: &'a ReceiveBatch,
+    ) -> impl Iterator<Item = (Path, &'a [u8])> {
+        batch.iter_datagrams().map(|(metadata, packet)| {
+            let public_ip = metadata.dst_ip.unwrap_or(self.address.ip());
+            let path = Path {
+                client_address: metadata.addr,
+                public_address: SocketAddr::new(public_ip, self.address.port()),
+                ecn_bits: metadata.ecn.map_or(0, |ecn| ecn as u8),
+            };
+            (path, packet)
+        })
     }
 
     /// Sends and clears `contents`, as `transmit` describes. To QUIC, a failure is a lost packet.
@@ -112,60 +90,14 @@ impl Listener {
         contents: &mut Vec<u8>,
         metrics: &Metrics,
     ) {
-        let (socket, state) = self.get_socket(worker_index);
-        let transmit = quinn_udp::Transmit {
-            destination: transmit.destination,
-            ecn: transmit.ecn.and_then(|ecn| quinn_udp::EcnCodepoint::from_bits(ecn as u8)),
-            contents: &contents[..transmit.size],
-            segment_size: transmit.segment_size,
-            src_ip: transmit.src_ip.filter(|_| self.address.ip().is_unspecified()),
-        };
-        if state.try_send(socket.into(), &transmit).is_err() {
+        if self.get_socket(worker_index).send_packets(transmit, contents).is_err() {
             metrics.quic_dropped_packets.inc();
         }
         contents.clear();
     }
 
-    /// Returns how many packets one call of [`Self::send`] can carry.
-    pub(super) fn get_segment_limit(&self, worker_index: usize) -> usize {
-        self.get_socket(worker_index).1.max_gso_segments().min(MAX_SEGMENT_COUNT)
-    }
-
-    fn get_socket(&self, worker_index: usize) -> (&Socket, &UdpSocketState) {
-        let (socket, state, _) = self.sockets.get(worker_index).unwrap_or(&self.sockets[0]);
-        (socket, state)
-    }
-}
-
-/// The datagrams of one receive call.
-pub(super) struct Batch {
-    buffer: Box<[u8]>,
-    metadata: [RecvMeta; BATCH_SIZE],
-    len: usize,
-}
-
-impl Default for Batch {
-    fn default() -> Self {
-        let buffer = vec![0; BATCH_SIZE * SLOT_LEN].into();
-        Self { buffer, metadata: [RecvMeta::default(); BATCH_SIZE], len: 0 }
-    }
-}
-
-impl Batch {
-    pub(super) fn iter_datagrams(
-        &self,
-        bound_address: SocketAddr,
-    ) -> impl Iterator<Item = (Path, &[u8])> {
-        let slots = self.metadata[..self.len].iter().zip(self.buffer.chunks(SLOT_LEN));
-        slots.flat_map(move |(metadata, slot)| {
-            let public_ip = metadata.dst_ip.unwrap_or(bound_address.ip());
-            let path = Path {
-                client_address: metadata.addr,
-                public_address: SocketAddr::new(public_ip, bound_address.port()),
-                ecn_bits: metadata.ecn.map_or(0, |ecn| ecn as u8),
-            };
-            slot[..metadata.len].chunks(metadata.stride.max(1)).map(move |packet| (path, packet))
-        })
+    pub(super) fn get_socket(&self, worker_index: usize) -> &QuicSocket {
+        &self.sockets.get(worker_index).unwrap_or(&self.sockets[0]).0
     }
 }
 
@@ -174,41 +106,37 @@ fn bind_first_socket(
     address: SocketAddr,
     socket_count: usize,
     is_port_shared: bool,
-) -> io::Result<(Socket, UdpSocketState)> {
-    let attach_program = |socket: &Socket, program: &[libc::sock_filter]| {
+) -> io::Result<QuicSocket> {
+    let attach_program = |socket: &dyn AsFd, program: &[libc::sock_filter]| {
         if let Err(error) = attach_steering_program(socket.as_fd(), program) {
             tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
         }
     };
     // A socket that has a program joins no existing group. So its bind detects another process on
     // the address, even one that binds at the same time.
-    let (socket, state) = create_public_socket(address, true)?;
+    let socket = create_public_socket(address, true)?;
     attach_program(&socket, &build_steering_program(socket_count));
-    match socket.bind(&address.into()) {
+    match QuicSocket::bind(socket, address) {
         Err(error) if is_port_shared && error.kind() == io::ErrorKind::AddrInUse => {}
-        result => return result.map(|()| (socket, state)),
+        result => return result,
     }
     // The other process's sockets make the indexes unpredictable. An index out of range selects
     // the kernel's hash, and workers then pass misdirected packets to each other.
-    let (socket, state) = bind_socket(address, true)?;
+    let socket = bind_socket(address, true)?;
     attach_program(
         &socket,
         &[libc::sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: u32::MAX }],
     );
-    Ok((socket, state))
+    Ok(socket)
 }
 
-fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<(Socket, UdpSocketState)> {
-    let (socket, state) = create_public_socket(address, reuse_port)?;
-    socket.bind(&address.into())?;
-    Ok((socket, state))
+fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<QuicSocket> {
+    let socket = create_public_socket(address, reuse_port)?;
+    QuicSocket::bind(socket, address)
 }
 
-fn create_public_socket(
-    address: SocketAddr,
-    reuse_port: bool,
-) -> io::Result<(Socket, UdpSocketState)> {
-    let socket = create_socket(address)?;
+fn create_public_socket(address: SocketAddr, reuse_port: bool) -> io::Result<Socket> {
+    let socket = create_udp_socket(address)?;
     socket.set_reuse_port(reuse_port)?;
     if address.is_ipv6() {
         socket.set_only_v6(true)?;
@@ -222,15 +150,6 @@ fn create_public_socket(
             SocketAddr::V6(_) => socket.set_ip_transparent_v6(true),
         };
     }
-    let state = UdpSocketState::new((&socket).into())?;
-    Ok((socket, state))
-}
-
-/// Returns an unbound non-blocking UDP socket for the family of `address`.
-pub(super) fn create_socket(address: SocketAddr) -> io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
-    socket.set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
-    socket.set_send_buffer_size(SOCKET_BUFFER_LEN)?;
     Ok(socket)
 }
 
@@ -266,15 +185,20 @@ mod tests {
         let listener = Listener::bind(address, 3, false, &descriptors).unwrap();
         assert!(Listener::bind(address, 3, false, &descriptors).is_err());
         let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
-        (0..3).for_each(|index| listener.register(index, poll.registry(), Token(index)).unwrap());
-        let (client, mut batch) = (UdpSocket::bind("127.0.0.1:0").unwrap(), Batch::default());
+        (0..3).for_each(|index| {
+            listener.get_socket(index).register(poll.registry(), mio::Token(index)).unwrap()
+        });
+        let (client, mut batch) =
+            (UdpSocket::bind("127.0.0.1:0").unwrap(), ReceiveBatch::default());
         for header in [&[0x40][..], &[0xc0, 0, 0, 0, 1, 8]] {
             for id_byte in 0..=255 {
                 let packet = [header, &[id_byte; 20]].concat();
                 client.send_to(&packet, address).unwrap();
                 poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
-                listener.receive_batch(decode_worker_index(&packet, 3).unwrap(), &mut batch);
-                assert_eq!(batch.iter_datagrams(address).next().unwrap().1, packet);
+                listener
+                    .get_socket(decode_worker_index(&packet, 3).unwrap())
+                    .receive_batch(&mut batch);
+                assert_eq!(listener.iter_datagrams(&batch).next().unwrap().1, packet);
             }
         }
     }

@@ -33,7 +33,6 @@ use std::{
 use admission::Admission;
 use forwarding::{Roster, to_gateway_id};
 use ingress::Transfer;
-use listener::Batch;
 pub(crate) use listener::Listener;
 use mio::{Interest, Registry, unix::SourceFd};
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
@@ -42,7 +41,8 @@ use settings::Settings;
 use slab::Slab;
 pub(crate) use sockets::{Sockets, bind_listener, publish_group};
 use splice_proto::{frame::AbortReason, tunnel};
-use table::ClientTable;
+use splice_quic::ReceiveBatch;
+use table::{ClientTable, Entry};
 
 use crate::{
     mailbox,
@@ -114,7 +114,7 @@ pub(crate) struct Frontend {
     admissions: VecDeque<Box<Admission>>,
     clients: ClientTable,
     /// Allocated by the first read.
-    batch: Option<Box<Batch>>,
+    batch: Option<Box<ReceiveBatch>>,
     send_buffer: Vec<u8>,
 }
 
@@ -187,29 +187,29 @@ impl Frontend {
         event: &tunnel::Event,
         tunnel: &mut Tunnel,
     ) {
-        if let Some(client) = self.clients.mark_due(leg.client_index as usize) {
+        self.clients.update_client(leg.client_index as usize, |client| {
             client.handle_tunnel_event(
                 leg.stream_key.map(|key| key as usize),
                 event,
                 tunnel,
                 self.now,
             );
-        }
+        });
     }
 
     /// Fails the client of `leg`, whose tunnel is lost.
     pub(crate) fn abort_client(&mut self, leg: Leg, reason: AbortReason) {
-        if let Some(client) = self.clients.mark_due(leg.client_index as usize) {
+        self.clients.update_client(leg.client_index as usize, |client| {
             client.abort(reason.into(), None, None, self.now);
-        }
+        });
     }
 
     pub(crate) fn close_all(&mut self, reason: AbortReason, context: &mut Context) {
         self.admissions.clear();
         for index in self.clients.list_indexes() {
-            if let Some(client) = self.clients.mark_due(index) {
+            self.clients.update_client(index, |client| {
                 client.fail(reason.into(), None, context);
-            }
+            });
         }
     }
 
@@ -257,30 +257,36 @@ impl Frontend {
 
     /// Relays a client's input and sends its packets. Returns `false` if it waits for its tunnel.
     fn serve_client(&mut self, index: usize, context: &mut Context) -> bool {
-        let Some(entry) = self.clients.get_entry(index) else { return true };
-        let (client, handle) = (&mut entry.client, ConnectionHandle(index));
-        while let Some(event) = client.session.quic.poll_endpoint_events() {
-            // The endpoint reuses the handle of a drained connection, so it learns of that last.
-            if !event.is_drained()
-                && let Some(reply) = self.endpoint.handle_event(handle, event)
-            {
-                client.session.quic.handle_event(reply);
+        let handle = ConnectionHandle(index);
+        let serve_entry = |entry: &mut Entry| {
+            let client = &mut entry.client;
+            while let Some(event) = client.session.quic.poll_endpoint_events() {
+                // The endpoint reuses the handle of a drained connection, so it learns of that last.
+                if !event.is_drained()
+                    && let Some(reply) = self.endpoint.handle_event(handle, event)
+                {
+                    client.session.quic.handle_event(reply);
+                }
             }
-        }
-        let is_complete = client.relay_input(context);
-        let segment_limit = entry.listener.get_segment_limit(self.worker_index);
-        self.send_buffer.clear();
-        while let Some(transmit) =
-            client.session.poll_transmit(context.now, segment_limit, &mut self.send_buffer)
-        {
-            entry.listener.send(
-                self.worker_index,
-                &transmit,
-                &mut self.send_buffer,
-                &context.shared.metrics,
-            );
-        }
-        if client.is_done() {
+            let is_complete = client.relay_input(context);
+            let segment_limit = entry.listener.get_socket(self.worker_index).get_segment_limit();
+            self.send_buffer.clear();
+            while let Some(transmit) =
+                client.session.poll_transmit(context.now, segment_limit, &mut self.send_buffer)
+            {
+                entry.listener.send(
+                    self.worker_index,
+                    &transmit,
+                    &mut self.send_buffer,
+                    &context.shared.metrics,
+                );
+            }
+            (is_complete, client.is_done())
+        };
+        let Some((is_complete, is_done)) = self.clients.update_entry(index, serve_entry) else {
+            return true;
+        };
+        if is_done {
             self.clients.remove(index);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
         }

@@ -11,12 +11,9 @@ use anyhow::Context as _;
 use parking_lot::RwLock;
 use splice_api::GatewayGroup;
 use splice_proto::{budget::Pool, id::Incarnation};
+use splice_quic::create_udp_socket;
 
-use super::{
-    Message,
-    forwarding::Roster,
-    listener::{Listener, create_socket},
-};
+use super::{Message, forwarding::Roster, listener::Listener};
 use crate::{Config, directory::to_wildcard, shared::Shared};
 
 /// Further addresses get one socket instead of one for each worker, to save descriptors.
@@ -90,7 +87,7 @@ fn bind_forwarding_socket(config: &Config) -> io::Result<UdpSocket> {
         Some(address) => address,
         None => find_source_address(config.control_addresses[0])?,
     };
-    let socket = create_socket(address)?;
+    let socket = create_udp_socket(address)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }

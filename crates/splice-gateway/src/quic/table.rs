@@ -8,6 +8,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
+use splice_quic::PrefetchBox;
 
 use super::{client::Client, listener::Listener, timers::Timers};
 use crate::backend::ServiceKey;
@@ -22,10 +23,16 @@ pub(super) struct Entry {
     is_waiting: bool,
 }
 
+impl Entry {
+    pub(super) fn new(client: Client, listener: Arc<Listener>) -> Self {
+        Self { client, listener, is_due: false, is_waiting: false }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct ClientTable {
     /// Indexed by quinn's connection handle.
-    entries: Vec<Option<Box<Entry>>>,
+    entries: Vec<Option<PrefetchBox<Entry>>>,
     due_indexes: VecDeque<usize>,
     /// Clients that wait for their service's tunnel, or for space in its log.
     waiting_indexes: FxHashMap<ServiceKey, VecDeque<usize>>,
@@ -33,31 +40,39 @@ pub(super) struct ClientTable {
 }
 
 impl ClientTable {
-    pub(super) fn insert(&mut self, index: usize, client: Client, listener: Arc<Listener>) {
+    pub(super) fn insert(&mut self, index: usize, entry: PrefetchBox<Entry>) {
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
-        let entry = Entry { client, listener, is_due: false, is_waiting: false };
-        self.entries[index] = Some(Box::new(entry));
+        self.entries[index] = Some(entry);
     }
 
     pub(super) fn remove(&mut self, index: usize) {
         self.entries[index] = None;
     }
 
-    pub(super) fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
-        self.entries.get_mut(index)?.as_deref_mut()
+    /// Applies `operation` to an entry, if it exists.
+    pub(super) fn update_entry<T>(
+        &mut self,
+        index: usize,
+        operation: impl FnOnce(&mut Entry) -> T,
+    ) -> Option<T> {
+        Some(self.entries.get_mut(index)?.as_mut()?.update(operation))
+    }
+
+    fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
+        self.entries.get_mut(index)?.as_mut().map(PrefetchBox::get_mut)
     }
 
     pub(super) fn list_indexes(&self) -> std::ops::Range<usize> {
         0..self.entries.len()
     }
 
-    /// Returns a client, and has it served in this turn.
-    pub(super) fn mark_due(&mut self, index: usize) -> Option<&mut Client> {
-        let entry = self.entries.get_mut(index)?.as_mut()?;
-        if !mem::replace(&mut entry.is_due, true) {
+    /// Applies `operation` to a client, if it exists, and has it served in this turn.
+    pub(super) fn update_client(&mut self, index: usize, operation: impl FnOnce(&mut Client)) {
+        let Some(Some(entry)) = self.entries.get_mut(index) else { return };
+        if !mem::replace(&mut entry.prefetch().get_mut().is_due, true) {
             self.due_indexes.push_back(index);
         }
-        Some(&mut entry.client)
+        entry.update(|entry| operation(&mut entry.client));
     }
 
     pub(super) fn pop_due(&mut self) -> Option<usize> {
@@ -69,7 +84,7 @@ impl ClientTable {
     }
 
     pub(super) fn mark_waiting(&mut self, index: usize) {
-        if let Some(entry) = &mut self.entries[index]
+        if let Some(entry) = self.entries[index].as_mut().map(PrefetchBox::get_mut)
             && !mem::replace(&mut entry.is_waiting, true)
         {
             self.waiting_indexes.entry(entry.client.service).or_default().push_back(index);
@@ -102,9 +117,8 @@ impl ClientTable {
     pub(super) fn expire_timers(&mut self, now: Instant, max_count: usize) {
         while self.due_indexes.len() < max_count
             && let Some(index) = self.timers.pop_expired(now)
-            && let Some(client) = self.mark_due(index)
         {
-            client.session.quic.handle_timeout(now);
+            self.update_client(index, |client| client.session.quic.handle_timeout(now));
         }
     }
 

@@ -65,21 +65,11 @@ impl Timers {
                 self.next_scan_tick = self.current_tick + SLOT_COUNT / 2;
                 (0..self.timers.len()).for_each(|index| self.insert_if_near(index));
             }
-            let slot = &mut self.slots[(self.current_tick % SLOT_COUNT) as usize];
-            let Some(index) = slot.pop().map(|index| index as usize) else {
-                *slot = Vec::new();
-                self.current_tick += 1;
-                continue;
-            };
-            let timer = &mut self.timers[index];
-            if timer.slot_tick == self.current_tick {
-                timer.slot_tick = NEVER;
-                if timer.deadline <= now_tick {
-                    timer.deadline = NEVER;
-                    return Some(index);
-                }
-                self.insert_if_near(index);
+            if let Some(index) = self.find_due_timer(self.current_tick) {
+                self.timers[index] = Timer { deadline: NEVER, slot_tick: NEVER };
+                return Some(index);
             }
+            self.current_tick += 1;
         }
         self.skip_empty_slots();
         None
@@ -91,10 +81,29 @@ impl Timers {
             .then(|| self.origin + Duration::from_micros(self.first_used_tick * TICK_US))
     }
 
+    /// Finds the first slot with a deadline. Most loss timers are cancelled, and must not wake the worker.
     fn skip_empty_slots(&mut self) {
         let mut ticks = self.first_used_tick.max(self.current_tick)..self.next_scan_tick;
-        let is_used = |tick: &u64| !self.slots[(tick % SLOT_COUNT) as usize].is_empty();
-        self.first_used_tick = ticks.find(is_used).unwrap_or(self.next_scan_tick);
+        self.first_used_tick =
+            ticks.find(|&tick| self.find_due_timer(tick).is_some()).unwrap_or(self.next_scan_tick);
+    }
+
+    /// Returns a timer in the slot of `tick` that is due at `tick`. Moves postponed timers on.
+    fn find_due_timer(&mut self, tick: u64) -> Option<usize> {
+        let slot_index = (tick % SLOT_COUNT) as usize;
+        while let Some(&index) = self.slots[slot_index].last() {
+            let timer = &mut self.timers[index as usize];
+            if timer.slot_tick == tick && timer.deadline <= tick {
+                return Some(index as usize);
+            }
+            self.slots[slot_index].pop();
+            if timer.slot_tick == tick {
+                timer.slot_tick = NEVER;
+                self.insert_if_near(index as usize);
+            }
+        }
+        self.slots[slot_index] = Vec::new();
+        None
     }
 
     fn insert_if_near(&mut self, index: usize) {
@@ -120,6 +129,17 @@ mod tests {
 
     fn generate_delay() -> impl Strategy<Value = Duration> {
         prop_oneof![0..2000_u64, 0..3_000_000_u64].prop_map(Duration::from_micros)
+    }
+
+    #[test]
+    fn postponed_timer_causes_no_wake_at_its_previous_deadline() {
+        let mut timers = Timers::default();
+        let [now, previous, postponed] =
+            [0, 30, 200].map(|time_ms| timers.origin + Duration::from_millis(time_ms));
+        timers.set_timer(0, Some(previous));
+        timers.set_timer(0, Some(postponed));
+        assert_eq!(timers.pop_expired(now), None);
+        assert!(timers.get_deadline() >= Some(postponed));
     }
 
     proptest! {

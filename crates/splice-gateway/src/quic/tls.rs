@@ -9,13 +9,18 @@ use quinn_proto::{
         self, ExportKeyingMaterialError, HeaderKey, KeyPair, Keys, PacketKey, UnsupportedVersion,
         rustls::QuicServerConfig,
     },
-    transport_parameters::TransportParameters,
+    transport_parameters::{self, TransportParameters},
 };
 use rustls::{
     AlertDescription,
     crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
     quic::{KeyChange, Secrets, ServerConnection, Space, Version},
 };
+
+/// The transport parameter `max_ack_delay` at 30 ms. quinn omits it, which means 25 ms, and also sets
+/// its timer to 25 ms. Without an allowance for a late timer (RFC 9000 section 18.2), the other side
+/// sends probes for packets that were not lost.
+const MAX_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 30];
 
 /// Starts the sessions of an endpoint that supports only QUIC version 1.
 pub(super) struct TlsConfig(pub(super) Arc<rustls::ServerConfig>);
@@ -56,6 +61,7 @@ impl crypto::ServerConfig for TlsConfig {
     ) -> Box<dyn crypto::Session> {
         let mut encoded_parameters = Vec::new();
         parameters.write(&mut encoded_parameters);
+        encoded_parameters.extend(MAX_ACK_DELAY_PARAMETER);
         let connection = ServerConnection::new(self.0.clone(), Version::V1, encoded_parameters)
             .expect("the configuration has TLS 1.3 and no early data");
         Box::new(TlsSession {
@@ -107,9 +113,7 @@ impl crypto::Session for TlsSession {
 
     fn transport_parameters(&self) -> Result<Option<TransportParameters>, TransportError> {
         let encoded = self.connection.as_ref().and_then(|tls| tls.quic_transport_parameters());
-        Ok(encoded
-            .map(|mut bytes| TransportParameters::read(Side::Server, &mut bytes))
-            .transpose()?)
+        Ok(encoded.map(decode_parameters).transpose()?)
     }
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
@@ -150,6 +154,14 @@ impl crypto::Session for TlsSession {
     }
 }
 
+/// Decodes a client's parameters. An absent `max_ack_delay` becomes [`MAX_ACK_DELAY_PARAMETER`].
+fn decode_parameters(encoded: &[u8]) -> Result<TransportParameters, transport_parameters::Error> {
+    let decode_bytes = |mut bytes: &[u8]| TransportParameters::read(Side::Server, &mut bytes);
+    let declared = decode_bytes(encoded)?;
+    // A repeated parameter is an error.
+    Ok(decode_bytes(&[encoded, &MAX_ACK_DELAY_PARAMETER].concat()).unwrap_or(declared))
+}
+
 fn convert_keys(keys: rustls::quic::Keys) -> Keys {
     Keys {
         header: KeyPair {
@@ -165,4 +177,20 @@ fn convert_keys(keys: rustls::quic::Keys) -> Keys {
 
 fn convert_alert(alert: AlertDescription, reason: String) -> TransportError {
     TransportError { code: TransportErrorCode::crypto(alert.into()), frame: None, reason }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_absent_max_ack_delay_gets_the_allowance() {
+        let declared = [0x0b, 1, 7];
+        for (encoded, expected) in [(&[][..], MAX_ACK_DELAY_PARAMETER), (&declared, declared)] {
+            let expected = TransportParameters::read(Side::Server, &mut &expected[..]).unwrap();
+            assert_eq!(decode_parameters(encoded), Ok(expected));
+        }
+        // The appended parameter must not complete a truncated one.
+        assert!(decode_parameters(&[0x3f, 3]).is_err());
+    }
 }

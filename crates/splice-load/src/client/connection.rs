@@ -1,5 +1,7 @@
 //! One client: a session on a TCP or QUIC transport.
 
+use splice_quic::PrefetchBox;
+
 use super::impairment::ReadLimiter;
 use super::network::{Network, Packet};
 use super::population::Dial;
@@ -158,7 +160,7 @@ impl Client<'_> {
 
 enum AnyTransport {
     Tcp(TcpTransport),
-    Quic(Box<QuicTransport>),
+    Quic(PrefetchBox<QuicTransport>),
 }
 
 /// A client and its transport.
@@ -175,8 +177,9 @@ impl<'a> Connection<'a> {
     pub fn open(mut dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
         let session = Session::new(Side::Client, dial.client, dial.script);
         let transport = if dial.client.label.protocol == Protocol::Quic {
-            let mut transport = Box::new(QuicTransport::connect(&mut dial, key, network)?);
-            session.send_hellos(dial.script, &mut *transport);
+            let mut transport =
+                PrefetchBox::try_new(|| QuicTransport::connect(&mut dial, key, network))?;
+            session.send_hellos(dial.script, transport.get_mut());
             AnyTransport::Quic(transport)
         } else {
             let mut transport = TcpTransport::connect(&mut dial, key, network)?;
@@ -204,14 +207,14 @@ impl<'a> Connection<'a> {
 
     pub fn handle_packet(&mut self, packet: Packet, now: Micros) {
         if let AnyTransport::Quic(transport) = &mut self.transport {
-            transport.handle_packet(packet, now);
+            transport.prefetch().update(|transport| transport.handle_packet(packet, now));
         }
     }
 
     /// Has the next [`Self::advance`] change the source port. Returns false on TCP.
     pub fn request_rebind(&mut self) -> bool {
         let AnyTransport::Quic(transport) = &mut self.transport else { return false };
-        transport.next_rebind = 0;
+        transport.get_mut().next_rebind = 0;
         true
     }
 
@@ -223,9 +226,9 @@ impl<'a> Connection<'a> {
     ) -> Result<Micros, Closure> {
         match &mut self.transport {
             AnyTransport::Tcp(transport) => self.client.advance(transport, environment, network),
-            AnyTransport::Quic(transport) => {
-                self.client.advance(&mut **transport, environment, network)
-            }
+            AnyTransport::Quic(transport) => transport
+                .prefetch()
+                .update(|transport| self.client.advance(transport, environment, network)),
         }
     }
 
@@ -238,8 +241,8 @@ impl<'a> Connection<'a> {
     ) -> Option<splice_io::Stream> {
         let silent_socket = match self.transport {
             AnyTransport::Tcp(transport) => transport.close(&closure, network),
-            AnyTransport::Quic(transport) => {
-                transport.close(&closure, network);
+            AnyTransport::Quic(mut transport) => {
+                transport.get_mut().close(&closure, network);
                 None
             }
         };

@@ -5,14 +5,14 @@ use std::time::Instant;
 
 use bytes::{Buf, Bytes, BytesMut};
 use quinn_proto::{
-    Connection, ConnectionEvent, ConnectionHandle, Dir, EndpointEvent, Event, ReadError, Side,
-    StreamEvent, StreamId, WriteError,
+    Connection, ConnectionEvent, Dir, Event, ReadError, Side, StreamEvent, StreamId, Transmit,
 };
 use smallvec::SmallVec;
+use splice_quic::{ClientConnection, ClientEndpoint};
 
 use super::connection::{Client, Closure, Transport};
 use super::impairment::Transit;
-use super::network::{Network, Packet, UDP_SOCKET_COUNT, UdpEndpoint};
+use super::network::{Network, Packet, UDP_SOCKET_COUNT};
 use super::population::Dial;
 use crate::session::{Environment, Output, OwnStreamInput, Session};
 use crate::time::{Micros, NEVER};
@@ -20,9 +20,7 @@ use crate::time::{Micros, NEVER};
 pub struct QuicTransport {
     /// When the source port next changes.
     pub next_rebind: Micros,
-    handle: ConnectionHandle,
-    connection: Connection,
-    socket_index: usize,
+    connection: ClientConnection,
     streams: SmallVec<[LongLivedStream; 1]>,
     /// How many of `streams` the gateway's limit has allowed so far.
     open_stream_count: usize,
@@ -55,13 +53,13 @@ enum ReadOutcome {
 
 impl QuicTransport {
     pub fn connect(dial: &mut Dial, key: usize, network: &mut Network) -> anyhow::Result<Self> {
-        let (handle, connection) = network.udp.connect(dial, key)?;
+        let mut connection = network.udp.connect(dial, key)?;
         let profile = &dial.script.profile;
+        let next_rebind = draw_next_rebind(profile.rebind_mean_s, dial.due, &mut dial.random);
+        connection.socket_index = dial.random.draw_below(UDP_SOCKET_COUNT as u64) as usize;
         Ok(Self {
-            next_rebind: draw_next_rebind(profile.rebind_mean_s, dial.due, &mut dial.random),
-            handle,
+            next_rebind,
             connection,
-            socket_index: dial.random.draw_below(UDP_SOCKET_COUNT as u64) as usize,
             streams: (0..profile.quic_streams).map(|_| LongLivedStream::default()).collect(),
             open_stream_count: 0,
             incoming_own_streams: Vec::new(),
@@ -73,8 +71,8 @@ impl QuicTransport {
     /// Handles a packet, unless it went to a source port that this connection has left.
     pub fn handle_packet(&mut self, packet: Packet, now: Micros) {
         match &mut self.transit {
-            _ if packet.socket_index != self.socket_index => {}
-            None => self.connection.handle_event(packet.event),
+            _ if packet.socket_index != self.connection.socket_index => {}
+            None => self.connection.quic.handle_event(packet.event),
             Some(transit) => {
                 if let Some(delay) = transit.path.draw_packet_delay() {
                     transit.incoming.insert_unordered(now + delay, packet.event);
@@ -83,20 +81,20 @@ impl QuicTransport {
         }
     }
 
-    pub fn close(mut self, closure: &Closure, network: &mut Network) {
+    pub fn close(&mut self, closure: &Closure, network: &mut Network) {
         if !matches!(closure, Closure::Vanish) {
             let error_code = u32::from(!matches!(closure, Closure::Complete));
-            self.connection.close(Instant::now(), error_code.into(), Bytes::new());
+            self.connection.quic.close(Instant::now(), error_code.into(), Bytes::new());
             self.transit = None;
-            self.send_packets(&mut network.udp, Instant::now(), 0);
+            self.send_packets(&mut network.udp.endpoint, Instant::now(), 0);
         }
-        network.udp.endpoint.handle_event(self.handle, EndpointEvent::drained());
+        network.udp.endpoint.remove_connection(&self.connection);
     }
 
     /// Handles the connection's events, and returns the reason if it was lost.
     fn drain_events(&mut self) -> Result<(), Closure> {
         let mut result = Ok(());
-        while let Some(event) = self.connection.poll() {
+        while let Some(event) = self.connection.quic.poll() {
             match event {
                 Event::ConnectionLost { reason } => result = Err(Closure::from_error(reason)),
                 Event::Stream(StreamEvent::Readable { id }) if id.dir() == Dir::Bi => {
@@ -117,10 +115,12 @@ impl QuicTransport {
             if !stream.is_readable || stream.is_input_ended {
                 continue;
             }
-            let outcome =
-                read_stream(&mut self.connection, get_stream_id(index), client, |client, data| {
-                    client.handle_stream_data(index, data, environment)
-                })?;
+            let outcome = read_stream(
+                &mut self.connection.quic,
+                get_stream_id(index),
+                client,
+                |client, data| client.handle_stream_data(index, data, environment),
+            )?;
             stream.is_readable = outcome == ReadOutcome::Limited;
             if outcome == ReadOutcome::End {
                 stream.is_input_ended = true;
@@ -135,11 +135,11 @@ impl QuicTransport {
         client: &mut Client,
         environment: &mut Environment,
     ) -> Result<(), Closure> {
-        while let Some(id) = self.connection.streams().accept(Dir::Uni) {
+        while let Some(id) = self.connection.quic.streams().accept(Dir::Uni) {
             self.incoming_own_streams.push((id, client.session.accept_own_stream(client.script)));
         }
         for (id, mut input) in std::mem::take(&mut self.incoming_own_streams) {
-            let outcome = read_stream(&mut self.connection, id, client, |client, data| {
+            let outcome = read_stream(&mut self.connection.quic, id, client, |client, data| {
                 Ok(client.session.handle_own_stream_data(&mut input, data, environment)?)
             })?;
             match outcome {
@@ -159,16 +159,16 @@ impl QuicTransport {
         // QUIC forbids migration during the handshake.
         if !client.session.is_joining() {
             let step = 1 + random.draw_below(UDP_SOCKET_COUNT as u64 - 1) as usize;
-            self.socket_index = (self.socket_index + step) % UDP_SOCKET_COUNT;
+            self.connection.socket_index = (self.connection.socket_index + step) % UDP_SOCKET_COUNT;
             // As after NAT rebinding, the connection ID stays the same.
-            self.connection.ping();
+            self.connection.quic.ping();
         }
     }
 
     fn write_streams(&mut self) -> Result<(), Closure> {
         let connection = &mut self.connection;
         while self.open_stream_count < self.streams.len()
-            && connection.streams().open(Dir::Bi).is_some()
+            && connection.quic.streams().open(Dir::Bi).is_some()
         {
             self.open_stream_count += 1;
         }
@@ -176,7 +176,7 @@ impl QuicTransport {
             stream.output.flush(connection, get_stream_id(index))?;
         }
         for (id, output) in &mut self.outgoing_own_streams {
-            *id = id.or_else(|| connection.streams().open(Dir::Uni));
+            *id = id.or_else(|| connection.quic.streams().open(Dir::Uni));
             let Some(id) = *id else { break };
             output.flush(connection, id)?;
         }
@@ -184,28 +184,23 @@ impl QuicTransport {
         Ok(())
     }
 
-    fn send_packets(&mut self, udp: &mut UdpEndpoint, instant: Instant, now: Micros) {
-        let (socket_index, destination) = (self.socket_index, self.connection.remote_address());
-        let segment_count =
-            if self.transit.is_some() { 1 } else { udp.get_max_segment_count(socket_index) };
-        udp.transmit_buffer.clear();
-        while let Some(transmit) =
-            self.connection.poll_transmit(instant, segment_count, &mut udp.transmit_buffer)
-        {
-            let packets = &udp.transmit_buffer[..transmit.size];
-            match &mut self.transit {
-                None => udp.send_packets(socket_index, destination, packets, transmit.segment_size),
-                Some(transit) => {
-                    if let Some(delay) = transit.path.draw_packet_delay() {
-                        transit.outgoing.insert_unordered(now + delay, packets.to_vec());
-                    }
-                }
+    /// QUIC recovers from a failed send as from packet loss.
+    fn send_packets(&mut self, endpoint: &mut ClientEndpoint, instant: Instant, now: Micros) {
+        let Some(transit) = &mut self.transit else {
+            let _ = endpoint.send_packets(&mut self.connection, instant);
+            return;
+        };
+        endpoint.build_packets(&mut self.connection, instant, 1, |_, _, packet| {
+            if let Some(delay) = transit.path.draw_packet_delay() {
+                transit.outgoing.insert_unordered(now + delay, packet.to_vec());
             }
-            udp.transmit_buffer.clear();
-        }
-        while let Some(packet) = self.transit.as_mut().and_then(|it| it.outgoing.pop_available(now))
-        {
-            udp.send_packets(socket_index, destination, &packet, None);
+        });
+        let destination = self.connection.quic.remote_address();
+        while let Some(packet) = transit.outgoing.pop_available(now) {
+            let size = packet.len();
+            let transmit =
+                Transmit { destination, ecn: None, size, segment_size: None, src_ip: None };
+            let _ = endpoint.get_socket(&self.connection).send_packets(&transmit, &packet);
         }
     }
 }
@@ -219,13 +214,13 @@ impl Transport for QuicTransport {
         let now = environment.now;
         while let Some(event) = self.transit.as_mut().and_then(|it| it.incoming.pop_available(now))
         {
-            self.connection.handle_event(event);
+            self.connection.quic.handle_event(event);
         }
-        self.connection.handle_timeout(Instant::now());
+        self.connection.quic.handle_timeout(Instant::now());
         // Data that arrived before a close is still verified.
         let result = self.drain_events();
         while client.get_allowance(false) > 0
-            && let Some(datagram) = self.connection.datagrams().recv()
+            && let Some(datagram) = self.connection.quic.datagrams().recv()
         {
             client.consume_allowance(datagram.len());
             client.session.handle_datagram(&datagram, client.script, environment)?;
@@ -238,14 +233,9 @@ impl Transport for QuicTransport {
 
     fn transmit(&mut self, network: &mut Network, now: Micros) -> Result<Micros, Closure> {
         self.write_streams()?;
-        while let Some(event) = self.connection.poll_endpoint_events() {
-            if let Some(reply) = network.udp.endpoint.handle_event(self.handle, event) {
-                self.connection.handle_event(reply);
-            }
-        }
         let instant = Instant::now();
-        self.send_packets(&mut network.udp, instant, now);
-        let timeout = (self.connection.poll_timeout()).map_or(NEVER, |it| {
+        self.send_packets(&mut network.udp.endpoint, instant, now);
+        let timeout = (self.connection.quic.poll_timeout()).map_or(NEVER, |it| {
             now + 1 + it.saturating_duration_since(instant).as_micros() as Micros
         });
         Ok(self.transit.as_ref().map_or(timeout, |transit| transit.get_deadline().min(timeout)))
@@ -278,21 +268,16 @@ impl Output for QuicTransport {
 
     fn send_datagram(&mut self, data: &[u8]) {
         // A datagram that cannot be sent counts as lost.
-        let _ = self.connection.datagrams().send(Bytes::copy_from_slice(data), true);
+        let _ = self.connection.quic.datagrams().send(Bytes::copy_from_slice(data), true);
     }
 }
 
 impl SendQueue {
-    fn flush(&mut self, connection: &mut Connection, id: StreamId) -> Result<(), Closure> {
-        while !self.data.is_empty() {
-            match connection.send_stream(id).write(&self.data) {
-                Ok(written_len) => self.data.advance(written_len),
-                Err(WriteError::Blocked) => return Ok(()),
-                Err(error) => return Err(Closure::from_error(error)),
-            }
-        }
-        if std::mem::take(self).is_finish_pending {
-            connection.send_stream(id).finish().map_err(Closure::from_error)?;
+    fn flush(&mut self, connection: &mut ClientConnection, id: StreamId) -> Result<(), Closure> {
+        let written_len = connection.write_stream(id, &self.data).map_err(Closure::from_error)?;
+        self.data.advance(written_len);
+        if self.data.is_empty() && std::mem::take(self).is_finish_pending {
+            connection.quic.send_stream(id).finish().map_err(Closure::from_error)?;
         }
         Ok(())
     }
