@@ -8,5 +8,5 @@ mod socket;
 
 pub use allocator::RecordingAllocator;
 pub use client::{ClientConnection, ClientEndpoint};
-pub use prefetch::PrefetchBox;
+pub use prefetch::{PrefetchBox, prefetch_value};
 pub use socket::{QuicSocket, ReceiveBatch, create_udp_socket};

@@ -14,7 +14,7 @@ const MAX_BLOCK_COUNT: usize = 63;
 /// Longer blocks are payload buffers.
 const MAX_BLOCK_LEN: usize = 2048;
 /// Collections fill from the front, so the rest of a block is rarely read.
-const MAX_PREFETCH_LEN: usize = 512;
+const MAX_PREFETCH_LEN: usize = 128;
 /// A connection allocates its long-lived blocks during its handshake and its first messages.
 const MAX_RECORDING_COUNT: u8 = 64;
 
@@ -114,7 +114,8 @@ impl Block {
     }
 }
 
-fn prefetch_value<T>(value: &T) {
+/// Starts loading `value`, without the heap blocks that it owns.
+pub fn prefetch_value<T>(value: &T) {
     Block::new(ptr::from_ref(value).addr(), size_of::<T>()).prefetch_lines();
 }
 

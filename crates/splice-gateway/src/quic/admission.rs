@@ -221,6 +221,7 @@ impl Frontend {
             Ok(entry) => {
                 self.clients.insert(index, entry);
                 self.serve_client(index, context);
+                self.send_queued_packets(&context.shared);
             }
             Err(error) => {
                 let shared = &context.shared;

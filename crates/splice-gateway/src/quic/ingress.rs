@@ -21,6 +21,8 @@ use crate::{shared::Shared, token::Source, worker::Context};
 
 /// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
 const MAX_BATCH_COUNT: usize = 4;
+/// An uploading client's input is relayed after this many bytes, while they are in the CPU cache.
+const MAX_UNRELAYED_LEN: usize = 32 * 1024;
 const MAX_ENVELOPE_COUNT: usize = 128;
 /// Longer datagrams are dropped. Clients are told a limit of 1,472 bytes.
 const MAX_DATAGRAM_LEN: usize = 2048;
@@ -93,13 +95,12 @@ impl Frontend {
     ) -> Option<DatagramEvent> {
         self.send_buffer.clear();
         let (public_ip, ecn) = (Some(path.public_address.ip()), path.get_ecn());
-        // Each packet gets its own allocation, so unread data retains no other packet's bytes.
         self.endpoint.handle(
             now,
             path.client_address,
             public_ip,
             ecn,
-            packet.into(),
+            self.packet_pool.copy_packet(packet),
             &mut self.send_buffer,
         )
     }
@@ -137,11 +138,19 @@ impl Frontend {
         };
         let has_more = (0..MAX_BATCH_COUNT).all(|_| {
             let is_full = listener.get_socket(self.worker_index).receive_batch(batch);
+            let mut unrelayed_len = 0;
             for (path, packet) in listener.iter_datagrams(batch) {
                 self.route_datagram(
                     Datagram { listener: &listener, path, packet, hop: Hop::FromClient },
                     context,
                 );
+                unrelayed_len += packet.len();
+                if unrelayed_len > MAX_UNRELAYED_LEN
+                    && let Some(index) = self.clients.get_last_due_index()
+                {
+                    self.clients.update_entry(index, |entry| entry.client.relay_input(context));
+                    unrelayed_len = 0;
+                }
             }
             self.serve_due_clients(context);
             is_full

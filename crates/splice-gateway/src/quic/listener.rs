@@ -82,18 +82,17 @@ impl Listener {
         })
     }
 
-    /// Sends and clears `contents`, as `transmit` describes. To QUIC, a failure is a lost packet.
+    /// Sends `contents`, as `transmit` describes. To QUIC, a failure is a lost packet.
     pub(super) fn send(
         &self,
         worker_index: usize,
         transmit: &Transmit,
-        contents: &mut Vec<u8>,
+        contents: &[u8],
         metrics: &Metrics,
     ) {
         if self.get_socket(worker_index).send_packets(transmit, contents).is_err() {
             metrics.quic_dropped_packets.inc();
         }
-        contents.clear();
     }
 
     pub(super) fn get_socket(&self, worker_index: usize) -> &QuicSocket {

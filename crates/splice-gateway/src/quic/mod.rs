@@ -11,7 +11,9 @@ mod forwarding;
 mod hello;
 mod ingress;
 mod listener;
+mod packet_pool;
 mod router;
+mod send_queue;
 mod session;
 mod settings;
 mod sockets;
@@ -35,8 +37,10 @@ use forwarding::{Roster, to_gateway_id};
 use ingress::Transfer;
 pub(crate) use listener::Listener;
 use mio::{Interest, Registry, unix::SourceFd};
+use packet_pool::PacketPool;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 use router::Router;
+use send_queue::SendQueue;
 use settings::Settings;
 use slab::Slab;
 pub(crate) use sockets::{Sockets, bind_listener, publish_group};
@@ -115,7 +119,9 @@ pub(crate) struct Frontend {
     clients: ClientTable,
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
+    packet_pool: PacketPool,
     send_buffer: Vec<u8>,
+    send_queue: SendQueue,
 }
 
 impl Frontend {
@@ -147,7 +153,9 @@ impl Frontend {
             admissions: VecDeque::new(),
             clients: ClientTable::default(),
             batch: None,
+            packet_pool: PacketPool::default(),
             send_buffer: Vec::new(),
+            send_queue: SendQueue::default(),
         })
     }
 
@@ -242,6 +250,11 @@ impl Frontend {
         while let Some(index) = self.clients.pop_due() {
             self.serve_client(index, context);
         }
+        self.send_queued_packets(&context.shared);
+    }
+
+    fn send_queued_packets(&mut self, shared: &Shared) {
+        self.send_queue.send_packets(&mut self.clients, self.worker_index, &shared.metrics);
     }
 
     /// Serves each service's waiting clients in order, until one has to wait again.
@@ -255,7 +268,7 @@ impl Frontend {
         }
     }
 
-    /// Relays a client's input and sends its packets. Returns `false` if it waits for its tunnel.
+    /// Relays a client's input and queues its packets. Returns `false` if it waits for its tunnel.
     fn serve_client(&mut self, index: usize, context: &mut Context) -> bool {
         let handle = ConnectionHandle(index);
         let serve_entry = |entry: &mut Entry| {
@@ -274,18 +287,20 @@ impl Frontend {
             while let Some(transmit) =
                 client.session.poll_transmit(context.now, segment_limit, &mut self.send_buffer)
             {
-                entry.listener.send(
-                    self.worker_index,
-                    &transmit,
-                    &mut self.send_buffer,
-                    &context.shared.metrics,
-                );
+                if !self.send_queue.try_push(index, &transmit, &self.send_buffer) {
+                    let metrics = &context.shared.metrics;
+                    entry.listener.send(self.worker_index, &transmit, &self.send_buffer, metrics);
+                }
+                self.send_buffer.clear();
             }
             (is_complete, client.is_done())
         };
         let Some((is_complete, is_done)) = self.clients.update_entry(index, serve_entry) else {
             return true;
         };
+        if is_done || self.send_queue.is_full() {
+            self.send_queued_packets(&context.shared);
+        }
         if is_done {
             self.clients.remove(index);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
@@ -299,6 +314,7 @@ impl Frontend {
 
     /// Sends the endpoint's response, which is in `send_buffer`.
     fn send_transmit(&mut self, listener: &Listener, transmit: &Transmit, shared: &Shared) {
-        listener.send(self.worker_index, transmit, &mut self.send_buffer, &shared.metrics);
+        listener.send(self.worker_index, transmit, &self.send_buffer, &shared.metrics);
+        self.send_buffer.clear();
     }
 }

@@ -58,7 +58,7 @@ impl ClientTable {
         Some(self.entries.get_mut(index)?.as_mut()?.update(operation))
     }
 
-    fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
+    pub(super) fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
         self.entries.get_mut(index)?.as_mut().map(PrefetchBox::get_mut)
     }
 
@@ -69,10 +69,15 @@ impl ClientTable {
     /// Applies `operation` to a client, if it exists, and has it served in this turn.
     pub(super) fn update_client(&mut self, index: usize, operation: impl FnOnce(&mut Client)) {
         let Some(Some(entry)) = self.entries.get_mut(index) else { return };
+        self.timers.prefetch_timer(index);
         if !mem::replace(&mut entry.prefetch().get_mut().is_due, true) {
             self.due_indexes.push_back(index);
         }
         entry.update(|entry| operation(&mut entry.client));
+    }
+
+    pub(super) fn get_last_due_index(&self) -> Option<usize> {
+        self.due_indexes.back().copied()
     }
 
     pub(super) fn pop_due(&mut self) -> Option<usize> {

@@ -54,6 +54,10 @@ impl Timers {
         self.insert_if_near(index);
     }
 
+    pub(super) fn prefetch_timer(&self, index: usize) {
+        self.timers.get(index).inspect(|&timer| splice_quic::prefetch_value(timer));
+    }
+
     /// Clears a timer whose deadline has passed, and returns its index.
     pub(super) fn pop_expired(&mut self, now: Instant) -> Option<usize> {
         let now_tick = self.to_tick(now);

@@ -1,0 +1,57 @@
+//! Collects the packets of several clients, and sends them together. Alternating between quinn and
+//! the kernel for each packet costs more. See `journal/quic-cost.md`.
+
+use quinn_proto::Transmit;
+
+use super::table::ClientTable;
+use crate::metrics::Metrics;
+
+/// Bounds the delay of the first queued packet.
+const MAX_TRANSMIT_COUNT: usize = 32;
+
+#[derive(Default)]
+pub(super) struct SendQueue {
+    /// Each with the index of its client.
+    transmits: Vec<(usize, Transmit)>,
+    contents: Vec<u8>,
+}
+
+impl SendQueue {
+    /// Queues `contents`. Returns `false` instead for a segmented send that the caller
+    /// can make at once, without a copy and without reordering the client's packets.
+    pub(super) fn try_push(
+        &mut self,
+        client_index: usize,
+        transmit: &Transmit,
+        contents: &[u8],
+    ) -> bool {
+        let is_queued = transmit.segment_size.is_none()
+            || self.transmits.iter().any(|&(index, _)| index == client_index);
+        if is_queued {
+            self.transmits.push((client_index, Transmit { ..*transmit }));
+            self.contents.extend_from_slice(&contents[..transmit.size]);
+        }
+        is_queued
+    }
+
+    pub(super) fn is_full(&self) -> bool {
+        self.transmits.len() >= MAX_TRANSMIT_COUNT
+    }
+
+    /// Sends the queued packets. Their clients must still be in `clients`.
+    pub(super) fn send_packets(
+        &mut self,
+        clients: &mut ClientTable,
+        worker_index: usize,
+        metrics: &Metrics,
+    ) {
+        let mut offset = 0;
+        for (client_index, transmit) in self.transmits.drain(..) {
+            let entry =
+                clients.get_entry(client_index).expect("a removal follows the client's sends");
+            entry.listener.send(worker_index, &transmit, &self.contents[offset..], metrics);
+            offset += transmit.size;
+        }
+        self.contents.clear();
+    }
+}
