@@ -1,6 +1,6 @@
 //! The Raft log: read from memory, and written by one thread with group commit.
 
-use std::{collections::BTreeMap, fmt::Debug, io, ops::RangeBounds, sync::Arc, thread};
+use std::{fmt::Debug, io, ops::RangeBounds, sync::Arc, thread};
 
 use openraft::{
     EntryPayload, LogIdOptionExt, LogState, RaftLogReader,
@@ -13,7 +13,7 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Change, Database, MarkFile};
+use super::{Change, Database, MarkFile, entries::EncodedEntries};
 use crate::raft::{Entry, LogId, Types, Vote};
 
 /// Raft waits when this many changes are queued for the disk.
@@ -33,12 +33,12 @@ pub(crate) struct LogStore {
 struct Cache {
     vote: Option<Vote>,
     last_purged: Option<LogId>,
-    entries: BTreeMap<u64, Entry>,
+    entries: EncodedEntries,
 }
 
 impl Cache {
     fn get_last_log_id(&self) -> Option<LogId> {
-        self.entries.values().next_back().map(|entry| entry.log_id).or(self.last_purged)
+        self.entries.iter_log_ids().next_back().or(self.last_purged)
     }
 }
 
@@ -49,11 +49,10 @@ impl LogStore {
         mark: MarkFile,
         commit_seconds: Histogram,
     ) -> anyhow::Result<Self> {
-        let cache = Cache {
-            vote: database.header.vote,
-            last_purged: database.header.last_purged,
-            entries: database.read_entries()?,
-        };
+        let mut entries = EncodedEntries::default();
+        database.read_entries()?.values().for_each(|entry| entries.insert(entry));
+        let cache =
+            Cache { vote: database.header.vote, last_purged: database.header.last_purged, entries };
         let (writer, queue) = mpsc::channel(MAX_QUEUED_CHANGES);
         thread::Builder::new()
             .name("raft-log".into())
@@ -68,12 +67,7 @@ impl LogStore {
     }
 
     pub fn find_first_index_above(&self, log_id: LogId) -> Option<u64> {
-        self.cache
-            .read()
-            .entries
-            .iter()
-            .find(|(_, entry)| entry.log_id > log_id)
-            .map(|(index, _)| *index)
+        self.cache.read().entries.iter_log_ids().find(|id| *id > log_id).map(|id| id.index)
     }
 
     /// Returns once every earlier change is durable.
@@ -122,17 +116,17 @@ impl RaftLogReader<Types> for LogStore {
         &mut self,
         range: Range,
     ) -> io::Result<Vec<Entry>> {
-        Ok(self.cache.read().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+        Ok(self.cache.read().entries.decode_range(range).collect())
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
         let mut entries = Vec::new();
         let mut byte_count = 0;
-        for (_, entry) in self.cache.read().entries.range(start..end) {
-            entries.push(entry.clone());
+        for entry in self.cache.read().entries.decode_range(start..end) {
             if let EntryPayload::Normal(proposal) = &entry.payload {
                 byte_count += proposal.0.len();
             }
+            entries.push(entry);
             if byte_count > MAX_REPLICATION_BYTES {
                 break;
             }
@@ -176,14 +170,14 @@ impl RaftLogStorage<Types> for LogStore {
             let mut cache = self.cache.write();
             for entry in &entries {
                 let index = entry.log_id.index;
-                if let Some((last, _)) = cache.entries.last_key_value()
+                if let Some(last) = cache.entries.iter_log_ids().next_back().map(|id| id.index)
                     && index > last + 1
                 {
                     return Err(io::Error::other(format!(
                         "log entry {index} does not follow {last}"
                     )));
                 }
-                cache.entries.insert(index, entry.clone());
+                cache.entries.insert(entry);
             }
         }
         let completion = Box::new(|result| callback.io_completed(result));
@@ -192,7 +186,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
         self.commit_change(Change::Truncate(last_log_id.next_index())).await?;
-        self.cache.write().entries.split_off(&last_log_id.next_index());
+        self.cache.write().entries.truncate_from(last_log_id.next_index());
         Ok(())
     }
 
@@ -200,7 +194,7 @@ impl RaftLogStorage<Types> for LogStore {
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
         {
             let mut cache = self.cache.write();
-            cache.entries = cache.entries.split_off(&(log_id.index + 1));
+            cache.entries.purge_before(log_id.index + 1);
             cache.last_purged = Some(log_id);
         }
         self.submit_change(Change::Purge(log_id), Box::new(drop)).await

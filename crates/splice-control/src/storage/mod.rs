@@ -1,6 +1,7 @@
 //! The data directory: the Raft log in redb, the latest snapshot in a file.
 
 mod database;
+mod entries;
 mod log;
 mod mark;
 pub(crate) mod record;
