@@ -1,0 +1,110 @@
+"""The files under deploy/, installed into a temporary root directory."""
+
+import contextlib
+import json
+import os
+import shutil
+import socket
+import subprocess
+import tempfile
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import REPOSITORY_ROOT, SPLICE_BINARY, is_process_running, run_splice, wait_until
+
+IP = "127.9.0.1"
+NODE_NAMES = {"control": "control-1", "gateway": "gateway-1", "agent": "host-1"}
+
+pytestmark = pytest.mark.skipif(
+    os.geteuid() != 0 or not shutil.which("systemd-analyze"), reason="needs root and systemd"
+)
+
+
+def install_node(root: Path, role: str) -> subprocess.CompletedProcess[str]:
+    command = [str(REPOSITORY_ROOT / "deploy/install-node"), role]
+    command.append(f"{root}/cluster/nodes/{NODE_NAMES[role]}")
+    environment = os.environ | {"DESTDIR": str(root)}
+    return subprocess.run(command, env=environment, capture_output=True, text=True)
+
+
+@pytest.fixture(scope="module")
+def root() -> Iterator[Path]:
+    """A root with one node of each role. The nodes' users could not enter pytest's directories."""
+    with tempfile.TemporaryDirectory() as directory:
+        root = Path(directory)
+        root.chmod(0o755)
+        subprocess.run(["install", "-D", SPLICE_BINARY, root / "usr/local/bin/splice"], check=True)
+        options = [f"--{role}={IP}" for role in ("control", "gateway", "host")]
+        options += [f"--directory={root}/cluster", "--set=control.mark_directory=run"]
+        run_splice("init", *options)
+        for role in NODE_NAMES:
+            result = install_node(root, role)
+            assert result.returncode == 0, result.stderr
+        (root / "etc/systemd/system/sysinit.target").write_text("[Unit]\n")
+        yield root
+
+
+@contextlib.contextmanager
+def run_unit(root: Path, role: str) -> Iterator[None]:
+    """Run the unit's command with its user, capabilities, environment and working directory."""
+    lines = (root / f"etc/systemd/system/splice-{role}.service").read_text().splitlines()
+    settings = dict(line.split("=", 1) for line in lines if "=" in line)
+    users = [line.split(":") for line in (root / "etc/passwd").read_text().splitlines()]
+    [(uid, gid)] = [fields[2:4] for fields in users if fields[0] == settings["User"]]
+    names = settings.get("AmbientCapabilities", "").lower().replace("cap_", "+").split()
+    capabilities = ",".join(["-all", *names])
+    command = ["setpriv", f"--reuid={uid}", f"--regid={gid}", "--clear-groups", "--no-new-privs"]
+    command += [f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}"]
+    command += ["env", settings["Environment"]]
+    command += [f"{root}{word}" if "/" in word else word for word in settings["ExecStart"].split()]
+    with subprocess.Popen(command, cwd=f"{root}{settings['WorkingDirectory']}") as process:
+        try:
+            yield
+        finally:
+            process.kill()
+
+
+def list_unit_errors(root: Path, unit: str) -> list[str]:
+    command = ["systemd-analyze", "verify", f"--root={root}", unit]
+    return subprocess.run(command, capture_output=True, text=True).stderr.splitlines()
+
+
+@pytest.mark.parametrize("role", NODE_NAMES)
+def test_unit_is_valid_and_enabled(root: Path, role: str) -> None:
+    unit = f"splice-{role}.service"
+    assert list_unit_errors(root, unit) == []
+    assert (root / "etc/systemd/system/multi-user.target.wants" / unit).is_symlink()
+
+
+def test_unit_check_rejects_an_unknown_key(root: Path) -> None:
+    unit_file = root / "etc/systemd/system/splice-agent.service"
+    unit_file.with_stem("broken").write_text(unit_file.read_text().replace("KillMode", "Killmode"))
+    assert "Killmode" in str(list_unit_errors(root, "broken.service"))
+
+
+def test_second_install_is_refused(root: Path) -> None:
+    result = install_node(root, "control")
+    assert result.returncode == 1
+    assert "exists" in result.stderr
+
+
+def test_unprivileged_nodes_move_a_service_on_a_privileged_port(root: Path) -> None:
+    options = [f"--config={root}/cluster/operator/operator.toml", "--json"]
+    command = ["--", f"{root}/usr/local/bin/splice", "example", "ledger"]
+    with run_unit(root, "control"), run_unit(root, "gateway"), run_unit(root, "agent"):
+        wait_until(lambda: json.loads(run_splice(*options, "gateway", "list").stdout), "a gateway")
+        run_splice(*options, "service", "create", "a", f"--listen=tcp://{IP}:443", *command)
+        try:
+            with socket.create_connection((IP, 443), 30) as client, client.makefile() as replies:
+                client.sendall(b"before\n")
+                assert replies.readline().startswith("1 ")
+                move = json.loads(run_splice(*options, "move", "a", "--to=host-1").stdout)
+                client.sendall(b"after\n")
+                assert replies.readline().startswith("2 ")
+            pid = move["target"]["pid"]
+            assert "CapEff:\t0000000000000000" in Path(f"/proc/{pid}/status").read_text()
+        finally:
+            run_splice(*options, "service", "delete", "a")
+        wait_until(lambda: not is_process_running(pid), "the instance to exit")
