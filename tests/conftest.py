@@ -33,9 +33,9 @@ def pytest_addoption(parser: pytest.Parser) -> None:
     )
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    """A default cluster shared by all tests. Use unique service names and inject no faults."""
+    """A default cluster for the tests of a file. Use unique service names and inject no faults."""
     with run_dev_cluster(tmp_path_factory.mktemp("cluster")) as running_cluster:
         yield running_cluster
 

@@ -19,8 +19,9 @@ REPORT_FIELDS = {
 }
 
 
-def test_demo_passes_with_1024_descriptors() -> None:
-    command = ["sh", "-c", 'ulimit -n 1024 && exec "$0" demo', SPLICE_BINARY]
+def test_demo_passes_with_1024_descriptors(tmp_path: Path) -> None:
+    command = ["sh", "-c", 'ulimit -n 1024 && exec "$0" "$@"', SPLICE_BINARY]
+    command += ["demo", f"--directory={tmp_path}"]
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
 
     assert result.returncode == 0, result.stdout + result.stderr

@@ -18,7 +18,6 @@ from cluster import (
     SPLICE_BINARY,
     Cluster,
     is_process_running,
-    run_dev_cluster,
     run_splice,
     wait_until,
 )
@@ -26,18 +25,12 @@ from cluster import (
 LEDGER = ["--", SPLICE_BINARY, "example", "ledger"]
 
 
-@pytest.fixture(scope="module")
-def module_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    with run_dev_cluster(tmp_path_factory.mktemp("cli")) as running_cluster:
-        yield running_cluster
-
-
 @pytest.fixture
-def cluster(module_cluster: Cluster) -> Iterator[Cluster]:
+def cluster(cluster: Cluster) -> Iterator[Cluster]:
     """A cluster without services, because these commands act on all of them."""
-    yield module_cluster
-    for service in module_cluster.run_json("service", "list"):
-        module_cluster.run_command("service", "delete", service["name"])
+    yield cluster
+    for service in cluster.run_json("service", "list"):
+        cluster.run_command("service", "delete", service["name"])
 
 
 def create_ledger(cluster: Cluster, name: str, *options: str) -> int:
@@ -183,10 +176,14 @@ def test_restart_replaces_a_hung_holder(cluster: Cluster) -> None:
 
 
 def test_drain_waits_for_the_last_connection(cluster: Cluster) -> None:
+    def count_connections() -> Any:
+        return cluster.run_json("gateway", "list")[0]["load"]["connection_count"]
+
     gateway = cluster.gateways[0]
     with socket.create_connection((gateway.public_ip, create_ledger(cluster, "a")), 10) as client:
         client.sendall(b"first\n")
         assert client.recv(100).startswith(b"1 ")
+        wait_until(lambda: count_connections() == 1, "a heartbeat with the connection")
         assert_fails(cluster, "1 connections", "gateway", "drain", gateway.name, "--timeout=1.5")
         cluster.run_command("move", "a")
         client.sendall(b"second\n")

@@ -61,8 +61,10 @@ def test_descriptor_exhaustion_leaves_clients_and_moves_alone(tmp_path: Path) ->
         wait_until(lambda: endpoint.count_closes("descriptor_limit") > 900 - 256, "refusals")
         endpoint.move_service()
         check_echo(*established)
+        busy_metric = "worker_busy_seconds_total"
+        initial_busy_s = endpoint.read_metric(busy_metric)
         time.sleep(1.1)
-        assert endpoint.read_metric("worker_busy_seconds_total") < 1, "the accept loop spins"
+        assert endpoint.read_metric(busy_metric) - initial_busy_s < 0.5, "the accept loop spins"
         assert len(Path(gateway.log_file).read_text().splitlines()) < 100
 
         excess.clear()
@@ -82,7 +84,7 @@ def test_slow_and_malformed_handshakes_are_bounded(tmp_path: Path) -> None:
         silent = open_sockets(endpoint, "tls", 500)
         check_echo(endpoint.connect("echo", "tls"), established)
         assert endpoint.read_metric("handshakes") <= 64
-        assert endpoint.count_closes("handshake_limit") > 0
+        wait_until(lambda: endpoint.count_closes("handshake_limit"), "a refused handshake")
         assert all(read_until_reset(client) == b"" for client in silent)
         assert endpoint.count_closes("handshake_timeout") > 0
         assert endpoint.count_closes("handshake_failed") == 2

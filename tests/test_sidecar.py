@@ -210,14 +210,14 @@ def test_blocked_service_holds_datagrams_at_the_gateway(cluster: Cluster) -> Non
 
 
 @pytest.mark.parametrize(
-    ("command", "reason"),
+    ("arguments", "reason"),
     [
-        (["false"], "exit status: 1"),
-        (["sleep", "60"], "did not connect"),
-        (["/missing"], "cannot run"),
+        (["--", "false"], "exit status: 1"),
+        (["--start-timeout-ms=500", "--", "sleep", "60"], "did not connect"),
+        (["--", "/missing"], "cannot run"),
     ],
 )
-def test_start_failure_names_its_reason(command: list[str], reason: str) -> None:
-    result = run_splice("sidecar", "--start-timeout-ms=500", "--", *command, check=False)
+def test_start_failure_names_its_reason(arguments: list[str], reason: str) -> None:
+    result = run_splice("sidecar", *arguments, check=False)
     assert result.returncode != 0
     assert reason in result.stderr

@@ -143,7 +143,10 @@ async fn operator_adds_and_removes_members() {
 #[tokio::test]
 async fn forced_new_cluster_reuses_no_version() {
     let mut cluster = Cluster::start(3).await;
+    // A node outside the write's quorum may apply it before its own disk has it.
+    cluster.nodes[2].kill();
     create_service(&cluster.operator, "kept").await.unwrap();
+    cluster.nodes[2].start();
     assert_services_everywhere(&cluster, &["kept"]).await;
     cluster.nodes[0].kill();
     let lost = create_service(&cluster.operator, "lost").await.unwrap();
