@@ -136,8 +136,8 @@ pub trait Service {
         Poll::Ready(Ok(()))
     }
 
-    /// Polled on the target before it reads more parts, and after [`restore`](Self::restore),
-    /// until the service has applied everything that it was given.
+    /// Polled on the target after each 128 KiB or round of parts, and after
+    /// [`restore`](Self::restore), until the service has applied everything that it was given.
     fn poll_restore(&mut self, context: &mut Context) -> Poll<Result> {
         Poll::Ready(Ok(()))
     }

@@ -1,13 +1,16 @@
-//! Malformed checkpoints.
+//! How the target applies checkpoints, malformed ones included.
+
+use std::task::Poll;
 
 use proptest::{collection::vec, prelude::*, sample::Index};
 use splice_proto::frame::Protocol;
 
 use super::harness::{Checkpoint, Echo, Harness, restore_checkpoint};
 use crate::{
-    Context, Options,
+    Context, Options, Result, Service,
     transfer::{
-        record::{Kind, Record},
+        parts::SLICE_BYTES,
+        record::{FORMAT_VERSION, Kind, Record},
         target::Target,
     },
 };
@@ -19,6 +22,47 @@ fn create_checkpoint() -> (Checkpoint, Context) {
     harness.send_data(client, &[0x82, 0xfe, 0x40, 0, 1, 2, 3, 4, 5]);
     harness.context.set_timer(1, std::time::Duration::from_secs(60));
     harness.freeze_source()
+}
+
+#[test]
+fn target_waits_for_its_service_only_after_a_slice_of_parts() {
+    #[derive(Default)]
+    struct PollCounter(usize);
+
+    impl Service for PollCounter {
+        fn snapshot(&mut self) -> Result<Vec<u8>> {
+            Ok(Vec::new())
+        }
+
+        fn restore(&mut self, _: &[u8]) -> Result {
+            Ok(())
+        }
+
+        fn restore_part(&mut self, _: u64, _: Option<&[u8]>) -> Result {
+            Ok(())
+        }
+
+        fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
+            self.0 += 1;
+            Poll::Ready(Ok(()))
+        }
+    }
+
+    let (checkpoint, mut context) = Harness::new(Options::default()).freeze_source();
+    let (mut service, mut target) = (PollCounter::default(), Target::default());
+    let part = vec![0; SLICE_BYTES / 2];
+    for (kind, payload, expected_poll_count) in [
+        (Kind::Hello, &checkpoint[0].1[..], 0),
+        (Kind::Part, &part, 0),
+        (Kind::Part, &part, 1),
+        (Kind::Part, &part, 1),
+        (Kind::Sync, &[], 2),
+    ] {
+        let record = Record { kind, key: FORMAT_VERSION, payload };
+        target.apply_record(record, &mut service, &mut context).unwrap();
+        target.poll_service(&mut service, &mut context).unwrap();
+        assert_eq!(service.0, expected_poll_count, "after {kind:?}");
+    }
 }
 
 #[test]

@@ -9,6 +9,7 @@ use super::{
     Channel,
     difference::apply_difference,
     heap::prefault_heap,
+    parts::SLICE_BYTES,
     record::{FORMAT_VERSION, Kind, MAX_PAYLOAD_BYTES, Record},
 };
 use crate::{Activation, Context, Result, Service, context::ServicePhase};
@@ -20,6 +21,8 @@ pub(crate) struct Target {
     /// `Synced` is due once the service has applied the parts so far.
     is_sync_pending: bool,
     is_service_busy: bool,
+    /// The parts that the service was given since `poll_restore` was last ready, keys included.
+    unconfirmed_part_bytes: usize,
     expected_stream_count: Option<usize>,
     /// Keeps the prefaulted heap resident.
     heap_anchor: Vec<u8>,
@@ -68,12 +71,18 @@ impl Target {
         context: &mut Context,
     ) -> Result {
         self.is_service_busy = false;
-        if matches!(self.step, Step::Staged | Step::Failed) {
+        // Waiting for the last few parts would delay the checkpoint that follows them in the pause.
+        let is_poll_due = match self.step {
+            Step::Staged | Step::Failed => false,
+            Step::Restoring(_) => true,
+            _ => self.is_sync_pending || self.unconfirmed_part_bytes >= SLICE_BYTES,
+        };
+        self.is_service_busy = is_poll_due && service.poll_restore(context)?.is_pending();
+        if !is_poll_due || self.is_service_busy {
             return Ok(());
         }
-        if service.poll_restore(context)?.is_pending() {
-            self.is_service_busy = true;
-        } else if let Step::Restoring(activation) = self.step {
+        self.unconfirmed_part_bytes = 0;
+        if let Step::Restoring(activation) = self.step {
             self.step = Step::Staged;
             context.service_phase = ServicePhase::Staged(activation);
             context.record_writer.push(Kind::Staged, 0, &[]);
@@ -116,6 +125,7 @@ impl Target {
                 self.step = Step::AwaitingTunnels;
             }
             (Kind::Part | Kind::PartRemoved, Step::AwaitingTunnels | Step::AwaitingSnapshot) => {
+                self.unconfirmed_part_bytes += size_of_val(&key) + payload.len();
                 service.restore_part(key, (kind == Kind::Part).then_some(payload))?;
             }
             (Kind::Base, Step::AwaitingTunnels) if self.base_snapshot.len() < MAX_PAYLOAD_BYTES => {
