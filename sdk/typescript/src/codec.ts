@@ -73,13 +73,13 @@ export class FrameWriter {
 
   #reserveBytes(byteCount: number): void {
     if (this.#length + byteCount > this.#block.length) {
-      this.#flushFrames();
+      this.flushFrames();
       this.#block = Buffer.allocUnsafe(Math.max(byteCount, OUTPUT_BLOCK_BYTES));
     }
-    if (this.#length === 0) queueMicrotask(() => this.#flushFrames());
+    if (this.#length === 0) queueMicrotask(() => this.flushFrames());
   }
 
-  #flushFrames(): void {
+  flushFrames(): void {
     if (this.#length === 0) return;
     this.writeBytes(this.#block.subarray(0, this.#length));
     this.#block = this.#block.subarray(this.#length);

@@ -7,6 +7,7 @@ import { Context, InstanceState } from "./context.js";
 import { Event, PROTOCOL_VERSION, Reply } from "./frames.js";
 import { Handover } from "./handover.js";
 import type { Service } from "./service.js";
+import { createWarmUpService, sendWarmUpEvents } from "./warm-up.js";
 
 const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
 
@@ -16,8 +17,35 @@ type Handlers = Record<number, (id: number, payload: Buffer) => void>;
 export async function serve(createService: (context: Context) => Service): Promise<void> {
   const path = process.env[SOCKET_VARIABLE];
   if (!path) throw new Error(`${SOCKET_VARIABLE} is not set; run this with "splice sidecar --"`);
+  sendWarmUpEvents(createInstance(createWarmUpService, () => {}).reader);
+  const { state, reader, writer } = createInstance(createService, (bytes) => socket.write(bytes));
+  const socket = createConnection(path);
+  writer.writeFrame(Reply.Hello, PROTOCOL_VERSION);
+  try {
+    await new Promise<void>((resolve, reject) => {
+      socket.on("data", (chunk) => {
+        try {
+          reader.readChunk(chunk);
+          if (state.phase === "stopped") resolve();
+        } catch (error) {
+          reject(error);
+        }
+      });
+      socket.on("error", reject);
+      socket.on("end", () => reject(new Error("the sidecar closed its socket")));
+    });
+  } finally {
+    socket.destroy();
+    state.setPhase("stopped");
+  }
+}
+
+function createInstance(
+  createService: (context: Context) => Service,
+  writeBytes: (bytes: Buffer) => void,
+): { state: InstanceState; reader: FrameReader; writer: FrameWriter } {
   const state = new InstanceState();
-  const writer = new FrameWriter((bytes) => socket.write(bytes));
+  const writer = new FrameWriter(writeBytes);
   const context = new Context(state, writer);
   const service = createService(context);
   const handlers: Handlers = {
@@ -27,17 +55,7 @@ export async function serve(createService: (context: Context) => Service): Promi
     [Event.Ping]: (stream) => writer.writeFrame(Reply.Pong, stream),
   };
   const reader = new FrameReader((type, id, payload) => handlers[type]?.(id, payload));
-  const socket = createConnection(path);
-  writer.writeFrame(Reply.Hello, PROTOCOL_VERSION);
-  try {
-    for await (const chunk of socket) {
-      reader.readChunk(chunk);
-      if (state.phase === "stopped") return;
-    }
-    throw new Error("the sidecar closed its socket");
-  } finally {
-    state.setPhase("stopped");
-  }
+  return { state, reader, writer };
 }
 
 function buildStreamHandlers(service: Service, context: Context): Handlers {
