@@ -2,7 +2,7 @@
 
 mod operator;
 
-use std::{alloc::System, process::ExitCode};
+use std::{alloc::System, io::Write, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
@@ -76,7 +76,8 @@ fn main() -> ExitCode {
     match run_command(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            // `eprintln!` would panic, and so change the exit status, if the log's disk is full.
+            let _ = writeln!(std::io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
     }
