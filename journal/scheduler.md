@@ -77,3 +77,20 @@ alternated, and unchanged commands ran up to 1.6 times faster in the second.
 
 Starting or cancelling a round over all services is one `apply` of about 0.6 s, which delays other
 control calls. Queueing a round in slices would fix that, and is not built.
+
+## Gateway pressure
+
+Pressure was the used share of a gateway's whole budget. With 8,000 clients on 1 MiB, the base windows
+were at 99% and the sum at 50%, so the threshold of 90% was never reached. Only a test with an
+invented heartbeat had covered it.
+
+A gateway now reports the fuller of its base windows and its logs, the two pools whose exhaustion
+stops clients. The fullest of all pools was rejected without a measurement: healthy bulk transfers
+fill the extra windows, and would delay every move by 2 s.
+
+## Failure domains
+
+With several agents on a machine, a move could stay on that machine. Agents now register the kernel's
+boot id, which needs no configuration and, unlike a host name, is the same in all of a machine's
+containers. A host in the source's domain counts as twice as loaded. Excluding such hosts was
+rejected: with two domains every move crosses over, so the smaller one would hold half of the services.

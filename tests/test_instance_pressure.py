@@ -25,11 +25,14 @@ from test_gateway_pressure import fill_sockets, read_heap_bytes
 BUDGET_BYTES = int(os.environ.get("SPLICE_TEST_BUDGET_MIB", "16")) << 20
 STREAM_COUNT = int(os.environ.get("SPLICE_TEST_STREAM_COUNT", "400"))
 BACKLOG_POOL_BYTES = BUDGET_BYTES * 3 // 8
+REASSEMBLY_POOL_BYTES = BUDGET_BYTES * 7 // 32
+MESSAGE_LIMIT_BYTES = 1 << 20
 STREAMS_PER_QUIC_CONNECTION = 100
 CLIENT_BUFFER_BYTES = 4096
 # The bounds of docs/memory.md.
 FIXED_HEAP_BYTES = 4 << 20
 HEAP_BYTES_PER_STREAM = 2 << 10
+BYTES_PER_RECIPIENT = 32
 KERNEL_BYTES = BUDGET_BYTES // 2
 UPGRADE_REQUEST = (
     b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -65,6 +68,9 @@ class Instance:
         client.settimeout(SOCKET_TIMEOUT_S)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, CLIENT_BUFFER_BYTES)
         client.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, CLIENT_BUFFER_BYTES)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        # With fewer than two segments in a buffer, each would wait for a delayed acknowledgement.
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_MAXSEG, CLIENT_BUFFER_BYTES // 4)
         client.connect(self.addresses[scheme])
         if scheme == "ws":
             client.sendall(UPGRADE_REQUEST)
@@ -90,6 +96,15 @@ class Instance:
         for _ in range(STREAMS_PER_QUIC_CONNECTION):
             client.quic.send_stream_data(client.open_stream(), command.encode())
         self.quic_clients.append(client)
+
+    def fill_reassembly_pool(self) -> list[socket.socket]:
+        """Return WebSocket clients that have each sent all but one byte of a largest message."""
+        client_count = REASSEMBLY_POOL_BYTES // MESSAGE_LIMIT_BYTES
+        clients = [self.connect("read", "ws") for _ in range(client_count)]
+        data = encode_frame_header(MESSAGE_LIMIT_BYTES) + bytes(MESSAGE_LIMIT_BYTES - 1)
+        with ThreadPoolExecutor() as executor:
+            list(executor.map(lambda client: client.sendall(data), clients))
+        return clients
 
     def send_until_blocked(self) -> None:
         """Write on every stream until flow control stops all of them."""
@@ -172,20 +187,22 @@ def instance(small_cluster: Cluster) -> Iterator[Instance]:
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
 def test_memory_is_bounded_when_the_service_stops_reading(instance: Instance, scheme: str) -> None:
     # Windows grow while the service reads.
-    read_bytes = BUDGET_BYTES // 8 // STREAM_COUNT
-    instance.open_streams(f"read {read_bytes}", scheme)
+    instance.open_streams(f"read {BUDGET_BYTES // 8 // STREAM_COUNT}", scheme)
+    partial_senders = instance.fill_reassembly_pool() if scheme == "ws" else []
     if scheme == "ws":
         for client in instance.sockets:
-            client.sendall(encode_frame_header(max(read_bytes, 64 << 10)))
+            client.sendall(encode_frame_header(MESSAGE_LIMIT_BYTES))
     os.kill(instance.holder["pid"], signal.SIGSTOP)
     try:
         instance.send_until_blocked()
     finally:
         os.kill(instance.holder["pid"], signal.SIGCONT)
-    instance.count_streams()
-    instance.send_until_blocked()
+    for _ in range(3):
+        # The reply follows the input that waits for the service.
+        instance.count_streams()
+        instance.send_until_blocked()
     instance.check_memory_across_move()
-    assert instance.count_streams() == STREAM_COUNT
+    assert instance.count_streams() == STREAM_COUNT + len(partial_senders)
 
 
 @pytest.mark.parametrize("scheme", ["tcp", "ws", "quic"])
@@ -197,7 +214,8 @@ def test_memory_is_bounded_when_clients_stop_reading(instance: Instance, scheme:
 
 def test_broadcasts_beyond_the_budget_reset_only_stalled_clients(instance: Instance) -> None:
     instance.open_streams("subscribe", "tcp")
-    batch_size = 250
+    # Within one batch, no client has had time to read.
+    batch_size = min(250, BACKLOG_POOL_BYTES // 8 // (STREAM_COUNT * BYTES_PER_RECIPIENT))
     with instance.connect("subscribe") as reader:
         wait_until(lambda: instance.count_streams() > STREAM_COUNT, "the reader's subscription")
         # No backlog reaches its own limit of 4 MiB.
