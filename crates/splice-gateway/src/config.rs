@@ -50,11 +50,10 @@ pub struct Config {
     /// Off because it gained no throughput. Try it if the private network limits the packet rate.
     /// See `journal/gateway-cost.md`.
     pub link_write_delay_us: Option<u16>,
-    /// The shortest turn of a loaded worker's event loop.
-    ///
-    /// At moderate load, 250 saves about a tenth of the CPU time. Off because it adds 0.5 ms to a
-    /// round trip. Turn it on where workers share cores. See `journal/gateway-cost.md`.
-    pub min_turn_us: Option<u16>,
+    /// The longest that a worker waits to batch events, while it competes for a CPU. A worker with
+    /// a core of its own never waits. 0 turns this off.
+    #[serde(default = "get_default_batching_delay_us")]
+    pub max_batching_delay_us: u16,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
     pub link_proxy: Option<SocketAddr>,
     /// The cluster certificate, which also gives the gateway its name.
@@ -134,7 +133,7 @@ impl Config {
             control_addresses,
             credentials: CredentialFiles::default(),
             link_proxy: None,
-            min_turn_us: None,
+            max_batching_delay_us: get_default_batching_delay_us(),
             link_write_delay_us: None,
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
@@ -239,6 +238,10 @@ fn get_default_group() -> String {
 
 fn get_default_data_directory() -> PathBuf {
     "data".into()
+}
+
+fn get_default_batching_delay_us() -> u16 {
+    1500
 }
 
 fn get_default_buffer_mib() -> usize {

@@ -14,7 +14,6 @@ mod descriptors;
 mod directory;
 mod mailbox;
 mod metrics;
-mod pacer;
 mod quic;
 mod service;
 mod shared;

@@ -8,6 +8,7 @@ use std::{
 };
 
 use mio::{Events, Poll, Registry, event::Event};
+use splice_io::Pacer;
 use splice_proto::{
     frame::{AbortReason, StreamKind},
     tunnel::{self, Tunnel},
@@ -17,7 +18,6 @@ use tokio::sync::oneshot;
 use crate::{
     backend::{Backend, Frontend, LinkInput, Notice, ServiceKey},
     mailbox::Message,
-    pacer::Pacer,
     quic,
     shared::Shared,
     tcp::{Acceptor, Clients, Handshakes},
@@ -89,13 +89,15 @@ impl Worker {
     /// Runs until [`Message::Stop`].
     pub(crate) fn run_loop(mut self) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
-        let mut pacer = self.context.shared.config.min_turn_us.map(Pacer::new);
+        let batching_delay_us = self.context.shared.config.max_batching_delay_us;
+        let mut pacer = Pacer::new(Duration::from_micros(batching_delay_us.into()));
         let mut is_running = true;
         while is_running {
             self.context.backend.statistics.busy_time += self.context.now.elapsed();
             let deadline = self.get_deadline();
-            if let Some(pacer) = &mut pacer {
-                pacer.end_turn(self.context.now, events.iter().count(), deadline);
+            pacer.record_turn(self.context.now, events.iter().count());
+            if deadline.is_none_or(|deadline| deadline > self.context.now) {
+                pacer.wait_for_next_turn(self.context.now);
             }
             let timeout = deadline.map(|time| time.saturating_duration_since(Instant::now()));
             match self.poll.poll(&mut events, timeout) {

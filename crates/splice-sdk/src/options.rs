@@ -20,6 +20,9 @@ pub struct Options {
     pub copy_ahead_duration: Duration,
     /// How long the holder waits to be moved after SIGTERM before it resets its clients.
     pub termination_timeout: Duration,
+    /// The longest that input and timers wait to be handled in a batch, while the event loop is
+    /// busy and competes for a CPU. With a free CPU nothing waits. Zero turns this off.
+    pub max_batching_delay: Duration,
     /// Delivers `ws` and `wss` connections as plain bytes, the upgrade request included.
     pub raw_websocket: bool,
     /// Refuses moves with this reason. A forced move resets every stream and starts the target
@@ -43,6 +46,7 @@ impl Default for Options {
             freeze_timeout: Duration::from_secs(1),
             copy_ahead_duration: Duration::from_millis(1500),
             termination_timeout: Duration::from_secs(25),
+            max_batching_delay: Duration::from_millis(3),
             raw_websocket: false,
             move_refusal: None,
             chunk_differences: false,

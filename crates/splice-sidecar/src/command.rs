@@ -60,6 +60,8 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         message_limit_bytes: arguments.message_limit_bytes,
         backlog_limit_bytes: arguments.backlog_limit_bytes,
         memory_budget_bytes: arguments.memory_budget_bytes,
+        // A reply comes from another process, so it would wait for a whole further interval.
+        max_batching_delay: Duration::ZERO,
         raw_websocket: arguments.forward.is_some(),
         move_refusal: arguments.forward.map(|_| FORWARD_REFUSAL.into()),
         ..Options::default()

@@ -13,11 +13,12 @@ mod websocket;
 use std::collections::VecDeque;
 use std::io::ErrorKind;
 use std::net::SocketAddr;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Result;
 use mio::Events;
 use slab::Slab;
+use splice_io::Pacer;
 
 use crate::random::{Domain, Random};
 use crate::session::{Environment, Script};
@@ -37,9 +38,8 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
 const BATCH_LEN: usize = 64;
 /// The longest sleep, and so the longest delay in acting on a directive.
 const MAX_POLL_TIMEOUT: Micros = 5 * MILLISECOND;
-/// A process that has just had input sleeps instead of polling until this long after its turn began.
-/// Senders then need not wake it for each message. The wait counts as lateness.
-const MIN_TURN_INTERVAL: Micros = 500;
+/// The longest wait to batch events while the process competes for a CPU. It counts as lateness.
+const MAX_BATCHING_DELAY: Duration = Duration::from_micros(1500);
 const SUBMIT_INTERVAL: Micros = 100 * MILLISECOND;
 /// A vanished client's socket stays open this long past the service's idle timeout.
 const VANISH_MARGIN: Micros = 5 * SECOND;
@@ -89,22 +89,23 @@ impl<'a> Generator<'a> {
 
     fn run(&mut self) -> Result<()> {
         let mut events = Events::with_capacity(BATCH_LEN);
+        let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
         while !self.is_finished() {
             let timeout = self.get_poll_timeout();
             match self.network.poll.poll(&mut events, Some(timeout)) {
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 result => result?,
             }
-            let turn_start = self.update_time();
+            let (turn_start, now) = (Instant::now(), self.update_time());
             events.iter().for_each(|event| self.handle_event(event));
             self.receive_packets();
             self.handle_timers();
             self.exchange_telemetry()?;
-            if (1..BATCH_LEN).contains(&events.iter().count()) {
-                let remainder = (turn_start + MIN_TURN_INTERVAL).saturating_sub(self.update_time());
-                if !self.network.udp.has_input() {
-                    std::thread::sleep(Duration::from_micros(remainder));
-                }
+            let event_count = events.iter().count();
+            pacer.record_turn(turn_start, event_count);
+            if event_count < BATCH_LEN && !self.network.udp.has_input() && self.get_deadline() > now
+            {
+                pacer.wait_for_next_turn(turn_start);
             }
         }
         for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
@@ -126,8 +127,12 @@ impl<'a> Generator<'a> {
         self.environment.now
     }
 
+    fn get_deadline(&self) -> Micros {
+        self.timers.get_next_deadline().min(self.population.get_deadline())
+    }
+
     fn get_poll_timeout(&mut self) -> Duration {
-        let deadline = self.timers.get_next_deadline().min(self.population.get_deadline());
+        let deadline = self.get_deadline();
         Duration::from_micros(match self.update_time() {
             _ if self.network.udp.has_input() => 0,
             0 => MILLISECOND,

@@ -8,7 +8,7 @@ use std::{
 use mio::{Events, Interest, Poll, event::Event};
 use splice_api::InstanceReport;
 use splice_identity::Identity;
-use splice_io::ReadBuffer;
+use splice_io::{Pacer, ReadBuffer};
 use splice_proto::holder::{Action, ExitReason};
 use tokio::sync::mpsc;
 
@@ -125,6 +125,7 @@ impl<S: Service> EventLoop<S> {
         }
         self.control.queue_report(InstanceReport::Ready { pid: std::process::id() });
         let mut events = Events::with_capacity(EVENT_CAPACITY);
+        let mut pacer = Pacer::new(self.context.options.max_batching_delay);
         loop {
             self.context.set_time(Instant::now());
             self.apply_control_events();
@@ -135,6 +136,10 @@ impl<S: Service> EventLoop<S> {
             self.run_turn()?;
             if let Some(error) = self.context.failure.take() {
                 return Err(RunError::Service(error));
+            }
+            pacer.record_turn(self.context.now, events.iter().count());
+            if self.is_delivering() && self.channel.is_none() && !self.has_work() {
+                pacer.wait_for_next_turn(self.context.now);
             }
             match self.poll.poll(&mut events, Some(self.compute_timeout())) {
                 Err(error) if error.kind() != ErrorKind::Interrupted => return Err(error.into()),
@@ -216,13 +221,16 @@ impl<S: Service> EventLoop<S> {
         Ok(())
     }
 
-    fn compute_timeout(&self) -> Duration {
+    fn has_work(&self) -> bool {
         let has_tasks = self.tasks.as_ref().is_some_and(|tasks| !tasks.is_empty());
-        if self.acceptor.has_work()
+        self.acceptor.has_work()
             || self.lifecycle.exit_reason.is_some()
             || has_tasks && self.is_delivering()
             || self.links.has_input() && !self.transfer.is_quiescing()
-        {
+    }
+
+    fn compute_timeout(&self) -> Duration {
+        if self.has_work() {
             return Duration::ZERO;
         }
         let local_deadline = self.context.next_local_deadline().filter(|_| self.is_delivering());

@@ -1,0 +1,154 @@
+//! Spaces the turns of an event loop while its thread competes for a CPU.
+//!
+//! A loop that sleeps on a timer handles several messages per turn, and its senders neither pay for
+//! waking it nor lose their CPU to it. A loop that gets a CPU at once never sleeps.
+//! See `journal/batching-under-load.md`.
+
+use std::{
+    fs::File,
+    os::unix::fs::FileExt,
+    thread,
+    time::{Duration, Instant},
+};
+
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
+/// The turn interval rises from zero to its maximum as the mean wait for a CPU crosses this range.
+const MIN_WAIT_NS: f64 = 20_000.0;
+const MAX_WAIT_NS: f64 = 50_000.0;
+/// A longer run counts as several timeslices, so that rare preemptions do not look like contention.
+const MAX_TIMESLICE_NS: u64 = 500_000;
+/// The weight of a new sample in the moving average of the wait.
+const SAMPLE_WEIGHT: f64 = 0.2;
+/// With fewer events per interval, most sleeps would end without one.
+const MIN_EVENTS_PER_INTERVAL: f64 = 0.5;
+
+/// Paces the event loop of the thread that created it.
+pub struct Pacer {
+    /// `None` if pacing is off, or the kernel has no scheduler statistics.
+    statistics_file: Option<File>,
+    last_statistics: SchedulerStatistics,
+    sample_start: Instant,
+    event_count: usize,
+    estimator: IntervalEstimator,
+    interval: Duration,
+}
+
+/// Totals since the start of a thread.
+#[derive(Debug, Default, Clone, Copy)]
+struct SchedulerStatistics {
+    run_ns: u64,
+    wait_ns: u64,
+    timeslice_count: u64,
+}
+
+struct IntervalEstimator {
+    max_interval: Duration,
+    mean_wait_ns: f64,
+}
+
+impl Pacer {
+    /// Returns a pacer that delays an event by at most `max_interval`.
+    pub fn new(max_interval: Duration) -> Self {
+        let file = File::open("/proc/thread-self/schedstat").ok();
+        Self {
+            statistics_file: file.filter(|_| !max_interval.is_zero()),
+            last_statistics: SchedulerStatistics::default(),
+            sample_start: Instant::now(),
+            event_count: 0,
+            estimator: IntervalEstimator { max_interval, mean_wait_ns: 0.0 },
+            interval: Duration::ZERO,
+        }
+    }
+
+    /// Counts the events of the turn that began at `turn_start`.
+    #[inline]
+    pub fn record_turn(&mut self, turn_start: Instant, event_count: usize) {
+        self.event_count += event_count;
+        if turn_start >= self.sample_start + SAMPLE_INTERVAL {
+            self.take_sample(turn_start);
+        }
+    }
+
+    /// Sleeps until the next turn is due. Call it only when no work remains from this turn.
+    #[inline]
+    pub fn wait_for_next_turn(&self, turn_start: Instant) {
+        if !self.interval.is_zero() {
+            thread::sleep((turn_start + self.interval).saturating_duration_since(Instant::now()));
+        }
+    }
+
+    fn take_sample(&mut self, now: Instant) {
+        let events_per_s = self.event_count as f64 / (now - self.sample_start).as_secs_f64();
+        (self.sample_start, self.event_count, self.interval) = (now, 0, Duration::ZERO);
+        if can_fill_interval(events_per_s, self.estimator.max_interval)
+            && let Some(statistics) = self.statistics_file.as_ref().and_then(read_statistics)
+        {
+            let last = std::mem::replace(&mut self.last_statistics, statistics);
+            let timeslice_count = (statistics.timeslice_count.saturating_sub(last.timeslice_count))
+                .max(statistics.run_ns.saturating_sub(last.run_ns) / MAX_TIMESLICE_NS);
+            let wait_ns = statistics.wait_ns.saturating_sub(last.wait_ns) / timeslice_count.max(1);
+            self.interval = self.estimator.update_interval(wait_ns as f64, events_per_s);
+        }
+    }
+}
+
+impl IntervalEstimator {
+    fn update_interval(&mut self, wait_ns: f64, events_per_s: f64) -> Duration {
+        // The limit keeps one long wait from pacing the loop for seconds.
+        self.mean_wait_ns += SAMPLE_WEIGHT * (wait_ns.min(3.0 * MAX_WAIT_NS) - self.mean_wait_ns);
+        let share = (self.mean_wait_ns - MIN_WAIT_NS) / (MAX_WAIT_NS - MIN_WAIT_NS);
+        let interval = self.max_interval.mul_f64(share.clamp(0.0, 1.0));
+        if can_fill_interval(events_per_s, interval) { interval } else { Duration::ZERO }
+    }
+}
+
+fn can_fill_interval(events_per_s: f64, interval: Duration) -> bool {
+    events_per_s * interval.as_secs_f64() >= MIN_EVENTS_PER_INTERVAL
+}
+
+fn read_statistics(file: &File) -> Option<SchedulerStatistics> {
+    let mut buffer = [0; 64];
+    let text_len = file.read_at(&mut buffer, 0).ok()?;
+    let mut fields = str::from_utf8(&buffer[..text_len]).ok()?.split_ascii_whitespace();
+    let mut parse_field = || fields.next()?.parse().ok();
+    Some(SchedulerStatistics {
+        run_ns: parse_field()?,
+        wait_ns: parse_field()?,
+        timeslice_count: parse_field()?,
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MAX_INTERVAL: Duration = Duration::from_millis(2);
+
+    fn estimate_interval(waits_ns: &[f64], events_per_s: f64) -> Duration {
+        let mut estimator = IntervalEstimator { max_interval: MAX_INTERVAL, mean_wait_ns: 0.0 };
+        let update = |_, &wait_ns| estimator.update_interval(wait_ns, events_per_s);
+        waits_ns.iter().fold(Duration::ZERO, update)
+    }
+
+    #[test]
+    fn pacing_needs_both_contention_and_events() {
+        assert_eq!(estimate_interval(&[1e6; 5], 5000.0), MAX_INTERVAL);
+        assert_eq!(estimate_interval(&[1e6; 5], 100.0), Duration::ZERO);
+        assert_eq!(estimate_interval(&[5e3; 50], 1e6), Duration::ZERO);
+    }
+
+    #[test]
+    fn pacing_ends_within_a_second_of_the_contention() {
+        let waits_ns = [[1e9; 10], [0.0; 10]].concat();
+        assert_eq!(estimate_interval(&waits_ns, 5000.0), Duration::ZERO);
+    }
+
+    #[test]
+    fn statistics_count_each_wakeup() {
+        let file = Pacer::new(MAX_INTERVAL).statistics_file.unwrap();
+        let initial_count = read_statistics(&file).unwrap().timeslice_count;
+        (0..10).for_each(|_| thread::sleep(MAX_INTERVAL));
+        assert!(read_statistics(&file).unwrap().timeslice_count > initial_count);
+        assert!(Pacer::new(Duration::ZERO).statistics_file.is_none());
+    }
+}
