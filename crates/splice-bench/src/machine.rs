@@ -28,6 +28,8 @@ use crate::{
     schedule::RunClock,
 };
 
+/// Puts a client process's heap on huge pages, which saves it about a tenth of its CPU time.
+const HUGE_PAGE_HEAP: &str = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=8388608";
 const REAP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// All that one machine measured in one run.
@@ -64,7 +66,7 @@ impl Machine {
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
         let networks_by_gateway = gateways.map(create_network).collect::<Result<_>>()?;
         let cluster = LocalCluster::start(guard, nodes)?;
-        prioritize_gateways(&cluster);
+        prioritize_nodes(&cluster);
         Ok(Self {
             monitor: ResourceMonitor::start(cluster.list_running_nodes())?,
             cluster: cluster.into(),
@@ -84,6 +86,8 @@ impl Machine {
     pub fn start_client(&mut self, coordinator: SocketAddr, namespace: Option<&str>) -> Result<()> {
         let (directory, clients) = (self.cluster.get_mut().directory(), self.clients.get_mut());
         let command = vec![
+            "env".to_owned(),
+            HUGE_PAGE_HEAP.to_owned(),
             get_binary_path()?,
             "bench".to_owned(),
             "client".to_owned(),
@@ -136,7 +140,7 @@ impl Machine {
         exit.await?;
         let mut cluster = self.cluster.borrow_mut();
         cluster.start_node(name)?;
-        prioritize_gateways(&cluster);
+        prioritize_nodes(&cluster);
         self.monitor.set_nodes(cluster.list_running_nodes());
         Ok(())
     }
@@ -186,9 +190,8 @@ impl Drop for Machine {
     }
 }
 
-/// Otherwise a gateway gets the same CPU share as each of hundreds of instances on its machine.
-fn prioritize_gateways(cluster: &LocalCluster) {
-    let gateways =
-        cluster.list_running_nodes().into_iter().filter(|node| node.role == Role::Gateway);
-    gateways.for_each(|gateway| raise_priority(gateway.pid));
+/// Otherwise a gateway or control node gets the same CPU share as each of hundreds of instances.
+fn prioritize_nodes(cluster: &LocalCluster) {
+    let nodes = cluster.list_running_nodes().into_iter().filter(|node| node.role != Role::Agent);
+    nodes.for_each(|node| raise_priority(node.pid));
 }
