@@ -19,17 +19,7 @@ pub struct ListenUrl {
 }
 
 /// The protocol of a client leg.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
-#[serde(rename_all = "lowercase")]
-pub enum Scheme {
-    Tcp,
-    Tls,
-    Ws,
-    Wss,
-    Quic,
-    WebTransport,
-}
+pub use splice_proto::frame::Protocol as Scheme;
 
 /// The text is not a [`ListenUrl`].
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -37,34 +27,6 @@ pub enum Scheme {
 pub struct ParseListenUrlError {
     url: String,
     reason: &'static str,
-}
-
-impl Scheme {
-    /// Every scheme.
-    pub const ALL: [Self; 6] =
-        [Self::Tcp, Self::Tls, Self::Ws, Self::Wss, Self::Quic, Self::WebTransport];
-
-    /// Returns the scheme as a URL spells it.
-    pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Tcp => "tcp",
-            Self::Tls => "tls",
-            Self::Ws => "ws",
-            Self::Wss => "wss",
-            Self::Quic => "quic",
-            Self::WebTransport => "webtransport",
-        }
-    }
-
-    /// Returns whether the port is a UDP port.
-    pub fn is_udp(self) -> bool {
-        matches!(self, Self::Quic | Self::WebTransport)
-    }
-
-    /// Returns whether clients send a TLS ClientHello.
-    pub fn is_encrypted(self) -> bool {
-        !matches!(self, Self::Tcp | Self::Ws)
-    }
 }
 
 impl FromStr for ListenUrl {

@@ -165,7 +165,7 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
 }
 
 fn get_port(url: &ListenUrl) -> Port {
-    (url.scheme.is_udp(), url.address)
+    (url.scheme.is_multiplexed(), url.address)
 }
 
 /// Returns `None` for a plaintext listener, which needs its port to itself.

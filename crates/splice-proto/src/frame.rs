@@ -5,6 +5,7 @@ use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::protocol::Protocol;
 use crate::{
     id::{Epoch, Generation, Incarnation, StreamId, TunnelId},
     route::Placement,
@@ -144,24 +145,6 @@ pub struct ConnectionInfo {
     pub path: Option<String>,
     /// The `Origin` header of a WebTransport request.
     pub origin: Option<String>,
-}
-
-/// The scheme of the listener that a client connected to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub enum Protocol {
-    Tcp,
-    Tls,
-    Ws,
-    Wss,
-    Quic,
-    WebTransport,
-}
-
-impl Protocol {
-    /// Returns whether a connection carries substreams and datagrams instead of bytes.
-    pub fn is_multiplexed(self) -> bool {
-        matches!(self, Self::Quic | Self::WebTransport)
-    }
 }
 
 /// Why a stream or connection failed.

@@ -21,17 +21,7 @@ pub struct StreamId(pub u64);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
-/// The protocol of a client's connection to the gateway.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Protocol {
-    Tcp,
-    Tls,
-    Ws,
-    Wss,
-    Quic,
-    WebTransport,
-}
+pub use splice_proto::frame::Protocol;
 
 /// The directions in which a stream carries bytes, from the service's side.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,13 +120,6 @@ pub struct InstanceInfo {
     pub generation: u64,
     /// The epoch of the instance's first placement.
     pub epoch: u64,
-}
-
-impl Protocol {
-    /// Returns whether the protocol is `ws` or `wss`.
-    pub fn is_websocket(self) -> bool {
-        matches!(self, Self::Ws | Self::Wss)
-    }
 }
 
 impl<'a> Message<'a> {

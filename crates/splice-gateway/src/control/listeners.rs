@@ -146,5 +146,5 @@ fn list_keys(url: &ListenUrl, shared: &Shared) -> impl Iterator<Item = SocketKey
     } else {
         shared.directory.resolve_address(url.address)
     };
-    addresses.into_iter().map(|address| SocketKey { address, is_udp: url.scheme.is_udp() })
+    addresses.into_iter().map(|address| SocketKey { address, is_udp: url.scheme.is_multiplexed() })
 }

@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Instant};
 use prometheus_client::metrics::gauge::Gauge;
 use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
-use splice_proto::frame::{ConnectionInfo, Protocol};
+use splice_proto::frame::ConnectionInfo;
 use splice_quic::PrefetchBox;
 
 use super::{
@@ -69,11 +69,7 @@ impl Admission {
             &protocols,
         )?;
         let info = Box::new(ConnectionInfo {
-            protocol: if found.scheme == Scheme::Quic {
-                Protocol::Quic
-            } else {
-                Protocol::WebTransport
-            },
+            protocol: found.scheme,
             client_address,
             public_address,
             server_name,

@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Instant};
 
 use splice_api::Scheme;
 use splice_io::Stream;
-use splice_proto::frame::{ConnectionInfo, Protocol, StreamKind};
+use splice_proto::frame::{ConnectionInfo, StreamKind};
 
 use super::acceptor::Origin;
 use crate::{
@@ -48,15 +48,7 @@ impl NewClient {
     /// Returns what the service learns about the client.
     pub(super) fn describe_stream(&self) -> StreamKind {
         StreamKind::Connection(Box::new(ConnectionInfo {
-            protocol: match self.details.scheme {
-                Scheme::Tcp => Protocol::Tcp,
-                Scheme::Tls => Protocol::Tls,
-                Scheme::Ws => Protocol::Ws,
-                Scheme::Wss => Protocol::Wss,
-                Scheme::Quic | Scheme::WebTransport => {
-                    unreachable!("the directory separates transports")
-                }
-            },
+            protocol: self.details.scheme,
             client_address: self.details.client_address,
             public_address: self.public_address,
             server_name: self.stream.server_name().map(str::to_owned),

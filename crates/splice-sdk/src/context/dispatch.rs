@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use splice_proto::{
-    frame::{self, AbortReason, ConnectionInfo, StreamKind},
+    frame::{AbortReason, ConnectionInfo, StreamKind},
     id::{self, LinkId, TunnelId},
     tunnel::Event,
 };
@@ -12,9 +12,7 @@ use super::{
     Context, ServicePhase,
     table::{ConnectionState, Framing, InputState, Leg, Notification},
 };
-use crate::{
-    ClientInfo, CloseReason, ConnectionId, Direction, Protocol, Service, StreamId, StreamInfo,
-};
+use crate::{ClientInfo, CloseReason, ConnectionId, Direction, Service, StreamId, StreamInfo};
 
 /// A stream is reset if two consecutive sweeps find it in the same HTTP request, or in the same
 /// large message while other streams wait for reassembly space.
@@ -148,7 +146,7 @@ impl Context {
         let client = convert_client_info(request);
         let id = self.assign_id(leg);
         let info = StreamInfo { client, connection: None, direction: Direction::Bidirectional };
-        if matches!(client.protocol, Protocol::Quic | Protocol::WebTransport) {
+        if client.protocol.is_multiplexed() {
             let state = ConnectionState {
                 leg,
                 client,
@@ -253,16 +251,8 @@ impl Context {
 }
 
 fn convert_client_info(info: &ConnectionInfo) -> ClientInfo {
-    let protocol = match info.protocol {
-        frame::Protocol::Tcp => Protocol::Tcp,
-        frame::Protocol::Tls => Protocol::Tls,
-        frame::Protocol::Ws => Protocol::Ws,
-        frame::Protocol::Wss => Protocol::Wss,
-        frame::Protocol::Quic => Protocol::Quic,
-        frame::Protocol::WebTransport => Protocol::WebTransport,
-    };
     ClientInfo {
-        protocol,
+        protocol: info.protocol,
         client_address: info.client_address,
         public_address: info.public_address,
     }

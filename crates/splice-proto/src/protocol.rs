@@ -1,0 +1,49 @@
+//! The protocols that clients speak.
+
+use serde::{Deserialize, Serialize};
+
+/// The protocol of a client's connection to the gateway, which is the scheme of its listen URL.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "lowercase")]
+pub enum Protocol {
+    Tcp,
+    Tls,
+    Ws,
+    Wss,
+    Quic,
+    WebTransport,
+}
+
+impl Protocol {
+    /// Every scheme.
+    pub const ALL: [Self; 6] =
+        [Self::Tcp, Self::Tls, Self::Ws, Self::Wss, Self::Quic, Self::WebTransport];
+
+    /// Returns the scheme as a URL spells it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Tcp => "tcp",
+            Self::Tls => "tls",
+            Self::Ws => "ws",
+            Self::Wss => "wss",
+            Self::Quic => "quic",
+            Self::WebTransport => "webtransport",
+        }
+    }
+
+    /// Returns whether a connection is QUIC, and so carries substreams and datagrams instead of bytes.
+    pub fn is_multiplexed(self) -> bool {
+        matches!(self, Self::Quic | Self::WebTransport)
+    }
+
+    /// Returns whether clients send a TLS ClientHello.
+    pub fn is_encrypted(self) -> bool {
+        !matches!(self, Self::Tcp | Self::Ws)
+    }
+
+    /// Returns whether the protocol is `ws` or `wss`.
+    pub fn is_websocket(self) -> bool {
+        matches!(self, Self::Ws | Self::Wss)
+    }
+}
