@@ -11,6 +11,7 @@ mod forwarding;
 mod hello;
 mod ingress;
 mod listener;
+mod packet_key;
 mod packet_pool;
 mod router;
 mod send_queue;

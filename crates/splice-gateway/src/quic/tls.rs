@@ -17,6 +17,8 @@ use rustls::{
     quic::{KeyChange, Secrets, ServerConnection, Space, Version},
 };
 
+use super::packet_key::TrimmingPacketKey;
+
 /// The transport parameter `max_ack_delay` at 30 ms. quinn omits it, which means 25 ms, and also sets
 /// its timer to 25 ms. Without an allowance for a late timer (RFC 9000 section 18.2), the other side
 /// sends probes for packets that were not lost.
@@ -118,7 +120,10 @@ impl crypto::Session for TlsSession {
 
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
         let keys = self.next_secrets.as_mut()?.next_packet_keys();
-        Some(KeyPair { local: Box::new(keys.local), remote: Box::new(keys.remote) })
+        Some(KeyPair {
+            local: Box::new(TrimmingPacketKey(keys.local)),
+            remote: Box::new(TrimmingPacketKey(keys.remote)),
+        })
     }
 
     // The gateway has read the ClientHello already, and has no use for client certificates,
@@ -169,8 +174,8 @@ fn convert_keys(keys: rustls::quic::Keys) -> Keys {
             remote: Box::new(keys.remote.header),
         },
         packet: KeyPair {
-            local: Box::new(keys.local.packet),
-            remote: Box::new(keys.remote.packet),
+            local: Box::new(TrimmingPacketKey(keys.local.packet)),
+            remote: Box::new(TrimmingPacketKey(keys.remote.packet)),
         },
     }
 }
