@@ -13,8 +13,8 @@ use std::{
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The turn interval rises from zero to its maximum as the mean wait for a CPU crosses this range.
-const MIN_WAIT_NS: f64 = 20_000.0;
-const MAX_WAIT_NS: f64 = 50_000.0;
+const MIN_WAIT_NS: f64 = 30_000.0;
+const MAX_WAIT_NS: f64 = 55_000.0;
 /// A longer run counts as several timeslices, so that rare preemptions do not look like contention.
 const MAX_TIMESLICE_NS: u64 = 500_000;
 /// The weight of a new sample in the moving average of the wait.

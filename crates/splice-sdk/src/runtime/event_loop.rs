@@ -138,7 +138,9 @@ impl<S: Service> EventLoop<S> {
                 return Err(RunError::Service(error));
             }
             pacer.record_turn(self.context.now, events.iter().count());
-            if self.is_delivering() && self.channel.is_none() && !self.has_work() {
+            let is_copy_due =
+                self.next_transfer_deadline().is_some_and(|time| time <= self.context.now);
+            if self.is_delivering() && !is_copy_due && !self.has_work() {
                 pacer.wait_for_next_turn(self.context.now);
             }
             match self.poll.poll(&mut events, Some(self.compute_timeout())) {
