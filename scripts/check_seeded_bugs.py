@@ -59,8 +59,8 @@ BUGS = [
     Bug(
         "resume one byte off",
         "tunnel/checkpoint.rs",
-        "push_buffer(Arc::clone(buffer), start_index)",
-        "push_buffer(Arc::clone(buffer), start_index.saturating_sub(IS_ENABLED.into()))",
+        "std::mem::take(&mut start_index)",
+        "std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into())",
         "P2",
     ),
 ]
