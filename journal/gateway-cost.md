@@ -57,11 +57,11 @@ k messages/s in three rounds.
 - **Delays do not help sparse traffic.** At its limit an average link carries a request every 40 ms,
   so no delay within a 10 ms budget merges many. Busy links are already batched by long turns.
 - **Spaced turns** cut the CPU share at 40,000 hot messages/s from 75, 78, 76% to 65, 75, 67%. But
-  the median latency rose from 0.2 to 0.7 ms, and capacity fell.
-- **Fewer links** is the one option that works, and smaller gateway groups provide it today. The row
-  is also an upper bound for one link per host at ten services a host. That design was not built: it
-  needs a relay on each host, which spends there the send that it saves here, and which ends the
-  authentication of each instance by the gateway.
+  the median latency rose from 0.2 to 0.7 ms, and capacity fell. The switch was later replaced by
+  [batching that starts only under CPU contention](batching-under-load.md).
+- **Fewer links** is the one option that works, and smaller gateway groups provide it today.
+  [One link per host](host-links.md) gains 1.0 to 1.5 times at seven services a host, and costs more
+  CPU in total.
 - **Tunnel acknowledgements** already ride on data or wait a second, so none were left to remove.
 - **io_uring** with registered files and batches of 250 took 10.4 µs (9.9 to 12.3) for the pair above,
   15% less, mostly in the receive. That would be about 10% of a saturated gateway. On the loaded

@@ -48,7 +48,7 @@ messages)
   measure_variant default $first sparse_echo,hot_echo &
   measure_variant delay $second sparse_echo,hot_echo --set gateway.link_write_delay_us=2000
   wait
-  measure_variant paced $second sparse_echo,hot_echo --set gateway.min_turn_us=250 &
+  measure_variant unpaced $second sparse_echo,hot_echo --set gateway.max_batching_delay_us=0 &
   LINK_DEFAULT_TIMERS=1 measure_variant kernel-timers $first sparse_echo
   measure_variant 100-links $first sparse_echo --sparse-services 100
   ;;
