@@ -215,7 +215,7 @@ def test_memory_is_bounded_when_clients_stop_reading(instance: Instance, scheme:
 def test_broadcasts_beyond_the_budget_reset_only_stalled_clients(instance: Instance) -> None:
     instance.open_streams("subscribe", "tcp")
     # Within one batch, no client has had time to read.
-    batch_size = min(250, BACKLOG_POOL_BYTES // 8 // (STREAM_COUNT * BYTES_PER_RECIPIENT))
+    batch_size = min(250, BACKLOG_POOL_BYTES * 5 // 8 // (STREAM_COUNT * BYTES_PER_RECIPIENT))
     with instance.connect("subscribe") as reader:
         wait_until(lambda: instance.count_streams() > STREAM_COUNT, "the reader's subscription")
         # No backlog reaches its own limit of 4 MiB.
