@@ -32,7 +32,7 @@ in each move, so p99 is close to the worst move.
 | Python | 3.7 to 4.2 | 6.7 to 8.2 | 0.69 to 0.87 |
 | TypeScript | 6.6 to 8.8 | 11.3 to 15.4 | 0.64 to 0.86 |
 
-Python is within the target of 5 ms over Rust. **TypeScript misses it**: 5.9 ms over at p50 and 9.6 ms
+Python is within the target of 5 ms over Rust. TypeScript at first missed it: 5.9 ms over at p50 and 9.6 ms
 at p99, in the median run.
 
 ## What did not help
@@ -49,8 +49,38 @@ and parts still in the socket counted as copied, so that looked like the cause. 
 cost of up to one local round trip: without it, a slow `restore_part` can carry a socket buffer of
 work into the pause.
 
-A timeline on a busy machine puts Node's worst lateness at the cutover itself, about half before the
-release and half after it, and not at later garbage collections. Against a fake sidecar, a new process
-answers its first 20 events in about 2.7 ms, and the next 20 in 0.8 ms. The likely cause is that every step
-of a handover runs for the first time in its process. A rehearsal on the target would test that, but
-would run service code before the release, so it was not tried.
+## TypeScript's stall
+
+Timestamps of each socket read in both Node processes split a pause of 6.5 ms as follows.
+
+| step | ms | cause |
+|---|---|---|
+| The source answers `Freeze` | 0.5 | About 60 dirty parts, and the first call of `snapshot`. |
+| The target applies them, and then the snapshot | 1.9 | **Two round trips.** The SDK waited for `Synced` before it read the checkpoint behind the parts. |
+| Release and `Activate` | 1.8 | Four wake-ups. |
+| The first 38 events | 2.2 | **Cold code.** The next 20 take 0.3 ms. |
+
+Each row below adds one change. The stall is the median and range of nine alternating runs of ten
+moves. The last columns are the time to answer a fake sidecar, as the median of 21 new processes.
+The load average was 20 to 25 on 32 cores.
+
+| change | stall p50, ms | stall p99, ms | restore, ms | first, second, third batch of 35 events, ms |
+|---|---|---|---|---|
+| None | 4.2 (1.9 to 6.2) | 11.8 (4.3 to 16.7) | 0.50 | 1.24, 0.49, 0.70 |
+| The SDK waits for the service only after 128 KiB or a round of parts | 2.7 (1.5 to 5.6) | 8.4 (3.2 to 12.1) | | |
+| `data` events instead of `for await` | 2.4 (1.5 to 4.8) | 6.8 (3.3 to 9.3) | 0.54 | 1.05, 0.39, 0.98 |
+| 100 handovers of a stand-in service at the start | 2.5 (1.7 to 6.6) | 8.7 (3.4 to 13.3) | 0.50 | 0.95, 0.33, 0.27 |
+| Rust SDK, in the same runs | 1.3 (1.2 to 3.6) | 6.9 (2.1 to 29.0) | | |
+
+TypeScript's p50 is now 1.9 times Rust's instead of 3.2, and within 5 ms of it in every run. Its p99
+is within 5 ms in six runs of nine, and 6.7 ms over in the worst. The unchanged code had the same
+counts in these runs, so they do not show that the changes are what meets the target. Noise decides p99.
+
+The warm-up has no demonstrated gain in the stall: it lost here, and in an earlier set of six runs on
+a busier machine it won five. It stays because it shortens the first three batches by 0.9 ms. It
+costs 7 to 15 ms at the start, outside the pause, and no throughput: 400,000 requests take 388 ms of
+CPU with it and 392 ms without.
+
+These did not shorten the first batch by more than 0.2 ms of 1.7: 1,000 rounds of warm-up, `--no-lazy`,
+`--no-lazy-feedback-allocation` and `--always-sparkplug`. Each added 20 to 30 ms to the start. The
+rest is probably the service's own cold code, which the library must not run before the release.
