@@ -36,13 +36,18 @@ def wait_until(predicate: Callable[[], T | None], description: str, timeout_s: f
     return result
 
 
-def is_process_running(pid: int) -> bool:
-    """Return whether `pid` exists and is not a zombie."""
+def read_process_state(pid: int) -> str | None:
+    """Return the state letter of proc(5), or None if `pid` does not exist."""
     try:
         stat = Path(f"/proc/{pid}/stat").read_text()
     except (FileNotFoundError, ProcessLookupError):
-        return False
-    return stat.rpartition(")")[2].split()[0] != "Z"
+        return None
+    return stat.rpartition(")")[2].split()[0]
+
+
+def is_process_running(pid: int) -> bool:
+    """Return whether `pid` exists and is not a zombie."""
+    return read_process_state(pid) not in (None, "Z")
 
 
 def run_splice(

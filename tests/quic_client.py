@@ -117,6 +117,19 @@ class QuicClient:
         self.quic.close(error_code)
         self.send_packets()
 
+    def upload_and_close(self, stream_id: int, data: bytes, has_fin: bool = True) -> None:
+        """Send `data`, and close the connection cleanly once the gateway has acknowledged it."""
+        self.quic.send_stream_data(stream_id, data, end_stream=has_fin)
+        sender = self.quic._streams[stream_id].sender
+        self.run_until(lambda: sender.is_finished if has_fin else not sender._buffer)
+        self.close()
+
+    def flush_datagrams(self) -> None:
+        """Run until every queued datagram is acknowledged or lost."""
+        self.run_until(
+            lambda: not (self.quic._datagrams_pending or self.quic._loss.bytes_in_flight)
+        )
+
     def wait_for_close(self) -> events.ConnectionTerminated:
         self.run_until(lambda: self.close_event)
         assert self.close_event

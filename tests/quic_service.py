@@ -91,6 +91,8 @@ class ScriptedQuicService(Service):
     def handle_close(self, stream: int, reason: CloseReason) -> None:
         if reason["code"]:
             self.report_event(f"stream {reason['name']} {reason['code']}")
+        elif reason["name"] == "client_reset" and self.state.input_sizes.get(stream):
+            self.report_event(f"unfinished input {self.state.input_sizes[stream]}")
 
     def handle_connection_close(self, connection: int, reason: CloseReason) -> None:
         self.report_event(f"connection {reason['name']} {reason['code']}")

@@ -9,12 +9,15 @@
 | `reset N` | Sends N seeded bytes, and resets the stream at the client's next byte. |
 | `flood` | Sends as fast as the client reads. |
 | `pause` | Stops reading. |
+| `stop_in_snapshot` | Sends its pid and closes. The process stops itself in its next snapshot. |
 | `report` | Sends a JSON line with the close reasons and the checksums of finished inputs. |
 """
 
 import json
+import os
 import pickle
 import random
+import signal
 import sys
 import time
 import zlib
@@ -44,8 +47,11 @@ class ScriptedService(Service):
     def __init__(self, context: Context) -> None:
         super().__init__(context)
         self.state = State()
+        self.should_stop_in_snapshot = False
 
     def snapshot(self) -> bytes:
+        if self.should_stop_in_snapshot:
+            os.kill(os.getpid(), signal.SIGSTOP)
         return pickle.dumps(self.state)
 
     def restore(self, snapshot: bytes) -> None:
@@ -80,6 +86,10 @@ class ScriptedService(Service):
             self.handle_writable(stream)
         elif command == "pause":
             self.context.pause_reading(stream)
+        elif command == "stop_in_snapshot":
+            self.should_stop_in_snapshot = True
+            self.context.send(stream, str(os.getpid()))
+            self.context.close(stream)
         elif command == "report":
             report = {"close_reasons": self.state.close_reasons, "checksums": self.state.checksums}
             self.context.send(stream, json.dumps(report))

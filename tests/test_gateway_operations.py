@@ -7,7 +7,9 @@ import socket
 import ssl
 import subprocess
 import time
-from collections.abc import Iterator
+import zlib
+from collections.abc import Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -16,6 +18,7 @@ from cluster import (
     SPLICE_BINARY,
     Cluster,
     is_process_running,
+    read_process_state,
     run_dev_cluster,
     run_splice,
     wait_until,
@@ -32,10 +35,12 @@ from scripted_service import generate_payload
 
 
 @contextlib.contextmanager
-def run_endpoint(directory: Path, *settings: str) -> Iterator[ScriptedEndpoint]:
+def run_endpoint(
+    directory: Path, *settings: str, sidecar_options: Sequence[str] = ()
+) -> Iterator[ScriptedEndpoint]:
     options = [f"--set=gateway.{setting}" for setting in ("worker_count=2", *settings)]
     with run_dev_cluster(directory / "cluster", *SMALL_CLUSTER_OPTIONS, *options) as cluster:
-        yield ScriptedEndpoint(cluster)
+        yield ScriptedEndpoint(cluster, *sidecar_options)
 
 
 def open_sockets(endpoint: ScriptedEndpoint, scheme: str, count: int) -> list[socket.socket]:
@@ -175,6 +180,37 @@ def test_drain_and_shutdown_refuse_new_clients_and_follow_moves(tmp_path: Path) 
         check_echo(*clients)
         gateway.kill()
         assert [read_until_reset(client) for client in clients] == [b"", b""]
+
+
+def test_shutdown_waits_for_the_input_of_closed_tcp_and_tls_clients(tmp_path: Path) -> None:
+    setting, options = "timeouts.shutdown_ms=60000", ["--freeze-timeout-ms=30000"]
+    with (
+        run_endpoint(tmp_path, setting, sidecar_options=options) as endpoint,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        gateway = endpoint.gateway
+        # A stream's initial credit covers each payload, which a frozen instance does not renew.
+        uploads = {endpoint.connect("finish", scheme): os.urandom(50) for scheme in ("tcp", "tls")}
+        assert [read_to_end(client) for client in uploads] == [b"", b""]
+        with endpoint.connect("stop_in_snapshot") as client:
+            service_pid = int(read_to_end(client))
+        move = executor.submit(endpoint.move_service)
+        wait_until(lambda: read_process_state(service_pid) == "T", "the snapshot")
+        try:
+            for client, payload in uploads.items():
+                client.sendall(payload)
+                (client.unwrap() if isinstance(client, ssl.SSLSocket) else client).close()
+            wait_until(lambda: endpoint.count_closes("finished") == 3, "the clients to close")
+            os.kill(gateway.pid, signal.SIGTERM)
+            time.sleep(1)
+        finally:
+            os.kill(service_pid, signal.SIGCONT)
+        move.result()
+        wait_until(lambda: not is_process_running(gateway.pid), "the gateway to exit")
+
+        endpoint.cluster.restart_node(gateway)
+        wait_until(gateway.is_ready, "the gateway")
+        assert set(endpoint.fetch_report()["checksums"]) == set(map(zlib.crc32, uploads.values()))
 
 
 def test_tail_waits_for_a_paused_reader_until_the_linger_timeout(tmp_path: Path) -> None:

@@ -119,14 +119,6 @@ def test_clean_close_by_service_delivers_every_byte(cluster: Cluster, connect: C
     assert close.error_code == (H3_NO_ERROR if isinstance(client, WebTransportClient) else 0)
 
 
-def finish_upload(client: QuicClient, stream_id: int, byte_count: int) -> None:
-    """Send `byte_count` bytes and a FIN, and close cleanly once they are acknowledged."""
-    client.quic.send_stream_data(stream_id, bytes(byte_count), end_stream=True)
-    sender = client.quic._streams[stream_id].sender
-    client.run_until(lambda: sender.is_finished)
-    client.close()
-
-
 def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tuple[QuicClient, int]:
     """Upload `byte_count` bytes to a paused stream, close cleanly, and resume the service.
 
@@ -138,7 +130,7 @@ def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tup
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, b"x")
     client.run_for(delay_s)
-    finish_upload(client, upload_id, byte_count - 1)
+    client.upload_and_close(upload_id, bytes(byte_count - 1))
     observer.run_for(0.5)
     send_commands(observer, "resume")
     return observer, observer_id
@@ -147,6 +139,22 @@ def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tup
 def test_clean_close_by_client_delivers_every_byte(connect: Connect) -> None:
     observer, observer_id = send_paused_upload(connect, byte_count=200_000, delay_s=0.1)
     wait_for_event(observer, observer_id, "input 200000")
+    wait_for_event(observer, observer_id, "connection finished 0")
+
+
+def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
+    cluster: Cluster, connect: Connect
+) -> None:
+    observer, client = connect(), connect()
+    observer_id = send_commands(observer, "observe 1")
+    wait_for_event(observer, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    client.quic.send_stream_data(upload_id, b"x")
+    client.run_for(0.2)
+    client.upload_and_close(upload_id, bytes(99), has_fin=False)
+    cluster.run_command("move", SERVICE)
+    send_commands(observer, "resume")
+    wait_for_event(observer, observer_id, "unfinished input 100")
     wait_for_event(observer, observer_id, "connection finished 0")
 
 
@@ -182,7 +190,7 @@ def test_upload_to_a_frozen_service_outlives_a_gateway_shutdown(tmp_path: Path) 
         with ThreadPoolExecutor(1) as executor:
             move = executor.submit(cluster.run_command, "move", SERVICE)
             client.run_for(1.5)
-            finish_upload(client, upload_id, 99)
+            client.upload_and_close(upload_id, bytes(99))
             os.kill(cluster.gateways[0].pid, signal.SIGTERM)
             move.result()
         wait_for_event(observer, observer_id, "input 100")

@@ -190,8 +190,7 @@ def test_blocked_service_holds_datagrams_at_the_gateway(cluster: Cluster) -> Non
     def send_datagrams(*payloads: bytes) -> None:
         for payload in payloads:
             client.send_datagram(payload)
-        quic = client.quic
-        client.run_until(lambda: not (quic._datagrams_pending or quic._loss.bytes_in_flight))
+        client.flush_datagrams()
 
     def receive_number() -> int:
         client.run_until(lambda: client.datagrams)

@@ -53,7 +53,7 @@ pub(super) struct Client {
     streams: Substreams,
     /// When the phase times out. An open connection has one only after either side has closed.
     deadline: Option<Instant>,
-    /// A datagram that the tunnel's log had no space for. Later ones wait in QUIC's queue.
+    /// A datagram that the tunnel's log did not accept. Later ones wait in QUIC's queue.
     held_datagram: Option<Bytes>,
     /// The client closed cleanly. What it sent before is still relayed.
     is_client_closed: bool,
@@ -268,6 +268,11 @@ impl Client {
         let has_progressed = self.session.adjust_windows(self.streams.blocked_count, now);
         if is_closing && (has_progressed || self.deadline.is_none()) {
             self.deadline = Some(compute_deadline(context, |timeouts| timeouts.linger_ms));
+        }
+        if self.is_client_closed && self.deadline.is_some_and(|deadline| deadline <= now) {
+            // Waiting longer for datagrams would fail the connection, and its complete streams too.
+            self.held_datagram = None;
+            while self.session.receive_datagram().is_some() {}
         }
         self.held_datagram = self.held_datagram.take().or_else(|| self.session.receive_datagram());
         if !is_closing && self.held_datagram.is_none() && !self.streams.has_queued_client_streams()

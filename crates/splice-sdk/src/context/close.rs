@@ -95,14 +95,14 @@ impl Context {
         }
     }
 
-    /// Handles the clean end of `connection`. Its complete streams still deliver their input, which
+    /// Handles the clean end of `connection`. Its streams still deliver their unread input, which
     /// the client was told had arrived.
     pub(super) fn drain_connection(&mut self, connection: ConnectionId) {
         let Some(state) = self.table.connections.get_mut(&connection) else { return };
         (state.is_finished, state.is_dirty) = (true, true);
         for stream in state.streams.clone() {
-            let state = self.table.streams.get(&stream);
-            if state.is_some_and(|state| state.input_state != InputState::Finishing) {
+            let input_state = self.table.streams.get(&stream).map(|state| state.input_state);
+            if matches!(input_state, Some(InputState::Open | InputState::Ended)) {
                 self.abort_stream(stream, AbortReason::Client(0));
             }
         }

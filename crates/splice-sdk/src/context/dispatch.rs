@@ -127,7 +127,9 @@ impl Context {
                 );
             }
             Event::Finished { stream } => self.receive_finish(find_id(stream)?),
-            Event::Reset { stream, code } => self.receive_reset(StreamId(find_id(stream)?), code),
+            Event::Reset { stream, code } => {
+                self.receive_reset(service, StreamId(find_id(stream)?), code);
+            }
             Event::Stopped { stream, code } => {
                 self.receive_stop(service, StreamId(find_id(stream)?), code);
             }
@@ -208,12 +210,22 @@ impl Context {
     }
 
     /// Output that the service has finished is still delivered. Unfinished output is reset.
-    fn receive_reset(&mut self, stream: StreamId, code: u64) {
+    ///
+    /// A clean close of a connection resets its unfinished streams with code 0. The client was told
+    /// that their input had arrived, so that code waits behind the unread input.
+    fn receive_reset(&mut self, service: &mut impl Service, stream: StreamId, code: u64) {
         let Some((state, tunnel)) = self.find_stream(stream) else { return };
-        if std::mem::take(&mut state.is_sending) {
+        let was_sending = std::mem::take(&mut state.is_sending);
+        if was_sending {
             tunnel.reset_stream(state.leg.stream, code);
         }
-        self.close_cleanly(stream, None, CloseReason::ClientReset(code));
+        if code != 0 || state.unread_input.is_none() {
+            return self.close_cleanly(stream, None, CloseReason::ClientReset(code));
+        }
+        state.input_state = InputState::Resetting;
+        if was_sending {
+            self.report_writable(service, stream);
+        }
     }
 
     fn receive_stop(&mut self, service: &mut impl Service, stream: StreamId, code: u64) {

@@ -10,7 +10,7 @@ use super::{
     table::{Framing, InputState},
 };
 use crate::{
-    HttpRequest, HttpResponse, Message, Service, StreamId,
+    CloseReason, HttpRequest, HttpResponse, Message, Service, StreamId,
     websocket::{
         decoder::Decoded,
         frame::{FrameError, Opcode, encode_frame, parse_close_code, parse_text},
@@ -47,6 +47,9 @@ impl Context {
         }
         let Some(state) = self.table.streams.get_mut(&stream) else { return };
         state.unread_input = unread_input.filter(|buffer| !buffer.is_empty());
+        if state.input_state == InputState::Resetting && state.unread_input.is_none() {
+            return self.close_cleanly(stream, None, CloseReason::ClientReset(0));
+        }
         if state.input_state != InputState::Finishing
             || state.is_paused
             || state.unread_input.is_some()

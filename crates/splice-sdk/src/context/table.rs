@@ -78,6 +78,8 @@ pub(super) enum InputState {
     Finishing,
     /// The service was told of the end. Further bytes are discarded.
     Ended,
+    /// A reset with code 0 follows `unread_input`.
+    Resetting,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -59,6 +59,10 @@ impl Service for Echo {
         self.events.push(format!("datagram {}", data.escape_ascii()));
     }
 
+    fn handle_writable(&mut self, context: &mut Context, stream: StreamId) {
+        context.resume_reading(stream);
+    }
+
     fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
         self.events.push(format!("stream {stream} {reason}"));
     }

@@ -182,6 +182,28 @@ fn paused_upload_outlives_the_clean_close_of_its_connection() {
 }
 
 #[test]
+fn only_a_reset_with_code_zero_waits_behind_unread_input() {
+    // A dropped output causes `handle_writable`, in which the service resumes reading.
+    for (code, is_bidirectional, is_closed) in
+        [(0, false, false), (7, false, true), (0, true, true)]
+    {
+        let mut harness = Harness::new(Options::default());
+        let connection = harness.connect_client(Protocol::Quic);
+        let upload = harness.open_stream(StreamKind::Substream { connection, is_bidirectional });
+        harness.context.pause_reading(StreamId(2));
+        harness.send_data(upload, b"data");
+        harness.tunnel().reset_stream(upload, code);
+        harness.exchange_frames();
+        harness.move_service();
+        assert_eq!(!harness.service.events.is_empty(), is_closed, "code {code}");
+
+        harness.context.resume_reading(StreamId(2));
+        harness.exchange_frames();
+        assert_eq!(harness.service.events, ["stream 2 client_reset"]);
+    }
+}
+
+#[test]
 fn backlogs_that_grow_after_their_copy_arrive_exactly() {
     let mut harness = Harness::new(Options::default());
     let clients = [(); 2].map(|()| harness.connect_client(Protocol::Tcp));
