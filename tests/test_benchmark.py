@@ -20,13 +20,14 @@ REPORT_FIELDS = {
 
 
 def test_demo_passes_with_1024_descriptors(tmp_path: Path) -> None:
-    command = ["sh", "-c", 'ulimit -n 1024 && exec "$0" "$@"', SPLICE_BINARY]
-    command += ["demo", f"--directory={tmp_path}"]
+    script = 'ulimit -n 1024 && TMPDIR="$1" exec "$0" demo'
+    command = ["sh", "-c", script, SPLICE_BINARY, str(tmp_path)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=COMMAND_TIMEOUT_S)
 
     assert result.returncode == 0, result.stdout + result.stderr
     assert " 0 wrong bytes" in result.stdout
     assert all(f" {protocol} " in result.stdout for protocol in ["tcp", "tls", "ws", "wss", "quic"])
+    assert not list(tmp_path.iterdir()), "only a failed run keeps its logs"
 
 
 def test_every_fault_kind_fires_and_every_gate_holds(tmp_path: Path) -> None:

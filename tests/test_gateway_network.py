@@ -2,7 +2,6 @@
 
 import ipaddress
 import os
-import resource
 import socket
 import subprocess
 import time
@@ -12,6 +11,7 @@ import pytest
 
 from cluster import SPLICE_BINARY, wait_until
 from lab import Lab, run_lab
+from pressure import raise_descriptor_limit
 from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo
 
 FLOW_TIMEOUT_S = 3
@@ -31,8 +31,7 @@ table ip firewall {{
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Lab]:
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     options = [*SMALL_CLUSTER_OPTIONS, "--set=gateway.timeouts.keepalive_ms=1000"]
     with run_lab(tmp_path_factory.mktemp("network") / "lab", *options) as lab:
         yield lab

@@ -1,20 +1,17 @@
 """The gateway under slow readers, slow services and saturated sockets, measured from outside."""
 
-import contextlib
 import random
 import re
-import resource
 import selectors
-import socket
 import subprocess
 import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
+from pressure import fill_sockets, raise_descriptor_limit, read_heap_bytes
 from scripted_client import SMALL_CLUSTER_OPTIONS, ScriptedEndpoint, check_echo, read_exactly
 
 BUDGET_MIB = 16
@@ -27,8 +24,7 @@ KERNEL_BYTES = 192 << 10
 
 @pytest.fixture(scope="module")
 def small_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     settings = [f"buffer_mib={BUDGET_MIB}", f"timeouts.link_ms={LINK_TIMEOUT_MS}", "worker_count=2"]
     options = [*SMALL_CLUSTER_OPTIONS, *(f"--set=gateway.{setting}" for setting in settings)]
     with run_dev_cluster(tmp_path_factory.mktemp("pressure"), *options) as cluster:
@@ -43,28 +39,11 @@ def endpoint(small_cluster: Cluster) -> Iterator[ScriptedEndpoint]:
     wait_until(lambda: endpoint.read_metric("budget_used_bytes") == 0, "the budget to be free")
 
 
-def read_heap_bytes(pid: int) -> int:
-    return int(Path(f"/proc/{pid}/status").read_text().split("RssAnon:")[1].split()[0]) << 10
-
-
 def read_socket_bytes(endpoint: ScriptedEndpoint, scheme: str, fields: str = "r|w") -> int:
     """Sum `fields` of `ss --memory`, by default both queues, over the gateway's client sockets."""
     address = f"{endpoint.gateway.public_ip}:{endpoint.ports[scheme]}"
     table = subprocess.check_output(["ss", "--tcp", "--memory", "-n", "src", address], text=True)
     return sum(map(int, re.findall(rf"[(,](?:{fields})(\d+)", table)))
-
-
-def fill_sockets(clients: list[socket.socket]) -> None:
-    """Write to `clients` until none has accepted anything for several rounds."""
-    chunk, idle_round_count = bytes(16 << 10), 0
-    while idle_round_count < 3:
-        idle_round_count += 1
-        for client in clients:
-            client.setblocking(False)
-            with contextlib.suppress(OSError):
-                while client.send(chunk):
-                    idle_round_count = 0
-        time.sleep(0.05 * idle_round_count)
 
 
 @pytest.mark.parametrize(("scheme", "client_count"), [("tcp", 2000), ("tls", 300)])

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import re
-import resource
 import signal
 import socket
 import subprocess
@@ -17,10 +16,10 @@ import pytest
 
 import pressure_service
 from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from pressure import fill_sockets, raise_descriptor_limit, read_heap_bytes
 from pressure_service import BROADCAST_BYTES, build_broadcast
 from quic_client import QuicClient, run_clients_until
 from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, read_exactly, read_to_end
-from test_gateway_pressure import fill_sockets, read_heap_bytes
 
 BUDGET_BYTES = int(os.environ.get("SPLICE_TEST_BUDGET_MIB", "16")) << 20
 STREAM_COUNT = int(os.environ.get("SPLICE_TEST_STREAM_COUNT", "400"))
@@ -167,8 +166,7 @@ class Instance:
 
 @pytest.fixture(scope="module")
 def small_cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     setting = f"--set=gateway.limits.client_socket_buffer_bytes={CLIENT_BUFFER_BYTES}"
     directory = tmp_path_factory.mktemp("instance-pressure")
     with run_dev_cluster(directory, *SMALL_CLUSTER_OPTIONS, setting) as cluster:

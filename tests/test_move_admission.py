@@ -2,10 +2,10 @@
 
 import contextlib
 import json
-import resource
 from pathlib import Path
 
 from cluster import run_dev_cluster, wait_until
+from pressure import raise_descriptor_limit
 from scripted_client import SMALL_CLUSTER_OPTIONS, ScriptedEndpoint, check_echo
 
 PRESSURE_PERCENT = 90
@@ -15,8 +15,7 @@ CLIENT_COUNT = 8000
 
 
 def test_gateway_with_full_windows_delays_a_move_but_does_not_block_it(tmp_path: Path) -> None:
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     options = [
         *SMALL_CLUSTER_OPTIONS,
         "--set=gateway.buffer_mib=1",

@@ -3,7 +3,6 @@
 import contextlib
 import itertools
 import random
-import resource
 import socket
 from pathlib import Path
 
@@ -11,6 +10,7 @@ from faults.load import run_load
 from faults.service import LedgerService, RecordedService
 from lab import run_lab
 from ledger_clients import ReplyChecker
+from pressure import raise_descriptor_limit
 
 SOCKET_BUFFER_BYTES = 4096
 # A large reply exceeds its socket buffers and window. The small ones take the remaining windows.
@@ -62,8 +62,7 @@ def exhaust_budget(ledgers: list[LedgerService]) -> list[StalledClient]:
 
 
 def test_storm_at_an_exhausted_budget_loses_nothing(tmp_path: Path) -> None:
-    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
-    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+    raise_descriptor_limit()
     with run_lab(tmp_path, *LAB_OPTIONS) as lab:
         gateway, recorded = lab.gateways[0], RecordedService(lab, "recorded")
         ledgers = [LedgerService(lab, f"ledger-{index}") for index in range(SERVICE_COUNT)]
