@@ -23,3 +23,17 @@ closing period of a late client had hidden this, so shortening it alone would ha
 | **End the period early only in a draining gateway, and exit only once every tunnel is idle** | Built. Both tests pass. |
 
 The cost: a gateway with unacknowledged frames for an unreachable instance waits until `shutdown_ms`.
+
+## Two more losses after a clean close
+
+An independent review reproduced both on real processes.
+
+- **Paused datagrams failed a finished upload.** A closed client's last datagram waited for a blocked
+  service until `linger_ms`. That timeout aborted the connection, and with it a complete stream that
+  waited in the SDK. The gateway now drops the datagrams at that point. Dropping them at the close
+  would be simpler, but would lose a client's last datagrams to every brief pause.
+- **The reset of an unfinished stream overtook its input.** The gateway relayed every byte before
+  `Reset`, but the SDK applied it at once and discarded what a paused stream had not read. Since the
+  sidecar's [quota](sidecar-backpressure.md), that also hits services that never pause. A reset with
+  code 0 now waits behind the input. A new frame type would have kept a client's own `RESET_STREAM`
+  with code 0 prompt, but delivering input before such a reset is allowed anyway.
