@@ -79,3 +79,13 @@ def test_second_agent_on_a_data_directory_is_refused(cluster: Cluster) -> None:
     config = f"--config={cluster.agents[0].config_file}"
     run_splice("agent", config, "--check")
     assert "another agent" in run_splice("agent", config, check=False).stderr
+
+
+def test_check_rejects_an_invalid_failure_domain(tmp_path: Path) -> None:
+    config_file = tmp_path / "agent.toml"
+    config_file.write_text(
+        'control_addresses = ["127.0.0.1:1"]\nmetrics_address = "127.0.0.1:2"\n'
+        'pool = "127.0.0.1:3-4"\nfailure_domain = "rack 1"'
+    )
+    result = run_splice("agent", f"--config={config_file}", "--check", check=False)
+    assert 'failure domain name "rack 1"' in result.stderr

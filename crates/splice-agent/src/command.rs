@@ -14,6 +14,9 @@ const BLOCKING_THREAD_COUNT: usize = 8;
 pub fn run_agent(arguments: AgentArguments) -> Result<()> {
     let config: Config = splice_node::load_config(&arguments.config)?;
     ensure!(!config.control_addresses.is_empty(), "control_addresses is empty");
+    if let Some(domain) = &config.failure_domain {
+        splice_api::validate_name("failure domain", domain)?;
+    }
     let credentials = Credentials::load(&config.credentials)?;
     let identity = credentials.identity();
     ensure!(identity.role() == Role::Agent, "certificate_file names {identity}, expected an agent");
