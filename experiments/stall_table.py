@@ -34,15 +34,23 @@ VARIANTS = {
 }
 
 
+def format_problems(run: Any) -> str:
+    problems = [f"INVALID: {reason}" for reason in run["invalid_reasons"]]
+    problems += [
+        f"FAILED GATE {number}: {'; '.join(gate['failures'])}"
+        for number, gate in enumerate(run["gates"], 1)
+        if gate["failures"]
+    ]
+    return "".join(f"\n    {problem}" for problem in problems)
+
+
 def format_run(run: Any) -> str:
-    failed_gates = [number for number, gate in enumerate(run["gates"], 1) if gate["failures"]]
     pause_ms = run["moves"][0]["phases"].get("frozen", {}).get("median_ms", 0)
     return (
         f"  {'moves' if run['has_moves'] else 'no moves'}:"
         f" stall {run['stall_p50_ms']:.1f}/{run['stall_p99_ms']:.1f}/{run['stall_p999_ms']:.1f}"
         f" bystander {run['bystander_p99_ms']:.1f} pause {pause_ms:.1f}"
-        f" in {run['completion_s']:.1f}s{' INVALID' if run['invalid_reasons'] else ''}"
-        f"{f' FAILED GATES {failed_gates}' if failed_gates else ''}"
+        f" in {run['completion_s']:.1f}s{format_problems(run)}"
     )
 
 
@@ -61,7 +69,8 @@ def run_case(binary: str, case: str) -> str:
     if not result.stdout:
         return f"  failed: {result.stderr[-200:]}"
     report = json.loads(result.stdout)
-    return "\n".join(map(format_run, report["runs"] + report["no_move_runs"]))
+    lines = [format_run(run) for run in report["runs"] + report["no_move_runs"]]
+    return "\n".join(lines + [f"  goal missed: {miss}" for miss in report["goal_misses"]])
 
 
 if __name__ == "__main__":
