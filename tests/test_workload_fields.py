@@ -23,3 +23,12 @@ def test_every_profile_field_passes_the_gates(tmp_path: Path) -> None:
     assert traffic["state_transfers"] == 9
     assert traffic["connections_opened"] > 200
     assert traffic["resets"]["planned"] > 0
+
+
+def test_session_on_an_impaired_path_may_outlast_the_drain(tmp_path: Path) -> None:
+    workload_file = str(WORKLOAD_FILE.with_name("long_path.toml"))
+    options = ["--quick", "--json", f"--directory={tmp_path}"]
+    result = run_splice("bench", "run", workload_file, *options, check=False)
+    report = json.loads(result.stdout)
+    assert report["gates_passed"], result.stderr
+    assert report["runs"][0]["traffic"]["connections_opened"] == 20

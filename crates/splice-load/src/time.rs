@@ -16,6 +16,9 @@ pub const NEVER: Micros = 1 << 60;
 
 /// The time left for the last session to close, which on a lossy path takes retransmissions.
 const CLOSE_ALLOWANCE: Micros = 5 * SECOND;
+/// How long a session on an impaired path may outlast the drain. After one lost handshake packet, a
+/// QUIC client's own retransmission timeout is several seconds.
+const DRAIN_EXTENSION: Micros = 30 * SECOND;
 
 pub fn from_seconds(seconds: f64) -> Micros {
     ((seconds * 1e6) as Micros).min(NEVER)
@@ -62,6 +65,11 @@ impl Phases {
     pub fn get_event_interval(&self, at_s: f64, for_s: f64) -> Interval {
         let start = self.ramp_end + from_seconds(at_s);
         Interval { start, end: start + from_seconds(for_s) }
+    }
+
+    /// Returns when sessions on an impaired path must have finished.
+    pub fn get_extended_drain_end(&self) -> Micros {
+        self.drain_end + DRAIN_EXTENSION
     }
 
     /// Returns the interval over which the remaining sessions close. It starts after the last

@@ -168,6 +168,7 @@ pub struct Connection<'a> {
     /// The index of its slot in the population.
     pub slot: usize,
     pub deadlines: Deadlines,
+    pub has_impaired_path: bool,
     client: Client<'a>,
     transport: AnyTransport,
 }
@@ -176,6 +177,7 @@ impl<'a> Connection<'a> {
     /// Starts connecting. It fails only if this machine lacks a resource.
     pub fn open(mut dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
         let session = Session::new(Side::Client, dial.client, dial.script);
+        let has_impaired_path = dial.path.is_some();
         let transport = if dial.client.label.protocol == Protocol::Quic {
             let mut transport =
                 PrefetchBox::try_new(|| QuicTransport::connect(&mut dial, key, network))?;
@@ -188,7 +190,7 @@ impl<'a> Connection<'a> {
         };
         let Dial { slot, due, script, limiter, random, .. } = dial;
         let client = Client { session, script, random, limiter, dial_due: due, last_input: due };
-        Ok(Self { slot, deadlines: Deadlines::default(), client, transport })
+        Ok(Self { slot, deadlines: Deadlines::default(), has_impaired_path, client, transport })
     }
 
     pub fn get_label(&self) -> ClientLabel {

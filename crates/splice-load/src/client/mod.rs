@@ -100,6 +100,7 @@ impl<'a> Generator<'a> {
             events.iter().for_each(|event| self.handle_event(event));
             self.receive_packets();
             self.handle_timers();
+            self.fail_overdue_sessions();
             self.exchange_telemetry()?;
             let event_count = events.iter().count();
             pacer.record_turn(turn_start, event_count);
@@ -108,18 +109,29 @@ impl<'a> Generator<'a> {
                 pacer.wait_for_next_turn(turn_start);
             }
         }
-        for key in self.connections.iter().map(|(key, _)| key).collect::<Vec<_>>() {
-            let cause =
-                ResetCause::Failure("the session did not finish within the drain".to_owned());
-            self.close_connection(key, Closure::Reset(cause));
-        }
         Ok(())
     }
 
     fn is_finished(&self) -> bool {
+        self.environment.now >= self.phases.drain_start && self.connections.is_empty()
+    }
+
+    /// Resets the sessions that outlast the drain. Those on an impaired path get its extension.
+    fn fail_overdue_sessions(&mut self) {
         let now = self.environment.now;
-        now >= self.phases.drain_end
-            || now >= self.phases.drain_start && self.connections.is_empty()
+        if now < self.phases.drain_end {
+            return;
+        }
+        let is_extended = now < self.phases.get_extended_drain_end();
+        let overdue_keys: Vec<_> = (self.connections.iter())
+            .filter(|(_, connection)| !(is_extended && connection.has_impaired_path))
+            .map(|(key, _)| key)
+            .collect();
+        for key in overdue_keys {
+            let cause =
+                ResetCause::Failure("the session did not finish within the drain".to_owned());
+            self.close_connection(key, Closure::Reset(cause));
+        }
     }
 
     fn update_time(&mut self) -> Micros {

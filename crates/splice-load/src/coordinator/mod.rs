@@ -131,7 +131,8 @@ impl Coordinator {
     /// Waits for the end of the drain and for the final reports.
     pub async fn finish_run(&self) -> TrafficReport {
         let now = self.state.lock().get_time();
-        let remaining = Duration::from_micros(self.phases.drain_end.saturating_sub(now));
+        let remaining =
+            Duration::from_micros(self.phases.get_extended_drain_end().saturating_sub(now));
         // A client that misses a timeout lowers the offered share.
         let clients = self.wait_until(|state| !state.has_running_clients());
         let _ = tokio::time::timeout(remaining + FINAL_REPORT_TIMEOUT, clients).await;

@@ -1,0 +1,36 @@
+# Resets of QUIC clients on a lossy path
+
+## Problem
+
+`experiments/quic-storm.toml` with `path = { share = 1, loss = 0.01, rtt_ms = 40 }` failed the reset
+gate with 1 to 36 of 12,000 connections, without any move. We had put that down to overload.
+
+That guess was half wrong: 3 of 7 runs on 3 to 32 cores had one reset each, and were valid.
+`experiments/quic-reset-trace.patch` prints quinn's statistics and the last packets of each reset client.
+
+## Causes
+
+**The drain ended during a client's retransmission timeout.** The gateway had reset nothing. The two
+traced clients estimated their 40 ms round trip at 608 and 320 ms. The first figure is what a first
+sample of 1 s, the timeout of a lost handshake packet, decays to after four more samples. Each then
+lost the packet with its end message. One was due to send it again 3.4 s later, and the drain left 2.9 s.
+
+**Under overload, handshakes timed out.** With the whole cluster on one or two cores, 71 clients got
+`handshake_timeout`, and all 71 had lost a packet of their own. In the six traces that we read, it was
+the one with the TLS Finished:
+
+1. The first packet waits 2 to 4 s in the gateway's queue, and the client takes that for its round trip.
+2. Its probe timeout is three times that, and doubled for each retransmission so far. quinn 0.11 keeps
+   that count when it discards the Initial keys, although RFC 9002 resets it. The result is 11 to 48 s.
+3. The gateway has nothing to retransmit, and closes after 10 s.
+
+All runs with this cause were invalid, by scheduling lag and offered load.
+
+## Options
+
+| option | result |
+|---|---|
+| Sessions on an impaired path get 30 s after the drain (chosen) | A test with a 1.5 s round trip went from 16 resets in 20 to none. Four storms, 48,000 connections, had 2 unfinished sessions, both on two cores; we did not trace them. |
+| Extend the drain for every session | Not built. A healthy session that hangs for seconds must fail the gate. |
+| `timeouts.handshake_ms = 60000` | On two cores, 56 clients had still not connected after 45 s, against 96 timeouts. It only hides the failure from the client. |
+| The gateway sends a Handshake probe, so that the client notices its loss | quinn can ping only in the highest packet space. It needs a fork. |
