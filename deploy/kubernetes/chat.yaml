@@ -16,6 +16,10 @@ spec:
     spec:
       # Above the SDK's termination_timeout, during which a holder waits to be moved.
       terminationGracePeriodSeconds: 30
+      securityContext:
+        runAsNonRoot: true
+        runAsUser: 65534
+        seccompProfile: { type: RuntimeDefault }
       topologySpreadConstraints:
         - maxSkew: 1
           topologyKey: kubernetes.io/hostname
@@ -26,6 +30,9 @@ spec:
         - name: chat
           image: registry.example.com/splice:0.1.0
           command: [splice, example, chat]
+          securityContext:
+            allowPrivilegeEscalation: false
+            capabilities: { drop: [ALL] }
           env:
             - name: POD_IP
               valueFrom:
