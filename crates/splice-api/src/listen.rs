@@ -7,6 +7,9 @@ use serde::{Deserialize, Serialize};
 const MAX_PARAMETER_LENGTH: usize = 253;
 
 /// `SCHEME://IP:PORT[?server_name=NAME&alpn=ID]`.
+///
+/// Parsing drops the parameters that the scheme's clients do not send: both for `tcp`, and `alpn`
+/// for `ws`, whose server name is the `Host` header.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct ListenUrl {
@@ -80,9 +83,6 @@ fn parse_url(text: &str) -> Result<ListenUrl, &'static str> {
     if address.port() == 0 {
         return Err("the port must not be 0");
     }
-    if !query.is_empty() && !scheme.is_encrypted() {
-        return Err("tcp and ws take no parameters, since they have no TLS handshake");
-    }
     let mut url = ListenUrl { scheme, address, server_name: None, alpn: None };
     for parameter in query.split_terminator('&') {
         let previous = match parameter.split_once('=') {
@@ -96,6 +96,8 @@ fn parse_url(text: &str) -> Result<ListenUrl, &'static str> {
             return Err("a parameter is repeated");
         }
     }
+    url.server_name.take_if(|_| scheme == Scheme::Tcp);
+    url.alpn.take_if(|_| !scheme.is_encrypted());
     Ok(url)
 }
 
@@ -117,12 +119,21 @@ mod tests {
     }
 
     #[test]
+    fn drops_parameters_that_plaintext_clients_do_not_send() {
+        for (scheme, expected) in [("tcp", ""), ("ws", "?server_name=a")] {
+            let text = format!("{scheme}://0.0.0.0:80?server_name=a&alpn=b");
+            let url: ListenUrl = text.parse().unwrap();
+            assert_eq!(url.to_string(), format!("{scheme}://0.0.0.0:80{expected}"));
+        }
+    }
+
+    #[test]
     fn rejects_malformed_urls() {
         for text in [
             "http://0.0.0.0:80",
             "tcp://localhost:80",
             "tcp://0.0.0.0:0",
-            "tcp://0.0.0.0:80?server_name=a",
+            "tcp://0.0.0.0:80?name=a",
             "tls://0.0.0.0:80?name=a",
             "tls://0.0.0.0:80?alpn=",
             "tls://0.0.0.0:80?alpn=a&alpn=b",

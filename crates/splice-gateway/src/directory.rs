@@ -19,6 +19,13 @@ pub(crate) enum Transport {
     Quic,
 }
 
+/// The first bytes of a TCP client, which carry its server name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Preamble {
+    ClientHello,
+    HttpHead,
+}
+
 /// The result of a lookup.
 pub(crate) struct Match {
     pub(crate) service: Arc<Service>,
@@ -93,13 +100,18 @@ impl Directory {
         }
     }
 
-    /// Returns whether the most specific listen URL for the TCP address `local_address` is encrypted.
-    pub(crate) fn expects_tls(&self, local_address: SocketAddr) -> bool {
+    /// Returns what selects among the most specific listen URLs of the TCP address `local_address`,
+    /// or `None` if the address alone does.
+    pub(crate) fn get_preamble(&self, local_address: SocketAddr) -> Option<Preamble> {
         let endpoints = self.endpoints.read();
-        let [specific, wildcard] = list_keys(Transport::Tls, local_address);
-        endpoints.contains_key(&specific)
-            || endpoints.contains_key(&wildcard)
-                && !endpoints.contains_key(&(Transport::Tcp, specific.1))
+        for (_, address) in list_keys(Transport::Tcp, local_address) {
+            if endpoints.contains_key(&(Transport::Tls, address)) {
+                return Some(Preamble::ClientHello);
+            } else if let Some(endpoint) = endpoints.get(&(Transport::Tcp, address)) {
+                return endpoint.keys().any(|name| !name.is_empty()).then_some(Preamble::HttpHead);
+            }
+        }
+        None
     }
 
     /// Returns the most specific match: by address first, then server name, then ALPN.

@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
     net::SocketAddr,
 };
 
@@ -30,13 +31,19 @@ pub(crate) struct Index {
     pub in_transition: BTreeSet<ServiceId>,
     /// The services that have an instance whose exit no agent would report.
     pub unsupervised: BTreeSet<ServiceId>,
-    listeners: BTreeMap<Port, BTreeSet<(Option<Handshake>, ServiceId)>>,
+    listeners: BTreeMap<Port, BTreeSet<(Handshake, ServiceId)>>,
 }
 
 /// Whether it is UDP, and its address.
 type Port = (bool, SocketAddr);
-/// The server name and ALPN identifier that select a service on a shared port.
-type Handshake = (Option<String>, Option<String>);
+
+/// What selects a service on a shared port. The listeners of one port have the same variant.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Handshake {
+    None,
+    Http { server_name: Option<String> },
+    Tls { server_name: Option<String>, alpn: Option<String> },
+}
 
 /// The direction of an index update. Both visit the same entries, so they cannot disagree.
 #[derive(Clone, Copy)]
@@ -96,10 +103,9 @@ impl Index {
     ) -> Option<ServiceId> {
         let listeners = self.listeners.get(&get_port(url))?;
         let handshake = get_handshake(url);
-        // A plaintext listener sorts first. One service has at most one entry for a handshake.
+        // Any listener of another service tells the port's variant.
         let equal = listeners.range((handshake.clone(), ServiceId(0))..);
-        let candidates = listeners
-            .first()
+        let candidates = (listeners.iter().find(|(_, owner)| *owner != service_id))
             .into_iter()
             .chain(equal.take_while(|(other, _)| is_ambiguous(&handshake, other)));
         candidates
@@ -168,14 +174,16 @@ fn get_port(url: &ListenUrl) -> Port {
     (url.scheme.is_multiplexed(), url.address)
 }
 
-/// Returns `None` for a plaintext listener, which needs its port to itself.
-fn get_handshake(url: &ListenUrl) -> Option<Handshake> {
+fn get_handshake(url: &ListenUrl) -> Handshake {
     let default_alpn = || (url.scheme == Scheme::WebTransport).then(|| "h3".to_owned());
-    url.scheme
-        .is_encrypted()
-        .then(|| (url.server_name.clone(), url.alpn.clone().or_else(default_alpn)))
+    let server_name = url.server_name.clone();
+    match url.scheme {
+        Scheme::Tcp => Handshake::None,
+        Scheme::Ws => Handshake::Http { server_name },
+        _ => Handshake::Tls { server_name, alpn: url.alpn.clone().or_else(default_alpn) },
+    }
 }
 
-fn is_ambiguous(first: &Option<Handshake>, second: &Option<Handshake>) -> bool {
-    first.is_none() || second.is_none() || first == second
+fn is_ambiguous(first: &Handshake, second: &Handshake) -> bool {
+    discriminant(first) != discriminant(second) || first == second
 }

@@ -13,7 +13,7 @@ use splice_proto::id::MapVersion;
 
 use super::{
     output::{format_optional, format_table},
-    parse::{parse_key_value, parse_name, parse_seconds, to_milliseconds},
+    parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
     session::{LONG_POLL_WAIT, Progress, Session},
 };
 
@@ -72,7 +72,7 @@ pub struct Definition {
     service: ServiceName,
     /// SCHEME://IP:PORT[?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic or
     /// webtransport. The IP 0.0.0.0 means each gateway's own public address.
-    #[arg(long, value_name = "URL", num_args = 1..)]
+    #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_listen_url)]
     listen: Vec<ListenUrl>,
     /// An environment variable for the command.
     #[arg(long = "env", value_name = "KEY=VALUE", value_parser = parse_key_value)]

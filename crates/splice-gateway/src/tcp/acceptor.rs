@@ -16,7 +16,7 @@ use super::{Clients, Handshakes, Listener, NewClient};
 use crate::{
     close_log::{CloseReason, CloseRecord},
     descriptors::DescriptorPermit,
-    directory::Transport,
+    directory::{Preamble, Transport},
     mailbox::Message,
     shared::Shared,
     token::Source,
@@ -32,6 +32,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct AcceptedSocket {
     pub(super) socket: TcpStream,
     pub(super) origin: Origin,
+    pub(super) preamble: Preamble,
 }
 
 /// What is known about a connection from its start.
@@ -48,7 +49,7 @@ pub(crate) struct Acceptor {
     ready_descriptors: BTreeSet<usize>,
     retry_time: Option<Instant>,
     failure_count: u64,
-    /// Spreads TLS handshakes round-robin over the workers.
+    /// Spreads handshakes round-robin over the workers.
     handshake_count: usize,
 }
 
@@ -174,8 +175,8 @@ fn accept_connection(listener: &Listener, shared: &Shared) -> io::Result<Admissi
     };
     set_buffer_size(&socket, shared.config.limits.client_socket_buffer_bytes)?;
     let origin = Origin { client_address, public_address, permit };
-    if shared.directory.expects_tls(public_address) {
-        Ok(Admission::Handshake(AcceptedSocket { socket, origin }))
+    if let Some(preamble) = shared.directory.get_preamble(public_address) {
+        Ok(Admission::Handshake(AcceptedSocket { socket, origin, preamble }))
     } else if let Some(found) =
         shared.directory.find_service(Transport::Tcp, public_address, None, &[])
     {

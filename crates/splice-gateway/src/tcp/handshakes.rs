@@ -1,4 +1,5 @@
-//! Client TLS handshakes, bounded in number, in duration and in their share of each turn.
+//! Client TLS handshakes and routing by `Host` header, bounded in number, in duration and in their
+//! share of each turn.
 
 use std::{
     collections::BTreeSet,
@@ -14,14 +15,18 @@ use super::{
     AcceptedSocket, Clients, NewClient,
     acceptor::Origin,
     hello::{MAX_HELLO_LEN, parse_hello},
+    host_header::parse_host,
 };
 use crate::{
     close_log::{CloseReason, CloseRecord},
-    directory::{Match, Transport},
+    directory::{Match, Preamble, Transport},
     shared::Shared,
     token::Source,
     worker::Context,
 };
+
+/// The longest DNS name.
+const MAX_LOGGED_NAME_LEN: usize = 253;
 
 /// The unfinished handshakes of one worker.
 #[derive(Default)]
@@ -41,9 +46,10 @@ struct Handshake {
 }
 
 enum Phase {
-    /// The ClientHello stays in the kernel until it is complete.
+    /// The preamble stays in the kernel until it is complete.
     Hello {
         socket: TcpStream,
+        preamble: Preamble,
         is_closed: bool,
     },
     Tls {
@@ -60,7 +66,7 @@ enum Step {
 
 impl Handshakes {
     pub(crate) fn add_socket(&mut self, accepted: AcceptedSocket, context: &Context) {
-        let AcceptedSocket { mut socket, origin } = accepted;
+        let AcceptedSocket { mut socket, origin, preamble } = accepted;
         let shared = &context.shared;
         let limit = shared.config.limits.max_handshakes.div_ceil(shared.mailboxes.len());
         if let Some(&(_, oldest)) = self.deadlines.first().filter(|_| self.table.len() >= limit) {
@@ -69,7 +75,7 @@ impl Handshakes {
         let index = self.table.vacant_key();
         let registration = Source::Handshake(index).register_socket(&context.registry, &mut socket);
         let deadline = Instant::now() + Duration::from_millis(shared.config.timeouts.handshake_ms);
-        let phase = Some(Phase::Hello { socket, is_closed: false });
+        let phase = Some(Phase::Hello { socket, preamble, is_closed: false });
         self.table.insert(Handshake { phase, origin, deadline });
         self.deadlines.insert((deadline, index));
         shared.metrics.handshakes.inc();
@@ -174,7 +180,9 @@ impl Handshakes {
 
 fn run_step(phase: Phase, origin: &Origin, context: &Context) -> io::Result<Step> {
     match phase {
-        Phase::Hello { socket, is_closed } => route_hello(socket, is_closed, origin, context),
+        Phase::Hello { socket, preamble, is_closed } => {
+            route_client(socket, preamble, is_closed, origin, context)
+        }
         Phase::Tls { mut stream, found } => {
             if !stream.handshake()? {
                 return Ok(Step::Pending(Phase::Tls { stream, found }));
@@ -185,8 +193,9 @@ fn run_step(phase: Phase, origin: &Origin, context: &Context) -> io::Result<Step
     }
 }
 
-fn route_hello(
-    socket: TcpStream,
+fn route_client(
+    mut socket: TcpStream,
+    preamble: Preamble,
     is_closed: bool,
     origin: &Origin,
     context: &Context,
@@ -196,24 +205,41 @@ fn route_hello(
         Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
         result => result?,
     };
-    let accepted = match parse_hello(&buffer[..peeked_len])? {
-        Some(accepted) => accepted,
-        None if is_closed => {
-            return Err(io::Error::other("the client closed before its ClientHello"));
+    let (input, shared) = (&buffer[..peeked_len], &context.shared);
+    let address = origin.public_address;
+    let refuse_client = |name: &str| Ok(Step::NoService(format!("{address} server_name={name}")));
+    let missing_part = match preamble {
+        Preamble::ClientHello => {
+            if let Some(accepted) = parse_hello(input)? {
+                let hello = accepted.client_hello();
+                let (name, alpn) = (hello.server_name(), hello.alpn().into_iter().flatten());
+                let alpn: Vec<_> = alpn.collect();
+                let Some(found) =
+                    shared.directory.find_service(Transport::Tls, address, name, &alpn)
+                else {
+                    return refuse_client(name.unwrap_or_default());
+                };
+                let config = shared.tls_configs.get_config(found.alpn.as_deref());
+                let stream = Stream::accept_tls(socket, config)?;
+                return run_step(Phase::Tls { stream, found }, origin, context);
+            }
+            "ClientHello"
         }
-        None => return Ok(Step::Pending(Phase::Hello { socket, is_closed })),
+        Preamble::HttpHead => {
+            if let Some(name) = parse_host(input)? {
+                let Some(found) =
+                    shared.directory.find_service(Transport::Tcp, address, Some(&name), &[])
+                else {
+                    return refuse_client(&name[..name.floor_char_boundary(MAX_LOGGED_NAME_LEN)]);
+                };
+                context.registry.deregister(&mut socket)?;
+                return Ok(Step::Complete(Stream::plain(socket), found));
+            }
+            "HTTP request"
+        }
     };
-    let (hello, shared) = (accepted.client_hello(), &context.shared);
-    let (address, server_name) = (origin.public_address, hello.server_name());
-    let offered_alpn: Vec<_> = hello.alpn().into_iter().flatten().collect();
-    let Some(found) =
-        shared.directory.find_service(Transport::Tls, address, server_name, &offered_alpn)
-    else {
-        return Ok(Step::NoService(format!(
-            "{address} server_name={}",
-            server_name.unwrap_or_default()
-        )));
-    };
-    let stream = Stream::accept_tls(socket, shared.tls_configs.get_config(found.alpn.as_deref()))?;
-    run_step(Phase::Tls { stream, found }, origin, context)
+    if is_closed {
+        return Err(io::Error::other(format!("the client closed before its {missing_part}")));
+    }
+    Ok(Step::Pending(Phase::Hello { socket, preamble, is_closed }))
 }

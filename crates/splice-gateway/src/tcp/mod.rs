@@ -8,6 +8,7 @@ mod client;
 mod clients;
 mod handshakes;
 mod hello;
+mod host_header;
 mod listener;
 mod new_client;
 mod output;

@@ -150,3 +150,29 @@ proptest! {
         fleet.run_for(500);
     }
 }
+
+#[test]
+fn plain_websockets_share_a_port_by_server_name_but_not_with_other_schemes() {
+    let mut fleet = Fleet::with_service();
+    for (index, (url, is_accepted)) in [
+        ("ws://0.0.0.0:80?server_name=a", true),
+        ("ws://0.0.0.0:80?server_name=b", true),
+        ("ws://0.0.0.0:80", true),
+        ("ws://0.0.0.0:80?server_name=b&alpn=x", false),
+        ("tcp://0.0.0.0:80?server_name=c", false),
+        ("wss://0.0.0.0:80?server_name=c", false),
+        ("ws://0.0.0.0:1?server_name=c", false),
+    ]
+    .into_iter()
+    .enumerate()
+    {
+        let reply = fleet.apply(Command::CreateService(build_spec(&format!("w{index}"), url)));
+        assert_eq!(reply.is_ok(), is_accepted, "{url}");
+    }
+    let listen = Some(vec!["wss://0.0.0.0:80?server_name=a".parse().unwrap()]);
+    for name in ["w0", "w1", "w2"] {
+        let update = ServiceUpdate { listen: listen.clone(), ..Default::default() };
+        let reply = fleet.apply(Command::UpdateService { name: name.to_owned(), update });
+        assert_eq!(reply.unwrap_err().code, ErrorCode::Conflict);
+    }
+}
