@@ -14,6 +14,7 @@ import pytest
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 
 SILENCE_TIMEOUT_S = 1.5
+RETIRE_TIMEOUT_MS = 30_000
 
 
 @pytest.fixture
@@ -47,6 +48,18 @@ def test_holder_outlives_its_agent_and_is_replaced_when_it_dies_too(cluster: Clu
     cluster.wait_for_new_holder("ledger", holder)
     with connect_client(cluster, port) as client:
         assert request_total(client) == 1
+
+
+def test_move_finishes_once_its_source_host_is_lost(cluster: Cluster) -> None:
+    port = cluster.create_service("ledger", "tcp")["tcp"]
+    agent = cluster.get_node(cluster.get_holder("ledger")["host"])
+    with connect_client(cluster, port) as client:
+        assert request_total(client) == 1
+        agent.kill()
+        move = cluster.run_json("move", "ledger")
+        assert request_total(client) == 2
+    assert not move["is_source_freed"]
+    assert move["finished_at_ms"] - move["committed_at_ms"] < RETIRE_TIMEOUT_MS
 
 
 def test_takeover_waits_for_a_silent_gateway_until_it_restarts(cluster: Cluster) -> None:

@@ -89,6 +89,9 @@ pub struct GatewayHeartbeat {
     pub listen_errors: Vec<ListenError>,
     /// The services with `is_holder_suspected` whose holder still answers on a link.
     pub reachable_suspects: Vec<ServiceId>,
+    /// It was sent with a long timeout, and may be seconds old. It confirms fences and keeps the
+    /// gateway on the roster, but does not make it live, so no move waits for a delayed gateway.
+    pub is_delayed: bool,
 }
 
 /// Why a gateway cannot accept a service's clients.

@@ -17,6 +17,8 @@ use crate::{Error, Request, failover::Nodes};
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows one retransmission of the SYN.
 const CONNECT_TIMEOUT: Duration = Duration::from_millis(1500);
+/// A call on a new connection takes three round trips.
+const LONG_TIMEOUT: Duration = Duration::from_secs(90);
 /// Short, so that an instance at rest costs a control node only its watch stream.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(5);
 /// In an outage, 4,000 instances together make 2,000 attempts a second.
@@ -24,10 +26,13 @@ const INSTANCE_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 /// Lets a heartbeat try several nodes within the 3 s after which its sender counts as silent.
 const HEARTBEAT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
+type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
+
 /// A handle to a cluster's control nodes. Clones share connections and the choice of node.
 #[derive(Clone)]
 pub struct ControlClient {
-    pub(crate) http: Client<HttpsConnector<HttpConnector>, Full<Bytes>>,
+    pub(crate) http: ConnectionPool,
+    tls_config: Arc<rustls::ClientConfig>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) timeout: Duration,
 }
@@ -61,6 +66,16 @@ impl ControlClient {
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {
         Self { timeout, ..self.clone() }
+    }
+
+    /// Returns a clone for a path with a round trip of seconds. It has its own connections, which
+    /// no call with a short timeout can take and close.
+    ///
+    /// Use it beside such calls: on its own it is slow to notice that a node is reachable again.
+    #[must_use]
+    pub fn with_long_timeouts(&self) -> Self {
+        let http = create_pool(&self.tls_config, LONG_TIMEOUT);
+        Self { http, timeout: LONG_TIMEOUT, ..self.clone() }
     }
 
     /// Returns a clone that calls only the nodes at `addresses`.
@@ -114,25 +129,29 @@ impl ControlClient {
         tls_config: rustls::ClientConfig,
         max_retry_interval: Duration,
     ) -> Self {
-        let mut tcp_connector = HttpConnector::new();
-        tcp_connector.enforce_http(false);
-        tcp_connector.set_nodelay(true);
-        tcp_connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
-        let server_name = CONTROL_SERVER_NAME.try_into().expect("the constant is a DNS name");
-        let connector = HttpsConnectorBuilder::new()
-            .with_tls_config(tls_config)
-            .https_only()
-            .with_server_name_resolver(FixedServerNameResolver::new(server_name))
-            .enable_http1()
-            .wrap_connector(tcp_connector);
-        let http = Client::builder(TokioExecutor::new())
-            .pool_timer(TokioTimer::new())
-            .pool_idle_timeout(IDLE_TIMEOUT)
-            .build(connector);
         Self {
-            http,
+            http: create_pool(&tls_config, CONNECT_TIMEOUT),
+            tls_config: Arc::new(tls_config),
             nodes: Arc::new(Nodes::new(addresses, max_retry_interval)),
             timeout: DEFAULT_TIMEOUT,
         }
     }
+}
+
+fn create_pool(tls_config: &rustls::ClientConfig, connect_timeout: Duration) -> ConnectionPool {
+    let mut tcp_connector = HttpConnector::new();
+    tcp_connector.enforce_http(false);
+    tcp_connector.set_nodelay(true);
+    tcp_connector.set_connect_timeout(Some(connect_timeout));
+    let server_name = CONTROL_SERVER_NAME.try_into().expect("the constant is a DNS name");
+    let connector = HttpsConnectorBuilder::new()
+        .with_tls_config(tls_config.clone())
+        .https_only()
+        .with_server_name_resolver(FixedServerNameResolver::new(server_name))
+        .enable_http1()
+        .wrap_connector(tcp_connector);
+    Client::builder(TokioExecutor::new())
+        .pool_timer(TokioTimer::new())
+        .pool_idle_timeout(IDLE_TIMEOUT)
+        .build(connector)
 }

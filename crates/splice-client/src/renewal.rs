@@ -25,7 +25,11 @@ impl ControlClient {
         loop {
             let info = credentials.certificate_info();
             if SystemTime::now() >= info.renew_at() {
-                match self.renew_certificate(&credentials).await {
+                let mut result = self.renew_certificate(&credentials).await;
+                if matches!(result, Err(Error::Timeout { .. })) {
+                    result = self.with_long_timeouts().renew_certificate(&credentials).await;
+                }
+                match result {
                     Ok(()) => tracing::info!("renewed the certificate"),
                     Err(error) => tracing::warn!(%error, "cannot renew the certificate"),
                 }

@@ -7,6 +7,7 @@ use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, StatusCode, body::Incoming, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_api::{ApiError, ErrorCode, path::IDEMPOTENCY_KEY_HEADER};
+use tokio::time::sleep;
 
 use crate::{ControlClient, Error, error::convert_transport_error, failover::HEDGE_DELAY};
 
@@ -14,6 +15,7 @@ use crate::{ControlClient, Error, error::convert_transport_error, failover::HEDG
 pub(crate) const MAX_RESPONSE_BYTES: usize = 1 << 30;
 
 /// A call under construction. Every attempt of a write carries the same idempotency key.
+#[derive(Clone)]
 #[must_use = "a request does nothing until it is sent"]
 pub struct Request<'a> {
     client: &'a ControlClient,
@@ -78,14 +80,8 @@ impl<'a> Request<'a> {
 
     /// Like [`Self::send`], but starts again after each timeout, until a node serves the call.
     pub async fn send_until_served<T: DeserializeOwned>(&self) -> Result<T, Error> {
-        loop {
-            match self.send().await {
-                Err(error @ Error::Timeout { .. }) => {
-                    tracing::warn!(path = self.path_and_query, %error, "retrying a control call");
-                }
-                result => return result,
-            }
-        }
+        let (_, body) = self.read_until_served(collect_body).await?;
+        serde_json::from_slice(&body).map_err(Error::Decoding)
     }
 
     /// Sends the call and returns the response body.
@@ -108,8 +104,44 @@ impl<'a> Request<'a> {
         }
     }
 
+    /// Like [`Self::send_and_read`], but outlasts timeouts. After the first, the call is repeated
+    /// with its own timeout, which finds a node soon after an outage, and at the same time with a
+    /// long one, which passes a delayed path.
+    pub(crate) async fn read_until_served<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        read_body: fn(Incoming) -> F,
+    ) -> Result<(usize, T), Error> {
+        let repeat_with_long_timeouts = async {
+            sleep(self.timeout.saturating_add(self.wait)).await;
+            let client = &self.client.with_long_timeouts();
+            let request = Request { client, timeout: client.timeout, ..self.clone() };
+            Box::pin(request.repeat_after_timeouts(read_body)).await
+        };
+        tokio::select! {
+            result = self.repeat_after_timeouts(read_body) => result,
+            result = repeat_with_long_timeouts => result,
+        }
+    }
+
+    async fn repeat_after_timeouts<T, F: Future<Output = Result<T, ApiError>>>(
+        &self,
+        read_body: fn(Incoming) -> F,
+    ) -> Result<(usize, T), Error> {
+        let mut timeout_count = 0_u64;
+        loop {
+            let error = match self.send_and_read(read_body).await {
+                Err(error @ Error::Timeout { .. }) => error,
+                result => return result,
+            };
+            timeout_count += 1;
+            if timeout_count.is_power_of_two() {
+                tracing::warn!(path = self.path_and_query, %error, "retrying a control call");
+            }
+        }
+    }
+
     /// Returns the index of the node that served the call, and what `read_body` made of its body.
-    pub(crate) async fn send_and_read<T, F: Future<Output = Result<T, ApiError>>>(
+    async fn send_and_read<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         read_body: fn(Incoming) -> F,
     ) -> Result<(usize, T), Error> {

@@ -2,9 +2,9 @@
 
 use std::{future::ready, io, time::Duration};
 
-use futures_util::StreamExt;
+use bytes::Bytes;
+use futures_util::{StreamExt, stream::BoxStream};
 use http_body_util::BodyExt;
-use hyper::body::Incoming;
 use serde::de::DeserializeOwned;
 use splice_api::{WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery};
 use tokio::{
@@ -19,7 +19,6 @@ use tokio_util::{
 
 use crate::{ControlClient, Error, failover::draw_backoff, request::MAX_RESPONSE_BYTES};
 
-/// A node that is silent for this long is paused or unreachable.
 const SILENCE_TIMEOUT: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(2);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const QUEUE_CAPACITY: usize = 16;
@@ -72,56 +71,107 @@ struct Watcher<View> {
     failure_count: u32,
 }
 
+/// An open watch stream.
+struct Stream {
+    node_index: usize,
+    lines: FramedRead<StreamReader<BoxStream<'static, io::Result<Bytes>>, Bytes>, LinesCodec>,
+    /// A node that sends nothing for this long is paused, unreachable or behind a delayed path.
+    silence_timeout: Duration,
+}
+
 impl<View: DeserializeOwned> Watcher<View> {
     async fn run(mut self) {
+        let mut outcome = open_stream(&self.client, self.path, &self.query).await;
         loop {
-            let request = self.client.get(self.path).query(&self.query).timeout(OPEN_TIMEOUT);
-            match request.send_and_read(|body| ready(Ok(body))).await {
-                Ok((node_index, body)) => {
-                    let reason = self.forward_events(body).await;
-                    let address = self.client.addresses()[node_index];
-                    tracing::info!(%address, reason, "leaving a control node's watch stream");
-                    self.client.nodes.avoid_node(node_index);
-                }
-                Err(error @ Error::Timeout { .. }) => {
-                    if (self.failure_count + 1).is_power_of_two() {
-                        tracing::warn!(%error, "cannot open the watch stream");
+            match outcome {
+                Ok(mut stream) => {
+                    if let Some(replacement) = self.forward_events(&mut stream).await {
+                        outcome = Ok(replacement);
+                        continue;
                     }
                 }
                 Err(error) => drop(self.sender.send(Err(error)).await),
             }
             self.failure_count += 1;
             sleep(draw_backoff(self.failure_count)).await;
+            outcome = open_stream(&self.client, self.path, &self.query).await;
         }
     }
 
-    /// Forwards the events of one stream, and returns why it ended.
-    async fn forward_events(&mut self, body: Incoming) -> String {
-        let reader = StreamReader::new(body.map_err(io::Error::other).into_data_stream());
-        let mut lines =
-            FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES));
-        // The jitter keeps a brief stall of one node from sending all its watchers away at once.
-        let silence_timeout =
-            SILENCE_TIMEOUT + self.client.nodes.gate.max_interval().mul_f64(rand::random());
-        loop {
-            let buffered_length = lines.read_buffer().len();
-            let line = match timeout(silence_timeout, lines.next()).await {
-                Ok(Some(Ok(line))) => line,
-                Ok(Some(Err(error))) => return error.to_string(),
-                Ok(None) => return "the node ended the stream".into(),
-                Err(_) if lines.read_buffer().len() > buffered_length => continue,
-                Err(_) => return format!("no data for {silence_timeout:.1?}"),
+    /// Forwards the events of `stream` until it ends, or until it is silent and a replacement has
+    /// opened. A delayed stream resumes before any replacement can open, so it is kept.
+    async fn forward_events(&mut self, stream: &mut Stream) -> Option<Stream> {
+        let (reason, replacement) = loop {
+            let line = match stream.read_line_before_silence().await {
+                Some(line) => line,
+                None => {
+                    self.client.nodes.avoid_node(stream.node_index);
+                    tokio::select! {
+                        line = stream.read_line() => line,
+                        outcome = open_stream(&self.client, self.path, &self.query) => {
+                            let reason = format!("no data for {:.1?}", stream.silence_timeout);
+                            break (reason, outcome.ok());
+                        }
+                    }
+                }
             };
-            let event: WatchEvent<View> = match serde_json::from_str(&line) {
-                Ok(event) => event,
-                Err(error) => return format!("invalid event: {error}"),
-            };
-            if let Some(since) = self.query.since.filter(|since| event.version() < *since) {
-                return format!("event version {} is below {since}", event.version());
+            if let Err(reason) = self.forward_event(line).await {
+                self.client.nodes.avoid_node(stream.node_index);
+                break (reason, None);
             }
-            self.query.since = Some(event.version());
-            self.failure_count = 0;
-            let _ = self.sender.send(Ok(event)).await;
+        };
+        let address = self.client.addresses()[stream.node_index];
+        tracing::info!(%address, reason, "leaving a control node's watch stream");
+        replacement
+    }
+
+    /// Returns the reason if the stream cannot continue.
+    async fn forward_event(&mut self, line: Result<String, String>) -> Result<(), String> {
+        let event: WatchEvent<View> =
+            serde_json::from_str(&line?).map_err(|error| format!("invalid event: {error}"))?;
+        if let Some(since) = self.query.since.filter(|since| event.version() < *since) {
+            return Err(format!("event version {} is below {since}", event.version()));
+        }
+        self.query.since = Some(event.version());
+        self.failure_count = 0;
+        let _ = self.sender.send(Ok(event)).await;
+        Ok(())
+    }
+}
+
+impl Stream {
+    /// Returns the next line, or why the stream ended. It is cancel safe.
+    async fn read_line(&mut self) -> Result<String, String> {
+        let line = self.lines.next().await.ok_or("the node ended the stream")?;
+        line.map_err(|error| error.to_string())
+    }
+
+    /// Returns `None` if no byte arrives within `silence_timeout`.
+    async fn read_line_before_silence(&mut self) -> Option<Result<String, String>> {
+        loop {
+            let buffered_length = self.lines.read_buffer().len();
+            match timeout(self.silence_timeout, self.read_line()).await {
+                Err(_) if self.lines.read_buffer().len() > buffered_length => {}
+                result => return result.ok(),
+            }
         }
     }
+}
+
+async fn open_stream(
+    client: &ControlClient,
+    path: &'static str,
+    query: &WatchQuery,
+) -> Result<Stream, Error> {
+    let request = client.get(path).query(query).timeout(OPEN_TIMEOUT);
+    // Boxed, because a watch spends nearly all its time without this large future.
+    let (node_index, body) = Box::pin(request.read_until_served(|body| ready(Ok(body)))).await?;
+    let reader = StreamReader::new(body.map_err(io::Error::other).into_data_stream().boxed());
+    // The jitter keeps a brief stall of one node from sending all its watchers away at once.
+    let jitter = client.nodes.gate.max_interval().mul_f64(rand::random());
+    Ok(Stream {
+        node_index,
+        lines: FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES)),
+        silence_timeout: SILENCE_TIMEOUT + jitter,
+    })
 }

@@ -34,7 +34,10 @@ use crate::{
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
-const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Allows for a client on a delayed path. `MAX_ANONYMOUS_CONNECTIONS` bounds the cost.
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long the calls of a closing connection may continue.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(10);
 /// Bounds the handshake work that is queued ahead of established connections.
 const HANDSHAKES_PER_WORKER: usize = 8;
 /// A connection that waits longer is closed before any cryptography. Its client has tried another
@@ -191,6 +194,6 @@ async fn serve_http(
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
     if timeout(lifetime.saturating_sub(CLOSING_PERIOD), connection.as_mut()).await.is_err() {
         connection.as_mut().graceful_shutdown();
-        let _ = timeout(HANDSHAKE_TIMEOUT, connection).await;
+        let _ = timeout(SHUTDOWN_TIMEOUT, connection).await;
     }
 }

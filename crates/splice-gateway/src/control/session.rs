@@ -85,24 +85,43 @@ impl Session {
         }
     }
 
-    /// Sends a heartbeat at each interval, and as soon as the workers have applied a change.
+    /// Sends heartbeats. While they fail, it also sends them with a long timeout.
     pub(super) async fn send_heartbeats(&self) {
         loop {
-            let Some(heartbeat) = self.build_heartbeat() else {
-                self.shared.version_applied.notified().await;
-                continue;
-            };
-            let request = self.client.post(path::GATEWAY_HEARTBEAT).json(&heartbeat);
-            if let Err(error) = request.timeout(HEARTBEAT_TIMEOUT).send::<()>().await {
-                tracing::debug!(%error, "cannot send a heartbeat");
+            while self.send_heartbeat_and_wait().await {}
+            tokio::select! {
+                () = async { while !self.send_heartbeat_and_wait().await {} } => {}
+                () = self.send_delayed_heartbeats() => {}
             }
-            sleep(MIN_HEARTBEAT_INTERVAL).await;
-            let wait_for_change = async {
-                while self.shared.get_applied_version() == heartbeat.applied_version {
-                    self.shared.version_applied.notified().await;
-                }
-            };
-            let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
+        }
+    }
+
+    /// Sends a heartbeat, and waits for the interval or until the workers have applied a change.
+    /// Returns whether control accepted it.
+    async fn send_heartbeat_and_wait(&self) -> bool {
+        let heartbeat = loop {
+            match self.build_heartbeat() {
+                Some(heartbeat) => break heartbeat,
+                None => self.shared.version_applied.notified().await,
+            }
+        };
+        let client = self.client.with_timeout(HEARTBEAT_TIMEOUT);
+        let is_accepted = post_heartbeat(&client, &heartbeat).await;
+        sleep(MIN_HEARTBEAT_INTERVAL).await;
+        let wait_for_change = async {
+            while self.shared.get_applied_version() == heartbeat.applied_version {
+                self.shared.version_applied.notified().await;
+            }
+        };
+        let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
+        is_accepted
+    }
+
+    async fn send_delayed_heartbeats(&self) {
+        let client = self.client.with_long_timeouts();
+        while let Some(heartbeat) = self.build_heartbeat() {
+            post_heartbeat(&client, &GatewayHeartbeat { is_delayed: true, ..heartbeat }).await;
+            sleep(HEARTBEAT_INTERVAL).await;
         }
     }
 
@@ -182,8 +201,15 @@ impl Session {
             pressure_percent: compute_pressure_percent(&shared.settings.budget),
             listen_errors: routes.listeners.list_errors(),
             reachable_suspects: routes.list_reachable_suspects(),
+            is_delayed: false,
         })
     }
+}
+
+/// Returns whether control accepted `heartbeat`.
+async fn post_heartbeat(client: &ControlClient, heartbeat: &GatewayHeartbeat) -> bool {
+    let result = client.post(path::GATEWAY_HEARTBEAT).json(heartbeat).send::<()>().await;
+    result.inspect_err(|error| tracing::debug!(%error, "cannot send a heartbeat")).is_ok()
 }
 
 /// Ignores the extra windows and the driver's pool: healthy bulk transfers fill those.

@@ -16,11 +16,20 @@ pub(super) struct Received<T> {
     pub at_ms: u64,
 }
 
+/// What the heartbeats of one gateway incarnation have told.
+#[derive(Default)]
+pub(super) struct GatewayContact {
+    heartbeat: GatewayHeartbeat,
+    heard_at_ms: u64,
+    /// The arrival of the last heartbeat without `is_delayed`.
+    heard_timely_at_ms: Option<u64>,
+}
+
 #[derive(Default)]
 pub(super) struct Heartbeats {
     pub agents: FxHashMap<String, Received<AgentHeartbeat>>,
     /// By incarnation too, so that a replaced process cannot speak for its successor.
-    pub gateways: FxHashMap<String, FxHashMap<Incarnation, Received<GatewayHeartbeat>>>,
+    pub gateways: FxHashMap<String, FxHashMap<Incarnation, GatewayContact>>,
     pub instances: FxHashMap<InstanceId, Received<InstanceHeartbeat>>,
     /// When the map first listed each node that has sent no heartbeat.
     hosts_listed_at_ms: FxHashMap<String, u64>,
@@ -38,6 +47,19 @@ pub(super) struct Observation<'a> {
     pub now_ms: u64,
 }
 
+impl GatewayContact {
+    pub fn record_heartbeat(&mut self, mut heartbeat: GatewayHeartbeat, now_ms: u64) {
+        self.heard_at_ms = now_ms;
+        if !heartbeat.is_delayed {
+            self.heard_timely_at_ms = Some(now_ms);
+        } else if heartbeat.applied_version < self.heartbeat.applied_version {
+            return;
+        }
+        heartbeat.reachable_suspects.sort_unstable();
+        self.heartbeat = heartbeat;
+    }
+}
+
 impl Heartbeats {
     pub fn new(now_ms: u64) -> Self {
         Self { observing_since_ms: now_ms, ..Self::default() }
@@ -51,7 +73,7 @@ impl Heartbeats {
         self.agents.retain(|_, received| received.at_ms <= now_ms);
         self.instances.retain(|_, received| received.at_ms <= now_ms);
         for incarnations in self.gateways.values_mut() {
-            incarnations.retain(|_, received| received.at_ms <= now_ms);
+            incarnations.retain(|_, contact| contact.heard_at_ms <= now_ms);
         }
     }
 
@@ -95,28 +117,32 @@ impl<'a> Observation<'a> {
     /// A host that is marked silent needs a recent heartbeat. Any other is live until its timeout.
     pub fn is_host_live(&self, name: &str, host: &HostRecord) -> bool {
         let timeout_ms = self.config.node_timeout_ms;
-        let heard_at_ms = self.heartbeats.agents.get(name).map(|received| received.at_ms);
         if host.is_silent {
+            let heard_at_ms = self.heartbeats.agents.get(name).map(|received| received.at_ms);
             return heard_at_ms.is_some_and(|at_ms| self.now_ms.saturating_sub(at_ms) < timeout_ms);
         }
-        heard_at_ms
+        !self.is_agent_silent_for(name, timeout_ms)
+    }
+
+    pub fn is_agent_silent_for(&self, name: &str, timeout_ms: u64) -> bool {
+        (self.heartbeats.agents.get(name).map(|received| received.at_ms))
             .or_else(|| self.heartbeats.hosts_listed_at_ms.get(name).copied())
-            .is_none_or(|at_ms| !self.has_elapsed(at_ms, timeout_ms))
+            .is_some_and(|at_ms| self.has_elapsed(at_ms, timeout_ms))
     }
 
     pub fn get_gateway_load(&self, gateway: &GatewayRecord) -> Option<&'a GatewayHeartbeat> {
-        self.get_gateway_heartbeat(gateway).map(|received| &received.heartbeat)
+        self.get_gateway_contact(gateway).map(|contact| &contact.heartbeat)
     }
 
     pub fn is_gateway_live(&self, gateway: &GatewayRecord) -> bool {
-        !self.is_gateway_silent_for(gateway, self.config.node_timeout_ms)
+        let heard_at_ms = self.get_gateway_contact(gateway).and_then(|it| it.heard_timely_at_ms);
+        !self.is_gateway_silent_for(gateway, heard_at_ms, self.config.node_timeout_ms)
     }
 
-    pub fn is_gateway_silent_for(&self, gateway: &GatewayRecord, timeout_ms: u64) -> bool {
-        let listed_at_ms = self.heartbeats.gateways_listed_at_ms.get(&gateway.peer.incarnation);
-        (self.get_gateway_heartbeat(gateway).map(|received| received.at_ms))
-            .or(listed_at_ms.copied())
-            .is_some_and(|at_ms| self.has_elapsed(at_ms, timeout_ms))
+    /// Returns whether not even a delayed heartbeat has arrived within the removal timeout.
+    pub fn is_gateway_expired(&self, gateway: &GatewayRecord) -> bool {
+        let heard_at_ms = self.get_gateway_contact(gateway).map(|contact| contact.heard_at_ms);
+        self.is_gateway_silent_for(gateway, heard_at_ms, self.config.gateway_removal_timeout_ms)
     }
 
     /// Iterates over the names and latest heartbeats of a group's live gateways.
@@ -148,10 +174,19 @@ impl<'a> Observation<'a> {
             .unwrap_or(service.state_bytes)
     }
 
-    fn get_gateway_heartbeat(
+    fn is_gateway_silent_for(
         &self,
         gateway: &GatewayRecord,
-    ) -> Option<&'a Received<GatewayHeartbeat>> {
+        heard_at_ms: Option<u64>,
+        timeout_ms: u64,
+    ) -> bool {
+        let listed_at_ms = self.heartbeats.gateways_listed_at_ms.get(&gateway.peer.incarnation);
+        heard_at_ms
+            .or(listed_at_ms.copied())
+            .is_some_and(|at_ms| self.has_elapsed(at_ms, timeout_ms))
+    }
+
+    fn get_gateway_contact(&self, gateway: &GatewayRecord) -> Option<&'a GatewayContact> {
         self.heartbeats.gateways.get(&gateway.peer.name)?.get(&gateway.peer.incarnation)
     }
 }

@@ -68,12 +68,11 @@ impl Scheduler {
     pub fn record_gateway_heartbeat(
         &mut self,
         name: &str,
-        mut heartbeat: GatewayHeartbeat,
+        heartbeat: GatewayHeartbeat,
         now_ms: u64,
     ) {
-        heartbeat.reachable_suspects.sort_unstable();
         let incarnations = self.heartbeats.gateways.entry(name.to_owned()).or_default();
-        incarnations.insert(heartbeat.incarnation, Received { heartbeat, at_ms: now_ms });
+        incarnations.entry(heartbeat.incarnation).or_default().record_heartbeat(heartbeat, now_ms);
     }
 
     /// Records a heartbeat from an instance.

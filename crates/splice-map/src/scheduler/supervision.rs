@@ -22,7 +22,7 @@ impl Observation<'_> {
             }
         }
         for (_, gateway) in self.map.cluster.iter_gateways() {
-            if self.is_gateway_silent_for(gateway, self.config.gateway_removal_timeout_ms) {
+            if self.is_gateway_expired(gateway) {
                 let (name, incarnation) = (gateway.peer.name.clone(), gateway.peer.incarnation);
                 decisions.push(Decision::ExpireGateway { name, incarnation });
             }
@@ -111,13 +111,26 @@ impl Observation<'_> {
                 return Some(Decision::ConfirmPropagation { service_id: service.id(), epoch });
             }
             MovePhase::Retiring => {
-                return self
-                    .has_elapsed(status.committed_at_ms?, self.config.retire_timeout_ms)
+                let is_overdue =
+                    self.has_elapsed(status.committed_at_ms?, self.config.retire_timeout_ms);
+                let is_lost =
+                    service.propagated_epoch >= epoch && self.is_source_lost(service, record);
+                return (is_overdue || is_lost)
                     .then_some(Decision::FinishRetirement { move_id: record.id() });
             }
             _ => return None,
         };
         Some(Decision::AbandonTarget { service_id: service.id(), epoch, reason })
+    }
+
+    /// Returns whether neither the source of `record` nor its agent has been heard for as long as a
+    /// takeover requires, so that no report of its exit is to be expected.
+    fn is_source_lost(&self, service: &ServiceRecord, record: &MoveRecord) -> bool {
+        let source_id = record.attempt.as_ref().map(|attempt| attempt.source.instance_id);
+        let Some(source) = source_id.and_then(|id| service.get_instance(id)) else { return false };
+        let timeout_ms = self.config.node_timeout_ms + self.get_holder_timeout_ms();
+        self.has_elapsed(self.get_heard_at_ms(source), timeout_ms)
+            && (!service.has_agent() || self.is_agent_silent_for(&source.host, timeout_ms))
     }
 
     /// Returns whether every live gateway of the service's group has applied `version`.

@@ -23,6 +23,42 @@ fn move_finishes_only_when_the_source_has_exited() {
 }
 
 #[test]
+fn move_finishes_without_a_lost_source_and_keeps_its_address_allocated() {
+    let mut fleet = Fleet::with_service();
+    let (source, grant) = fleet.grant_move();
+    fleet.tick_for(10_000);
+    fleet.report(source, build_release(&grant, 0));
+    fleet.silence_nodes(&["h0"]);
+    fleet.tick_for(5_500);
+    assert_eq!(fleet.get_move(grant.move_id).phase, MovePhase::Retiring);
+
+    fleet.tick_for(1_000);
+    let status = fleet.get_move(grant.move_id);
+    assert_eq!((status.phase, status.outcome), (MovePhase::Finished, Some(MoveOutcome::Completed)));
+    assert!(!status.is_source_freed);
+    let mut instances = fleet.list_instances().into_iter();
+    let (_, instance) = instances.find(|(_, found)| found.instance_id == source).unwrap();
+    assert_eq!((instance.directive, instance.addresses.len()), (Directive::Retire, 1));
+}
+
+#[test]
+fn move_waits_for_a_source_while_it_or_its_agent_is_heard() {
+    for is_agent_silent in [false, true] {
+        let mut fleet = Fleet::with_service();
+        let (source, grant) = fleet.grant_move();
+        fleet.report(source, build_release(&grant, 0));
+        fleet.silence_nodes(if is_agent_silent { &["h0"] } else { &[] });
+        for _ in 0..20 {
+            if is_agent_silent {
+                fleet.scheduler.record_instance_heartbeat(source, Default::default(), fleet.now_ms);
+            }
+            fleet.tick_for(1_000);
+        }
+        assert_eq!(fleet.get_move(grant.move_id).phase, MovePhase::Retiring);
+    }
+}
+
+#[test]
 fn source_redirects_until_every_live_gateway_has_the_new_route() {
     let mut fleet = Fleet::with_service();
     fleet.gateway_loads.insert("g1".to_owned(), GatewayHeartbeat::default());

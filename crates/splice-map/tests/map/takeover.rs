@@ -1,7 +1,7 @@
 //! Failure detection, fencing and the start of a new generation.
 
 use splice_api::*;
-use splice_map::Command;
+use splice_map::{Command, SchedulerConfig};
 use splice_proto::id::Generation;
 
 use crate::fleet::*;
@@ -139,6 +139,20 @@ fn fence_ignores_a_gateway_that_registers_after_it() {
     fleet.register_gateway("g2", 2);
     fleet.silence_nodes(&["h0", "g2"]);
     assert_recovers(&mut fleet, 200);
+}
+
+#[test]
+fn delayed_heartbeats_confirm_a_fence_and_keep_a_gateway_that_is_not_live() {
+    let mut fleet = create_blocked_takeover();
+    let applied_version = fleet.map.version();
+    let load = GatewayHeartbeat { applied_version, is_delayed: true, ..Default::default() };
+    fleet.gateway_loads.insert("g1".to_owned(), load);
+    fleet.silence_nodes(&["h0"]);
+    assert_recovers(&mut fleet, 200);
+
+    fleet.tick_for(SchedulerConfig::default().gateway_removal_timeout_ms + 1_000);
+    let gateways = fleet.get_status().gateways;
+    assert_eq!(gateways.iter().map(|gateway| gateway.is_live).collect::<Vec<_>>(), [true, false]);
 }
 
 #[test]
