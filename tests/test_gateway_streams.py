@@ -7,14 +7,17 @@ import signal
 import socket
 import ssl
 import struct
+import time
 import zlib
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
 import pytest
+from websockets.exceptions import WebSocketException
+from websockets.sync.client import connect
 
-from cluster import Cluster, wait_until
+from cluster import SPLICE_BINARY, Cluster, wait_until
 from scripted_client import (
     ScriptedEndpoint,
     check_echo,
@@ -147,8 +150,7 @@ def test_lost_service_resets_its_clients_and_logs_why(cluster: Cluster, reason: 
 
     def has_log_line() -> bool:
         lines = Path(endpoint.gateway.log_file).read_text().splitlines()
-        # The instance of a deleted service may stop, and report a takeover, before the map arrives.
-        pattern = f'reason="({reason}|takeover)".*{client_address}.*{endpoint.name}'
+        pattern = f'reason="{reason}".*{client_address}.*{endpoint.name}'
         return any(re.search(pattern, line) for line in lines)
 
     wait_until(has_log_line, "the close log line")
@@ -186,3 +188,32 @@ def test_data_that_follows_the_handshake_is_exact(
         with client.socket:
             client.tls.write(b"echo\n" + payload)
             assert client.read_exactly(len(payload)) == payload
+
+
+def test_plain_websockets_share_a_port_by_host_header(cluster: Cluster) -> None:
+    address = cluster.gateways[0].public_ip, cluster.allocate_port()
+
+    def create_ledger(name: str, query: str) -> str:
+        listen = f"--listen=ws://0.0.0.0:{address[1]}{query}"
+        command = ["service", "create", name, listen, "--", SPLICE_BINARY, "example", "ledger"]
+        return cluster.run_command(*command).stderr
+
+    def find_service_name(host: str) -> str:
+        with connect(f"ws://{host}/", sock=socket.create_connection(address, 30)) as client:
+            client.send("request")
+            return str(client.recv(30)).split()[3]
+
+    assert "warning" not in create_ledger("host-a", "?server_name=a.test")
+    assert "warning: alpn is ignored" in create_ledger("host-b", "?server_name=b.test&alpn=x")
+    assert [find_service_name(host) for host in ("a.test", "B.test:81")] == ["host-a", "host-b"]
+    with pytest.raises((ConnectionError, WebSocketException)):
+        find_service_name("c.test")
+    create_ledger("host-default", "")
+    assert [find_service_name(host) for host in ("c.test", "a.test")] == ["host-default", "host-a"]
+
+    with socket.create_connection(address, 30) as slow_client:
+        slow_client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for part in (b"GET / HTTP/1.1\r\nHo", b"st: a.test\r\n", b"\r\n"):
+            slow_client.sendall(part)
+            time.sleep(0.05)
+        assert slow_client.recv(100).startswith(b"HTTP/1.1 4")

@@ -143,8 +143,7 @@ def test_failures_reach_the_client_as_error_codes(cluster: Cluster) -> None:
             cluster.run_command("service", "delete", "failing")
         close = stream.client.wait_for_close()
         assert close.error_code == GATEWAY_ERROR_CODE
-        # An instance that learns of the deletion first aborts its clients as in a takeover.
-        assert close.reason_phrase in (reason, "takeover")
+        assert close.reason_phrase == reason
 
 
 def test_unfinished_handshakes_trigger_retry(cluster: Cluster, address: Address) -> None:

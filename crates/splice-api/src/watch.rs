@@ -182,4 +182,7 @@ pub struct InstanceView {
     pub propagated_epoch: Epoch,
     /// The instance has no agent, or a silent one. It is taken over unless it sends heartbeats.
     pub should_send_heartbeats: bool,
+    /// The reason for `Directive::Stop` is the deletion of the service.
+    #[serde(default)]
+    pub is_service_deleted: bool,
 }

@@ -83,6 +83,7 @@ impl RouteMap {
                 activity_query: None,
                 propagated_epoch: Epoch::default(),
                 should_send_heartbeats: false,
+                is_service_deleted: false,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -98,6 +99,7 @@ impl RouteMap {
             activity_query: query.map(|query| query.version),
             propagated_epoch: service.propagated_epoch,
             should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
+            is_service_deleted: service.is_deleted,
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

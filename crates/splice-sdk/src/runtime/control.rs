@@ -24,6 +24,9 @@ use super::{
 
 /// How long a stopping instance tries to deliver its last reports.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long a stopping instance delays its clients' resets to learn their reason. It allows one
+/// failover from a silent control node.
+const FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) enum ControlEvent {
     View(Box<InstanceView>),
@@ -33,6 +36,7 @@ pub(super) enum ControlEvent {
 /// The event loop's handle to the control thread. Dropping it ends the thread.
 pub(super) struct Control {
     pub(super) credentials: Credentials,
+    client: ControlClient,
     events: mpsc::Receiver<ControlEvent>,
     /// Held until the end of the turn, because waking the thread must not lengthen a pause.
     queued_reports: Vec<InstanceReport>,
@@ -65,20 +69,31 @@ impl Control {
         let reporter = client.spawn_reporter(path::INSTANCE_REPORTS);
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
-        runtime.spawn(forward_events(client, terminate, event_sender, waker));
+        runtime.spawn(forward_events(client.clone(), terminate, event_sender, waker));
         let (_stop_sender, stop_receiver) = oneshot::channel();
         thread::Builder::new()
             .name("splice-control".into())
             .spawn(move || runtime.block_on(stop_receiver))?;
         let (queued_reports, runtime) = (Vec::new(), handle.clone());
         Ok((
-            Self { credentials, events, queued_reports, reporter, runtime, _stop_sender },
+            Self { credentials, client, events, queued_reports, reporter, runtime, _stop_sender },
             admission,
         ))
     }
 
     pub(super) fn poll_event(&self) -> Option<ControlEvent> {
         self.events.try_recv().ok()
+    }
+
+    /// Reads the instance's view linearizably. Returns `None` if control does not answer in time.
+    pub(super) fn fetch_view(&self) -> Option<InstanceView> {
+        self.runtime.block_on(async {
+            let mut views = self.client.watch(path::INSTANCE_WATCH);
+            match timeout(FETCH_TIMEOUT, views.next_event()).await {
+                Ok(Ok(WatchEvent::Snapshot { view, .. })) => Some(view),
+                _ => None,
+            }
+        })
     }
 
     pub(super) fn queue_report(&mut self, report: InstanceReport) {

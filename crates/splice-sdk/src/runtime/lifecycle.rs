@@ -17,6 +17,8 @@ pub(super) struct Lifecycle {
     roster_version: MapVersion,
     answered_query: Option<MapVersion>,
     has_agent: bool,
+    /// `None` until control has told the instance to stop.
+    is_service_deleted: Option<bool>,
 }
 
 impl Lifecycle {
@@ -28,6 +30,7 @@ impl Lifecycle {
             roster_version,
             answered_query: None,
             has_agent,
+            is_service_deleted: None,
         }
     }
 }
@@ -60,7 +63,8 @@ impl<S: Service> EventLoop<S> {
     pub(super) fn shut_down(mut self, outcome: &Result<StopReason, RunError>) {
         if self.context.is_active() {
             // Clients can start to reconnect before the takeover resets them.
-            self.context.abort_all(AbortReason::Takeover);
+            let reason = self.find_abort_reason();
+            self.context.abort_all(reason);
             self.links.write_output(&mut self.context.holder);
         }
         self.stop_service(*outcome.as_ref().unwrap_or(&StopReason::Terminated));
@@ -76,8 +80,19 @@ impl<S: Service> EventLoop<S> {
         self.control.flush_reports();
     }
 
+    /// After a deletion, the agent's SIGTERM may overtake the view that gives the reason.
+    fn find_abort_reason(&self) -> AbortReason {
+        let query_control =
+            || self.control.fetch_view().is_some_and(|view| view.is_service_deleted);
+        match self.lifecycle.is_service_deleted.unwrap_or_else(query_control) {
+            true => AbortReason::ServiceDeleted,
+            false => AbortReason::Takeover,
+        }
+    }
+
     fn apply_view(&mut self, view: &InstanceView) {
         let Some(route) = view.route.as_ref().filter(|_| view.directive != Directive::Stop) else {
+            self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
             return self.request_exit(StopReason::Retired);
         };
         self.context.holder.handle_roster(&view.roster);

@@ -1,0 +1,152 @@
+"""Gateways whose control traffic is late."""
+
+import asyncio
+import contextlib
+import re
+import socket
+import sys
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import SPLICE_BINARY, Cluster, Node, run_dev_cluster, wait_until
+from sidecar_commands import wrap_in_sidecar
+
+DELAY_S = 3
+# It ignores SIGTERM, so that its own exit does not close the connection.
+ECHO_SERVER = """
+import os, signal, socket
+signal.signal(signal.SIGTERM, signal.SIG_IGN)
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+client = listener.accept()[0]
+client.sendall(client.recv(100))
+client.recv(100)
+"""
+
+
+class DelayRelay:
+    """Relays TCP connections, and delivers each chunk `delay_s` late."""
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self.delay_s = 0.0
+        self._loop = loop
+        self._writers: list[asyncio.StreamWriter] = []
+
+    def add_destination(self, host: str, port: int) -> str:
+        """Return an address that leads to `host` and `port`."""
+
+        async def relay_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+            server_reader, server_writer = await asyncio.open_connection(host, port)
+            self._writers.append(writer)
+            await asyncio.gather(
+                self._copy_stream(reader, server_writer), self._copy_stream(server_reader, writer)
+            )
+
+        listening = asyncio.start_server(relay_client, "127.0.0.1", 0)
+        server = asyncio.run_coroutine_threadsafe(listening, self._loop).result()
+        return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
+
+    def close_connections(self) -> None:
+        for writer in list(self._writers):
+            self._loop.call_soon_threadsafe(writer.close)
+
+    async def _copy_stream(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with contextlib.suppress(OSError):
+            while data := await reader.read(1 << 16):
+                self._loop.call_later(self.delay_s, writer.write, data)
+        self._loop.call_later(self.delay_s, writer.close)
+
+
+@pytest.fixture
+def loop() -> Iterator[asyncio.AbstractEventLoop]:
+    """An event loop that runs on another thread."""
+    with asyncio.Runner() as runner:
+        stop = asyncio.Event()
+        running_loop = runner.get_loop()
+        thread = threading.Thread(target=runner.run, args=[stop.wait()])
+        thread.start()
+        yield running_loop
+        running_loop.call_soon_threadsafe(stop.set)
+        thread.join()
+
+
+def insert_relay(cluster: Cluster, gateway: Node, loop: asyncio.AbstractEventLoop) -> DelayRelay:
+    """Restart `gateway` behind a relay to the control nodes."""
+    relay, config_file = DelayRelay(loop), Path(gateway.config_file)
+    control_ips = "|".join(re.escape(node.ip) for node in cluster.control_nodes)
+    config_file.write_text(
+        re.sub(
+            rf"({control_ips}):(\d+)",
+            lambda match: relay.add_destination(match[1], int(match[2])),
+            config_file.read_text(),
+        )
+    )
+    gateway.kill()
+    cluster.restart_node(gateway)
+    wait_until(gateway.is_ready, f"{gateway.name} to be ready")
+    return relay
+
+
+def wait_for_version(gateway: Node, version: int) -> None:
+    wait_until(
+        lambda: gateway.read_metrics()["splice_gateway_map_version"] >= version,
+        f"{gateway.name} to apply version {version}",
+        timeout_s=60,
+    )
+
+
+def test_delayed_gateways_follow_the_map(tmp_path: Path, loop: asyncio.AbstractEventLoop) -> None:
+    """The first gateway has a watch stream when the delay starts. The second must open one."""
+    with run_dev_cluster(tmp_path, "--gateways=3") as cluster:
+        gateways = cluster.gateways[:2]
+        relays = [insert_relay(cluster, gateway, loop) for gateway in gateways]
+        for relay in relays:
+            relay.delay_s = DELAY_S
+        relays[1].close_connections()
+        port = cluster.create_service("ledger", "tcp")["tcp"]
+        version = cluster.run_json("service", "get", "ledger")["version"]
+
+        for gateway in gateways:
+            wait_for_version(gateway, version)
+            with socket.create_connection((gateway.public_ip, port), 30) as client:
+                client.sendall(b"request\n")
+                assert client.recv(100).startswith(b"1 ")
+        assert "leaving a control node" not in Path(gateways[0].log_file).read_text()
+
+        def has_confirmed_version() -> bool:
+            status = cluster.run_json("status")["gateways"][0]
+            assert not status["is_live"]
+            return bool(status["load"]["applied_version"] >= version)
+
+        wait_until(has_confirmed_version, "a delayed heartbeat", timeout_s=60)
+
+
+@pytest.mark.parametrize("runtime", ["sdk", "forward"])
+def test_deletion_is_logged_although_the_instance_stops_first(
+    tmp_path: Path, loop: asyncio.AbstractEventLoop, runtime: str
+) -> None:
+    """A forwarding sidecar cannot move, so it stops at its agent's SIGTERM."""
+    command = [SPLICE_BINARY, "example", "ledger"]
+    if runtime == "forward":
+        command = wrap_in_sidecar([sys.executable, "-c", ECHO_SERVER], "--forward=localhost:0")
+    with run_dev_cluster(tmp_path) as cluster:
+        gateway = cluster.gateways[0]
+        relay = insert_relay(cluster, gateway, loop)
+        port = cluster.create_service("deleted", "tcp", command=command)["tcp"]
+        with socket.create_connection((gateway.public_ip, port), 30) as client:
+            client.sendall(b"request\n")
+            assert client.recv(100)
+            relay.delay_s = 600
+            cluster.run_command("service", "delete", "deleted")
+            with pytest.raises(ConnectionResetError):
+                client.recv(100)
+
+        def list_close_metrics() -> list[str]:
+            return [name for name in gateway.read_metrics() if "closes_total" in name]
+
+        metrics = wait_until(list_close_metrics, "the close")
+        assert metrics == ['splice_gateway_closes_total{reason="service_deleted"}']
