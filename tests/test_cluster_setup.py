@@ -1,10 +1,14 @@
 """`splice dev` and `splice init`."""
 
 import contextlib
+import fcntl
 import json
 import shutil
+import socket
 import subprocess
+import time
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from cluster import (
     SPLICE_BINARY,
@@ -16,6 +20,7 @@ from cluster import (
 )
 
 SMALL_CLUSTER = ["--control-nodes=1", "--gateways=1", "--hosts=1"]
+CONTROL_PORT = 7400
 
 
 def get_holder_pid(cluster: Cluster) -> int:
@@ -49,6 +54,26 @@ def test_killing_dev_stops_its_cluster(tmp_path: Path) -> None:
             dev.kill()
 
     wait_until(lambda: not any(map(is_process_running, pids)), "the nodes to exit")
+
+
+def test_restarted_nodes_wait_for_their_predecessors_descriptors(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, *SMALL_CLUSTER) as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        agent, lock_path = cluster.agents[0], f"{cluster.gateways[0].data_directory}/gateway.lock"
+        addresses = [(agent.ip, urlsplit(agent.metrics_url).port)]
+        addresses.append((cluster.control_nodes[0].ip, CONTROL_PORT))
+        with contextlib.ExitStack() as stack:
+            fcntl.flock(stack.enter_context(open(lock_path)), fcntl.LOCK_EX)
+            for address in addresses:
+                # The killed process may still hold it, which serves the same purpose.
+                with contextlib.suppress(OSError):
+                    stack.enter_context(socket.create_server(address))
+            for node in cluster.nodes:
+                cluster.restart_node(node)
+            time.sleep(0.3)
+        for node in cluster.nodes:
+            wait_until(node.is_ready, f"{node.name} to be ready")
 
 
 def test_init_writes_relocatable_nodes_and_adds_one_later(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use splice_api::ApiError;
-use splice_node::{Readiness, spawn_monitoring_server};
+use splice_node::{Readiness, retry_while_in_use, spawn_monitoring_server};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     time::sleep,
@@ -77,8 +77,7 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
             config.data_directory
         )
     })?;
-    // After the disk, whose lock waits for the exit of a previous process.
-    let listener = server::bind_listener(config.listen_address)
+    let listener = retry_while_in_use(|| server::bind_listener(config.listen_address))
         .with_context(|| format!("cannot bind listen_address {}", config.listen_address))?;
     let peer =
         Peer { name: certificates.node_name.clone(), address: config.get_advertised_address() };

@@ -8,4 +8,4 @@ mod process;
 pub use config::{NodeArguments, NodeConfig, load_config, load_toml};
 pub use logging::{LogFormat, init_logging};
 pub use monitoring::{Readiness, spawn_monitoring_server};
-pub use process::{ShutdownSignal, raise_descriptor_limit};
+pub use process::{ShutdownSignal, raise_descriptor_limit, retry_while_in_use};

@@ -80,8 +80,8 @@ pub async fn spawn_monitoring_server(
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(move || async move { readiness.build_response() }))
         .route("/metrics", get(move || async move { encode_metrics(&*registries) }));
-    let listener = TcpListener::bind(address)
-        .await
+    let listener = crate::retry_while_in_use(|| std::net::TcpListener::bind(address))
+        .and_then(|listener| listener.set_nonblocking(true).and(TcpListener::from_std(listener)))
         .with_context(|| format!("cannot bind the metrics address {address}"))?;
     let bound_address = listener.local_addr()?;
     tokio::spawn(serve_connections(listener, router));

@@ -1,9 +1,16 @@
-//! Signals and resource limits.
+//! Signals, resource limits and restarts.
 
-use std::io;
+use std::{
+    io::{self, ErrorKind},
+    thread,
+    time::Duration,
+};
 
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::signal::unix::{Signal, SignalKind, signal};
+
+const RETRY_COUNT: u32 = 100;
+const RETRY_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Receives SIGTERM and SIGINT.
 pub struct ShutdownSignal {
@@ -36,4 +43,18 @@ pub fn raise_descriptor_limit() -> u64 {
         tracing::warn!(%error, "cannot raise the descriptor limit");
     }
     getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+}
+
+/// Repeats a bind or a file lock for up to 2 s while it is in use, and blocks meanwhile. A killed
+/// predecessor releases its descriptors one by one, and after it is shown as exited.
+pub fn retry_while_in_use<T>(mut acquire: impl FnMut() -> io::Result<T>) -> io::Result<T> {
+    for _ in 0..RETRY_COUNT {
+        match acquire() {
+            Err(error) if matches!(error.kind(), ErrorKind::AddrInUse | ErrorKind::WouldBlock) => {
+                thread::sleep(RETRY_INTERVAL);
+            }
+            result => return result,
+        }
+    }
+    acquire()
 }

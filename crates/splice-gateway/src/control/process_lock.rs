@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use rustc_hash::FxBuildHasher;
+use splice_node::retry_while_in_use;
 
 /// A lock that at most one running process holds.
 pub(super) struct ProcessLock {
@@ -24,7 +25,8 @@ impl ProcessLock {
         let lock_file = || -> Result<Self> {
             fs::create_dir_all(data_directory)?;
             let mut file = File::options().read(true).append(true).create(true).open(&path)?;
-            file.try_lock().context("another process runs this gateway")?;
+            retry_while_in_use(|| Ok(file.try_lock()?))
+                .context("another process runs this gateway")?;
             let mut nonce = [0; 8];
             if file.read_exact(&mut nonce).is_err() {
                 nonce = rand::random();
