@@ -36,6 +36,10 @@ pub struct DriverArguments {
     /// Measure the same windows without moves or faults.
     #[arg(long)]
     no_moves: bool,
+    /// With --no-moves, how long each move is taken to last. A stall is a maximum over a window, so
+    /// pass the median duration of the moves to compare with. Default: 1000.
+    #[arg(long, value_name = "MS", requires = "no_moves")]
+    move_duration_ms: Option<u64>,
     /// Start the ramp at this Unix time, or later if the cluster is not ready by then.
     #[arg(long, value_name = "SECONDS", default_value_t = 0, hide_default_value = true)]
     start: u64,
@@ -70,7 +74,10 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     let ramp_end_s = UNIX_EPOCH.elapsed()?.as_secs_f64() - clock.read_seconds();
     eprintln!("The ramp ends, and at_s is 0, at Unix time {ramp_end_s:.1}");
     let (kind, participant) = if arguments.no_moves {
-        (RunKind::STANDALONE_NO_MOVES, Participant::Inactive)
+        let kind = arguments.move_duration_ms.map_or(RunKind::STANDALONE_NO_MOVES, |duration_ms| {
+            RunKind::NoMoves { move_duration: Duration::from_millis(duration_ms) }
+        });
+        (kind, Participant::Inactive)
     } else {
         (RunKind::Full, Participant::Driver(&driver.coordinator, &arguments.expect_loss))
     };
