@@ -16,6 +16,9 @@ const CPU_PERCENT_STEP: u32 = 25;
 /// would put half of all services on a small domain.
 const SAME_DOMAIN_LOAD_FACTOR: u64 = 2;
 
+/// Bounds the cost of selecting one target in a large fleet.
+const MAX_COMPARED_HOSTS: usize = 512;
+
 /// What a move or launch waits for.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
 pub(super) enum Blocker<'a> {
@@ -60,6 +63,8 @@ pub(super) struct Capacity<'a> {
     active_move_count: u32,
     group_move_counts: FxHashMap<&'a str, u32>,
     operation_move_counts: FxHashMap<OperationId, u32>,
+    /// The sum of `incoming_count` over the hosts of each failure domain.
+    domain_incoming_counts: FxHashMap<&'a str, u32>,
 }
 
 /// A load score, then a random tie-breaker.
@@ -101,6 +106,7 @@ impl<'a> Capacity<'a> {
             active_move_count: 0,
             group_move_counts: FxHashMap::default(),
             operation_move_counts: FxHashMap::default(),
+            domain_incoming_counts: FxHashMap::default(),
         };
         capacity.add_hosts(random);
         for service in observation.map.iter_in_transition() {
@@ -169,14 +175,12 @@ impl<'a> Capacity<'a> {
             .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok());
         let untried = eligible.clone().filter(|host| failed_hosts.iter().all(|it| it != host.name));
         let domain = source_host.and_then(|name| self.get_host(name).ok()?.failure_domain);
-        select_by_domain(untried, domain).or_else(|| select_by_domain(eligible, domain)).ok_or_else(
-            || {
-                let example =
-                    self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
-                let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
-                blocker.unwrap_or(Blocker::NoHost)
-            },
-        )
+        let target = self.select_by_domain(untried, domain);
+        target.or_else(|| self.select_by_domain(eligible, domain)).ok_or_else(|| {
+            let example = self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
+            let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
+            blocker.unwrap_or(Blocker::NoHost)
+        })
     }
 
     /// Charges the first instance of a generation that this plan starts.
@@ -225,6 +229,40 @@ impl<'a> Capacity<'a> {
 
     fn get_host(&self, name: &'a str) -> Result<&HostUsage<'a>, Blocker<'a>> {
         self.host_indexes.get(name).map(|&index| &self.hosts[index]).ok_or(Blocker::Agent(name))
+    }
+
+    /// Selects from `hosts`, which are ordered by load, with a preference against `source_domain`
+    /// and against domains on which instances are arriving.
+    fn select_by_domain<'b>(
+        &'b self,
+        hosts: impl Iterator<Item = &'b HostUsage<'a>>,
+        source_domain: Option<&str>,
+    ) -> Option<&'a str> {
+        let mut hosts = hosts.peekable();
+        let least_loaded = *hosts.peek()?;
+        let max_load = least_loaded.rank().0 * SAME_DOMAIN_LOAD_FACTOR;
+        let preferred = (hosts.take_while(|host| host.rank().0 <= max_load))
+            .filter(|host| source_domain.is_none() || host.failure_domain != source_domain);
+        let mut best = (u64::MAX, least_loaded.name);
+        for host in preferred.take(MAX_COMPARED_HOSTS) {
+            let load = host.rank().0;
+            // No later host has a lower load, and no weight is below 100.
+            if load * 100 >= best.0 {
+                break;
+            }
+            let weighted_load = load.saturating_mul(self.compute_arrival_weight(host));
+            if weighted_load < best.0 {
+                best = (weighted_load, host.name);
+            }
+        }
+        Some(best.1)
+    }
+
+    /// Returns the weight of the load of `host` in percent, given the arrivals in its domain.
+    fn compute_arrival_weight(&self, host: &HostUsage) -> u64 {
+        let count = host.failure_domain.and_then(|domain| self.domain_incoming_counts.get(domain));
+        let penalty_percent = u64::from(self.observation.config.arrival_penalty_percent);
+        100 + count.map_or(0, |&count| u64::from(count) * penalty_percent)
     }
 
     fn check_arrival(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
@@ -280,6 +318,10 @@ impl<'a> Capacity<'a> {
     }
 
     fn charge_arrival(&mut self, name: &str, state_bytes: u64) {
+        let host_index = self.host_indexes.get(name);
+        if let Some(domain) = host_index.and_then(|&index| self.hosts[index].failure_domain) {
+            *self.domain_incoming_counts.entry(domain).or_default() += 1;
+        }
         self.update_host(name, |host| {
             host.incoming_count += 1;
             host.service_count += 1;
@@ -296,19 +338,6 @@ impl<'a> Capacity<'a> {
             self.candidates.insert((self.hosts[index].rank(), index));
         }
     }
-}
-
-/// Selects from `hosts`, which are ordered by load, with a preference against `source_domain`.
-fn select_by_domain<'a: 'b, 'b>(
-    hosts: impl Iterator<Item = &'b HostUsage<'a>>,
-    source_domain: Option<&str>,
-) -> Option<&'a str> {
-    let mut hosts = hosts.peekable();
-    let least_loaded = *hosts.peek()?;
-    let max_load = least_loaded.rank().0 * SAME_DOMAIN_LOAD_FACTOR;
-    let preferred = (hosts.take_while(|host| host.rank().0 <= max_load))
-        .find(|host| source_domain.is_none() || host.failure_domain != source_domain);
-    Some(preferred.unwrap_or(least_loaded).name)
 }
 
 pub(super) fn require(condition: bool, blocker: Blocker) -> Result<(), Blocker> {

@@ -16,6 +16,10 @@ pub struct SchedulerConfig {
     pub max_moves_per_host: NonZeroU32,
     /// State that may be in transfer from and to one host. A larger service moves alone.
     pub max_transfer_bytes_per_host: u64,
+    /// Each instance that is arriving in a failure domain makes its hosts count as this much more
+    /// loaded. With 0, concurrent moves converge on the machines that last reported the least CPU
+    /// use. See `journal/full-size.md`.
+    pub arrival_penalty_percent: u32,
     /// The moves of one operation start evenly over this time, so that their process starts,
     /// transfers and freezes do not coincide. 0 starts them as fast as the budgets allow.
     pub pacing_period_ms: u64,
@@ -55,6 +59,7 @@ impl Default for SchedulerConfig {
             max_moves_per_gateway: const { NonZeroU32::new(512).unwrap() },
             max_moves_per_host: const { NonZeroU32::new(8).unwrap() },
             max_transfer_bytes_per_host: 1 << 30,
+            arrival_penalty_percent: 20,
             pacing_period_ms: 3_000,
             max_pacing_interval_ms: 100,
             pacing_extension_ms: 10,

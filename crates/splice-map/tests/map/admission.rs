@@ -86,10 +86,10 @@ fn pressed_gateway_delays_a_move_but_does_not_block_it() {
     }
 }
 
-#[test]
-fn move_prefers_another_failure_domain_unless_it_is_overloaded_or_unavailable() {
-    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
-    for (index, domain) in ["a", "a", "a", "b"].into_iter().enumerate() {
+/// Returns a fleet whose host `h{index}` is in the failure domain `domains[index]`.
+fn create_fleet_with_domains(domains: &[&str], config: SchedulerConfig) -> Fleet {
+    let mut fleet = Fleet::with_hosts(0, config);
+    for (index, &domain) in domains.iter().enumerate() {
         let registration = HostRegistration {
             pool: format!("10.{index}.0.0/16:7000").parse().unwrap(),
             max_instances: None,
@@ -97,6 +97,30 @@ fn move_prefers_another_failure_domain_unless_it_is_overloaded_or_unavailable() 
         };
         fleet.apply(Command::RegisterHost { name: format!("h{index}"), registration }).unwrap();
     }
+    fleet
+}
+
+#[test]
+fn arrival_penalty_spreads_concurrent_moves_over_failure_domains() {
+    for (arrival_penalty_percent, expected_count) in [(0, 8), (20, 6)] {
+        let config = SchedulerConfig { arrival_penalty_percent, ..SchedulerConfig::default() };
+        let domains = [["source"].as_slice(), &["idle"; 8], &["busy"; 8]].concat();
+        let mut fleet = create_fleet_with_domains(&domains, config);
+        let load = AgentHeartbeat { cpu_percent: 50, ..AgentHeartbeat::default() };
+        fleet.host_loads.extend((9..17).map(|index| (format!("h{index}"), load)));
+        fleet.create_services(8, Some("h0"));
+        let move_ids: Vec<_> =
+            (0..8).map(|index| fleet.request_move(build_move(&format!("s{index}")))).collect();
+        fleet.run_until_idle();
+        let targets = move_ids.iter().map(|&move_id| fleet.get_move(move_id).target.unwrap().host);
+        let idle_count = targets.filter(|host| !fleet.host_loads.contains_key(host)).count();
+        assert_eq!(idle_count, expected_count, "with a penalty of {arrival_penalty_percent}%");
+    }
+}
+
+#[test]
+fn move_prefers_another_failure_domain_unless_it_is_overloaded_or_unavailable() {
+    let mut fleet = create_fleet_with_domains(&["a", "a", "a", "b"], SchedulerConfig::default());
     fleet.create_services(4, Some("h0"));
     let mut move_service = |name| fleet.run_move(build_move(name)).target.unwrap().host;
     assert_eq!([move_service("s0"), move_service("s1")], ["h3", "h3"]);

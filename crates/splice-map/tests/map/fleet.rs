@@ -21,6 +21,8 @@ pub struct Fleet {
     pub silent_nodes: BTreeSet<String>,
     /// Replaces a gateway's heartbeat, which otherwise reports the current version and no load.
     pub gateway_loads: BTreeMap<String, GatewayHeartbeat>,
+    /// Replaces a host's heartbeat, which otherwise reports no load.
+    pub host_loads: BTreeMap<String, AgentHeartbeat>,
     pub state_bytes: u64,
     config: SchedulerConfig,
     proposal_count: u64,
@@ -42,6 +44,7 @@ impl Fleet {
             now_ms: 0,
             silent_nodes: BTreeSet::new(),
             gateway_loads: BTreeMap::new(),
+            host_loads: BTreeMap::new(),
             state_bytes: 0,
             config,
             proposal_count: 0,
@@ -157,7 +160,8 @@ impl Fleet {
         self.now_ms += TICK_MS;
         let Status { hosts, gateways, map_version, .. } = self.get_status();
         for host in hosts.iter().filter(|host| !self.silent_nodes.contains(&host.name)) {
-            self.scheduler.record_agent_heartbeat(&host.name, Default::default(), self.now_ms);
+            let load = self.host_loads.get(&host.name).copied().unwrap_or_default();
+            self.scheduler.record_agent_heartbeat(&host.name, load, self.now_ms);
         }
         for Gateway { name, incarnation, .. } in gateways {
             let current = GatewayHeartbeat { applied_version: map_version, ..Default::default() };
