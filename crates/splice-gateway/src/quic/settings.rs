@@ -17,6 +17,9 @@ use crate::{Config, shared::Shared};
 pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
 /// quinn allocates for each stream that a client may open, so the limit starts low and grows.
 const INITIAL_STREAM_LIMIT: u16 = 14;
+/// quinn repeats an unanswered ServerHello after 3, 15 and 63 times this. Its default of 333 ms
+/// leaves two repetitions within `timeouts.handshake_ms`. See `journal/full-size.md`.
+const INITIAL_ROUND_TRIP: Duration = Duration::from_millis(100);
 /// Lets each worker reset 10,000 clients of a crashed predecessor per second.
 const MIN_RESET_INTERVAL: Duration = Duration::from_micros(100);
 /// Outlasts the retransmissions of a client that waits at the handshake limit.
@@ -113,7 +116,85 @@ fn build_transport_config(config: &Config) -> TransportConfig {
         .send_window(BASE_WINDOW as u64)
         .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))
         .datagram_send_buffer_size(DATAGRAM_QUEUE_LEN)
+        .initial_rtt(INITIAL_ROUND_TRIP)
         .max_idle_timeout(idle_timeout.try_into().ok())
         .keep_alive_interval(Some((idle_timeout / 4).min(MAX_KEEPALIVE_INTERVAL)));
     transport
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use quinn_proto::{ClientConfig, Connection, DatagramEvent};
+    use rustls::RootCertStore;
+
+    use super::*;
+
+    /// One end of a connection that runs on a simulated clock.
+    struct Peer {
+        endpoint: Endpoint,
+        connection: Option<Connection>,
+    }
+
+    impl Peer {
+        fn poll_packets(&mut self, now: Instant) -> Vec<Vec<u8>> {
+            let Some(connection) = &mut self.connection else { return Vec::new() };
+            connection.handle_timeout(now);
+            let poll_packet = || {
+                let mut packet = Vec::new();
+                connection.poll_transmit(now, 1, &mut packet).map(|_| packet)
+            };
+            std::iter::from_fn(poll_packet).collect()
+        }
+
+        fn handle_packet(&mut self, packet: &[u8], now: Instant) {
+            let (address, buffer) = ("127.0.0.1:1".parse().unwrap(), &mut Vec::new());
+            match self.endpoint.handle(now, address, None, None, packet.into(), buffer) {
+                Some(DatagramEvent::ConnectionEvent(_, event)) => {
+                    self.connection.as_mut().unwrap().handle_event(event);
+                }
+                Some(DatagramEvent::NewConnection(incoming)) => {
+                    let (_, connection) =
+                        self.endpoint.accept(incoming, now, buffer, None).unwrap();
+                    self.connection = Some(connection);
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
+        let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let certificate = identity.cert.der().clone();
+        let mut roots = RootCertStore::empty();
+        roots.add(certificate.clone()).unwrap();
+        let mut server_config =
+            ServerConfig::with_single_cert(vec![certificate], identity.signing_key.into()).unwrap();
+        server_config.transport_config(Arc::new(build_transport_config(config)));
+        let mut peers = [None, Some(Arc::new(server_config))].map(|server_config| Peer {
+            endpoint: Endpoint::new(Arc::default(), server_config, false, None),
+            connection: None,
+        });
+        let client_config = ClientConfig::with_root_certificates(roots.into()).unwrap();
+        let address = "127.0.0.1:1".parse().unwrap();
+        let result = peers[0].endpoint.connect(now, client_config, address, "localhost");
+        peers[0].connection = Some(result.unwrap().1);
+        peers
+    }
+
+    #[test]
+    fn handshake_survives_six_seconds_of_lost_replies() {
+        let (config, start_time) = (Config::new(Vec::new()), Instant::now());
+        let [mut client, mut server] = connect_peers(&config, start_time);
+        for time_ms in (0..config.timeouts.handshake_ms).step_by(10) {
+            let now = start_time + Duration::from_millis(time_ms);
+            client.poll_packets(now).iter().for_each(|packet| server.handle_packet(packet, now));
+            let replies = server.poll_packets(now);
+            if time_ms >= 6_000 {
+                replies.iter().for_each(|packet| client.handle_packet(packet, now));
+            }
+        }
+        assert!(!server.connection.unwrap().is_handshaking());
+    }
 }
