@@ -33,3 +33,11 @@ The guess that a storm's dials would delay traffic was wrong here. The likely re
 scheduler paces its admissions (two rounds finished in each run), so dials arrive a few at a time.
 The slice stays for bursts that no scheduler paces, such as every link redialling after a partition
 or a flood of clients. Its gain there was not measured. A separate handshake thread was not needed.
+
+**No thread waits for the log.** At first only the lines for closed connections went through a queue.
+While looking for the cause of 40 ms stalls (which was the [scheduler](batching-under-load.md)), we saw
+that a worker wrote `link failed` itself, and the control thread all of its lines. A stuck log collector
+would have stopped traffic at the next such line. With stderr on a full pipe, the gateway never became
+ready. Now every line goes through that queue, and an overflow is counted. `tracing-appender` does the
+same, but flushes only by dropping its guard, and prints to stdout when its queue is full at that time.
+Control nodes still write directly: their audit lines must not be dropped, and the others replace a blocked one.

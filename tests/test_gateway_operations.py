@@ -144,7 +144,8 @@ def test_symlink_swap_reloads_certificates_and_keeps_out_a_bad_pair(tmp_path: Pa
         for name, stream in [("old", old_stream), ("new", new_stream)]:
             stream.exchange_requests()
             assert stream.client.get_certificate() == certificates[name]
-        assert "keeping the last valid" in Path(endpoint.gateway.log_file).read_text()
+        log_path = Path(endpoint.gateway.log_file)
+        wait_until(lambda: "keeping the last valid" in log_path.read_text(), "the log line")
         result = run_splice(*endpoint.gateway.command[1:], "--check", check=False)
         assert result.returncode != 0
         assert "key.pem" in result.stderr
@@ -251,3 +252,30 @@ def test_server_name_and_alpn_select_a_tls_service_over_ipv6(cluster: Cluster) -
     assert fetch_service_name("a.test", "game") == "by-alpn"
     with pytest.raises((ConnectionResetError, ssl.SSLEOFError)):
         fetch_service_name("b.test", "game")
+
+
+def test_blocked_log_leaves_clients_and_moves_alone(tmp_path: Path) -> None:
+    pipe_path = tmp_path / "log-pipe"
+    os.mkfifo(pipe_path)
+    with (
+        open(os.open(pipe_path, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe,
+        run_endpoint(tmp_path, "limits.close_logs_per_s=10000") as endpoint,
+    ):
+        while pipe.write(b"\n" * 4096):
+            pass
+        gateway = endpoint.gateway
+        gateway.kill()
+        gateway.command = ["sh", "-c", 'exec "$@" 2>"$0"', str(pipe_path), *gateway.command]
+        endpoint.cluster.restart_node(gateway)
+        wait_until(gateway.is_ready, "the gateway")
+        client = endpoint.connect("echo")
+
+        def overflow_log_queue() -> bool:
+            for refused_client in open_sockets(endpoint, "tls", 100):
+                refused_client.close()
+            return endpoint.read_metric("dropped_log_lines_total") > 0
+
+        wait_until(overflow_log_queue, "a dropped log line")
+        endpoint.move_service()
+        check_echo(client)
+        wait_until(lambda: b"handshake_failed" in (pipe.read() or b""), "the queued lines")

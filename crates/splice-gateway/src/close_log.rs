@@ -1,13 +1,8 @@
 //! Counts every closed connection by reason, and logs a bounded number of them.
 
 use std::{
-    io,
     net::SocketAddr,
-    sync::{
-        Arc,
-        mpsc::{SyncSender, sync_channel},
-    },
-    thread,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -26,9 +21,7 @@ use crate::{
     service::Service,
 };
 
-const QUEUE_CAPACITY: usize = 1024;
 const RATE_WINDOW: Duration = Duration::from_secs(1);
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Why a client's connection ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -70,19 +63,13 @@ pub(crate) struct BackendStatus {
     pub(crate) time_since_move: Option<Duration>,
 }
 
-/// Writes from its own thread, so that a slow log never delays a worker.
+/// The close counters, and the rate limit of the close lines.
 pub(crate) struct CloseLog {
     lines_per_window: u32,
     /// Start and line count of each reason's window. A flood of one reason hides no other.
     windows: Mutex<FxHashMap<&'static str, (Instant, u32)>>,
-    sender: SyncSender<Request>,
     closes: LabelledCounter,
     suppressed_lines: Counter,
-}
-
-enum Request {
-    Write(Box<CloseRecord>),
-    Flush(SyncSender<()>),
 }
 
 impl CloseReason {
@@ -147,40 +134,22 @@ impl CloseRecord {
 }
 
 impl CloseLog {
-    pub(crate) fn spawn(lines_per_window: u32, metrics: &Metrics) -> io::Result<Self> {
-        let (sender, receiver) = sync_channel(QUEUE_CAPACITY);
-        thread::Builder::new().name("close-log".into()).spawn(move || {
-            for request in receiver {
-                match request {
-                    Request::Write(record) => record.write_line(),
-                    Request::Flush(reply) => drop(reply),
-                }
-            }
-        })?;
-        Ok(Self {
+    pub(crate) fn new(lines_per_window: u32, metrics: &Metrics) -> Self {
+        Self {
             lines_per_window,
             windows: Mutex::default(),
-            sender,
             closes: metrics.closes.clone(),
             suppressed_lines: metrics.suppressed_close_logs.clone(),
-        })
+        }
     }
 
     pub(crate) fn record(&self, record: CloseRecord) {
         let reason = record.reason.as_str();
         self.closes.get_or_create(&[("reason", reason)]).inc();
-        let is_queued = self.admit_line(reason, Instant::now())
-            && self.sender.try_send(Request::Write(Box::new(record))).is_ok();
-        if !is_queued {
+        if self.admit_line(reason, Instant::now()) {
+            record.write_line();
+        } else {
             self.suppressed_lines.inc();
-        }
-    }
-
-    /// Waits briefly until the queued lines are written.
-    pub(crate) fn flush(&self) {
-        let (reply, receiver) = sync_channel(0);
-        if self.sender.try_send(Request::Flush(reply)).is_ok() {
-            let _ = receiver.recv_timeout(FLUSH_TIMEOUT);
         }
     }
 
@@ -201,7 +170,7 @@ mod tests {
 
     #[test]
     fn each_reason_has_its_own_rate_limit() {
-        let (log, now) = (CloseLog::spawn(2, &Metrics::default()).unwrap(), Instant::now());
+        let (log, now) = (CloseLog::new(2, &Metrics::default()), Instant::now());
         assert_eq!((0..10).filter(|_| log.admit_line("finished", now)).count(), 2);
         assert!(log.admit_line("takeover", now));
         assert!(log.admit_line("finished", now + RATE_WINDOW));

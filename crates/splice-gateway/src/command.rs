@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Identity};
-use splice_node::{init_logging, load_config};
+use splice_node::{LogQueue, init_queued_logging, load_config};
 
 use crate::{Config, certificates::Certificates, control};
 
@@ -11,7 +11,13 @@ pub type GatewayArguments = splice_node::NodeArguments;
 
 /// Runs a gateway until it has shut down after SIGTERM or SIGINT.
 pub fn run_gateway(arguments: GatewayArguments) -> Result<()> {
-    init_logging(arguments.log_format);
+    let log_queue = init_queued_logging(arguments.log_format)?;
+    let result = load_and_run(&arguments, log_queue.clone());
+    log_queue.wait_until_written();
+    result
+}
+
+fn load_and_run(arguments: &GatewayArguments, log_queue: LogQueue) -> Result<()> {
     let config: Config = load_config(&arguments.config)?;
     config.validate()?;
     let credentials = Credentials::load(&config.credentials)?;
@@ -26,5 +32,5 @@ pub fn run_gateway(arguments: GatewayArguments) -> Result<()> {
         return Ok(());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(control::run_control_thread(config, credentials, certificates))
+    runtime.block_on(control::run_control_thread(config, credentials, certificates, log_queue))
 }

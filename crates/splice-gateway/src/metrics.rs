@@ -54,6 +54,8 @@ define_metrics! {
     closes: LabelledCounter,
     /// Closes that the rate limit kept out of the log.
     suppressed_close_logs: Counter,
+    /// Log lines that stderr did not accept.
+    dropped_log_lines: Counter,
     /// Client TLS handshakes in progress.
     handshakes: Gauge,
     /// Client QUIC handshakes in progress.

@@ -10,6 +10,7 @@ use std::{
 
 use anyhow::Result;
 use splice_identity::Credentials;
+use splice_node::LogQueue;
 use splice_proto::{
     budget::{Budget, Pool},
     id::MapVersion,
@@ -43,6 +44,7 @@ pub(crate) struct Shared {
     pub(crate) quic_sockets: quic::Sockets,
     pub(crate) metrics: Metrics,
     pub(crate) close_log: CloseLog,
+    pub(crate) log_queue: LogQueue,
     /// Notified each time a worker has applied a map update.
     pub(crate) version_applied: Notify,
     applied_versions: Vec<AtomicU64>,
@@ -55,6 +57,7 @@ impl Shared {
         credentials: Credentials,
         certificates: Certificates,
         mailboxes: Vec<Mailbox>,
+        log_queue: LogQueue,
     ) -> Result<Self> {
         let link_timeout = Duration::from_millis(config.timeouts.link_ms);
         let settings = Settings {
@@ -65,7 +68,9 @@ impl Shared {
         let descriptor_limit = splice_node::raise_descriptor_limit() as usize;
         let worker_count = mailboxes.len();
         tracing::info!(worker_count, descriptor_limit, config.buffer_mib, "starting the gateway");
-        let (certificates, metrics) = (Arc::new(certificates), Metrics::default());
+        let certificates = Arc::new(certificates);
+        let metrics =
+            Metrics { dropped_log_lines: log_queue.dropped_lines.clone(), ..Metrics::default() };
         let limits = &config.limits;
         Ok(Self {
             boot_id: rand::random(),
@@ -83,7 +88,8 @@ impl Shared {
             ),
             mailboxes,
             quic_sockets: quic::Sockets::new(&config)?,
-            close_log: CloseLog::spawn(limits.close_logs_per_s, &metrics)?,
+            close_log: CloseLog::new(limits.close_logs_per_s, &metrics),
+            log_queue,
             metrics,
             version_applied: Notify::new(),
             applied_versions: (0..worker_count).map(|_| AtomicU64::new(0)).collect(),

@@ -1,11 +1,13 @@
 //! What the control node, the gateway and the agent share as daemons.
 
 mod config;
+mod log_queue;
 mod logging;
 mod monitoring;
 mod process;
 
 pub use config::{NodeArguments, NodeConfig, load_config, load_toml};
-pub use logging::{LogFormat, init_logging};
+pub use log_queue::LogQueue;
+pub use logging::{LogFormat, init_logging, init_queued_logging};
 pub use monitoring::{Readiness, spawn_monitoring_server};
 pub use process::{ShutdownSignal, raise_descriptor_limit, retry_while_in_use};

@@ -5,6 +5,8 @@ use std::io::{self, IsTerminal};
 use tracing::Level;
 use tracing_subscriber::{filter::Targets, fmt, prelude::*};
 
+use crate::LogQueue;
+
 const FILTER_VARIABLE: &str = "SPLICE_LOG";
 
 /// The format of log lines.
@@ -18,6 +20,21 @@ pub enum LogFormat {
 /// Sends logs to stderr, filtered by `SPLICE_LOG`, such as `info,splice_gateway=debug`.
 /// A second call has no effect.
 pub fn init_logging(format: LogFormat) {
+    install_subscriber(format, io::stderr);
+}
+
+/// Like [`init_logging`], but drops lines instead of waiting for stderr.
+pub fn init_queued_logging(format: LogFormat) -> io::Result<LogQueue> {
+    let queue = LogQueue::spawn()?;
+    let writer = queue.clone();
+    install_subscriber(format, move || writer.clone());
+    Ok(queue)
+}
+
+fn install_subscriber(
+    format: LogFormat,
+    writer: impl for<'a> fmt::MakeWriter<'a> + Send + Sync + 'static,
+) {
     let default_filter =
         Targets::new().with_default(Level::ERROR).with_target("splice", Level::INFO);
     let filter = match std::env::var(FILTER_VARIABLE).map(|text| text.parse()) {
@@ -29,7 +46,7 @@ pub fn init_logging(format: LogFormat) {
         Err(_) => default_filter,
     };
     // Reporting a failed write would use stderr again, and panic when the disk is full.
-    let layer = fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let layer = fmt::layer().with_writer(writer).log_internal_errors(false);
     let layer = match format {
         LogFormat::Text => layer.with_ansi(io::stderr().is_terminal()).boxed(),
         LogFormat::Json => layer.json().flatten_event(true).boxed(),

@@ -19,7 +19,7 @@ use session::{Lifecycle, Session};
 use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
-use splice_node::{Readiness, ShutdownSignal, spawn_monitoring_server};
+use splice_node::{LogQueue, Readiness, ShutdownSignal, spawn_monitoring_server};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -42,6 +42,7 @@ pub(crate) async fn run_control_thread(
     config: Config,
     credentials: Credentials,
     certificates: Certificates,
+    log_queue: LogQueue,
 ) -> Result<()> {
     let lock = ProcessLock::acquire(&config.data_directory)?;
     let mut signal = ShutdownSignal::install()?;
@@ -49,7 +50,8 @@ pub(crate) async fn run_control_thread(
         (0..config.get_worker_count()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
     let mailboxes =
         polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-    let shared = Arc::new(Shared::new(config, credentials.clone(), certificates, mailboxes)?);
+    let shared =
+        Arc::new(Shared::new(config, credentials.clone(), certificates, mailboxes, log_queue)?);
     let readiness = Readiness::default();
     if let Some(address) = shared.config.metrics_address {
         spawn_monitoring_server(
@@ -78,11 +80,11 @@ pub(crate) async fn run_control_thread(
     for worker in workers {
         worker.join().expect("a worker that panics ends the process");
     }
-    shared.close_log.flush();
     result
 }
 
 fn spawn_worker(index: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<JoinHandle<()>> {
+    let log_queue = shared.log_queue.clone();
     let run_worker = panic::AssertUnwindSafe(move || Worker::new(index, poll, shared)?.run_loop());
     thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
         // Without this worker its clients would hang, and the gateway could confirm no fence.
@@ -91,6 +93,7 @@ fn spawn_worker(index: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<Joi
             Ok(Err(error)) => tracing::error!(%error, index, "a worker failed"),
             Err(_) => tracing::error!(index, "a worker panicked"),
         }
+        log_queue.wait_until_written();
         process::exit(1);
     })
 }
