@@ -45,9 +45,9 @@ variants running at the same time, once, at a quarter of the storm.
 
 | Change | Effect | Kept |
 |---|---|---|
-| Huge pages for the heap | Client user time 1.0 to 0.9 cores, 7% more memory | No: it needs an environment variable |
+| Huge pages for the heap | Client user time 1.0 to 0.9 cores, 7% more memory | Not at first. The benchmark now sets the variable, which saves the QUIC clients 11%. |
 | CPU priority, 20,000 messages per process instead of 30,000, a separate queue for short timers, no allocation per WebSocket header | Lag p99 73 to 5.4 ms. Measured together. | Yes |
-| A busy loop sleeps out its turn instead of polling | 2.65 to 2.2 client cores with 0.3 or 1 ms in every process, in separate runs | Yes, 0.5 ms in clients |
+| A busy loop sleeps out its turn instead of polling | 2.65 to 2.2 client cores with 0.3 or 1 ms in every process, in separate runs | Yes, 0.5 ms in clients. Later replaced by [batching under contention](batching-under-load.md). |
 
 Acknowledging QUIC packets less often would save more, but real clients do not, so it was not tried.
 
