@@ -34,3 +34,10 @@ All runs with this cause were invalid, by scheduling lag and offered load.
 | Extend the drain for every session | Not built. A healthy session that hangs for seconds must fail the gate. |
 | `timeouts.handshake_ms = 60000` | On two cores, 56 clients had still not connected after 45 s, against 96 timeouts. It only hides the failure from the client. |
 | The gateway sends a Handshake probe, so that the client notices its loss | quinn can ping only in the highest packet space. It needs a fork. |
+
+## The same verdict on other impaired clients
+
+Random workloads showed two more false resets. A stuck TCP reader's kernel dropped a segment, and `ss`
+showed the gateway's retransmission 7.5 s apart, against a drain of 5 s. So slow and stuck readers get the
+extension too. And a slow QUIC reader consumed buffered input for 14 s after its gateway had crashed, which
+made it look alive. A crash now excuses each such reader that was connected at the time.

@@ -10,7 +10,7 @@ use super::tcp::TcpTransport;
 use super::timers::Deadlines;
 use crate::random::Random;
 use crate::session::{ClientLabel, Environment, Output, Script, Session, Side, Violation};
-use crate::telemetry::{Counter, INFINITE, ResetCause};
+use crate::telemetry::{Counter, INFINITE, Reset, ResetCause};
 use crate::time::{Interval, Micros};
 use crate::workload::{Ending, Protocol};
 
@@ -76,6 +76,11 @@ impl Client<'_> {
 
     pub fn consume_allowance(&mut self, len: usize) {
         self.limiter.consume_allowance(len);
+    }
+
+    /// Records the arrival of a datagram, or of bytes of a one-way stream.
+    pub fn record_input(&mut self, now: Micros) {
+        self.last_input = now;
     }
 
     /// Passes bytes of a long-lived stream to the session. The first ones start its flows.
@@ -154,7 +159,9 @@ impl Client<'_> {
             _ => return,
         };
         let silence = Interval { start: self.last_input, end: *now };
-        recorder.events.resets.push(self.session.describe_reset(silence, cause));
+        let reader_dial_time = self.session.client.may_overflow.then_some(self.dial_due);
+        let reset = self.session.describe_reset(silence, cause);
+        recorder.events.resets.push(Reset { reader_dial_time, ..reset });
     }
 }
 
@@ -168,7 +175,8 @@ pub struct Connection<'a> {
     /// The index of its slot in the population.
     pub slot: usize,
     pub deadlines: Deadlines,
-    pub has_impaired_path: bool,
+    /// It is a slow or stuck reader, or has an impaired path.
+    pub is_impaired: bool,
     client: Client<'a>,
     transport: AnyTransport,
 }
@@ -177,7 +185,7 @@ impl<'a> Connection<'a> {
     /// Starts connecting. It fails only if this machine lacks a resource.
     pub fn open(mut dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
         let session = Session::new(Side::Client, dial.client, dial.script);
-        let has_impaired_path = dial.path.is_some();
+        let is_impaired = dial.path.is_some() || dial.client.may_overflow;
         let transport = if dial.client.label.protocol == Protocol::Quic {
             let mut transport =
                 PrefetchBox::try_new(|| QuicTransport::connect(&mut dial, key, network))?;
@@ -190,7 +198,7 @@ impl<'a> Connection<'a> {
         };
         let Dial { slot, due, script, limiter, random, .. } = dial;
         let client = Client { session, script, random, limiter, dial_due: due, last_input: due };
-        Ok(Self { slot, deadlines: Deadlines::default(), has_impaired_path, client, transport })
+        Ok(Self { slot, deadlines: Deadlines::default(), is_impaired, client, transport })
     }
 
     pub fn get_label(&self) -> ClientLabel {

@@ -116,7 +116,7 @@ impl<'a> Generator<'a> {
         self.environment.now >= self.phases.drain_start && self.connections.is_empty()
     }
 
-    /// Resets the sessions that outlast the drain. Those on an impaired path get its extension.
+    /// Resets the sessions that outlast the drain. Those of impaired clients get its extension.
     fn fail_overdue_sessions(&mut self) {
         let now = self.environment.now;
         if now < self.phases.drain_end {
@@ -124,7 +124,7 @@ impl<'a> Generator<'a> {
         }
         let is_extended = now < self.phases.get_extended_drain_end();
         let overdue_keys: Vec<_> = (self.connections.iter())
-            .filter(|(_, connection)| !(is_extended && connection.has_impaired_path))
+            .filter(|(_, connection)| !(is_extended && connection.is_impaired))
             .map(|(key, _)| key)
             .collect();
         for key in overdue_keys {

@@ -140,6 +140,7 @@ impl QuicTransport {
         }
         for (id, mut input) in std::mem::take(&mut self.incoming_own_streams) {
             let outcome = read_stream(&mut self.connection.quic, id, client, |client, data| {
+                client.record_input(environment.now);
                 Ok(client.session.handle_own_stream_data(&mut input, data, environment)?)
             })?;
             match outcome {
@@ -223,6 +224,7 @@ impl Transport for QuicTransport {
             && let Some(datagram) = self.connection.quic.datagrams().recv()
         {
             client.consume_allowance(datagram.len());
+            client.record_input(now);
             client.session.handle_datagram(&datagram, client.script, environment)?;
         }
         self.read_long_lived_streams(client, environment)?;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::telemetry::{FaultRecord, Reset, ResetCause};
+use crate::time::Interval;
 use crate::workload::FaultKind;
 
 /// Connections that closed otherwise than by their scripted ending.
@@ -58,10 +59,7 @@ fn classify_reset(reset: &Reset, faults: &[FaultRecord]) -> Verdict {
     if reset.cause == ResetCause::Planned {
         return Verdict::Planned;
     }
-    // A fault explains a reset only if the connection received nothing after the recovery limit.
-    let faults = faults.iter().filter(|fault| {
-        fault.affects_client(&reset.label) && fault.get_extended_interval().overlaps(reset.silence)
-    });
+    let faults = faults.iter().filter(|fault| may_explain_reset(fault, reset));
     let verdicts = faults.map(|fault| match fault.scope.kind {
         GatewayCrash | GatewayPause | SourceCrash | SourcePause => Verdict::Excused,
         DestinationCrash | BackendCut => Verdict::HandoverFailed,
@@ -69,4 +67,45 @@ fn classify_reset(reset: &Reset, faults: &[FaultRecord]) -> Verdict {
         _ => Verdict::Unexcused,
     });
     verdicts.max().unwrap_or(Verdict::Unexcused)
+}
+
+/// Returns whether the connection received nothing after the recovery limit of `fault`, or can only
+/// have read buffered input since that crash.
+fn may_explain_reset(fault: &FaultRecord, reset: &Reset) -> bool {
+    let is_crash = matches!(fault.scope.kind, FaultKind::GatewayCrash | FaultKind::SourceCrash);
+    let is_open_at_crash = (reset.reader_dial_time.filter(|_| is_crash))
+        .is_some_and(|start| fault.interval.overlaps(Interval { start, ..reset.silence }));
+    fault.affects_client(&reset.label)
+        && (is_open_at_crash || fault.get_extended_interval().overlaps(reset.silence))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::session::ClientLabel;
+    use crate::telemetry::FaultScope;
+    use crate::time::SECOND;
+    use crate::workload::Protocol;
+
+    #[test]
+    fn only_a_crash_during_its_session_excuses_a_slow_reader_with_later_input() {
+        for (kind, reader_dial_time, expected) in [
+            (FaultKind::GatewayCrash, Some(0), Verdict::Excused),
+            (FaultKind::GatewayCrash, Some(3 * SECOND), Verdict::Unexcused),
+            (FaultKind::GatewayCrash, None, Verdict::Unexcused),
+            (FaultKind::GatewayPause, Some(0), Verdict::Unexcused),
+        ] {
+            let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+            let interval = Interval { start: SECOND, end: 2 * SECOND };
+            let protocol = Protocol::Quic;
+            let reset = Reset {
+                label: ClientLabel { id: 0, service: 0, gateway: 0, protocol, is_probe: false },
+                lost_since: None,
+                silence: Interval { start: 9 * SECOND, end: 9 * SECOND },
+                reader_dial_time,
+                cause: ResetCause::Failure(String::new()),
+            };
+            assert_eq!(classify_reset(&reset, &[FaultRecord { id: 0, scope, interval }]), expected);
+        }
+    }
 }

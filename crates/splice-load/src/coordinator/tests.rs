@@ -71,6 +71,7 @@ fn record_message(recorder: &mut Recorder, label: ClientLabel, due_ms: u64, late
 fn record_reset(recorder: &mut Recorder, id: u64, last_input_s: u64, cause: ResetCause) {
     let silence = Interval { start: last_input_s * SECOND, end: (last_input_s + 1) * SECOND };
     recorder.events.resets.push(Reset {
+        reader_dial_time: None,
         label: create_label(id),
         lost_since: Some(silence.start),
         silence,

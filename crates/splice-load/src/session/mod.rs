@@ -106,7 +106,7 @@ impl Session {
     /// Describes an early close after `silence`.
     pub fn describe_reset(&self, silence: Interval, cause: ResetCause) -> Reset {
         let lost_since = self.client.is_timed.then(|| self.unanswered_since.unwrap_or(silence.end));
-        Reset { label: self.client.label, lost_since, silence, cause }
+        Reset { label: self.client.label, lost_since, silence, reader_dial_time: None, cause }
     }
 
     /// Returns whether all output is written and all of the peer's output is verified.

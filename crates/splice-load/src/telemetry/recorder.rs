@@ -77,6 +77,8 @@ pub struct Reset {
     pub lost_since: Option<Micros>,
     /// From the last input, or the dial, to the close.
     pub silence: Interval,
+    /// When a slow or stuck reader dialled. Its last input may have been buffered before a crash.
+    pub reader_dial_time: Option<Micros>,
     pub cause: ResetCause,
 }
 
