@@ -2,16 +2,20 @@
 
 import asyncio
 import contextlib
+import os
 import re
+import signal
 import socket
 import sys
 import threading
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from cluster import SPLICE_BINARY, Cluster, Node, run_dev_cluster, wait_until
+from quic_client import LedgerStream, QuicClient, run_clients_until
 from sidecar_commands import wrap_in_sidecar
 
 DELAY_S = 3
@@ -150,3 +154,36 @@ def test_deletion_is_logged_although_the_instance_stops_first(
 
         metrics = wait_until(list_close_metrics, "the close")
         assert metrics == ['splice_gateway_closes_total{reason="service_deleted"}']
+
+
+def wait_for_link_failure(gateway: Node) -> None:
+    wait_until(lambda: "link_failures_total{" in gateway.fetch_page("/metrics"), "a link failure")
+
+
+@pytest.mark.parametrize("holder_signal", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
+def test_new_clients_wait_while_the_holder_has_no_link(
+    tmp_path: Path, loop: asyncio.AbstractEventLoop, holder_signal: signal.Signals
+) -> None:
+    """They reach a lost holder's successor, and outlast `connect_ms` for a paused holder."""
+    is_lost = holder_signal == signal.SIGKILL
+    timeouts = ["connect_ms=60000"] if is_lost else ["connect_ms=1000", "link_ms=1000"]
+    options = [f"--set=gateway.timeouts.{timeout}" for timeout in timeouts]
+    with run_dev_cluster(tmp_path, *options) as cluster:
+        gateway = cluster.gateways[0]
+        relay = insert_relay(cluster, gateway, loop)
+        ports = cluster.create_service("ledger", "tcp", "quic")
+        with socket.create_connection((gateway.public_ip, ports["tcp"]), 30) as old_client:
+            old_client.sendall(b"request\n")
+            pid = int(old_client.recv(100).split()[4])
+            relay.delay_s = 1.5
+            os.kill(pid, holder_signal)
+            wait_for_link_failure(gateway)
+            with socket.create_connection((gateway.public_ip, ports["tcp"]), 30) as client:
+                client.sendall(b"request\n")
+                stream = LedgerStream(QuicClient(cluster, (gateway.public_ip, ports["quic"])))
+                if not is_lost:
+                    end_time = time.monotonic() + 1.5
+                    run_clients_until([stream.client], lambda: time.monotonic() > end_time)
+                    os.kill(pid, signal.SIGCONT)
+                stream.exchange_requests()
+                assert (int(client.recv(100).split()[4]) != pid) == is_lost

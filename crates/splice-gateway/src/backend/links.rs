@@ -90,6 +90,7 @@ impl Backend {
                     // The TLS verifier accepts the certificate of no other instance.
                     follower.handle_link_established(id, instance_id, now);
                 }
+                self.notices.push_back(super::Notice::Ready(key));
             }
             Err(error) if error.kind() == ErrorKind::InvalidData => {
                 self.fail_link(key, id, "identity", &error)

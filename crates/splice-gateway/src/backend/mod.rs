@@ -175,6 +175,18 @@ impl Backend {
         self.mark_dirty(key).follower.as_mut()?.tunnel_mut()
     }
 
+    /// Like [`Self::get_tunnel`], for a client without a stream. While the tunnel has no link, the
+    /// holder may be lost, and a takeover resets every stream. So the client waits outside the
+    /// tunnel until it `is_overdue`.
+    pub(crate) fn get_tunnel_for_new_client(
+        &mut self,
+        key: ServiceKey,
+        is_overdue: bool,
+    ) -> Option<&mut Tunnel<Leg>> {
+        let follower = self.mark_dirty(key).follower.as_mut();
+        follower.filter(|follower| is_overdue || follower.has_holder_link())?.tunnel_mut()
+    }
+
     /// Returns whether no tunnel has a stream or an unacknowledged frame.
     pub(crate) fn is_flushed(&self) -> bool {
         let followers = self.entries.iter().filter_map(|(_, entry)| entry.follower.as_ref());

@@ -236,7 +236,11 @@ impl Client {
         if context.backend.is_deleted(self.service) {
             return self.fail(AbortReason::ServiceDeleted.into(), None, context);
         }
-        let Some(tunnel) = context.backend.get_tunnel(self.service) else { return };
+        let is_overdue = self.deadline.is_some_and(|deadline| deadline <= context.now);
+        let Some(tunnel) = context.backend.get_tunnel_for_new_client(self.service, is_overdue)
+        else {
+            return;
+        };
         if let Some(request) = self.session.take_request() {
             (info.path, info.origin) = (Some(request.path), request.origin);
         }

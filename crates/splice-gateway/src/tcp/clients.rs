@@ -41,7 +41,7 @@ pub(crate) struct Clients {
     staging: Staging,
     read_buffer: ReadBuffer,
     socket_buffers: SocketBuffers,
-    /// Clients whose service has no tunnel yet, or no space for another stream.
+    /// Clients whose service has no tunnel yet, no link, or no space for another stream.
     waiting: FxHashMap<ServiceKey, VecDeque<NewClient>>,
     /// Clients whose stream has ended in both directions, but whose last bytes may be undelivered.
     lingering: FxHashMap<u32, Linger>,
@@ -178,13 +178,21 @@ impl Clients {
         context: &mut Context,
     ) -> Option<NewClient> {
         let index = self.table.vacant_key() as u32;
-        let tunnel = context.backend.get_tunnel(service);
+        let timeout = Duration::from_millis(context.shared.config.timeouts.connect_ms);
+        let is_overdue = context.now >= client.details.start_time + timeout;
+        let tunnel = context.backend.get_tunnel_for_new_client(service, is_overdue);
         let id = match tunnel
             .map(|tunnel| tunnel.open_stream(client.describe_stream(), Leg::Tcp(index)))
         {
             Some(Ok(id)) => id,
             failure => {
-                return expire_client(client, failure.and_then(Result::err), service, context);
+                return expire_client(
+                    client,
+                    is_overdue,
+                    failure.and_then(Result::err),
+                    service,
+                    context,
+                );
             }
         };
         context
@@ -302,14 +310,14 @@ fn queue_client<'a>(
 /// Resets a client that has waited too long for its stream, and returns any other.
 fn expire_client(
     client: NewClient,
+    is_overdue: bool,
     error: Option<OpenError>,
     service: ServiceKey,
     context: &Context,
 ) -> Option<NewClient> {
-    let timeout = Duration::from_millis(context.shared.config.timeouts.connect_ms);
     let reason = match error {
         _ if context.backend.is_deleted(service) => AbortReason::ServiceDeleted.into(),
-        _ if context.now < client.details.start_time + timeout => return Some(client),
+        _ if !is_overdue => return Some(client),
         Some(OpenError::BudgetExhausted) => AbortReason::BudgetExhausted.into(),
         _ => CloseReason::ConnectTimeout,
     };

@@ -130,6 +130,11 @@ impl<T> Follower<T> {
         self.holder.as_ref().map(|holder| &holder.placement)
     }
 
+    /// Returns whether a link to the holder is established.
+    pub fn has_holder_link(&self) -> bool {
+        self.holder.as_ref().is_some_and(|holder| holder.link().is_some())
+    }
+
     /// Returns the tunnel, which stays usable while it has no link.
     pub fn tunnel(&self) -> Option<&Tunnel<T>> {
         self.tunnel.as_ref()
