@@ -32,3 +32,10 @@ def test_session_on_an_impaired_path_may_outlast_the_drain(tmp_path: Path) -> No
     report = json.loads(result.stdout)
     assert report["gates_passed"], result.stderr
     assert report["runs"][0]["traffic"]["connections_opened"] == 20
+
+
+def test_moves_that_queue_for_an_address_are_not_paced(tmp_path: Path) -> None:
+    workload_file = str(WORKLOAD_FILE.with_name("scarce_addresses.toml"))
+    options = ["--quick", "--json", f"--directory={tmp_path}"]
+    result = run_splice("bench", "run", workload_file, *options, check=False)
+    assert json.loads(result.stdout)["gates_passed"], result.stderr

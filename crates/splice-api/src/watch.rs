@@ -185,4 +185,7 @@ pub struct InstanceView {
     /// The reason for `Directive::Stop` is the deletion of the service.
     #[serde(default)]
     pub is_service_deleted: bool,
+    /// Moves queue for addresses, so the source of the granted one must not pace its state copy.
+    #[serde(default)]
+    pub is_move_urgent: bool,
 }

@@ -84,6 +84,7 @@ impl RouteMap {
                 propagated_epoch: Epoch::default(),
                 should_send_heartbeats: false,
                 is_service_deleted: false,
+                is_move_urgent: false,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -100,6 +101,7 @@ impl RouteMap {
             propagated_epoch: service.propagated_epoch,
             should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
             is_service_deleted: service.is_deleted,
+            is_move_urgent: service.is_move_urgent(&self.cluster),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

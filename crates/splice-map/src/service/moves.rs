@@ -15,6 +15,8 @@ use crate::state::Cluster;
 const DEFAULT_MAX_ATTEMPTS: u32 = 3;
 /// The delay before a retry is this, times the number of failed attempts.
 const RETRY_DELAY_MS: u64 = 100;
+/// A move that was queued for this long and took its pool's last address probably delays others.
+const URGENT_QUEUE_TIME_MS: u64 = 500;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MoveRecord {
@@ -117,6 +119,15 @@ impl ServiceRecord {
 
     pub fn get_move_mut(&mut self, move_id: MoveId) -> Option<&mut MoveRecord> {
         self.moves.iter_mut().find(|record| record.id() == move_id)
+    }
+
+    /// Returns whether the active move had to wait, and no address is free for a further one.
+    pub fn is_move_urgent(&self, cluster: &Cluster) -> bool {
+        self.get_active_move().is_some_and(|MoveRecord { status, due_at_ms, .. }| {
+            let host = status.target.as_ref().and_then(|target| cluster.hosts.get(&target.host));
+            status.admitted_at_ms >= Some(due_at_ms.saturating_add(URGENT_QUEUE_TIME_MS))
+                && host.is_some_and(|it| cluster.count_free_addresses(&it.registration.pool) == 0)
+        })
     }
 
     /// Returns the move whose current attempt has the target epoch `epoch`.

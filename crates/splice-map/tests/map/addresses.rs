@@ -36,6 +36,27 @@ fn policies_select_the_documented_address() {
 }
 
 #[test]
+fn only_a_move_that_waited_and_took_the_last_address_is_urgent() {
+    for (spare_count, expected) in [(1, [false, true]), (3, [false, false])] {
+        let mut fleet = create_shared_pool(2, spare_count);
+        for name in ["s0", "s1"] {
+            fleet.request_move(build_move(name));
+        }
+        fleet.tick_for(1_000);
+        let is_urgent = |fleet: &Fleet, name| {
+            fleet.get_instance_view(fleet.get_holder(name).instance_id).is_move_urgent
+        };
+        let is_first_urgent = is_urgent(&fleet, "s0");
+        let mut is_second_urgent = false;
+        while !fleet.get_status().moves.is_empty() {
+            is_second_urgent |= is_urgent(&fleet, "s1");
+            fleet.step();
+        }
+        assert_eq!([is_first_urgent, is_second_urgent], expected);
+    }
+}
+
+#[test]
 fn one_spare_address_suffices_for_a_reshuffle() {
     let mut fleet = create_shared_pool(20, 1);
     fleet.start_operation(Command::Reshuffle(ReshuffleRequest::default()));

@@ -48,6 +48,8 @@ pub struct Context {
     pub(crate) service_phase: ServicePhase,
     /// `Some` from the start of a move until its checkpoint is taken.
     pub(crate) part_copier: Option<PartCopier>,
+    /// Control asks that the next move copy its parts at full speed.
+    pub(crate) is_move_urgent: bool,
     /// Records for the other instance of a move.
     pub(crate) record_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
@@ -203,6 +205,7 @@ impl Context {
                 ServicePhase::Staged(Activation::Fresh)
             },
             part_copier: None,
+            is_move_urgent: false,
             record_writer: RecordWriter::default(),
             failure: None,
             registry,

@@ -95,6 +95,7 @@ impl<S: Service> EventLoop<S> {
             self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
             return self.request_exit(StopReason::Retired);
         };
+        self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_route(route);
         self.context.holder.handle_route_propagated(view.propagated_epoch);

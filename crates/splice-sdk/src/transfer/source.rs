@@ -47,7 +47,12 @@ impl Source {
     pub(crate) fn start(epoch: Epoch, service: &mut impl Service, context: &mut Context) -> Self {
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
         let uncopied_ids = context.start_table_copy();
-        let (stream_count, duration) = (uncopied_ids.len(), context.options.copy_ahead_duration);
+        let stream_count = uncopied_ids.len();
+        let duration = if context.is_move_urgent {
+            Duration::ZERO
+        } else {
+            context.options.copy_ahead_duration
+        };
         context.record_writer.push(Kind::SizeHint, stream_count as u64, &[]);
         context.part_copier = Some(PartCopier::new(service.list_parts(), duration, stream_count));
         service.handle_prepare(context);
