@@ -1,9 +1,10 @@
 # Which packages the test build optimizes
 
 The goal is a whole CI run in 15 minutes on two cores, so 1,800 CPU-seconds, build included.
-**It is missed:** a run from a fresh clone takes about 2,050, or an estimated 18 minutes.
+At first a run from a fresh clone took about 2,050, or an estimated 18 minutes. It now takes
+[14.5](#overlapping-the-stages).
 
-Every figure is from one run on a 32-core AMD EPYC with a load average of 80 to 190, which inflates
+Every figure in the table is from one run on a 32-core AMD EPYC with a load average of 80 to 190, which inflates
 CPU times by an unknown factor. The end-to-end tests were pinned to two cores that other work shared.
 
 | `opt-level = 1` for | build, CPU-s | end-to-end tests, CPU-s | result on two cores |
@@ -25,7 +26,20 @@ nearly all in Clippy, and the seeded bugs take 80.
 - Three test workers on two cores saved little (531 s for 178 tests, against 581 s for 182), and
   three tests missed a deadline instead of one. So the worker count equals the core count.
 
+## Overlapping the stages
+
+The tests mostly wait, so the linters and the seeded bugs now run beside them at idle priority, and the
+build uses one codegen unit per core. These were measured together. One run each from a fresh clone, on
+an Intel Xeon, in seconds:
+
+| cores | build | Rust tests | parallel | exclusive | whole run | CPU time |
+|---|---|---|---|---|---|---|
+| 2, shared with other work, system packages already installed | 424 | 79 | 257 | 77 | 867 | 1,365 |
+| 32 | 60 | 37 | | 71 | 258 | 1,588 |
+
 ## What remains
 
-`porcupine-rs` depends on `criterion` and `regex` outside its own tests, so the binary's build
-compiles them too. Running `scripts/lint` as a separate job would bring the rest near the goal.
+The margin on two cores is thin. `experiments/clippy-in-build.patch` makes Clippy the compiler of the
+workspace's crates, which replaces 230 CPU-seconds by about 3. It is not applied, so that CI builds the
+tested binary with the same command as a user. `porcupine-rs` depends on `criterion` and `regex` outside
+its own tests, so the binary's build compiles them too.
