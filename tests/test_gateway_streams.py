@@ -217,3 +217,12 @@ def test_plain_websockets_share_a_port_by_host_header(cluster: Cluster) -> None:
             slow_client.sendall(part)
             time.sleep(0.05)
         assert slow_client.recv(100).startswith(b"HTTP/1.1 4")
+
+
+def test_window_scale_is_the_finest_that_allows_the_largest_buffer(
+    endpoint: ScriptedEndpoint,
+) -> None:
+    """With a coarser one, a gateway that does not read drops small segments."""
+    with endpoint.connect("echo") as client:
+        window_scales = client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 8)[6]
+    assert 1 << (16 + (window_scales & 0xF)) == 2 << 20

@@ -80,6 +80,15 @@ pub fn set_buffer_size(socket: &impl AsFd, size: usize) -> io::Result<()> {
     let options = SockRef::from(socket);
     options.set_recv_buffer_size(size)?;
     options.set_send_buffer_size(size)?;
-    let window_limit = c_int::try_from(2 * size).unwrap_or(c_int::MAX);
+    limit_receive_window(socket, size)
+}
+
+/// Limits the receive window to what a buffer of `buffer_size` bytes holds.
+///
+/// On a listener this selects the smallest window scale that allows that size. The kernel rounds
+/// each advertised window up to the scale, so with a coarse one, small segments overrun a fixed
+/// buffer. They are then dropped, and their sender backs off for as long as it was not read.
+pub fn limit_receive_window(socket: &impl AsFd, buffer_size: usize) -> io::Result<()> {
+    let window_limit = c_int::try_from(2 * buffer_size - 1).unwrap_or(c_int::MAX);
     set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, libc::TCP_WINDOW_CLAMP, window_limit)
 }

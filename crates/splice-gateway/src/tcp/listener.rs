@@ -8,8 +8,9 @@ use std::{
 
 use mio::net::TcpListener;
 use socket2::{Domain, SockRef, Socket, Type};
-use splice_io::socket::configure_client;
+use splice_io::socket::{configure_client, limit_receive_window};
 
+use super::socket_buffers::MAX_BUFFER_SIZE;
 use crate::{descriptors::DescriptorPermit, shared::Shared};
 
 /// The kernel lowers it to `net.core.somaxconn`.
@@ -36,6 +37,8 @@ impl Listener {
             let _ = socket.set_ip_transparent_v4(true);
         }
         configure_client(&socket, Duration::from_millis(config.timeouts.keepalive_ms))?;
+        let buffer_size = config.limits.client_socket_buffer_bytes.max(MAX_BUFFER_SIZE);
+        limit_receive_window(&socket, buffer_size)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = TcpListener::from_std(socket.into());

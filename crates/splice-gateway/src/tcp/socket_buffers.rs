@@ -17,7 +17,7 @@ const SAMPLE_LEN: u32 = 256 << 10;
 const SAMPLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A buffer doubles when this many times its size has passed within one interval.
 const GROWTH_THRESHOLD: usize = 8;
-const MAX_BUFFER_SIZE: usize = 1 << 20;
+pub(super) const MAX_BUFFER_SIZE: usize = 1 << 20;
 /// A socket has two buffers, and the kernel doubles each.
 const KERNEL_BYTES_PER_BYTE: usize = 4;
 /// One client takes at most this fraction of what the pool has available.
