@@ -8,14 +8,13 @@ import signal
 import socket
 import sys
 import threading
-import time
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 from cluster import SPLICE_BINARY, Cluster, Node, run_dev_cluster, wait_until
-from quic_client import LedgerStream, QuicClient, run_clients_until
+from quic_client import LedgerStream, QuicClient
 from sidecar_commands import wrap_in_sidecar
 
 DELAY_S = 3
@@ -182,8 +181,7 @@ def test_new_clients_wait_while_the_holder_has_no_link(
                 client.sendall(b"request\n")
                 stream = LedgerStream(QuicClient(cluster, (gateway.public_ip, ports["quic"])))
                 if not is_lost:
-                    end_time = time.monotonic() + 1.5
-                    run_clients_until([stream.client], lambda: time.monotonic() > end_time)
+                    stream.client.run_for(1.5)
                     os.kill(pid, signal.SIGCONT)
                 stream.exchange_requests()
                 assert (int(client.recv(100).split()[4]) != pid) == is_lost

@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import ssl
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -231,3 +232,22 @@ def test_anycast_client_rebinds_across_gateways(lab: Lab) -> None:
             stream.exchange_requests(2, 5000)
             stream.client.rebind_socket()
     assert sum_metric(lab, "quic_forwarded_packets_total") > 0
+
+
+def test_client_in_backoff_recovers_soon_after_a_gateway_pause(isolated_cluster: Cluster) -> None:
+    gateway = isolated_cluster.gateways[0]
+    port = isolated_cluster.create_service("ledger", "quic")["quic"]
+    stream = LedgerStream(client := QuicClient(isolated_cluster, (gateway.public_ip, port)))
+    stream.exchange_requests()
+    client.run_for(0.3)
+    os.kill(gateway.pid, signal.SIGSTOP)
+    time.sleep(2)
+    # The request is lost, as in a full socket buffer, and its next probe is minutes away.
+    client.quic.send_stream_data(stream.stream_id, b"request\n")
+    client.quic.datagrams_to_send(time.monotonic())
+    client.quic._loss._pto_count = 12
+    os.kill(gateway.pid, signal.SIGCONT)
+    resume_time = time.monotonic()
+    assert client.read_line(stream.stream_id).endswith(b"request")
+    # Otherwise the keepalives recover it, after 15 s or more.
+    assert time.monotonic() - resume_time < 10

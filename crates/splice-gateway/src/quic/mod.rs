@@ -13,6 +13,7 @@ mod ingress;
 mod listener;
 mod packet_key;
 mod packet_pool;
+mod pause_recovery;
 mod router;
 mod send_queue;
 mod session;
@@ -39,6 +40,7 @@ use ingress::Transfer;
 pub(crate) use listener::Listener;
 use mio::{Interest, Registry, unix::SourceFd};
 use packet_pool::PacketPool;
+use pause_recovery::PauseRecovery;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 use router::Router;
 use send_queue::SendQueue;
@@ -118,6 +120,7 @@ pub(crate) struct Frontend {
     router: Router,
     admissions: VecDeque<Box<Admission>>,
     clients: ClientTable,
+    pause_recovery: PauseRecovery,
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
     packet_pool: PacketPool,
@@ -153,6 +156,7 @@ impl Frontend {
             router: Router::new(Duration::from_millis(shared.config.timeouts.handshake_ms)),
             admissions: VecDeque::new(),
             clients: ClientTable::default(),
+            pause_recovery: PauseRecovery::default(),
             batch: None,
             packet_pool: PacketPool::default(),
             send_buffer: Vec::new(),
@@ -161,6 +165,9 @@ impl Frontend {
     }
 
     pub(crate) fn start_turn(&mut self, now: Instant) {
+        if !self.clients.list_indexes().is_empty() {
+            self.pause_recovery.record_turn(self.now, now);
+        }
         self.now = now;
     }
 
@@ -227,7 +234,11 @@ impl Frontend {
         if has_input || self.has_due_handshakes() {
             Some(now)
         } else {
-            self.clients.get_deadline(now)
+            self.clients
+                .get_deadline(now)
+                .into_iter()
+                .chain(self.pause_recovery.get_deadline())
+                .min()
         }
     }
 
@@ -244,7 +255,16 @@ impl Frontend {
             MAX_TIMER_COUNT_WITH_BACKLOG
         };
         self.clients.expire_timers(context.now, timer_count);
+        if self.readable_listeners.is_empty() {
+            self.ping_clients_after_pause();
+        }
         self.serve_due_clients(context);
+    }
+
+    fn ping_clients_after_pause(&mut self) {
+        for index in self.pause_recovery.take_indexes(self.clients.list_indexes().end, self.now) {
+            self.clients.update_client(index, |client| client.session.quic.ping());
+        }
     }
 
     fn serve_due_clients(&mut self, context: &mut Context) {

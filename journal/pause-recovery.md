@@ -1,0 +1,49 @@
+# Clients that stayed stalled after a pause
+
+## Problem
+
+Survivors of a pause must flow within 2 s of its end. The shipped workloads passed, because their clients
+get two broadcasts a second and send little. Random workloads with other traffic failed, for two reasons.
+All figures count messages that were later than that, in one run on a shared machine.
+
+## QUIC clients in backoff
+
+A paused gateway's UDP socket overflows. A client doubles its probe timeout after each lost probe, so it
+may wait as long again as the pause has lasted, unless the gateway sends it something.
+
+3,000 clients with 0.5 echoes and 2 pushed messages a second, both Poisson:
+
+| pings after the pause | 3 s pause | 4 s | 5 s | 8 s | 12 s |
+|---|---|---|---|---|---|
+| None | 18 | 24 | 38 | 98 | 58,951 |
+| 2, 400 ms apart | 0 | | | 56 | |
+| 4, 250 ms apart | 0 | 0 | 0 | 32 | 42,664 |
+| 5, 400 ms apart (chosen) | 0 | 0 | 0 | 0 | 43,506 |
+
+We expected two pings to suffice: one to get an answer, one to acknowledge it. But packets that waited in
+the socket give both ends a round-trip sample as long as the pause. The client then detects a loss only
+by three later packets, and quinn adds an acknowledgement to a ping only once per round trip.
+
+At 12 s the failures are mostly probes, at 100 messages a second. We attribute that to the same sample,
+which slows the pacing of both ends, and did not fix it. The gateway would need receive timestamps, and
+cannot correct the client's estimate.
+
+## TCP clients whose segments were dropped
+
+Flow control should hold a client whose gateway does not read. But `nstat` showed 121 receive queue drops
+among 200 clients, which then waited in retransmission backoff and ignored the window update.
+
+The kernel chose a window scale of 1,024 bytes, for its 32 MiB `tcp_rmem`. It rounds each advertised
+window up to that and never shrinks one, so small segments push the window past our fixed buffer.
+
+Sockets of ten with a drop, in `experiments/receive_window.py`:
+
+| setting | 32 or 100 bytes a write | 300 or 1,000 | 1,500 or more |
+|---|---|---|---|
+| As before | 10 | 10 | 0 |
+| Half the window limit on the accepted socket | 10 | 10 | 0 |
+| A 2 MiB limit on the listener, so a scale of 32 bytes (chosen) | 10 | 0 | 0 |
+
+2 MiB is the largest buffer that a client can get anyway. With 200 clients that upload 30 kB/s through a
+pause or read stop of 12 s, four runs went from between 6,032 and 16,682 late messages to none. A client
+that fills the buffer with over 100 kB of tiny writes still has one dropped.
