@@ -30,14 +30,18 @@ All runs with this cause were invalid, by scheduling lag and offered load.
 
 | option | result |
 |---|---|
-| Sessions on an impaired path get 30 s after the drain (chosen) | A test with a 1.5 s round trip went from 16 resets in 20 to none. Four storms, 48,000 connections, had 2 unfinished sessions, both on two cores; we did not trace them. |
+| Sessions on an impaired path get 30 s after the drain | Our first fix. It removed these resets, but a gateway that hung at such a session's close would have passed too. Replaced. |
+| Deduct only the time that the session's own path cost (chosen) | A test with a 1.5 s round trip went from 16 resets in 20 to none. Behind a paused gateway, all 20 impaired sessions still fail. Of six storms on three or four shared cores, four had no reset. The other two were overloaded and invalid, and had 34 and 35, mostly handshakes. |
 | Extend the drain for every session | Not built. A healthy session that hangs for seconds must fail the gate. |
 | `timeouts.handshake_ms = 60000` | On two cores, 56 clients had still not connected after 45 s, against 96 timeouts. It only hides the failure from the client. |
 | The gateway sends a Handshake probe, so that the client notices its loss | quinn can ping only in the highest packet space. It needs a fork. |
 
+The gateway's timer is not visible to a client. So when the path drops a packet of the gateway, the time
+until its next one is deducted, up to 5 s. Only those sessions could hide a hang, and only for that long.
+
 ## The same verdict on other impaired clients
 
 Random workloads showed two more false resets. A stuck TCP reader's kernel dropped a segment, and `ss`
-showed the gateway's retransmission 7.5 s apart, against a drain of 5 s. So slow and stuck readers get the
-extension too. And a slow QUIC reader consumed buffered input for 14 s after its gateway had crashed, which
+showed the gateway's retransmission 7.5 s apart, against a drain of 5 s. That still fails the gate: the
+generator cannot yet tell it from a hung gateway. And a slow QUIC reader consumed buffered input for 14 s after its gateway had crashed, which
 made it look alive. A crash now excuses each such reader that was connected at the time.

@@ -1,6 +1,7 @@
 """`bench run` applies every profile field, surge and client-side fault through moves."""
 
 import json
+import time
 from pathlib import Path
 
 import pytest
@@ -10,6 +11,7 @@ from cluster import run_splice
 pytestmark = pytest.mark.exclusive
 
 WORKLOAD_FILE = Path(__file__).parent / "workloads" / "every_profile_field.toml"
+MAX_DRAIN_EXTENSION_S = 30
 
 
 def test_every_profile_field_passes_the_gates(tmp_path: Path) -> None:
@@ -39,3 +41,13 @@ def test_moves_that_queue_for_an_address_are_not_paced(tmp_path: Path) -> None:
     options = ["--quick", "--json", f"--directory={tmp_path}"]
     result = run_splice("bench", "run", workload_file, *options, check=False)
     assert json.loads(result.stdout)["gates_passed"], result.stderr
+
+
+def test_impaired_session_that_waits_for_the_cluster_gets_no_extension(tmp_path: Path) -> None:
+    workload_file = str(WORKLOAD_FILE.with_name("hung_close.toml"))
+    options = ["--quick", "--json", f"--directory={tmp_path}"]
+    start_time = time.monotonic()
+    result = run_splice("bench", "run", workload_file, *options, check=False)
+    traffic = json.loads(result.stdout)["runs"][0]["traffic"]
+    assert traffic["resets"]["excused"] == 20, result.stderr
+    assert time.monotonic() - start_time < MAX_DRAIN_EXTENSION_S

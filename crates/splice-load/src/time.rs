@@ -16,8 +16,7 @@ pub const NEVER: Micros = 1 << 60;
 
 /// The time left for the last session to close, which on a lossy path takes retransmissions.
 const CLOSE_ALLOWANCE: Micros = 5 * SECOND;
-/// How long a session of an impaired client may outlast the drain. A retransmission timeout is
-/// several seconds after a lost QUIC handshake packet, or after a full TCP receiver dropped segments.
+/// The most by which the delays and losses of a modelled path extend the drain of its session.
 const DRAIN_EXTENSION: Micros = 30 * SECOND;
 
 pub fn from_seconds(seconds: f64) -> Micros {
@@ -67,7 +66,7 @@ impl Phases {
         Interval { start, end: start + from_seconds(for_s) }
     }
 
-    /// Returns when sessions of impaired clients must have finished.
+    /// Returns when even sessions on an impaired path must have finished.
     pub fn get_extended_drain_end(&self) -> Micros {
         self.drain_end + DRAIN_EXTENSION
     }

@@ -52,6 +52,8 @@ pub trait Transport: Output {
     ) -> Result<(), Closure>;
     /// Sends queued output, and returns the time at which the transport next has work.
     fn transmit(&mut self, network: &mut Network, now: Micros) -> Result<Micros, Closure>;
+    /// Returns for how long the modelled path has delayed the session's close.
+    fn get_close_delay(&self, now: Micros) -> Micros;
     /// Returns the length of the output that waits for flow control.
     fn get_queued_len(&self) -> usize;
     /// Returns whether closing loses nothing, given that `session` is complete.
@@ -175,8 +177,6 @@ pub struct Connection<'a> {
     /// The index of its slot in the population.
     pub slot: usize,
     pub deadlines: Deadlines,
-    /// It is a slow or stuck reader, or has an impaired path.
-    pub is_impaired: bool,
     client: Client<'a>,
     transport: AnyTransport,
 }
@@ -185,7 +185,6 @@ impl<'a> Connection<'a> {
     /// Starts connecting. It fails only if this machine lacks a resource.
     pub fn open(mut dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
         let session = Session::new(Side::Client, dial.client, dial.script);
-        let is_impaired = dial.path.is_some() || dial.client.may_overflow;
         let transport = if dial.client.label.protocol == Protocol::Quic {
             let mut transport =
                 PrefetchBox::try_new(|| QuicTransport::connect(&mut dial, key, network))?;
@@ -198,7 +197,7 @@ impl<'a> Connection<'a> {
         };
         let Dial { slot, due, script, limiter, random, .. } = dial;
         let client = Client { session, script, random, limiter, dial_due: due, last_input: due };
-        Ok(Self { slot, deadlines: Deadlines::default(), is_impaired, client, transport })
+        Ok(Self { slot, deadlines: Deadlines::default(), client, transport })
     }
 
     pub fn get_label(&self) -> ClientLabel {
@@ -207,6 +206,14 @@ impl<'a> Connection<'a> {
 
     pub fn get_script(&self) -> &'a Script {
         self.client.script
+    }
+
+    /// Returns for how long the modelled path has delayed the session's close.
+    pub fn get_close_delay(&mut self, now: Micros) -> Micros {
+        match &mut self.transport {
+            AnyTransport::Tcp(transport) => transport.get_close_delay(now),
+            AnyTransport::Quic(transport) => transport.get_mut().get_close_delay(now),
+        }
     }
 
     pub fn handle_event(&mut self, event: &mio::event::Event) {

@@ -116,16 +116,18 @@ impl<'a> Generator<'a> {
         self.environment.now >= self.phases.drain_start && self.connections.is_empty()
     }
 
-    /// Resets the sessions that outlast the drain. Those of impaired clients get its extension.
+    /// Resets the sessions that outlast the drain. The time that their own path cost is deducted.
     fn fail_overdue_sessions(&mut self) {
         let now = self.environment.now;
         if now < self.phases.drain_end {
             return;
         }
-        let is_extended = now < self.phases.get_extended_drain_end();
-        let overdue_keys: Vec<_> = (self.connections.iter())
-            .filter(|(_, connection)| !(is_extended && connection.is_impaired))
-            .map(|(key, _)| key)
+        let Phases { drain_end, .. } = self.phases;
+        let latest_end = self.phases.get_extended_drain_end();
+        let overdue_keys: Vec<_> = (self.connections.iter_mut())
+            .filter_map(|(key, connection)| {
+                (now >= latest_end.min(drain_end + connection.get_close_delay(now))).then_some(key)
+            })
             .collect();
         for key in overdue_keys {
             let cause =

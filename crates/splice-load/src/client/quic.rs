@@ -64,7 +64,7 @@ impl QuicTransport {
             open_stream_count: 0,
             incoming_own_streams: Vec::new(),
             outgoing_own_streams: VecDeque::new(),
-            transit: dial.path.take().map(Transit::new),
+            transit: Transit::from_dial(dial),
         })
     }
 
@@ -74,7 +74,9 @@ impl QuicTransport {
             _ if packet.socket_index != self.connection.socket_index => {}
             None => self.connection.quic.handle_event(packet.event),
             Some(transit) => {
-                if let Some(delay) = transit.path.draw_packet_delay() {
+                let delay = transit.path.draw_packet_delay();
+                transit.close_delay.record_incoming_packet(now, delay);
+                if let Some(delay) = delay {
                     transit.incoming.insert_unordered(now + delay, packet.event);
                 }
             }
@@ -191,11 +193,19 @@ impl QuicTransport {
             let _ = endpoint.send_packets(&mut self.connection, instant);
             return;
         };
+        let (frame_count, mut has_loss) = (count_retransmittable_frames(&self.connection), false);
         endpoint.build_packets(&mut self.connection, instant, 1, |_, _, packet| {
-            if let Some(delay) = transit.path.draw_packet_delay() {
-                transit.outgoing.insert_unordered(now + delay, packet.to_vec());
-            }
+            let Some(delay) = transit.path.draw_packet_delay() else { return has_loss = true };
+            transit.close_delay.record_delay(now, now + delay);
+            transit.outgoing.insert_unordered(now + delay, packet.to_vec());
         });
+        if has_loss
+            && count_retransmittable_frames(&self.connection) > frame_count
+            && let Some(loss_timer) = self.connection.quic.poll_timeout()
+        {
+            let delay = loss_timer.saturating_duration_since(instant).as_micros() as Micros;
+            transit.close_delay.record_delay(now, now + delay);
+        }
         let destination = self.connection.quic.remote_address();
         while let Some(packet) = transit.outgoing.pop_available(now) {
             let size = packet.len();
@@ -243,6 +253,10 @@ impl Transport for QuicTransport {
         Ok(self.transit.as_ref().map_or(timeout, |transit| transit.get_deadline().min(timeout)))
     }
 
+    fn get_close_delay(&self, now: Micros) -> Micros {
+        self.transit.as_ref().map_or(0, |transit| transit.close_delay.get_total(now))
+    }
+
     fn get_queued_len(&self) -> usize {
         let own_streams = self.outgoing_own_streams.iter().map(|(_, output)| output);
         self.streams.iter().map(|it| &it.output).chain(own_streams).map(|it| it.data.len()).sum()
@@ -283,6 +297,13 @@ impl SendQueue {
         }
         Ok(())
     }
+}
+
+/// Counts the sent frames whose loss the client must repair. A lost acknowledgement arms no timer.
+fn count_retransmittable_frames(connection: &ClientConnection) -> u64 {
+    let frames = connection.quic.stats().frame_tx;
+    let credit_count = frames.max_data + frames.max_stream_data + frames.max_streams_uni;
+    frames.stream + frames.crypto + frames.ping + credit_count
 }
 
 fn get_stream_id(index: usize) -> StreamId {

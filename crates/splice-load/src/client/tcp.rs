@@ -71,7 +71,7 @@ impl TcpTransport {
             stream,
             phase: Phase::Handshaking,
             websocket,
-            transit: dial.path.take().map(Transit::new),
+            transit: Transit::from_dial(dial),
             new_output: BytesMut::new(),
             unsent_output,
             is_finish_requested: false,
@@ -113,6 +113,7 @@ impl TcpTransport {
             client.consume_allowance(data.map_or(0, <[u8]>::len));
             if let Some(transit) = &mut self.transit {
                 let arrival = environment.now + transit.path.draw_stream_delay();
+                transit.close_delay.record_delay(environment.now, arrival);
                 transit.incoming.push_ordered(arrival, data.map(Vec::from));
             } else {
                 self.deliver_input(data, client, environment)?;
@@ -164,7 +165,9 @@ impl TcpTransport {
             return true;
         };
         if !output.is_empty() {
-            transit.outgoing.push_ordered(now + transit.path.draw_stream_delay(), output.into());
+            let arrival = now + transit.path.draw_stream_delay();
+            transit.close_delay.record_delay(now, arrival);
+            transit.outgoing.push_ordered(arrival, output.into());
         }
         while let Some(data) = transit.outgoing.pop_available(now) {
             self.unsent_output.extend_from_slice(&data);
@@ -214,6 +217,10 @@ impl Transport for TcpTransport {
             }
         }
         Ok(self.transit.as_ref().map_or(NEVER, |transit| transit.get_deadline()))
+    }
+
+    fn get_close_delay(&self, now: Micros) -> Micros {
+        self.transit.as_ref().map_or(0, |transit| transit.close_delay.get_total(now))
     }
 
     fn get_queued_len(&self) -> usize {
