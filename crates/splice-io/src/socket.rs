@@ -18,7 +18,9 @@ const TCP_DELACK_MAX_US: c_int = 46;
 /// Values for each link timer, in order of preference. The kernel rejects a value below two
 /// ticks, and a tick is 1 to 10 ms.
 const LINK_TIMERS: [(c_int, &[c_int]); 3] = [
-    (TCP_RTO_MIN_US, &[10_000, 20_000]),
+    // Below the delay of a briefly full queue, thousands of links retransmit into that queue and
+    // keep it full. A route's `rto_min` overrides this. See `journal/full-size.md`.
+    (TCP_RTO_MIN_US, &[50_000]),
     (TCP_DELACK_MAX_US, &[5_000, 20_000]),
     (TCP_RTO_MAX_MS, &[1_000]),
 ];
@@ -33,7 +35,7 @@ const RTO_MAX_RANGE_MS: (u128, u128) = (1_000, 120_000);
 /// The kernel gives up after about 16 retransmissions, so this makes that twice the interval.
 const RTO_MAX_DIVISOR: u32 = 8;
 
-/// Configures a link's socket for low latency and for recovery from loss within milliseconds.
+/// Configures a link's socket for low latency and for quick recovery from loss.
 ///
 /// Bytes in flight are bounded by tunnel credit, so the kernel may size the buffers itself.
 pub fn configure_link(socket: &impl AsFd) -> io::Result<()> {
