@@ -96,6 +96,9 @@ impl Worker {
             self.context.backend.statistics.busy_time += self.context.now.elapsed();
             let deadline = self.get_deadline();
             pacer.record_turn(self.context.now, events.iter().count());
+            if mem::take(&mut self.context.backend.is_window_limited) {
+                pacer.suspend(self.context.now);
+            }
             if deadline.is_none_or(|deadline| deadline > self.context.now) {
                 pacer.wait_for_next_turn(self.context.now);
             }

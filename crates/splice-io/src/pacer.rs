@@ -31,6 +31,7 @@ pub struct Pacer {
     event_count: usize,
     estimator: IntervalEstimator,
     interval: Duration,
+    suspension_end: Instant,
 }
 
 /// Totals since the start of a thread.
@@ -57,6 +58,7 @@ impl Pacer {
             event_count: 0,
             estimator: IntervalEstimator { max_interval, mean_wait_ns: 0.0 },
             interval: Duration::ZERO,
+            suspension_end: Instant::now(),
         }
     }
 
@@ -69,12 +71,22 @@ impl Pacer {
         }
     }
 
+    /// Ends pacing for one interval, in which a peer's answer is expected.
+    #[inline]
+    pub fn suspend(&mut self, now: Instant) {
+        self.suspension_end = now + self.estimator.max_interval;
+    }
+
     /// Sleeps until the next turn is due. Call it only when no work remains from this turn.
     #[inline]
     pub fn wait_for_next_turn(&self, turn_start: Instant) {
-        if !self.interval.is_zero() {
+        if self.is_pacing(turn_start) {
             thread::sleep((turn_start + self.interval).saturating_duration_since(Instant::now()));
         }
+    }
+
+    fn is_pacing(&self, now: Instant) -> bool {
+        !self.interval.is_zero() && now >= self.suspension_end
     }
 
     fn take_sample(&mut self, now: Instant) {
@@ -141,6 +153,15 @@ mod tests {
     fn pacing_ends_within_a_second_of_the_contention() {
         let waits_ns = [[1e9; 10], [0.0; 10]].concat();
         assert_eq!(estimate_interval(&waits_ns, 5000.0), Duration::ZERO);
+    }
+
+    #[test]
+    fn suspension_lasts_one_interval() {
+        let (mut pacer, now) = (Pacer::new(MAX_INTERVAL), Instant::now());
+        pacer.interval = MAX_INTERVAL;
+        pacer.suspend(now);
+        assert!(!pacer.is_pacing(now + MAX_INTERVAL / 2));
+        assert!(pacer.is_pacing(now + MAX_INTERVAL));
     }
 
     #[test]

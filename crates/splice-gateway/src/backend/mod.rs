@@ -86,6 +86,8 @@ pub(crate) struct Backend {
     delay_end: Option<Instant>,
     /// Whether the current turn began without any event.
     is_idle: bool,
+    /// Set when a tunnel waits for a round trip for credit. The worker resets it.
+    pub(crate) is_window_limited: bool,
     /// An item counts only while it equals its entry's `timer_deadline`.
     timers: BinaryHeap<Reverse<(Instant, u32)>>,
     notices: VecDeque<Notice>,
@@ -126,6 +128,7 @@ impl Backend {
             delayed_keys: Vec::new(),
             delay_end: None,
             is_idle: true,
+            is_window_limited: false,
             timers: BinaryHeap::new(),
             notices: VecDeque::new(),
             output_buffer: Vec::new(),

@@ -48,6 +48,7 @@ impl Backend {
             let tunnel = follower.tunnel_mut().expect("only a tunnel yields events");
             frontend.handle_tunnel_event(key, event, tunnel);
         }
+        self.is_window_limited |= follower.tunnel_mut().is_some_and(|it| it.take_window_limited());
     }
 
     /// Returns true if the service's output waits for the end of the current delay.

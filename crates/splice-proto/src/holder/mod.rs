@@ -257,6 +257,12 @@ impl<T> Holder<T> {
         self.links.get(&link).is_some_and(|link| self.is_write_due(link))
     }
 
+    /// Calls [`Tunnel::take_window_limited`] on every tunnel, and returns whether any was limited.
+    pub fn take_window_limited(&mut self) -> bool {
+        let tunnels = self.tunnels.values_mut();
+        tunnels.fold(false, |is_limited, owned| owned.tunnel.take_window_limited() | is_limited)
+    }
+
     /// Appends bytes for `link` to `output`, stopping soon after it has `size_limit` bytes.
     pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, size_limit: usize) {
         if let Some(link) = self.links.get_mut(&link) {

@@ -277,6 +277,13 @@ impl<T> Tunnel<T> {
         self.writer.write_output(cursor, output, limit);
     }
 
+    /// Returns whether, since the last call, queued data has come to need another round trip for
+    /// credit. Any delay of the driver then adds to that data's latency once per window.
+    #[inline]
+    pub fn take_window_limited(&mut self) -> bool {
+        std::mem::take(&mut self.writer.is_window_limited)
+    }
+
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let sweep = (!self.streams.is_empty()).then_some(self.next_sweep);
         let retry = (!self.send_queue.is_empty() && self.writer.log.memory_size() == 0)

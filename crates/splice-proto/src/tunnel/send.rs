@@ -219,6 +219,7 @@ pub(super) fn wait_for_capacity<T>(
         if !std::mem::replace(&mut stream.is_blocked, true) {
             let queued_size = u32::try_from(stream.backlog_size()).unwrap_or(u32::MAX);
             writer.send_frame(id, StreamFrame::Blocked(queued_size), &[]);
+            writer.is_window_limited |= queued_size > 0;
         }
     } else if !std::mem::replace(&mut stream.is_queued, true) {
         send_queue.push_back(id);

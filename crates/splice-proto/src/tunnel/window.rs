@@ -128,6 +128,7 @@ impl Windows {
         }
         let is_urgent = window.demand.take().is_some() || window.extra > 0 || window.credit == 0;
         let amount = window.take_credit();
+        writer.is_window_limited |= demand.is_some_and(|demand| demand > window.credit);
         if amount > 0 {
             writer.send_delayed_frame(stream, StreamFrame::Credit(amount));
         }

@@ -31,6 +31,8 @@ pub(super) struct Writer {
     is_acknowledgement_due: bool,
     /// A ping asked the peer to free log space, and no acknowledgement has done so yet.
     is_ping_outstanding: bool,
+    /// See [`super::Tunnel::take_window_limited`].
+    pub is_window_limited: bool,
     /// When delayed frames and acknowledgements become urgent.
     pub flush_deadline: Option<Instant>,
     /// The latest time that the driver has passed in.
@@ -48,6 +50,7 @@ impl Writer {
             urgent_end: 0,
             is_acknowledgement_due: false,
             is_ping_outstanding: false,
+            is_window_limited: false,
             flush_deadline: None,
             now,
             pool: settings.budget.logs.clone(),

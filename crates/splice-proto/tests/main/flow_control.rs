@@ -40,6 +40,18 @@ fn frozen_service_fills_at_most_half_of_the_log_pool() {
 }
 
 #[test]
+fn both_ends_report_data_that_needs_more_than_one_window() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    for (size, is_limited) in [(100, false), (1 << 20, true), (100, false)] {
+        fixture.service_tunnel().send_data(stream, &create_payload(size)).unwrap();
+        fixture.run_until_idle();
+        assert_eq!(fixture.service_tunnel().take_window_limited(), is_limited);
+        assert_eq!(fixture.gateway_tunnel().take_window_limited(), is_limited);
+    }
+}
+
+#[test]
 fn idle_streams_return_their_grown_windows() {
     let mut fixture = Fixture::new();
     let stream = fixture.open_stream();

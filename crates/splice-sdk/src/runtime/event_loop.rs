@@ -138,6 +138,9 @@ impl<S: Service> EventLoop<S> {
                 return Err(RunError::Service(error));
             }
             pacer.record_turn(self.context.now, events.iter().count());
+            if self.context.holder.take_window_limited() {
+                pacer.suspend(self.context.now);
+            }
             let is_copy_due =
                 self.next_transfer_deadline().is_some_and(|time| time <= self.context.now);
             if self.is_delivering() && !is_copy_due && !self.has_work() {
