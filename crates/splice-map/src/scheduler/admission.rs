@@ -8,7 +8,7 @@ use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId};
 
 use super::{
     Observation,
-    capacity::{Blocker, Capacity, require},
+    capacity::{Blocker, Capacity, RATE_WINDOW_MS, require},
 };
 use crate::{
     Decision,
@@ -22,6 +22,9 @@ const MAX_BLOCKED_MOVES: usize = 256;
 const MAX_EXPLAINED_MOVES: usize = 64;
 /// A short queue timeout shortens pacing, which must leave time to wait for budgets.
 const MIN_QUEUE_TIMEOUT_TO_PACING_RATIO: u64 = 3;
+/// An operation that is behind its pacing, as after a leader change, catches up at this share of
+/// its rate. Starting all overdue moves at once overloads the hosts' networks.
+const MAX_RATE_PERCENT: u64 = 125;
 
 /// Plans launches and admissions. With `should_scan`, it also explains and expires queued moves.
 /// Returns `false` if nothing was due, in which case no host was visited.
@@ -156,6 +159,12 @@ impl<'a> Admission<'a, '_> {
             0 => 0,
             _ => period_ms.saturating_add(extension_ms).min(timeout_ms / 4 * 3),
         };
+        let recent_count = self.capacity.get_recent_move_count(record.status.operation_id);
+        let max_window_ms = RATE_WINDOW_MS * MAX_RATE_PERCENT / 100;
+        require(
+            recent_count.saturating_mul(period_ms) <= max_window_ms.saturating_mul(move_count),
+            Blocker::Pacing,
+        )?;
         let delay_ms = period_ms.saturating_mul(index) / move_count.max(1);
         require(now_ms.saturating_sub(record.status.requested_at_ms) >= delay_ms, Blocker::Pacing)
     }

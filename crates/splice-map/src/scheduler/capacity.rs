@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use rustc_hash::FxHashMap;
-use splice_api::{AddressPool, MoveMode, OperationId};
+use splice_api::{AddressPool, MoveMode, MovePhase, OperationId};
 
 use super::Observation;
 use crate::service::{MoveRecord, ServiceRecord};
@@ -18,6 +18,9 @@ const SAME_DOMAIN_LOAD_FACTOR: u64 = 2;
 
 /// Bounds the cost of selecting one target in a large fleet.
 const MAX_COMPARED_HOSTS: usize = 512;
+
+/// The time over which the start rate of an operation is measured.
+pub(super) const RATE_WINDOW_MS: u64 = 200;
 
 /// What a move or launch waits for.
 #[derive(Debug, Clone, Copy, thiserror::Error)]
@@ -63,6 +66,8 @@ pub(super) struct Capacity<'a> {
     active_move_count: u32,
     group_move_counts: FxHashMap<&'a str, u32>,
     operation_move_counts: FxHashMap<OperationId, u32>,
+    /// The active moves of each operation that were admitted within [`RATE_WINDOW_MS`].
+    recent_move_counts: FxHashMap<OperationId, u64>,
     /// The sum of `incoming_count` over the hosts of each failure domain.
     domain_incoming_counts: FxHashMap<&'a str, u32>,
 }
@@ -106,6 +111,7 @@ impl<'a> Capacity<'a> {
             active_move_count: 0,
             group_move_counts: FxHashMap::default(),
             operation_move_counts: FxHashMap::default(),
+            recent_move_counts: FxHashMap::default(),
             domain_incoming_counts: FxHashMap::default(),
         };
         capacity.add_hosts(random);
@@ -148,6 +154,10 @@ impl<'a> Capacity<'a> {
 
     pub fn get_group_move_count(&self, group: &str) -> u32 {
         self.group_move_counts.get(group).copied().unwrap_or(0)
+    }
+
+    pub fn get_recent_move_count(&self, operation_id: Option<OperationId>) -> u64 {
+        operation_id.and_then(|id| self.recent_move_counts.get(&id).copied()).unwrap_or(0)
     }
 
     pub fn check_readdress(&self, host: &'a str) -> Result<(), Blocker<'a>> {
@@ -302,6 +312,10 @@ impl<'a> Capacity<'a> {
         *self.group_move_counts.entry(service.spec.group_name()).or_default() += 1;
         if let Some(operation_id) = record.status.operation_id {
             *self.operation_move_counts.entry(operation_id).or_default() += 1;
+            let now_ms = self.observation.now_ms;
+            let is_recent = record.status.phase == MovePhase::Queued
+                || record.status.admitted_at_ms.is_some_and(|time| time + RATE_WINDOW_MS > now_ms);
+            *self.recent_move_counts.entry(operation_id).or_default() += u64::from(is_recent);
         }
         let state_bytes = target_host.map_or(0, |_| self.observation.estimate_state_bytes(service));
         if let Some(holder) = service.get_holder() {

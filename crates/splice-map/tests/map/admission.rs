@@ -166,6 +166,24 @@ fn batch_is_paced_within_the_period_its_size_and_its_queue_timeout() {
 }
 
 #[test]
+fn overdue_moves_do_not_start_at_once() {
+    let mut fleet = Fleet::with_hosts(30, SchedulerConfig::default());
+    fleet.create_services(120, None);
+    start_reshuffle(&mut fleet, None);
+    fleet.now_ms += 2_000;
+    fleet.replace_leader();
+    fleet.tick_for(1_000);
+    // The paced rate is 40 a second, and 120 are due.
+    let started_count = (fleet.map.list_moves(&MoveQuery::default()).iter())
+        .filter(|it| it.admitted_at_ms.is_some())
+        .count();
+    assert!((41..=60).contains(&started_count), "{started_count} moves started in 1 s");
+    fleet.run_until_idle();
+    let moves = fleet.map.list_moves(&MoveQuery::default());
+    assert!(moves.iter().all(|it| it.outcome == Some(MoveOutcome::Completed)));
+}
+
+#[test]
 fn single_move_overtakes_a_reshuffle() {
     let config = SchedulerConfig { max_active_moves: NonZeroU32::MIN, ..Default::default() };
     let mut fleet = create_fleet(40, config);
