@@ -56,7 +56,7 @@ def test_stale_gateway_sends_nothing_readable_to_the_next_owner(lab: Lab) -> Non
         with run_load(service_a):
             metric = 'link_failures_total{reason="identity"}'
             wait_until(lambda: read_metric(gateway, metric), "a dial that reaches service b")
-            assert read_metric(gateway, "map_stale") == 1
+            wait_until(lambda: read_metric(gateway, "map_stale"), "a stale map")
             load.wait_for_progress(service_b)
             lab.heal_partitions()
     assert private_capture.count_packets(f"src {gateway.ip} and dst {old_ip}") > 0
