@@ -80,12 +80,111 @@ do not show what each gains alone.
 the workload unchanged, the reshuffle took 39 s instead of 20 s, had 3 retries, and its p99 fell from
 3,637 to 1,425 ms (one run each).
 
-**Still open.**
+Two things were left untraced: a storm raised the p99 of all connections about sixfold, moving or not,
+and runs 8 and 9 lost handshakes. Our guess was the gateways' standby handshakes. It was wrong.
 
-- On these machines a storm raises the p99 of all connections about sixfold, moving or not, while the
-  pause is 10 ms. Part of that is the longer window over which a storm's maximum is taken. The rest may
-  be the packets of the state copies and of 167 standby handshakes a second per gateway; it was not
-  traced. A gateway's profile during a storm of run 4 was flat: 43% kernel, and no function of ours above
-  2.2%. Admission that reacts to the gateways' link round trips is the next thing to try.
-- The failed handshakes of runs 8 and 9 were not traced beyond that one machine's CPU. Twelve resets of
-  run 9 were QUIC stateless resets, probably answers to clients whose handshake the gateway had dropped.
+## Tracing the tail
+
+Every machine recorded its TCP counters, CPU steal and tunnel CPU five times a second, and pinged two
+others at 50 Hz. A temporary build logged each probe that was over 40 ms late, with its gateway and
+service. The run without moves now gets windows as long as a median move (`--move-duration-ms`).
+
+### A fifth of the size, 24 machines
+
+| | stall p99 of four storms, ms | most arrivals on a machine in 1 s |
+|---|---|---|
+| `arrival_penalty_percent = 0` | 73, 138, 85, 69 | 14, 14, 15, 12 |
+| 20 | 92, 55, 52, 49 | 9, 8, 8, 8 |
+| No moves | 50, 41, 40, 78 | |
+
+Late probes always shared one machine. With 2.5 times the echoes and storms of half the length, we
+then tried TCP settings, one run each:
+
+| minimum retransmission timeout (RTO) | BBR | CUBIC |
+|---|---|---|
+| 10 ms | 387, 142, 92, 87 | 208, 184, 239, 107 |
+| 200 ms, with 40 ms delayed ACKs | 2,458, 721, 987, 391 | 196, 113, 163, 324 |
+
+**This misled us** into nearly clearing the RTO. In the worst run the hypervisor took 2.7 of one host's
+7 cores, which hid everything else. A host also had a fifth of the links that it has at full size.
+
+### Full size, 104 machines
+
+One set of machines, one run of each, in this order. Retransmissions are the sum over all machines from
+the start of the ramp to the drain. Runs 10 to 14 logged late probes.
+
+| run | arrival penalty | minimum RTO, ms | stall p99, ms | retransmissions | resets |
+|---|---|---|---|---|---|
+| 10 | 20 | 10 | 909, 182, 253 | 592,000 | 0 |
+| 11* | 0 | 10 | 549, 404, 885 | 1,036,000 | 4 |
+| 12* | 20 | 200 | 111, 122, 225 | 25,000 | 0 |
+| 13*. Paced over 6.5 s | 20 | 200 | 109, 171, 149 | 25,000 | 0 |
+| 14 | 20 | 50 | 166, 136, 133 | 39,000 | 0 |
+| 15*. Seed 2 | 20 | 50 | 169, 264, 354 | 47,000 | 0 |
+| 16*. Seed 2, no moves | | 50 | 168, 77, 70 | 26,000 | 0 |
+| 17*. Faults, then the reshuffle | 20 | 50 | 918, then 120 | 238,000 | 0 unplanned |
+
+\* Invalid by clock error: 5.3 to 7.0 ms at p99, against a limit of 5.
+
+**Cause 1: links retransmitted into a full queue.** We had lowered the RTO to 10 ms, to recover from
+loss quickly. When state copies took a host above about 45 MB/s, its tunnel queued for longer than
+that, and its 5,000 links retransmitted. In run 10 one host sent 8,000 retransmissions a second and
+received up to four times its usual packets, for 2.4 s. No machine dropped a packet in that run, and
+duplicate acknowledgements (DSACKs) matched the retransmissions almost one for one. A host carries 3% of
+all connections, so one such host sets the p99 of movers and bystanders alike.
+
+The price of a longer RTO is slower recovery from real loss. `storm-link-loss.toml` with 5,000 connections
+and 50 ms probes, in the lab with 1% loss, on a shared machine, three alternating runs:
+
+| minimum RTO, ms | stall p99 with loss, ms | median p99 of the full-size storms, ms |
+|---|---|---|
+| 10 | 52, 31, 46 | 253 |
+| 50 (chosen) | 61, 64, 71 | 167 |
+| 200, the kernel's default | 260, 225, 253 | 122 |
+
+200 ms misses the 250 ms target under loss. 50 ms is a compromise, and not a cure: the weakest host still
+reached 3,000 retransmissions a second in run 15, and 8,600 in run 17. A route's `rto_min` selects any
+other value.
+
+**Cause 2: moves converged on a few machines.** Agents report CPU use late, and the 20 agents of a machine
+all report the same figure. So the machines that last looked idle took up to 29 arrivals in a second,
+against a mean of 5.5. Arrivals in progress now count against their failure domain, and the peak is 9 or 10.
+Alone, that took the median p99 from 549 to 253 ms, but not the worst storm.
+
+**Cause 3: pacing caught up at once.** In run 17 the leader's loss stopped admissions for a second. The new
+leader then started 222 overdue moves within a second, 199 of them in half a second, and one host fell into
+cause 1. An operation now catches up at about 1.25 times its rate. This came after the last run: a test shows
+the lower rate, and **its effect on the stall is not measured**.
+
+**Tried without keeping:** pacing over 6.5 s (run 13). It lowered the worst stall from 395 to 219 ms, but
+not the p99, because the window over which a stall is taken grows too. The storm took 7.9 s of its 10.
+
+### The failed handshakes
+
+Run 11 showed them again, and they were cause 1 on a gateway. Near the end of the ramp its links began
+to send 12,000 retransmissions a second. Its round trip to a host rose to 2 s, and its tunnel dropped
+packets for 7 s. All four resets were on that gateway. None of the six runs with a longer RTO had one.
+
+We also made a ramp lossy on purpose, at a fifth of the size: two gateways lost 10% and 25% of what they
+sent, one had 700 ms of delay, and one client machine lost 10%. That gave the same errors as run 9,
+including a stateless reset. Connect times clustered at 2, 5 and 21 s. quinn's server doubles one backoff
+for both the Initial and the Handshake timeout, so it repeats a ServerHello after 1, 5 and 21 s: only
+twice within our 10 s.
+
+| one run each | QUIC handshake timeouts of 300,000 |
+|---|---|
+| As before | 51 |
+| `timeouts.handshake_ms = 20000` | 38 |
+| `timeouts.handshake_ms = 30000` | 5 |
+| Initial round trip of 100 ms instead of 333 (chosen) | 15 |
+
+The chosen value repeats it after 0.3, 1.5 and 6.3 s. On the 700 ms path alone it did worse, 9 against 3.
+The longer timeout gains more, but lets an abandoned handshake hold its slot three times as long.
+[quic-resets.md](quic-resets.md) has the client's side.
+
+## Still open
+
+- The p99 misses 50 ms, and on these machines it does so without moves. A gateway's worst ping to a host
+  in 200 ms had a median of 11 ms and a p99 of 39 ms, on a network whose idle round trip is 2 ms.
+- A storm still doubles the p99. Placement spreads arrivals, but nothing spreads one machine's departures,
+  and state copies do not slow down when a queue builds.

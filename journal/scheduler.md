@@ -94,3 +94,5 @@ With several agents on a machine, a move could stay on that machine. Agents now 
 boot id, which needs no configuration and, unlike a host name, is the same in all of a machine's
 containers. A host in the source's domain counts as twice as loaded. Excluding such hosts was
 rejected: with two domains every move crosses over, so the smaller one would hold half of the services.
+
+[full-size.md](full-size.md) explains why arrivals count against a domain, and why pacing catches up slowly.
