@@ -163,7 +163,7 @@ not the p99, because the window over which a stall is taken grows too. The storm
 
 Run 11 showed them again, and they were cause 1 on a gateway. Near the end of the ramp its links began
 to send 12,000 retransmissions a second. Its round trip to a host rose to 2 s, and its tunnel dropped
-packets for 7 s. All four resets were on that gateway. None of the six runs with a longer RTO had one.
+packets for 7 s. The resets that the report names were on that gateway. None of the six runs with a longer RTO had one.
 
 We also made a ramp lossy on purpose, at a fifth of the size: two gateways lost 10% and 25% of what they
 sent, one had 700 ms of delay, and one client machine lost 10%. That gave the same errors as run 9,
