@@ -92,6 +92,11 @@ impl<T> Follower<T> {
                 if let Some(holder) = &mut self.holder {
                     holder.handle_attach(start);
                 }
+                // The holder runs, and repeats `Prepare` if its move is still pending.
+                let is_standby_lost = self.standby.as_ref().is_none_or(|it| it.link().is_none());
+                if is_standby_lost && self.prepare_deadline.is_none() {
+                    self.drop_standby();
+                }
             }
             LinkMessage::PauseDatagrams(is_paused) => {
                 if let Some(tunnel) = &mut self.tunnel {
@@ -105,7 +110,7 @@ impl<T> Follower<T> {
             }
             LinkMessage::Prepare(target) => self.handle_prepare(*target, now),
             LinkMessage::Aborted(epoch) => {
-                if self.standby.as_ref().is_some_and(|standby| standby.placement.epoch == epoch) {
+                if self.standby.as_ref().is_none_or(|standby| standby.placement.epoch == epoch) {
                     self.drop_standby();
                 }
             }

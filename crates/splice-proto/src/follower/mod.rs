@@ -38,6 +38,9 @@ pub struct Follower<T> {
     holder: Option<Dialer>,
     /// The target of the move that the holder is preparing.
     standby: Option<Dialer>,
+    /// The target whose standby link failed. The veto may not have reached the holder, so it is
+    /// dialled again if the holder's link fails too.
+    lost_standby: Option<Placement>,
     /// Set until `Prepare` is answered. At this time the target counts as unreachable.
     prepare_deadline: Option<Instant>,
     /// `None` until an instance has confirmed its creation.
@@ -80,6 +83,7 @@ impl<T> Follower<T> {
             granted_target: None,
             holder: None,
             standby: None,
+            lost_standby: None,
             prepare_deadline: None,
             tunnel: None,
             next_link_id: 0,
@@ -170,8 +174,15 @@ impl<T> Follower<T> {
         let is_holder = self.is_holder_link(link);
         let Some(dialer) = find_dialer(&mut self.holder, &mut self.standby, link) else { return };
         dialer.handle_closed(now);
-        if !is_holder && self.prepare_deadline.is_none() {
+        let placement = dialer.placement;
+        if is_holder {
+            // The source may release and exit before it is reached again.
+            if let Some(target) = self.lost_standby.take() {
+                self.standby = Some(Dialer::new(target, now));
+            }
+        } else if self.prepare_deadline.is_none() && self.has_holder_link() {
             self.answer_prepare(false);
+            self.lost_standby = Some(placement);
         }
     }
 
@@ -290,7 +301,7 @@ impl<T> Follower<T> {
     }
 
     fn drop_standby(&mut self) {
-        self.prepare_deadline = None;
+        (self.prepare_deadline, self.lost_standby) = (None, None);
         if let Some(standby) = self.standby.take() {
             self.drop_dialer(standby);
         }

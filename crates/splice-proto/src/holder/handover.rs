@@ -11,6 +11,10 @@ use crate::{
     tunnel::SentBuffers,
 };
 
+/// A gateway whose link broke dials again within this time. It may be cut off from control, and then
+/// has only the redirect to follow.
+const REDIAL_PERIOD: Duration = Duration::from_millis(500);
+
 /// A granted move or readdress that the source has neither released nor aborted.
 #[derive(Debug)]
 pub(super) struct Handover {
@@ -67,7 +71,14 @@ impl<T> Holder<T> {
 
     /// Reports that all live gateways know the holder of `epoch`, which ends older redirects.
     pub fn handle_route_propagated(&mut self, epoch: Epoch) {
-        self.end_redirects(|old| old.placement.epoch < epoch);
+        match self.last_link_loss.map(|time| time + REDIAL_PERIOD).filter(|end| self.now < *end) {
+            None => self.end_redirects(|old| old.placement.epoch < epoch),
+            Some(end) => {
+                for old in self.old_placements.iter_mut().filter(|it| it.placement.epoch < epoch) {
+                    old.deadline = Some(old.deadline.map_or(end, |deadline| deadline.min(end)));
+                }
+            }
+        }
     }
 
     /// Reports evidence that the service was released to `epoch`. A staged target activates.

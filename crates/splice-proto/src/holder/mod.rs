@@ -54,6 +54,8 @@ pub struct Holder<T> {
     actions: VecDeque<Action<T>>,
     now: Instant,
     last_expiry_check: Instant,
+    /// When a link last broke whose gateway had not been redirected.
+    last_link_loss: Option<Instant>,
 }
 
 #[derive(Debug)]
@@ -144,6 +146,7 @@ impl<T> Holder<T> {
             actions: VecDeque::new(),
             now,
             last_expiry_check: now,
+            last_link_loss: None,
         }
     }
 
@@ -195,6 +198,9 @@ impl<T> Holder<T> {
 
     /// Reports that `link` failed or was closed by the gateway. Its tunnel stays.
     pub fn handle_link_closed(&mut self, link: LinkId) {
+        if self.links.get(&link).is_some_and(|it| it.tunnel_id.is_some() && !it.is_finished) {
+            self.last_link_loss = Some(self.now);
+        }
         self.links.remove(&link);
         self.stop_waiting_for(link);
     }

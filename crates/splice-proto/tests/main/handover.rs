@@ -129,6 +129,40 @@ fn silent_gateway_follows_redirects_without_a_map_and_never_goes_back() {
 }
 
 #[test]
+fn gateway_without_a_map_finds_the_target_after_both_links_are_cut_in_the_freeze() {
+    for cut_order in [[0, 1], [1, 0]] {
+        let mut fixture = Fixture::new();
+        let stream = fixture.open_stream();
+        fixture.grant_move(0);
+        fixture.stage_target(0);
+        fixture.unreachable_epochs = vec![0];
+        for index in cut_order {
+            fixture.cut_links(|pipe| pipe.instance_index == index);
+        }
+        fixture.release_source(0);
+        fixture.instances[1].handle_release(Epoch(1));
+        fixture.gateway_tunnel().send_data(stream, b"late").unwrap();
+        fixture.advance_time(Duration::from_millis(100));
+        assert_eq!(fixture.follower.holder(), Some(&create_placement(1)), "{cut_order:?}");
+        assert_eq!(fixture.at_service.bytes[&stream], b"late");
+    }
+}
+
+#[test]
+fn gateway_stops_dialling_a_lost_target_once_the_source_answers_again() {
+    let mut fixture = Fixture::new();
+    fixture.grant_move(0);
+    fixture.unreachable_epochs = vec![1];
+    fixture.cut_links(|_| true);
+    fixture.instances[0].abort_move(Epoch(1), MoveFailure::Cancelled);
+    fixture.advance_time(Duration::from_secs(1));
+    fixture.unreachable_epochs.clear();
+    fixture.advance_time(Duration::from_secs(10));
+    assert_eq!(fixture.pipes.len(), 1);
+    assert_stream_works(&mut fixture);
+}
+
+#[test]
 fn released_source_redirects_until_control_has_the_new_holder() {
     let mut fixture = Fixture::new();
     fixture.grant_move(0);
@@ -139,6 +173,22 @@ fn released_source_redirects_until_control_has_the_new_holder() {
     assert!(!fixture.actions.contains(&exit));
     fixture.instances[0].handle_route(&create_route(1, None));
     fixture.advance_time(Duration::from_secs(3));
+    assert!(fixture.actions.contains(&exit));
+}
+
+#[test]
+fn released_source_waits_briefly_for_a_gateway_whose_link_just_broke() {
+    let mut fixture = Fixture::new();
+    fixture.cut_links(|_| true);
+    fixture.instances[0].handle_route(&create_route(0, Some(create_placement(1))));
+    fixture.stage_target(0);
+    fixture.release_source(0);
+    fixture.instances[0].handle_route_propagated(Epoch(1));
+    let exit = (0, Action::Exit(ExitReason::Moved));
+    fixture.advance_time(Duration::from_millis(100));
+    assert!(!fixture.actions.contains(&exit));
+    assert_eq!(fixture.follower.holder(), Some(&create_placement(1)));
+    fixture.advance_time(Duration::from_millis(400));
     assert!(fixture.actions.contains(&exit));
 }
 
