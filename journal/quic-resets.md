@@ -45,3 +45,6 @@ Random workloads showed two more false resets. A stuck TCP reader's kernel dropp
 showed the gateway's retransmission 7.5 s apart, against a drain of 5 s. That still fails the gate: the
 generator cannot yet tell it from a hung gateway. And a slow QUIC reader consumed buffered input for 14 s after its gateway had crashed, which
 made it look alive. A crash now excuses each such reader that was connected at the time.
+
+A crashed test service also lost its unsent records of idle timeouts, so those resets looked unplanned. It
+now reports them within 20 ms. Two workloads went from 2 and 11 such resets to 0 and 1 or 2, in two runs each.

@@ -19,7 +19,7 @@ use splice_sdk::{
 
 use crate::session::{Script, Violation};
 use crate::telemetry::wire::{Directive, PeerMessage, Role};
-use crate::telemetry::{CoordinatorLink, Counter};
+use crate::telemetry::{CoordinatorLink, Counter, ResetCause};
 use crate::time::{Interval, MILLISECOND, Micros, NEVER};
 use crate::workload::{FaultKind, HandoverPhase};
 pub use host::Host;
@@ -161,9 +161,12 @@ impl<'a> TestService<'a> {
         self.read_directives();
         self.server.set_read_stop(context, !self.read_stop_fault_ids.is_empty());
         self.server.rewrite_state(context);
-        if now >= self.next_submission {
+        // A crash would lose the only record that the client's reset was planned.
+        let resets = &self.server.environment.recorder.events.resets;
+        let has_planned_reset = resets.iter().any(|reset| reset.cause == ResetCause::Planned);
+        if now >= self.next_submission || has_planned_reset {
             self.link.submit_observations(&mut self.server.environment.recorder);
-            if self.next_submission == 0 {
+            if self.next_submission == 0 || has_planned_reset {
                 // The coordinator needs to know the holder and the pause at once.
                 self.link.request_report();
             }
