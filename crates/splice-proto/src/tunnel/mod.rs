@@ -277,8 +277,8 @@ impl<T> Tunnel<T> {
         self.writer.write_output(cursor, output, limit);
     }
 
-    /// Returns whether, since the last call, queued data has come to need another round trip for
-    /// credit. Any delay of the driver then adds to that data's latency once per window.
+    /// Returns whether, since the last call, a grant of credit has been too small for a stream's
+    /// backlog. Any delay of the driver then adds to that data's latency once per window.
     #[inline]
     pub fn take_window_limited(&mut self) -> bool {
         std::mem::take(&mut self.writer.is_window_limited)

@@ -136,6 +136,8 @@ impl<T> Tunnel<T> {
             if stream.send_state == SendState::Ended {
                 self.delete_if_done(id);
             } else if stream.send_capacity(&self.writer) == 0 {
+                self.writer.is_window_limited |=
+                    stream.send_credit == 0 && stream.backlog.is_some();
                 wait_for_capacity(id, stream, &mut self.writer, &mut self.send_queue);
             } else {
                 return Some(Event::Writable { stream: id });
@@ -219,7 +221,6 @@ pub(super) fn wait_for_capacity<T>(
         if !std::mem::replace(&mut stream.is_blocked, true) {
             let queued_size = u32::try_from(stream.backlog_size()).unwrap_or(u32::MAX);
             writer.send_frame(id, StreamFrame::Blocked(queued_size), &[]);
-            writer.is_window_limited |= queued_size > 0;
         }
     } else if !std::mem::replace(&mut stream.is_queued, true) {
         send_queue.push_back(id);
