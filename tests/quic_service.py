@@ -68,6 +68,9 @@ class ScriptedQuicService(Service):
             case "open_unidirectional" | "open_bidirectional":
                 is_bidirectional = name == "open_bidirectional"
                 self.context.open_stream(connection, argument, is_bidirectional=is_bidirectional)
+            case "open_many":
+                for _ in range(argument):
+                    self.context.open_stream(connection, 1000, is_bidirectional=False)
             case "reset":
                 self.context.reset(stream, argument)
             case "finish_connection":

@@ -67,6 +67,22 @@ def test_service_opens_more_streams_than_the_client_allows_at_once(connect: Conn
     assert sorted(map(bytes, list_payloads())) == sorted(map(generate_payload, sizes))
 
 
+def test_stalled_client_fails_before_its_queued_streams_exhaust_the_budget(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--set=gateway.buffer_mib=1") as cluster:
+        address = (cluster.gateways[0].public_ip, create_scripted_service(cluster)["quic"])
+        observer, stalled_client = QuicClient(cluster, address), QuicClient(cluster, address)
+        observer_id = send_commands(observer, "observe")
+        wait_for_event(observer, observer_id, "observing")
+        command_id = send_commands(stalled_client, "open_many 4000")
+        sender = stalled_client.quic._streams[command_id].sender
+        # After this acknowledgement the client handles no packet, so its stream limit stays.
+        stalled_client.run_until(lambda: not sender._buffer or stalled_client.close_event)
+        assert observer.read_line(observer_id) == b"connection backlog_overflow 0"
+        reply = observer.streams[send_commands(observer, "send 1000")]
+        observer.run_until(lambda: reply.is_finished)
+        assert reply.data == generate_payload(1000)
+
+
 def test_half_closed_service_stream_survives_a_move(cluster: Cluster, connect: Connect) -> None:
     client, service_stream_id = connect(), 1
     observer_id = send_commands(client, "observe", "open_bidirectional 10")

@@ -21,6 +21,8 @@ pub(super) const GATEWAY_ERROR_CODE: u64 = 0x5350;
 
 /// Limit on the service's streams that wait because the client allows no more.
 const MAX_QUEUED_STREAM_COUNT: usize = 4096;
+/// That limit falls to this as the budget's base windows run out.
+const MIN_QUEUED_STREAM_COUNT: usize = 16;
 
 /// The two sides of a relay.
 pub(super) struct Legs<'a> {
@@ -121,7 +123,9 @@ impl Substreams {
         // An earlier stream may be waiting for a raised limit whose event is not handled yet.
         self.service_queue.push_back(key);
         self.open_service_streams(legs);
-        self.service_queue.len() <= MAX_QUEUED_STREAM_COUNT
+        // Each queued stream holds a window, so a stalled client must fail before others get none.
+        let limit = legs.tunnel.count_available_windows() / 4;
+        self.service_queue.len() <= limit.clamp(MIN_QUEUED_STREAM_COUNT, MAX_QUEUED_STREAM_COUNT)
     }
 
     pub(super) fn handle_client_event(&mut self, event: &Event, legs: &mut Legs) {

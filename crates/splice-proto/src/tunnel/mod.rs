@@ -26,6 +26,7 @@ use window::{Window, Windows};
 use writer::Writer;
 
 use crate::{
+    budget::MIN_BASE_WINDOW,
     frame::{
         AbortReason, Frame, INITIAL_CREDIT, MAX_CONNECTION_TEXT_SIZE, Message, ProtocolError,
         StreamFrame, StreamKind,
@@ -212,6 +213,11 @@ impl<T> Tunnel<T> {
     /// Returns the number of streams and connections.
     pub fn stream_count(&self) -> usize {
         self.streams.len()
+    }
+
+    /// Returns how many more streams the budget can back with the smallest window.
+    pub fn count_available_windows(&self) -> usize {
+        self.settings.budget.base_windows.available() / MIN_BASE_WINDOW
     }
 
     /// Returns whether dropping the tunnel loses nothing.
