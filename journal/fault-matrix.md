@@ -74,3 +74,36 @@ This run had three stricter checks: every read contains the last acknowledged la
 client makes progress only on a new connection, and no daemon exits by itself. The review before it
 found a loss of state that the matrix cannot see, because all its services have clients. See
 [takeover.md](takeover.md).
+
+## Second independent check
+
+Each row is one run with the dev profile on 32 shared cores. No test was rerun or changed for it.
+
+| commit | labs | minutes | passed |
+|---|---|---|---|
+| acd897b | 12 | 10 | 818 of 818 |
+| c1cf11c, with the sidecar's backpressure forced | 14 | 12 | 818 of 818 |
+| 5d16409 | 24 | 6.5 | 818 of 818 |
+
+The matrix's clients send too little to use up the sidecar's quota or to pause datagrams. So the second
+run had `MAX_QUOTA_BYTES` at 1, and paused all input after every event. Each fault then met held streams.
+
+`splice bench run workloads/handover-faults.toml`, with a release build, passed every gate on its three
+seeds. Each has 20,000 connections, 100 moves and about 64,400 connection handovers.
+
+| commit | stall p99, ms | wrong bytes | unexcused resets | excused resets |
+|---|---|---|---|---|
+| 8075c07 | 12.4, 9.0, 7.5 | 0 | 0 | 3,032, 3,030, 3,030 |
+| 5d16409, at a load average of 25 to 39 | 33.5, 9.7, 14.3 | 0 | 0 | 3,032, 3,030, 3,030 |
+
+The excused resets equal the clients of the two services whose source is killed. The simulator passed a
+million seeds at 5d16409, which changed how a gateway redials a lost standby link.
+
+The review before these runs found [two losses of a closed QUIC client's input](quic-shutdown.md).
+Both were present at acd897b, and the matrix passed anyway: its clients wait for their last reply before
+they close. Two cases remain, which the docs state:
+
+- A complete stream that a service has paused is lost with its gateway's tunnel, even after an orderly
+  shutdown. The service gets `gateway_lost`. Keeping it needs streams that outlive their tunnel.
+- A sidecar can queue up to a whole log of datagrams from each tunnel before its pause arrives, and a
+  move waits behind them. Both cases are from reading the code, and were not reproduced.
