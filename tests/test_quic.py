@@ -115,6 +115,22 @@ def test_rebinding_keeps_the_connection(
     assert has_forwarded == is_address_shared
 
 
+def test_failed_path_validation_keeps_the_connection(cluster: Cluster, address: Address) -> None:
+    client = QuicClient(cluster, address)
+    stream = LedgerStream(client)
+    stream.exchange_requests()
+    client.run_for(0.2)
+    client.rebind_socket()
+    # The gateway may send three times these bytes on the new path, so its loss timer stays armed.
+    for _ in range(8):
+        client.quic.send_ping(0)
+        client.send_datagram(bytes(1000))
+        client.send_packets()
+        time.sleep(0.002)
+    time.sleep(1)
+    stream.exchange_requests()
+
+
 def test_server_name_and_alpn_select_the_service(cluster: Cluster) -> None:
     ip, port = cluster.gateways[0].public_ip, cluster.allocate_port()
     create_ledger(cluster, "by-name", f"quic://0.0.0.0:{port}?server_name=named.localhost")
