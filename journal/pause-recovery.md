@@ -47,3 +47,25 @@ Sockets of ten with a drop, in `experiments/receive_window.py`:
 2 MiB is the largest buffer that a client can get anyway. With 200 clients that upload 30 kB/s through a
 pause or read stop of 12 s, four runs went from between 6,032 and 16,682 late messages to none. A client
 that fills the buffer with over 100 kB of tiny writes still has one dropped.
+
+## What remains
+
+We logged each late message of the workloads that still failed.
+
+| workload | late clients | evidence |
+|---|---|---|
+| QUIC with rebinding, 12 s gateway pause | One probe, by 4.3 s, with the same count of late messages in every run | It passes without rebinding. The pings go to the port that the client has left. |
+| TCP, 20 s gateway pause | 4, by up to 5.6 s | A run in its own network namespace had 4 `TCPRcvQDrop`. |
+| Mixed, 8 s source pause | One WebSocket client, by 0.6 s | Likewise 8. A 256 MiB budget does not cure it. |
+
+For the 12 s QUIC case above, `experiments/quic-discard-after-pause.patch` drops the packets that waited
+in the socket, so that neither end gets the long round-trip sample. We expected that to cure it.
+
+| three runs each, side by side | late messages |
+|---|---|
+| Keep the packets (chosen) | 39,887 to 47,598 |
+| Drop them | 106,170 to 118,412 |
+
+So the sample is not the whole cause. quinn sends no acknowledgement while it has data that its congestion
+window blocks. A busy client fills that window in the pause, and then cannot answer a ping before its own
+probe timeout. We read that in quinn's source and did not trace it. Dropping would also lose clean closes.

@@ -39,3 +39,21 @@ grows with use. The first version raised it by four for each new stream and stal
 quinn announces only increases above an eighth. It now doubles.
 
 60,000 connections in one gateway took 1,030 to 1,059 MiB.
+
+## Streams that wait for a stalled client
+
+A random workload with a 2 MiB budget hung all 74 QUIC sessions of one service, and reset 9 to 11 new
+WebSocket clients of others with `budget_exhausted`. With 16 MiB it passed. The service opened 20 streams
+a second to each client, and three in ten clients had stopped reading. Each stream that waits for a
+client's stream limit holds a base window, and the limit of 4,096 per connection ignored the budget.
+By calculation, a few dozen such clients would fill the default budget too.
+
+| option | outcome |
+|---|---|
+| A smaller fixed limit | Not built. It fails healthy bursts, and enough clients still fill the pool. |
+| Free a finished stream's unused window | Not built. It only postpones the exhaustion. |
+| Limit the queue to a quarter of the smallest windows that the pool can still back (chosen) | The workload passes. With 1 MiB or more of the pool free, nothing changes. |
+
+Another workload lost streams of healthy clients after a 20 s gateway pause, with 2 MiB but not with
+256 MiB. We attribute that to the 7,000 streams that the service had opened meanwhile, which arrive at
+once. It remains possible: a gateway cannot make a service's open wait, only refuse it.

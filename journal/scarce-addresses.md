@@ -27,3 +27,7 @@ Five of those workloads, one run each, before and after. The table has each one'
 | 21 | 1 | 14.6, unfinished | 1.3 | 16 |
 
 The effect on a constrained network was not measured.
+
+Two workloads with one spare address still miss their deadlines: a paused source keeps that address for
+its target, so every other move waits. In a third, a pause queued eight moves of one service, and at
+1.3 s for each paced copy the last was late.
