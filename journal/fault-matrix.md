@@ -77,15 +77,23 @@ found a loss of state that the matrix cannot see, because all its services have 
 
 ## Second independent check
 
-Each row is one run with the dev profile on 32 shared cores. No test was rerun or changed for it.
+Each row is one run with the dev profile on 32 shared cores.
 
 | commit | labs | minutes | passed |
 |---|---|---|---|
 | acd897b | 12 | 10 | 818 of 818 |
 | c1cf11c, with the sidecar's backpressure forced | 14 | 12 | 818 of 818 |
 | 5d16409 | 24 | 6.5 | 818 of 818 |
+| 574de1d | 24 | 6.7 | **817 of 818** |
 
-The matrix's clients send too little to use up the sidecar's quota or to pause datagrams. So the second
+The failure was `test_isolated_gateway_learns_a_deletion_and_a_move_after_compaction`, which timed out
+waiting for a compaction, before it healed the partition. The leader had compacted: its snapshot was
+written 8 s into the wait, and its log on disk began at index 50. The test compared the log's length only
+across each write, and the purge fell between two. The next was due after 200 entries, and the test
+reached 189. It now compares every two consecutive samples, with the same timeout, and passed 16 of 16
+concurrent runs with the same binary.
+
+The matrix's clients send too little to use up the sidecar's quota or to pause datagrams. So the c1cf11c
 run had `MAX_QUOTA_BYTES` at 1, and paused all input after every event. Each fault then met held streams.
 
 `splice bench run workloads/handover-faults.toml`, with a release build, passed every gate on its three
@@ -95,6 +103,7 @@ seeds. Each has 20,000 connections, 100 moves and about 64,400 connection handov
 |---|---|---|---|---|
 | 8075c07 | 12.4, 9.0, 7.5 | 0 | 0 | 3,032, 3,030, 3,030 |
 | 5d16409, at a load average of 25 to 39 | 33.5, 9.7, 14.3 | 0 | 0 | 3,032, 3,030, 3,030 |
+| 574de1d, at about 20 | 22.5, 57.3, 28.5 | 0 | 0 | 3,032, 3,030, 3,030 |
 
 The excused resets equal the clients of the two services whose source is killed. The simulator passed a
 million seeds at 5d16409, which changed how a gateway redials a lost standby link.

@@ -61,11 +61,13 @@ def test_isolated_gateway_learns_a_deletion_and_a_move_after_compaction(tmp_path
             lab.run_command("service", "delete", deleted.name)
             moved.run_move()
             leader = lab.get_leader()
+            entry_counts = [leader.read_metrics()["splice_control_log_entries"]]
 
             def write_and_check_compaction() -> bool:
-                entry_count = leader.read_metrics()["splice_control_log_entries"]
+                """The purge is asynchronous, so the count may also fall between two calls."""
                 moved.write_label()
-                return leader.read_metrics()["splice_control_log_entries"] < entry_count
+                entry_counts.append(leader.read_metrics()["splice_control_log_entries"])
+                return entry_counts[-1] < entry_counts[-2]
 
             wait_until(write_and_check_compaction, "the compaction of the log")
             wait_until(lambda: gateway.read_metrics()["splice_gateway_map_stale"], "a stale map")
