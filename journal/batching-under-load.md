@@ -97,6 +97,26 @@ Those tails were often near 40 ms, which suggested a delayed TCP acknowledgement
 In four traces of the scheduler, which caught tails of up to 28 ms, no gateway or client waited 12 ms for a
 CPU or blocked for 5 ms. Only instances did, at nice 0, up to 15 ms behind tasks of higher priority.
 
+## A regression: round trips for credit
+
+`slow-readers` went from a stall p99 of 11 ms to 35. Its timeline showed the same 35 ms in every
+broadcast period, also before the first move, and on every protocol. It vanished without the 96,000 idle
+connections. They shrink the base window to a few hundred bytes on that budget, and stuck readers hold
+the rest. A 4 KiB message then takes several round trips for credit, and each paid both ends' intervals.
+
+Skipping one sleep would not do, because an unrelated event starts the next one. So a tunnel reports a
+grant that was too small for its backlog, and the loop then stops pacing for one interval.
+
+| three alternating runs, stall p99 in ms | `slow-readers` | storm |
+|---|---|---|
+| Before | 32.5, 33.3, 34.6 | 37.9, 20.1, 21.4 |
+| Suspend at every blocked stream | 8.9, 9.0, 9.2 | 25.9, 29.2, 27.3 |
+| Suspend only after a grant that was too small (chosen), measured separately | 10.1, 8.6, 20.0 | 23.4, 16.4, 15.7 |
+
+The second row may have cost the storm something: its instances suspended 340 times a second in all.
+
+Batching does not change the capacity for sparse echo: 57, 67, 67 k/s without it, and 59, 67, 59 with it.
+
 ## Limits
 
 - The wait does not include time that a hypervisor steals.

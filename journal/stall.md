@@ -57,7 +57,7 @@ instance wait 0.3 ms between turns cut its CPU from 1.52 to 1.14 cores (one run,
 three loops, the median latency rose by 1.7 ms. The SDK does not do it. The same code is the gateway's
 `min_turn_us` switch, which did not help the full storm: p99 565 ms against 326 ms, one run each.
 
-## Result
+## Before batching under load
 
 `python3 experiments/stall_table.py target/release/splice CASE...` at `e8989a7`, on an otherwise idle
 machine. `light` keeps the 100,000 connections and their state, with a third of the messages. `small`
@@ -76,7 +76,7 @@ has 20,000 connections with the full traffic. Every run was valid and passed eve
 | `single-move:small` | 3.2, 2.4, 3.0 | 2.8, 2.3, 3.1 | 5 ms more | Met |
 | `readdress:small` | 4.0, 2.4, 3.2 | 2.8, 2.3, 3.1 | 1 ms more | Met by the median run |
 
-The last two share the run without moves, `readdress:small:no-moves`.
+The last two share one run without moves. The script then shortened each run; it now runs whole files.
 
 - **The full storm** overloads one machine with or without moves; its median pause is still 1.2 ms. A
   quarter of its traffic took 9.2 cores (clients 2.8, instances 1.5, gateways 4.9) with a flat profile,
@@ -86,7 +86,7 @@ The last two share the run without moves, `readdress:small:no-moves`.
 - **Gateway crash:** 12,500 clients redial within the window, and their handshakes share the survivors'
   event loops. That is the likely cause; it was not profiled.
 
-## Total against the baseline commit
+## Against the baseline commit, before batching
 
 `splice bench run workloads/storm.toml --quick`, unmodified, on an otherwise idle machine. Three
 alternating runs with one seed. Every run passed every gate. At `e1c9603` gateways and clients run at
@@ -106,3 +106,25 @@ nice -15.
 The median p99 is 5.9 times lower, and still misses the 25 ms target. The baseline's runs are invalid, so
 that ratio includes the generator's own gains and the priorities. The pause is 5 times shorter, much of it
 from the test service's copy ahead. One worker per gateway, tried for larger batches, made the stall worse.
+
+## Total, with batching
+
+[Batching under CPU contention](batching-under-load.md) and thin LTO made the full storm fit. At `800c3bf`,
+alternating with the baseline, the stall p99 was 23.4, 16.4 and 15.7 ms against 606, 606 and 594: 37 times
+by the medians. Three other runs, ten minutes earlier on the same machine, gave 40, 40 and 30 ms.
+[Performance](../docs/performance.md#storm-on-one-machine) has every case. What remains:
+
+- **The floor is the machine's.** Without moves the p99 is 14 to 17 ms, since a sample is the worst of
+  about 400 probe messages that each cross five batching loops. The pause is 2 ms. One move and a readdress
+  are within the spread of those runs, but their targets are narrower than that spread.
+- **Bystanders** are as late as the moving connections, so the rest is CPU time for process starts, state
+  copies and handshakes. The 2.4 times above was not only the unequal window. A longer
+  `pacing_period_ms` should trade it against the storm's duration, but did not at [full size](full-size.md).
+- **A crashed gateway's** 12,500 clients redial within the window. Their handshakes are the likely cause
+  of the 2.2 times. Neither this case nor the control leader's crash was profiled.
+- **Link loss** through the user-space relay doubles the links' system calls on a machine that has no
+  cores for them. One run of three collapsed to a p99 of 2.4 s and failed gate 5. The hypervisor withheld 152
+  CPU-seconds in the six minutes around it, against 3 and 11 in the other two. We did not repeat it.
+
+An idle Intel Xeon needs half the system time for the same traffic, and met every goal of the storm at
+`574de1d`: 12.0, 6.4 and 7.4 ms, against 4.4 without moves.
