@@ -115,8 +115,8 @@ by the medians. Three other runs, ten minutes earlier on the same machine, gave 
 [Performance](../docs/performance.md#storm-on-one-machine) has every case. What remains:
 
 - **The floor is the machine's.** Without moves the p99 is 14 to 17 ms, since a sample is the worst of
-  about 400 probe messages that each cross five batching loops. The pause is 2 ms. One move and a readdress
-  are within the spread of those runs, but their targets are narrower than that spread.
+  about 400 probe messages that each cross five batching loops. The pause is 2 ms. One move is within the
+  spread of those runs. A readdress is 2 to 3 ms above it on both machines, and so are its bystanders; it was not profiled.
 - **Bystanders** are as late as the moving connections, so the rest is CPU time for process starts, state
   copies and handshakes. The 2.4 times above was not only the unequal window. A longer
   `pacing_period_ms` should trade it against the storm's duration, but did not at [full size](full-size.md).

@@ -39,7 +39,7 @@ an Intel Xeon, in seconds:
 
 ## What remains
 
-The margin on two cores is thin. `experiments/clippy-in-build.patch` makes Clippy the compiler of the
+The margin on two cores is thin, and tests were added after that run. `experiments/clippy-in-build.patch` makes Clippy the compiler of the
 workspace's crates, which replaces 230 CPU-seconds by about 3. It is not applied, so that CI builds the
 tested binary with the same command as a user. `porcupine-rs` depends on `criterion` and `regex` outside
 its own tests, so the binary's build compiles them too.
