@@ -65,7 +65,7 @@ impl Default for Profile {
     }
 }
 
-/// A client protocol.
+/// A client protocol that the load generator speaks. A workload cannot name WebTransport.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Protocol {
@@ -79,21 +79,25 @@ pub enum Protocol {
 impl Protocol {
     /// Returns the scheme of this protocol's listen URL.
     pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Tcp => "tcp",
-            Self::Tls => "tls",
-            Self::Ws => "ws",
-            Self::Wss => "wss",
-            Self::Quic => "quic",
-        }
+        self.to_scheme().as_str()
     }
 
     pub fn is_encrypted(self) -> bool {
-        matches!(self, Self::Tls | Self::Wss | Self::Quic)
+        self.to_scheme().is_encrypted()
     }
 
     pub fn is_websocket(self) -> bool {
-        matches!(self, Self::Ws | Self::Wss)
+        self.to_scheme().is_websocket()
+    }
+
+    fn to_scheme(self) -> splice_sdk::Protocol {
+        match self {
+            Self::Tcp => splice_sdk::Protocol::Tcp,
+            Self::Tls => splice_sdk::Protocol::Tls,
+            Self::Ws => splice_sdk::Protocol::Ws,
+            Self::Wss => splice_sdk::Protocol::Wss,
+            Self::Quic => splice_sdk::Protocol::Quic,
+        }
     }
 }
 
