@@ -120,5 +120,5 @@ Batching does not change the capacity for sparse echo: 57, 67, 67 k/s without it
 ## Limits
 
 - The wait does not include time that a hypervisor steals.
-- The sidecar does not batch: its child is the slower loop.
+- The sidecar does not batch: a reply from its child would wait for a whole further interval.
 - The gain needs the gateways' priority. With every process at nice 0 the storm gave 37/65 against 16/30.
