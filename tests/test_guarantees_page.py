@@ -6,7 +6,8 @@ from cluster import REPOSITORY_ROOT
 
 
 def test_every_named_test_exists() -> None:
-    paths = [*REPOSITORY_ROOT.glob("tests/**/*.py"), *REPOSITORY_ROOT.glob("crates/**/*.rs")]
+    patterns = ["tests/**/*.py", "crates/**/*.rs", "tools/**/*.rs"]
+    paths = [path for pattern in patterns for path in REPOSITORY_ROOT.glob(pattern)]
     defined = {name for path in paths for name in re.findall(r"(?:def|fn) (\w+)", path.read_text())}
     page = (REPOSITORY_ROOT / "docs/guarantees.md").read_text()
     # A test's name has at least four words, unlike the configuration keys on the page.
