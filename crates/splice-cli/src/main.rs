@@ -26,13 +26,16 @@ struct Arguments {
 #[derive(Subcommand)]
 enum Command {
     /// Move live services on a local cluster, and verify every byte.
+    #[cfg(feature = "tools")]
     Demo(splice_bench::command::DemoArguments),
     /// Run a local cluster on loopback addresses until SIGINT or SIGTERM.
+    #[cfg(feature = "tools")]
     Dev(splice_lab::command::DevArguments),
     /// Create a cluster's certificate authority and one directory per node.
-    Init(splice_lab::command::InitArguments),
+    Init(splice_init::command::InitArguments),
     /// Run a cluster in network namespaces, with a router and partitions. Needs root.
     #[command(subcommand)]
+    #[cfg(feature = "tools")]
     Lab(splice_lab::command::LabCommand),
     /// Run a gateway, or list, drain and remove gateways.
     #[command(args_conflicts_with_subcommands = true, subcommand_negates_reqs = true)]
@@ -56,19 +59,12 @@ enum Command {
     Sidecar(splice_sidecar::command::SidecarArguments),
     /// Measure moves, or the cost of the gateway.
     #[command(subcommand)]
-    Bench(BenchCommand),
+    #[cfg(feature = "tools")]
+    Bench(splice_bench::command::BenchCommand),
     /// Print the OpenAPI document of the control API.
     Openapi,
     /// Print a shell completion script.
     Completions { shell: Shell },
-}
-
-#[derive(Subcommand)]
-enum BenchCommand {
-    #[command(flatten)]
-    Workload(splice_bench::command::WorkloadCommand),
-    /// Measure the gateway beside HAProxy and nginx.
-    Peers(splice_peers::command::PeersArguments),
 }
 
 fn main() -> ExitCode {
@@ -89,9 +85,12 @@ fn build_parser() -> clap::Command {
 
 fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> {
     match command {
+        #[cfg(feature = "tools")]
         Command::Demo(arguments) => splice_bench::command::run_demo(arguments),
+        #[cfg(feature = "tools")]
         Command::Dev(arguments) => splice_lab::command::run_dev(arguments),
-        Command::Init(arguments) => splice_lab::command::run_init(arguments),
+        Command::Init(arguments) => splice_init::command::run_init(arguments),
+        #[cfg(feature = "tools")]
         Command::Lab(command) => splice_lab::command::run_lab(command),
         Command::Control(arguments) => splice_control::command::run_control(arguments),
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
@@ -107,12 +106,8 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         }
         Command::Operator(command) => run_operator_command(&options, command),
         Command::Sidecar(arguments) => splice_sidecar::command::run_sidecar(arguments),
-        Command::Bench(BenchCommand::Workload(command)) => {
-            splice_bench::command::run_bench(command)
-        }
-        Command::Bench(BenchCommand::Peers(arguments)) => {
-            splice_peers::command::run_peers(arguments)
-        }
+        #[cfg(feature = "tools")]
+        Command::Bench(command) => splice_bench::command::run_bench(command),
         Command::Openapi => print_openapi_document(),
         Command::Completions { shell } => print_completions(shell),
     }

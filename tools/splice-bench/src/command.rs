@@ -8,15 +8,12 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use splice_lab::{layout, setting::SettingArguments};
-use splice_load::{
-    Workload,
-    command::{LoadCommand, run_load},
-    workload::SizeName,
-};
+use splice_init::setting::SettingArguments;
+use splice_lab::files;
 use splice_node::ShutdownSignal;
 
 use crate::{
+    baseline::{BaselineArguments, run_baselines},
     demo,
     driver::RunKind,
     fleet::{
@@ -26,14 +23,17 @@ use crate::{
         prepare::{PrepareArguments, prepare_directory},
     },
     local_run::LocalBenchmark,
+    peers::command::{PeersArguments, run_peers},
     report::{Report, RunReport, text},
+    role_command::{RoleCommand, run_role},
+    workload::{SizeName, Workload},
 };
 
 const SEED_COUNT: u64 = 3;
 
-/// The subcommands of `splice bench` that run workloads.
+/// The subcommands of `splice bench`.
 #[derive(Debug, clap::Subcommand)]
-pub enum WorkloadCommand {
+pub enum BenchCommand {
     /// Run a workload on this machine: with three seeds, and once without moves.
     Run(RunArguments),
     /// Write the files for a run on several machines.
@@ -44,8 +44,12 @@ pub enum WorkloadCommand {
     Driver(DriverArguments),
     /// Combine the result files of prepared runs into a report.
     Merge(MergeArguments),
+    /// Measure the gateway beside HAProxy and nginx.
+    Peers(PeersArguments),
+    /// Measure the stall of Splice beside backend redials and reconnects through HAProxy.
+    Baselines(BaselineArguments),
     #[command(flatten)]
-    Load(LoadCommand),
+    Role(RoleCommand),
 }
 
 /// Arguments of `splice bench run`.
@@ -117,14 +121,16 @@ struct ReportOptions {
 }
 
 /// Runs a `bench` subcommand. `run` and `merge` fail if a gate does not hold.
-pub fn run_bench(command: WorkloadCommand) -> Result<()> {
+pub fn run_bench(command: BenchCommand) -> Result<()> {
     match command {
-        WorkloadCommand::Run(arguments) => run_workload(&arguments),
-        WorkloadCommand::Prepare(arguments) => prepare_directory(&arguments),
-        WorkloadCommand::Machine(arguments) => run_until_interrupted(run_machine(&arguments)),
-        WorkloadCommand::Driver(arguments) => run_until_interrupted(run_driver(&arguments)),
-        WorkloadCommand::Merge(arguments) => merge_runs(&arguments),
-        WorkloadCommand::Load(command) => run_load(command),
+        BenchCommand::Run(arguments) => run_workload(&arguments),
+        BenchCommand::Prepare(arguments) => prepare_directory(&arguments),
+        BenchCommand::Machine(arguments) => run_until_interrupted(run_machine(&arguments)),
+        BenchCommand::Driver(arguments) => run_until_interrupted(run_driver(&arguments)),
+        BenchCommand::Merge(arguments) => merge_runs(&arguments),
+        BenchCommand::Peers(arguments) => run_peers(arguments),
+        BenchCommand::Baselines(arguments) => run_baselines(&arguments),
+        BenchCommand::Role(command) => run_role(command),
     }
 }
 
@@ -207,7 +213,7 @@ impl WorkDirectory {
     fn run_task(&self, task: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let parent = self.directory.clone().unwrap_or_else(std::env::temp_dir);
         let mut directory =
-            tempfile::TempDir::with_prefix_in("splice-", layout::create_directory(&parent)?)?;
+            tempfile::TempDir::with_prefix_in("splice-", files::create_directory(&parent)?)?;
         let result = task(directory.path());
         if result.is_err() || self.directory.is_some() {
             directory.disable_cleanup(true);

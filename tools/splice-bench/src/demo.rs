@@ -8,15 +8,16 @@ use std::{
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
-use splice_load::{EntryReport, Workload, workload::SizeName};
 
 use crate::{
+    coordinator::EntryReport,
     driver::RunKind,
     local_run::LocalBenchmark,
     report::{
         RunReport,
         text::{format_time, write_gates, write_totals},
     },
+    workload::{SizeName, Workload},
 };
 
 const BAR_WIDTH: u64 = 40;

@@ -1,12 +1,20 @@
 //! `splice bench` and `splice demo`.
 //!
-//! A run has one *driver*, which creates the services, requests the moves and collects what
-//! `splice-load` measures, and one or more *machines*, which run nodes and clients, inject faults
-//! and measure resources. On one machine, a single process is both. The report is computed from
-//! their results alone.
+//! A workload run has one `driver`, which creates the services, requests the moves and hosts the
+//! `coordinator`. Each `machine` runs nodes and clients, injects faults and measures resources. On
+//! one machine, a single process is both. The report is computed from their results alone.
+//!
+//! Each `client` process and test `service` registers with the coordinator, derives the same `plan`,
+//! exchanges self-verifying messages on an open-loop schedule, and streams its measurements back.
+//!
+//! `peers` compares the gateway's cost with that of other proxies, and `baseline` compares its
+//! stall with conventional ways to move a service.
 
 pub mod command;
 
+mod baseline;
+mod client;
+mod coordinator;
 mod demo;
 mod driver;
 mod fault;
@@ -14,8 +22,20 @@ mod fleet;
 mod linearizability;
 mod local_run;
 mod machine;
+mod peers;
+mod plan;
 mod progress;
+mod random;
 mod report;
 mod resources;
+mod role_command;
 mod scenario;
 mod schedule;
+mod service;
+mod session;
+mod telemetry;
+#[cfg(test)]
+mod test_support;
+mod time;
+mod transport;
+mod workload;

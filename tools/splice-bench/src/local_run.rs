@@ -6,25 +6,21 @@ use std::{
 };
 
 use anyhow::Result;
+use splice_init::{Purpose, initialize_cluster, setting::Setting, topology::Topology};
 use splice_lab::{
     cleanup::ClusterGuard,
-    init::{Purpose, initialize_cluster},
     loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
     namespace::{self, LabNetwork, OPERATOR_INTERNET_IP, OPERATOR_PRIVATE_IP},
-    setting::Setting,
-    topology::Topology,
-};
-use splice_load::{
-    Coordinator, Workload,
-    workload::{Size, SizeName},
 };
 
 use crate::{
+    coordinator::Coordinator,
     driver::{Driver, RunKind},
     fault::{FaultRunner, Participant},
     machine::Machine,
     report::RunReport,
     scenario::{Scenario, configure_nodes, get_address_count, get_node_counts},
+    workload::{Size, SizeName, Workload},
 };
 
 const LAB_CLIENT_GROUP_COUNT: usize = 8;

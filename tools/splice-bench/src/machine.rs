@@ -11,12 +11,12 @@ use std::{
 
 use anyhow::{Result, anyhow};
 use serde::{Deserialize, Serialize};
+use splice_init::topology::{NodeSpec, Role};
 use splice_lab::{
     cleanup::ClusterGuard,
     local_cluster::LocalCluster,
     namespace::wrap_command,
     process::{get_binary_path, is_member, raise_priority, read_log_tail, spawn_member},
-    topology::{NodeSpec, Role},
 };
 use tokio::task::JoinHandle;
 

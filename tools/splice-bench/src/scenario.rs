@@ -5,15 +5,15 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result};
 use splice_api::{Service, path};
 use splice_client::ControlClient;
-use splice_lab::{
-    init::create_operator_client,
-    layout,
+use splice_init::{
+    create_operator_client, layout,
     setting::Setting,
     topology::{NodeCounts, Role, Topology},
 };
-use splice_load::{
-    Plan, RunSpec, Workload,
-    workload::{Size, SizeName},
+
+use crate::{
+    plan::{Plan, RunSpec},
+    workload::{Size, SizeName, Workload},
 };
 
 /// One run of a workload on one cluster.

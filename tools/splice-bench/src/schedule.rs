@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
-use splice_load::workload::Size;
 use tokio::time::Instant;
+
+use crate::workload::Size;
 
 /// Converts between instants and a workload's `at_s`, which counts from the end of the ramp.
 #[derive(Debug, Clone, Copy)]

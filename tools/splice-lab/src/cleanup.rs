@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 
-use crate::{layout, namespace, process};
+use crate::{files, manifest::MANIFEST_FILE, namespace, process};
 
 /// Exclusive use of a cluster directory. Dropping it removes the cluster's processes and network.
 pub struct ClusterGuard {
@@ -23,7 +23,7 @@ pub struct ClusterGuard {
 impl ClusterGuard {
     /// Creates and locks `directory`. Fails if a cluster is running in it.
     pub fn acquire(directory: &Path) -> Result<Self> {
-        let directory = layout::create_directory(directory)?;
+        let directory = files::create_directory(directory)?;
         let lock = File::open(&directory)?;
         ensure!(
             lock.try_lock().is_ok() && process::find_members(&directory)?.is_empty(),
@@ -87,5 +87,5 @@ pub(crate) fn run_watchdog(directory: &Path) -> Result<()> {
 
 /// Removes `cluster.json`, if it exists, since scripts take it to mean that the cluster is ready.
 fn remove_manifest(directory: &Path) {
-    let _ = fs::remove_file(directory.join(layout::MANIFEST_FILE));
+    let _ = fs::remove_file(directory.join(MANIFEST_FILE));
 }

@@ -9,14 +9,16 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use splice_api::{Status, path};
+use splice_init::{
+    create_operator_client,
+    topology::{NodeSpec, Role},
+};
 
 use crate::{
     cleanup::ClusterGuard,
-    init::create_operator_client,
     manifest::Node,
     monitoring::fetch_page,
     process::{read_log_tail, spawn_member},
-    topology::{NodeSpec, Role},
 };
 
 const READY_TIMEOUT: Duration = Duration::from_secs(60);

@@ -4,8 +4,7 @@ use std::net::{Ipv4Addr, TcpListener};
 
 use anyhow::{Context, Result, ensure};
 use splice_api::AddressPool;
-
-use crate::topology::{NodeCounts, NodeSpec, Role, Topology};
+use splice_init::topology::{NodeCounts, NodeSpec, Role, Topology};
 
 const MAX_NODES_PER_ROLE: usize = 1000;
 const ROLE_ADDRESS_COUNT: usize = 1024;

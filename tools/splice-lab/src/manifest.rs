@@ -7,15 +7,19 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-
-use crate::{
+use splice_init::{
     layout,
-    namespace::{self, LabNetwork},
-    node_config::DATA_DIRECTORY,
-    process,
+    layout::DATA_DIRECTORY,
     topology::{NodeSpec, Role},
 };
 
+use crate::{
+    namespace::{self, LabNetwork},
+    process,
+};
+
+/// The name of the manifest in its cluster directory.
+pub const MANIFEST_FILE: &str = "cluster.json";
 const FORMAT_VERSION: u32 = 1;
 
 /// The contents of `cluster.json`.
@@ -68,7 +72,7 @@ impl Manifest {
     /// Writes the manifest into `cluster_directory`.
     pub fn write(&self, cluster_directory: &Path) -> Result<()> {
         let contents = serde_json::to_vec_pretty(self)?;
-        layout::write_atomically(&cluster_directory.join(layout::MANIFEST_FILE), contents)
+        layout::write_atomically(&cluster_directory.join(MANIFEST_FILE), contents)
     }
 }
 

@@ -99,7 +99,7 @@ pub fn kill_members(cluster_directory: &Path) -> Result<()> {
 /// Parent links do not tell: instances outlive their agent, and a user may restart a node.
 pub fn is_member(cluster_directory: &Path, pid: u32) -> bool {
     let read_entries = |name| fs::read(format!("/proc/{pid}/{name}")).unwrap_or_default();
-    let nodes_directory = cluster_directory.join(crate::layout::NODES_DIRECTORY);
+    let nodes_directory = cluster_directory.join(splice_init::layout::NODES_DIRECTORY);
     let is_node_file = |path: &[u8]| to_path(path).starts_with(&nodes_directory);
 
     let command_line = read_entries("cmdline");

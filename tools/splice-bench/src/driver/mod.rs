@@ -10,17 +10,18 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
-use splice_load::{Coordinator, TrafficReport, workload::Goal};
 pub use summary::MoveSummary;
 use tokio::time::{sleep, timeout};
 
 use self::{history::History, moves::MoveRunner};
 use crate::{
+    coordinator::{Coordinator, TrafficReport},
     fault::{FaultRecord, FaultRunner},
     linearizability::{HistoryVerdict, check_history},
     progress::create_progress_bar,
     scenario::Scenario,
     schedule::RunClock,
+    workload::Goal,
 };
 
 /// The version of the driver's and the machines' result files.

@@ -9,10 +9,6 @@ use splice_api::{
     AddressPolicy, Move, MoveBatchRequest, MoveMode, MoveOutcome, MovePhase, MoveRequest,
     OperationPlan, PlannedMove, path,
 };
-use splice_load::{
-    Coordinator, WindowId,
-    workload::{self, AddressChoice, MoveEntry},
-};
 use tokio::{sync::Semaphore, time::sleep};
 
 use super::{
@@ -22,7 +18,12 @@ use super::{
     summary::{MoveRecord, MoveSummary},
 };
 use crate::{
-    fault::FaultRecord, progress::create_progress_bar, scenario::Scenario, schedule::RunClock,
+    coordinator::{Coordinator, WindowId},
+    fault::FaultRecord,
+    progress::create_progress_bar,
+    scenario::Scenario,
+    schedule::RunClock,
+    workload::{self, AddressChoice, MoveEntry},
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);

@@ -4,12 +4,12 @@ use std::{cmp::Reverse, collections::HashSet};
 
 use anyhow::Result;
 use splice_api::{Service, path};
-use splice_lab::topology::Role;
-use splice_load::workload::Selection;
+use splice_init::topology::Role;
 
 use crate::{
     scenario::Scenario,
     schedule::{DrawPurpose, shuffle_indices},
+    workload::Selection,
 };
 
 /// The moves of one round.

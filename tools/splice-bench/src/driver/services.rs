@@ -5,7 +5,8 @@ use std::{net::SocketAddr, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use splice_api::{Gateway, Service, ServiceSpec, path};
-use splice_lab::{process::get_binary_path, topology::Role};
+use splice_init::topology::Role;
+use splice_lab::process::get_binary_path;
 use tokio::time::{Instant, sleep};
 
 use crate::{

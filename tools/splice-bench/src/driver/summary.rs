@@ -153,10 +153,8 @@ fn find_median(values: &mut [f64]) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use splice_load::workload::FaultKind;
-
     use super::*;
-    use crate::fault::Targets;
+    use crate::{fault::Targets, workload::FaultKind};
 
     fn count_late_moves(completed_s: Option<f64>, faults: &[FaultRecord]) -> usize {
         let record = MoveRecord { requested_s: 1.0, completed_s, ..MoveRecord::default() };

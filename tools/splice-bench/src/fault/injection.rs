@@ -2,10 +2,12 @@
 
 use anyhow::Result;
 use splice_lab::process::{Signal, send_signal};
-use splice_load::workload::{Fault, FaultKind::*};
 
 use super::{Targets, network::NetworkFault};
-use crate::machine::Machine;
+use crate::{
+    machine::Machine,
+    workload::{Fault, FaultKind::*},
+};
 
 /// What a fault has done on one machine.
 pub struct Injection<'a> {

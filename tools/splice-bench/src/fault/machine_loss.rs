@@ -3,10 +3,10 @@
 use std::{collections::BTreeSet, net::IpAddr, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use splice_lab::topology::Role;
-use splice_load::workload::FaultKind;
+use splice_init::topology::Role;
 
 use super::{FaultRunner, Targets};
+use crate::workload::FaultKind;
 
 /// Shorter than a move, so that a target is seen before it can become the holder and be lost.
 const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);

@@ -21,11 +21,8 @@ use futures_util::{
 pub use machine_loss::MachineLoss;
 pub use network::GatewayNetwork;
 use serde::{Deserialize, Serialize};
-use splice_lab::{monitoring::fetch_page, topology::Role};
-use splice_load::{
-    Coordinator, FaultId, FaultScope, Handover,
-    workload::{Fault, FaultKind, HandoverPhase},
-};
+use splice_init::topology::Role;
+use splice_lab::monitoring::fetch_page;
 pub use targets::{Targets, draw_gateways};
 use tokio::time::sleep;
 
@@ -33,7 +30,14 @@ use self::{
     injection::Injection,
     targets::{draw_targets, find_handover_targets, is_eligible, is_instance_fault},
 };
-use crate::{machine::Machine, scenario::Scenario, schedule::RunClock};
+use crate::{
+    coordinator::{Coordinator, FaultId, Handover},
+    machine::Machine,
+    scenario::Scenario,
+    schedule::RunClock,
+    telemetry::FaultScope,
+    workload::{Fault, FaultKind, HandoverPhase},
+};
 
 /// On several machines, targets are chosen and announced this long before the injection.
 const ANNOUNCEMENT_LEAD_S: f64 = 0.5;

@@ -3,12 +3,11 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
-use splice_lab::{
-    init::override_config,
-    namespace::{InstalledFilter, PacketFilter, run_in_namespace},
+use splice_init::{
+    override_config,
     topology::{NodeSpec, Role},
 };
-use splice_load::workload::{Fault, FaultKind};
+use splice_lab::namespace::{InstalledFilter, PacketFilter, run_in_namespace};
 
 use super::{
     relay::{Destination, Relay},
@@ -17,6 +16,7 @@ use super::{
 use crate::{
     scenario::Scenario,
     schedule::{DrawPurpose, create_generator},
+    workload::{Fault, FaultKind},
 };
 
 /// The paths from one gateway to the private network.

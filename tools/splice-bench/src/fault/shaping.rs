@@ -6,7 +6,8 @@
 use std::time::Duration;
 
 use rand::{RngExt, rngs::StdRng};
-use splice_load::workload::Fault;
+
+use crate::workload::Fault;
 
 const SEGMENT_BYTES: usize = 1448;
 /// Linux's minimum retransmission timeout.

@@ -3,15 +3,13 @@
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 use splice_api::{Instance, Status, path};
-use splice_lab::topology::Role;
-use splice_load::{
-    InstanceProcess,
-    workload::{FaultKind, HandoverPhase},
-};
+use splice_init::topology::Role;
 
 use crate::{
+    coordinator::InstanceProcess,
     scenario::Scenario,
     schedule::{DrawPurpose, shuffle_indices},
+    workload::{FaultKind, HandoverPhase},
 };
 
 /// What one occurrence of a fault hits.

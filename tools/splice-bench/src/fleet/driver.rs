@@ -7,14 +7,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splice_lab::{layout, local_cluster::wait_for_registrations};
-use splice_load::Coordinator;
+use splice_lab::{files, local_cluster::wait_for_registrations};
 
 use super::{
     COORDINATOR_PORT, DRIVER_RESULT_FILE, FleetPlan, START_SIGNAL_PORT,
     start_signal::{RunStart, announce_start, bind_listener},
 };
 use crate::{
+    coordinator::Coordinator,
     driver::{Driver, RunKind},
     fault::{FaultRunner, MachineLoss, Participant},
 };
@@ -54,7 +54,7 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     for MachineLoss { ip, .. } in &arguments.expect_loss {
         ensure!(plan.list_machine_ips().contains(ip), "--expect-loss: {ip} is not a machine");
     }
-    let result_file = layout::create_directory(&arguments.output)?.join(DRIVER_RESULT_FILE);
+    let result_file = files::create_directory(&arguments.output)?.join(DRIVER_RESULT_FILE);
     let seed = arguments.seed.unwrap_or(plan.workload.seed);
     let scenario = plan.create_scenario(&arguments.prepared, seed)?;
     let size = scenario.size();
@@ -85,7 +85,7 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     let ramp_start = clock.to_instant(-size.ramp_s);
     let start = RunStart { seed, has_faults: !arguments.no_moves, ramp_start };
     tokio::select! {
-        result = driver.run_to_end(clock, kind, &faults) => layout::write_json(&result_file, &result?),
+        result = driver.run_to_end(clock, kind, &faults) => files::write_json(&result_file, &result?),
         never = announce_start(&listener, start) => match never {},
     }
 }

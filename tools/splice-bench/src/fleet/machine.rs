@@ -7,7 +7,8 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use splice_lab::{cleanup::ClusterGuard, layout, topology::NodeSpec};
+use splice_init::{layout, topology::NodeSpec};
+use splice_lab::{cleanup::ClusterGuard, files};
 
 use super::{
     COORDINATOR_PORT, FleetPlan, MACHINE_RESULT_PREFIX, START_SIGNAL_PORT,
@@ -48,7 +49,7 @@ pub struct MachineArguments {
 pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     let plan = FleetPlan::load(&arguments.prepared)?;
     let ip = find_own_ip(&plan, arguments.ip)?;
-    let output_directory = layout::create_directory(&arguments.output)?;
+    let output_directory = files::create_directory(&arguments.output)?;
     let result_file = output_directory.join(format!("{MACHINE_RESULT_PREFIX}{ip}.json"));
     let machine = start_processes(arguments, &plan, ip)?;
 
@@ -72,7 +73,7 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
         () = driver.wait_for_end() => {}
         () = clock.sleep_until(scenario.get_end_s() + END_TIMEOUT_S) => {}
     }
-    layout::write_json(&result_file, &machine.collect_result(clock))
+    files::write_json(&result_file, &machine.collect_result(clock))
 }
 
 fn find_own_ip(plan: &FleetPlan, requested_ip: Option<IpAddr>) -> Result<IpAddr> {
@@ -96,7 +97,7 @@ fn start_processes(arguments: &MachineArguments, plan: &FleetPlan, ip: IpAddr) -
             let name = destination.display();
             ensure!(arguments.resume, "{name} exists: use a new --directory for each run");
         } else {
-            layout::copy_directory(&source, &destination)?;
+            files::copy_directory(&source, &destination)?;
         }
     }
     let scenario = plan.create_scenario(&arguments.prepared, plan.workload.seed)?;
@@ -112,6 +113,6 @@ fn start_processes(arguments: &MachineArguments, plan: &FleetPlan, ip: IpAddr) -
 async fn write_results_periodically(machine: &Machine, clock: RunClock, path: &Path) -> Result<()> {
     loop {
         tokio::time::sleep(RESULT_INTERVAL).await;
-        layout::write_json(path, &machine.collect_result(clock))?;
+        files::write_json(path, &machine.collect_result(clock))?;
     }
 }

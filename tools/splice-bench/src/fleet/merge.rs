@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail};
-use splice_lab::layout::read_json;
+use splice_lab::files::read_json;
 
 use super::{DRIVER_RESULT_FILE, MACHINE_RESULT_PREFIX};
 use crate::{driver::RESULT_FORMAT_VERSION, report::RunReport};

@@ -14,10 +14,13 @@ use std::{net::IpAddr, path::Path};
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splice_lab::{layout, topology::Topology};
-use splice_load::{Workload, workload::SizeName};
+use splice_init::topology::Topology;
+use splice_lab::files;
 
-use crate::scenario::Scenario;
+use crate::{
+    scenario::Scenario,
+    workload::{SizeName, Workload},
+};
 
 const FLEET_PLAN_FILE: &str = "benchmark.json";
 const FLEET_PLAN_FORMAT_VERSION: u32 = 1;
@@ -40,7 +43,7 @@ struct FleetPlan {
 
 impl FleetPlan {
     fn load(prepared_directory: &Path) -> Result<Self> {
-        layout::read_json(&prepared_directory.join(FLEET_PLAN_FILE), FLEET_PLAN_FORMAT_VERSION)
+        files::read_json(&prepared_directory.join(FLEET_PLAN_FILE), FLEET_PLAN_FORMAT_VERSION)
     }
 
     fn create_scenario(&self, prepared_directory: &Path, seed: u64) -> Result<Scenario> {

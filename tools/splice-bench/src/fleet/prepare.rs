@@ -9,21 +9,18 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use splice_lab::{
-    init::{Purpose, initialize_cluster},
-    layout,
+use splice_init::{
+    Purpose, initialize_cluster, layout,
     setting::SettingArguments,
     topology::{DEFAULT_CONTROL_PORT, NodeSpec, Role, Topology, create_port_pool},
 };
-use splice_load::{
-    Workload,
-    workload::{Size, SizeName},
-};
+use splice_lab::files;
 
 use super::{FLEET_PLAN_FILE, FLEET_PLAN_FORMAT_VERSION, FleetPlan};
 use crate::{
     fault::draw_gateways,
     scenario::{Scenario, configure_nodes, get_address_count},
+    workload::{Size, SizeName, Workload},
 };
 
 /// The agents of one machine divide these ports among their instances.
@@ -102,7 +99,7 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
             .take(process_count)
             .collect(),
     };
-    layout::write_json(&directory.join(FLEET_PLAN_FILE), &plan)?;
+    files::write_json(&directory.join(FLEET_PLAN_FILE), &plan)?;
     let (node_count, machine_count) = (plan.topology.nodes.len(), plan.list_machine_ips().len());
     println!(
         "Prepared {node_count} nodes and {process_count} client processes on {machine_count} machines."

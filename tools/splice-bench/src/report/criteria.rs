@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use splice_lab::topology::Role;
+use splice_init::topology::Role;
 
 use super::{RunReport, find_worst_entry};
 use crate::{driver::DriverResult, resources::NodeUsage};
@@ -117,10 +117,11 @@ fn list_exceeded_limits(checks: &[(&str, f64, Option<f64>)]) -> Vec<String> {
 
 #[cfg(test)]
 mod tests {
-    use splice_load::EntryReport;
-
     use super::*;
-    use crate::{driver::MoveSummary, machine::MachineResult, report::Report, resources::Peaks};
+    use crate::{
+        coordinator::EntryReport, driver::MoveSummary, machine::MachineResult, report::Report,
+        resources::Peaks,
+    };
 
     /// Returns a passing run, changed by `modify`.
     fn create_run(modify: impl FnOnce(&mut DriverResult, &mut Peaks)) -> RunReport {

@@ -8,10 +8,15 @@ use std::{collections::BTreeMap, path::Path};
 use anyhow::{Result, ensure};
 pub use criteria::Gate;
 use serde::Serialize;
-use splice_lab::{layout, topology::Role};
-use splice_load::{EntryReport, render_timeline};
+use splice_init::{layout, topology::Role};
+use splice_lab::files;
 
-use crate::{driver::DriverResult, machine::MachineResult, resources::NodeUsage};
+use crate::{
+    coordinator::{EntryReport, render_timeline},
+    driver::DriverResult,
+    machine::MachineResult,
+    resources::NodeUsage,
+};
 
 /// The document that `bench run --json` prints.
 #[derive(Debug, Serialize)]
@@ -105,14 +110,14 @@ impl Report {
 
     /// Writes `report.json` and a latency plot of each run into `output_directory`.
     pub fn write_files(&self, output_directory: &Path) -> Result<()> {
-        let directory = layout::create_directory(output_directory)?;
+        let directory = files::create_directory(output_directory)?;
         for run in self.runs.iter().chain(&self.no_move_runs) {
             let label = run.get_label();
             let plot = render_timeline(&run.driver.traffic, &format!("{}, {label}", self.workload));
             let file_name = format!("{}.svg", label.replace(' ', "-"));
             layout::write_atomically(&directory.join(file_name), plot)?;
         }
-        layout::write_json(&directory.join("report.json"), self)
+        files::write_json(&directory.join("report.json"), self)
     }
 }
 

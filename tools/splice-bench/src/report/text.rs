@@ -3,11 +3,15 @@
 use std::io::{Result, Write};
 
 use indicatif::{HumanBytes, HumanCount};
-use splice_lab::topology::Role;
-use splice_load::{EntryReport, INFINITE_MS, Percentiles, ResetCounts};
+use splice_init::topology::Role;
 
 use super::{Figures, Report, RunReport};
-use crate::{driver::MoveSummary, resources::Sample};
+use crate::{
+    coordinator::{EntryReport, ResetCounts},
+    driver::MoveSummary,
+    resources::Sample,
+    telemetry::{INFINITE_MS, Percentiles},
+};
 
 const MAX_RESOURCE_ROWS: i64 = 10;
 const MIN_RESOURCE_ROW_INTERVAL_S: i64 = 10;

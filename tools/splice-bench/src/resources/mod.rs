@@ -12,7 +12,8 @@ use std::{
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
-use splice_lab::{manifest::Node, topology::Role};
+use splice_init::topology::Role;
+use splice_lab::manifest::Node;
 use tokio::time::Instant;
 
 use self::sampler::{Measurement, Sampler};

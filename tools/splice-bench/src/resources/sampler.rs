@@ -4,10 +4,10 @@ use std::{collections::HashMap, fs, os::unix::fs::MetadataExt};
 
 use anyhow::Result;
 use procfs::process::{LimitValue, Process};
+use splice_init::topology::Role;
 use splice_lab::{
     manifest::Node,
     monitoring::{fetch_page, sum_metric},
-    topology::Role,
 };
 use tokio::runtime::Runtime;
 

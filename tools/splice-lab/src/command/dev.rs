@@ -8,17 +8,18 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use splice_init::{
+    Purpose, initialize_cluster, layout,
+    setting::{Setting, SettingArguments},
+    topology::{NodeCounts, Role},
+};
 use splice_node::ShutdownSignal;
 
 use crate::{
     cleanup::ClusterGuard,
-    init::{Purpose, initialize_cluster},
-    layout,
     local_cluster::LocalCluster,
     loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
     manifest::Manifest,
-    setting::{Setting, SettingArguments},
-    topology::{NodeCounts, Role},
 };
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);

@@ -7,17 +7,16 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use splice_init::{
+    Purpose, initialize_cluster, layout, setting::SettingArguments, topology::NodeCounts,
+};
 
 use crate::{
     cleanup::{self, ClusterGuard},
-    init::{Purpose, initialize_cluster},
-    layout,
     local_cluster::LocalCluster,
     loopback::DEFAULT_POOL_SIZE,
     manifest::Manifest,
     namespace::{self, PacketFilter},
-    setting::SettingArguments,
-    topology::NodeCounts,
 };
 
 /// Subcommands of `splice lab`.

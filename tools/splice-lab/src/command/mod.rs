@@ -1,11 +1,9 @@
-//! The commands `init`, `dev` and `lab`.
+//! The commands `dev` and `lab`.
 
 mod dev;
-mod init;
 mod lab;
 
 pub use dev::{DevArguments, run_dev};
-pub use init::{InitArguments, run_init};
 pub use lab::{LabCommand, run_lab};
 
 fn block_on(future: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {

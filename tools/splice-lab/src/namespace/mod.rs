@@ -22,11 +22,9 @@ use anyhow::{Context, Result, ensure};
 pub use filter::{InstalledFilter, PacketFilter, remove_all_filters};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};
+use splice_init::topology::{NodeCounts, Role, Topology};
 
-use crate::{
-    loopback::{add_offset, create_single_machine_topology},
-    topology::{NodeCounts, Role, Topology},
-};
+use crate::loopback::{add_offset, create_single_machine_topology};
 
 /// The operator's address on the private network.
 pub const OPERATOR_PRIVATE_IP: Ipv4Addr = Ipv4Addr::new(10, 0, 0, 1);

@@ -3,15 +3,13 @@
 use std::{fs, net::IpAddr};
 
 use anyhow::{Context, Result};
+use splice_init::topology::{NodeSpec, Topology};
 
 use super::{
     ANYCAST_PREFIX, OPERATOR, OPERATOR_INTERNET_IP, OPERATOR_PRIVATE_IP, ROUTER,
     ROUTER_INTERNET_IP, ROUTER_PUBLIC_IP, SWITCH, run_in_namespace, run_ip_batch,
 };
-use crate::{
-    loopback::add_offset,
-    topology::{NodeSpec, Topology},
-};
+use crate::loopback::add_offset;
 
 /// Each name is a bridge in the switch, and an interface in each of its members.
 const PRIVATE: &str = "private";

@@ -1,0 +1,78 @@
+//! `splice init`.
+
+use std::{net::IpAddr, path::PathBuf};
+
+use anyhow::Result;
+
+use crate::{
+    cluster::{Purpose, initialize_cluster},
+    layout,
+    setting::SettingArguments,
+    topology::{NodeSpec, Role, Topology},
+};
+
+/// Arguments of `splice init`.
+#[derive(Debug, clap::Args)]
+#[command(
+    after_help = "Without --topology or addresses, the cluster has one node of each role on \
+                        127.0.0.1. To add nodes later, repeat the command with them appended."
+)]
+pub struct InitArguments {
+    /// Where to write the certificate authority and one directory per node.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+    /// A TOML file with one [[node]] table per node.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["control", "gateway", "host"])]
+    topology: Option<PathBuf>,
+    /// The private IPs of the control nodes.
+    #[arg(long, value_name = "IPS", value_delimiter = ',')]
+    control: Vec<IpAddr>,
+    /// The private IPs of the gateways.
+    #[arg(long, value_name = "IPS", value_delimiter = ',', requires = "control")]
+    gateway: Vec<IpAddr>,
+    /// The private IPs of the hosts.
+    #[arg(long, value_name = "IPS", value_delimiter = ',', requires = "control")]
+    host: Vec<IpAddr>,
+    #[command(flatten)]
+    overrides: SettingArguments,
+}
+
+/// Creates a cluster's files, and prints the command that runs each new node.
+pub fn run_init(arguments: InitArguments) -> Result<()> {
+    let mut topology = arguments.load_topology()?;
+    topology.apply_settings(&arguments.overrides.settings)?;
+    let directory = &arguments.directory;
+    let nodes = initialize_cluster(directory, &topology, Purpose::Deployment)?;
+
+    let kept_count = topology.nodes.len() - nodes.len();
+    println!("Wrote {} node directories and kept {kept_count}.", nodes.len());
+    for node in nodes {
+        let config_file = layout::get_config_file(directory, node);
+        println!("  on {}: splice {} --config {}", node.ip, node.role, config_file.display());
+    }
+    let operator_config = directory.join(layout::OPERATOR_CONFIG_FILE);
+    println!("Operator commands need SPLICE_CONFIG={}", operator_config.display());
+    let authority_directory = directory.join(layout::AUTHORITY_DIRECTORY);
+    println!("Keep {} offline. Only this command reads it.", authority_directory.display());
+    Ok(())
+}
+
+impl InitArguments {
+    fn load_topology(&self) -> Result<Topology> {
+        if let Some(path) = &self.topology {
+            return splice_node::load_toml(path);
+        }
+        let default_ips = vec![IpAddr::from([127, 0, 0, 1])];
+        let mut topology = Topology::default();
+        for (role, ips) in [
+            (Role::Control, &self.control),
+            (Role::Gateway, &self.gateway),
+            (Role::Agent, &self.host),
+        ] {
+            let ips = if self.control.is_empty() { &default_ips } else { ips };
+            let nodes = ips.iter().enumerate().map(|(index, ip)| NodeSpec::new(role, index, *ip));
+            topology.nodes.extend(nodes);
+        }
+        Ok(topology)
+    }
+}

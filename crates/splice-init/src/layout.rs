@@ -1,0 +1,39 @@
+//! The files of a cluster directory.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+
+use crate::topology::NodeSpec;
+
+/// The root certificate and key. No node needs it.
+pub const AUTHORITY_DIRECTORY: &str = "authority";
+/// Holds one self-contained directory per node.
+pub const NODES_DIRECTORY: &str = "nodes";
+/// The operator's configuration, beside its credentials.
+pub const OPERATOR_CONFIG_FILE: &str = "operator/operator.toml";
+/// Verifies the gateways' development certificate.
+pub const DEVELOPMENT_CA_FILE: &str = "development/ca.pem";
+/// A node's state, inside its own directory.
+pub const DATA_DIRECTORY: &str = "data";
+
+/// Returns the directory of the node `node_name`.
+pub fn get_node_directory(cluster_directory: &Path, node_name: &str) -> PathBuf {
+    cluster_directory.join(NODES_DIRECTORY).join(node_name)
+}
+
+/// Returns the configuration file of `node`.
+pub fn get_config_file(cluster_directory: &Path, node: &NodeSpec) -> PathBuf {
+    get_node_directory(cluster_directory, &node.name).join(format!("{}.toml", node.role))
+}
+
+/// Replaces `path` with `contents`. A concurrent reader never sees a partial file.
+pub fn write_atomically(path: &Path, contents: impl AsRef<[u8]>) -> Result<()> {
+    let temporary_path = path.with_extension("partial");
+    fs::write(&temporary_path, contents)
+        .and_then(|()| fs::rename(&temporary_path, path))
+        .with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,11 @@
+//! `splice init`: creates a cluster's certificate authority and one directory per node.
+
+pub mod command;
+pub mod layout;
+pub mod setting;
+pub mod topology;
+
+mod cluster;
+mod node_config;
+
+pub use cluster::{Purpose, create_operator_client, initialize_cluster, override_config};

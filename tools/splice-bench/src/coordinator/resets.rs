@@ -1,0 +1,110 @@
+//! Decides which resets the script or an injected fault explains.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    telemetry::{FaultRecord, Reset, ResetCause},
+    time::Interval,
+    workload::FaultKind,
+};
+
+/// Connections that closed otherwise than by their scripted ending.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResetCounts {
+    /// No fault explains them. Sessions that did not finish within the drain count too.
+    pub unexcused: u64,
+    /// Caused by `destination_crash` or `backend_cut`.
+    pub handover_failed: u64,
+    /// On a crashed or paused gateway or source.
+    pub excused: u64,
+    /// Idle timeouts, and queue overflows of slow, stuck or stopped readers.
+    pub planned: u64,
+}
+
+/// The explanation of a reset, from the worst to the best.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Verdict {
+    Unexcused,
+    HandoverFailed,
+    Excused,
+    Planned,
+}
+
+/// Counts each connection once, under the best explanation that either end's report has.
+/// Also returns the resets whose lost messages are infinitely late, in order of time.
+pub fn classify_resets<'a>(
+    resets: &'a [Reset],
+    faults: &[FaultRecord],
+) -> (ResetCounts, Vec<&'a Reset>) {
+    let mut verdicts = BTreeMap::new();
+    for reset in resets {
+        let verdict = verdicts.entry(reset.label.id).or_insert(Verdict::Unexcused);
+        *verdict = classify_reset(reset, faults).max(*verdict);
+    }
+    let count = |verdict| verdicts.values().filter(|&&other| other == verdict).count() as u64;
+    let counts = ResetCounts {
+        unexcused: count(Verdict::Unexcused),
+        handover_failed: count(Verdict::HandoverFailed),
+        excused: count(Verdict::Excused),
+        planned: count(Verdict::Planned),
+    };
+    let mut failures: Vec<_> =
+        resets.iter().filter(|reset| verdicts[&reset.label.id] < Verdict::Excused).collect();
+    failures.sort_by_key(|reset| reset.silence.end);
+    (counts, failures)
+}
+
+fn classify_reset(reset: &Reset, faults: &[FaultRecord]) -> Verdict {
+    use FaultKind::*;
+    if reset.cause == ResetCause::Planned {
+        return Verdict::Planned;
+    }
+    let faults = faults.iter().filter(|fault| may_explain_reset(fault, reset));
+    let verdicts = faults.map(|fault| match fault.scope.kind {
+        GatewayCrash | GatewayPause | SourceCrash | SourcePause => Verdict::Excused,
+        DestinationCrash | BackendCut => Verdict::HandoverFailed,
+        ServiceReadStop if reset.cause == ResetCause::ClientOverflow => Verdict::Planned,
+        _ => Verdict::Unexcused,
+    });
+    verdicts.max().unwrap_or(Verdict::Unexcused)
+}
+
+/// Returns whether the connection received nothing after the recovery limit of `fault`, or can only
+/// have read buffered input since that crash.
+fn may_explain_reset(fault: &FaultRecord, reset: &Reset) -> bool {
+    let is_crash = matches!(fault.scope.kind, FaultKind::GatewayCrash | FaultKind::SourceCrash);
+    let is_open_at_crash = (reset.reader_dial_time.filter(|_| is_crash))
+        .is_some_and(|start| fault.interval.overlaps(Interval { start, ..reset.silence }));
+    fault.affects_client(&reset.label)
+        && (is_open_at_crash || fault.get_extended_interval().overlaps(reset.silence))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{session::ClientLabel, telemetry::FaultScope, time::SECOND, workload::Protocol};
+
+    #[test]
+    fn only_a_crash_during_its_session_excuses_a_slow_reader_with_later_input() {
+        for (kind, reader_dial_time, expected) in [
+            (FaultKind::GatewayCrash, Some(0), Verdict::Excused),
+            (FaultKind::GatewayCrash, Some(3 * SECOND), Verdict::Unexcused),
+            (FaultKind::GatewayCrash, None, Verdict::Unexcused),
+            (FaultKind::GatewayPause, Some(0), Verdict::Unexcused),
+        ] {
+            let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+            let interval = Interval { start: SECOND, end: 2 * SECOND };
+            let protocol = Protocol::Quic;
+            let reset = Reset {
+                label: ClientLabel { id: 0, service: 0, gateway: 0, protocol, is_probe: false },
+                lost_since: None,
+                silence: Interval { start: 9 * SECOND, end: 9 * SECOND },
+                reader_dial_time,
+                cause: ResetCause::Failure(String::new()),
+            };
+            assert_eq!(classify_reset(&reset, &[FaultRecord { id: 0, scope, interval }]), expected);
+        }
+    }
+}

@@ -1,0 +1,158 @@
+//! The clients. They keep their connections across the steps of one measurement.
+
+mod client;
+mod quic;
+mod shard;
+mod statistics;
+mod transport;
+
+use std::{
+    net::SocketAddr,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst},
+    },
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use rustls::ClientConfig;
+use shard::Shard;
+pub use statistics::Statistics;
+
+use crate::peers::{
+    case::Population,
+    cores::{Cores, run_on_cores},
+};
+
+/// Gives every shard time to start its thread and draw its schedule.
+const START_DELAY: Duration = Duration::from_millis(10);
+
+/// What the clients do during one step. A rate counts the messages that cross the proxy, in
+/// either direction, per second.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub enum Load {
+    /// Every client connects if it has not yet, and echoes once. It proves that nothing was lost.
+    Verify,
+    /// Poisson echoes.
+    Echo(f64),
+    /// Poisson posts to rooms.
+    Broadcast(f64),
+    /// Periodic inputs and ticks.
+    Ticks(f64),
+    /// Closed loop: reconnect after each echo.
+    Reconnect,
+    /// Closed loop: keep a window of large echoes in flight.
+    Bulk,
+}
+
+/// How clients reach the services.
+pub struct Endpoint {
+    /// The public address of each service.
+    pub addresses: Vec<SocketAddr>,
+    pub tls: Option<Arc<ClientConfig>>,
+    pub uses_quic: bool,
+}
+
+/// All clients, in one shard for each client core.
+pub struct Generator {
+    shards: Vec<(usize, Shard)>,
+}
+
+/// What the shards of one step share.
+struct Step {
+    load: Load,
+    start: Instant,
+    end: Instant,
+    /// Requested deliveries that have not arrived. One shard receives what another requested.
+    outstanding_count: AtomicI64,
+    sending_shard_count: AtomicUsize,
+    /// Ends the step early, before an overloaded proxy builds up a long queue.
+    is_overloaded: AtomicBool,
+    has_failed: AtomicBool,
+}
+
+impl Generator {
+    pub fn new(
+        endpoint: Endpoint,
+        population: Population,
+        cores: &Cores,
+        seed: u64,
+    ) -> Result<Self> {
+        let (endpoint, memberships) = (Arc::new(endpoint), population.list_memberships());
+        let shard_count = cores.clients.len().min(memberships.len());
+        let create_shard = |index: usize| {
+            let members = (1..).zip(memberships.iter().copied()).skip(index).step_by(shard_count);
+            let settings = shard::Settings {
+                endpoint: endpoint.clone(),
+                room_size: population.room_size,
+                shard_count,
+                should_busy_poll: cores.can_busy_poll(),
+            };
+            Ok((cores.clients[index], Shard::new(settings, members, seed << 16 | index as u64)?))
+        };
+        Ok(Self { shards: (0..shard_count).map(create_shard).collect::<Result<_>>()? })
+    }
+
+    /// Applies `load` for `duration`, and then waits for every outstanding message.
+    pub fn run_step(&mut self, load: Load, duration: Duration) -> Result<Statistics> {
+        let start = Instant::now() + START_DELAY;
+        let step = &Step {
+            load,
+            start,
+            end: start + duration,
+            outstanding_count: AtomicI64::new(0),
+            sending_shard_count: AtomicUsize::new(self.shards.len()),
+            is_overloaded: AtomicBool::new(false),
+            has_failed: AtomicBool::new(false),
+        };
+        let run_shard = |(core, shard): &mut (usize, Shard)| {
+            run_on_cores(&[*core], || shard.run_step(step))
+                .inspect_err(|_| step.has_failed.store(true, SeqCst))
+        };
+        thread::scope(|scope| {
+            let threads: Vec<_> =
+                self.shards.iter_mut().map(|shard| scope.spawn(move || run_shard(shard))).collect();
+            let mut total = Statistics::default();
+            for thread in threads {
+                total.merge(&thread.join().expect("a shard does not panic")?);
+            }
+            total.is_overloaded = step.is_overloaded.load(SeqCst);
+            Ok(total)
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+    use crate::peers::backend::SocketBackends;
+
+    #[test]
+    fn every_load_verifies_and_a_lost_backend_fails() {
+        let cores = Cores::divide(1).unwrap();
+        let cores = Cores { clients: cores.proxy.clone(), backends: cores.proxy.clone(), ..cores };
+        let backends = SocketBackends::start(2, None, Ipv4Addr::LOCALHOST, &cores).unwrap();
+        let endpoint =
+            Endpoint { addresses: backends.addresses.clone(), tls: None, uses_quic: false };
+        let population =
+            Population { service_count: 2, connection_count: 8, room_size: 4, zipf: 0.0 };
+        let mut generator = Generator::new(endpoint, population, &cores, 1).unwrap();
+        let (rate, duration) = (5000.0, Duration::from_millis(50));
+        for load in [
+            Load::Verify,
+            Load::Echo(rate),
+            Load::Broadcast(rate),
+            Load::Ticks(rate),
+            Load::Bulk,
+            Load::Reconnect,
+        ] {
+            generator.run_step(load, duration).unwrap();
+        }
+        drop(backends);
+        assert!(generator.run_step(Load::Verify, duration).is_err());
+    }
+}
