@@ -9,10 +9,9 @@ pub use crate::protocol::Protocol;
 use crate::{
     id::{Epoch, Generation, Incarnation, StreamId, TunnelId},
     route::Placement,
+    version::{self, INITIAL_WIRE_VERSION},
 };
 
-/// Version of the link protocol.
-pub const WIRE_VERSION: u32 = 1;
 /// The largest encoded message, and so the most input that a driver keeps between reads.
 pub const MAX_MESSAGE_SIZE: usize = LENGTH_SIZE + u16::MAX as usize;
 /// The largest payload of a data frame or datagram. With its header it fits in one TLS record.
@@ -72,7 +71,8 @@ pub enum StreamFrame {
 /// A message outside the log. It needs no credit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LinkMessage {
-    /// The gateway's first message. Its encoding is the same in every version.
+    /// The gateway's first message, with the version in which the link starts. An instance sends it
+    /// only to raise that version. Its encoding is the same in every version.
     Version(u32),
     /// The gateway's second message.
     Hello(Hello),
@@ -112,6 +112,12 @@ pub struct Hello {
     pub epoch: Epoch,
     /// The tunnel to resume, or `None` to create one.
     pub tunnel: Option<TunnelId>,
+    /// The highest wire version of the gateway. It is 0 if that is the initial one.
+    #[serde(deserialize_with = "version::deserialize_trailing")]
+    pub max_wire_version: u32,
+    /// The gateway's link timeout, which the instance applies to this link too.
+    #[serde(deserialize_with = "version::deserialize_trailing")]
+    pub link_timeout_ms: Option<u32>,
 }
 
 /// One process start of a gateway.
@@ -207,7 +213,7 @@ pub struct Decoded<'a> {
 pub enum ProtocolError {
     #[error("message of {size} bytes is malformed")]
     Malformed { size: usize },
-    #[error("wire version {0} is not supported; expected {WIRE_VERSION}")]
+    #[error("wire version {0} is not supported; expected {INITIAL_WIRE_VERSION}")]
     Version(u32),
     #[error("message is not valid in the link's state")]
     UnexpectedMessage,

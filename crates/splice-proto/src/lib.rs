@@ -14,3 +14,4 @@ mod protocol;
 pub mod route;
 pub mod settings;
 pub mod tunnel;
+pub mod version;

@@ -5,6 +5,7 @@ use std::time::Instant;
 use crate::{
     frame::{Frame, LinkMessage, Message, ProtocolError},
     tunnel::{Event, Tunnel},
+    version::INITIAL_WIRE_VERSION,
 };
 
 /// Why a state machine asks its driver to close a link.
@@ -28,6 +29,8 @@ pub(crate) struct Link {
     pub send_cursor: Option<u64>,
     /// Position of the next logged frame to arrive. `None` until the peer has attached.
     pub receive_cursor: Option<u64>,
+    /// The version that both ends understand.
+    pub wire_version: u32,
     pub last_input: Instant,
     /// When a message that needs an answer was sent, if no input has arrived since.
     pub probe_time: Option<Instant>,
@@ -39,6 +42,7 @@ impl Link {
             outbox: Vec::new(),
             send_cursor: None,
             receive_cursor: None,
+            wire_version: INITIAL_WIRE_VERSION,
             last_input: now,
             probe_time: None,
         }

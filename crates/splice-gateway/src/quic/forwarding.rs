@@ -122,6 +122,21 @@ mod tests {
         assert_eq!(roster.find_successor(), Some(peer_address));
     }
 
+    #[test]
+    fn envelope_has_the_format_of_release_0_1_0() {
+        let released = b"\x7a\x6b\x17\x46\x43\x77\x9f\xbf\x90\x16\xa3\x3e\xa3\xad\x68\xb8\
+            \xad\x57\xa8\x8f\x56\x8c\xa8\xeb\xfc\x90\x01\x6d\x1b\x62\xfc\x38\
+            \x01\x00\xc0\x00\x02\x01\x05\x00\xc0\x00\x02\x02\xbb\x03\x02\x01\
+            \x06\x70\x61\x63\x6b\x65\x74";
+        let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
+        let [client_address, public_address] =
+            ["192.0.2.1:5", "192.0.2.2:443"].map(|text| text.parse().unwrap());
+        let path = Path { client_address, public_address, ecn_bits: 2 };
+        let expected = Envelope { path, is_returned: true, packet: b"packet" };
+        assert_eq!(expected.seal(&key), released);
+        assert_eq!(Envelope::open(&key, released), Some(expected));
+    }
+
     proptest! {
         #[test]
         fn envelope_opens_only_unmodified(packet: Vec<u8>, index: prop::sample::Index, mask in 1..=255_u8) {

@@ -12,6 +12,7 @@ use crate::{
     link::CloseReason,
     route::Placement,
     tunnel::{Event, Side, Tunnel},
+    version::MAX_WIRE_VERSION,
 };
 
 impl<T> Follower<T> {
@@ -64,6 +65,9 @@ impl<T> Follower<T> {
                     }
                     continue;
                 }
+                Message::Link(LinkMessage::Version(version @ ..=MAX_WIRE_VERSION)) => {
+                    link.wire_version = version
+                }
                 Message::Link(LinkMessage::Skip(byte_count)) => link.skip_input(byte_count),
                 Message::Link(LinkMessage::Ping) => link.send_acknowledgement(self.tunnel.as_mut()),
                 Message::Link(message) if self.is_holder_link(id) => {
@@ -89,7 +93,9 @@ impl<T> Follower<T> {
             }
             LinkMessage::Attach { tunnel: Some(id), received, start } => {
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
-                if let Some(holder) = &mut self.holder {
+                if let Some((holder, tunnel)) = self.holder.as_mut().zip(self.tunnel.as_mut()) {
+                    let link_version = holder.link().map_or(0, |link| link.wire_version);
+                    tunnel.wire_version = tunnel.wire_version.max(link_version);
                     holder.handle_attach(start);
                 }
                 // The holder runs, and repeats `Prepare` if its move is still pending.

@@ -13,12 +13,13 @@ use dialer::{Dialer, Request};
 use ipnet::IpNet;
 
 use crate::{
-    frame::{AbortReason, GatewayProcess, Hello, LinkMessage, WIRE_VERSION},
+    frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
     id::{Epoch, Generation, Incarnation, InstanceId, LinkId, StreamId},
     link::CloseReason,
     route::{Grant, Placement, Route},
     settings::Settings,
     tunnel::{Event, Tunnel},
+    version::{INITIAL_WIRE_VERSION, MAX_WIRE_VERSION},
 };
 
 /// Keeps one tunnel attached to whichever instance holds a service.
@@ -157,12 +158,14 @@ impl<T> Follower<T> {
             return self.close_link(link, CloseReason::Identity, now);
         }
         dialer.handle_established(link, now);
-        dialer.send_message(LinkMessage::Version(WIRE_VERSION));
+        dialer.send_message(LinkMessage::Version(INITIAL_WIRE_VERSION));
         dialer.send_message(LinkMessage::Hello(Hello {
             gateway: self.gateway,
             generation: self.generation,
             epoch: dialer.placement.epoch,
             tunnel: self.tunnel.as_ref().map(Tunnel::id),
+            max_wire_version: MAX_WIRE_VERSION,
+            link_timeout_ms: self.settings.link_timeout.as_millis().try_into().ok(),
         }));
         if is_holder {
             self.attach_holder();

@@ -8,10 +8,8 @@ use crate::{
     id::{Epoch, Generation, InstanceId},
     route::GatewayRoster,
     tunnel::{CheckpointError, Tunnel, take_decoded},
+    version::{CHECKPOINT_VERSION, CheckpointVersion},
 };
-
-/// Version of the encoding that [`Holder::freeze`] writes.
-pub const CHECKPOINT_VERSION: u32 = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Header {
@@ -73,11 +71,13 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
 
     /// Restores the bytes that the source's [`Self::freeze`] appended. Evidence of release then
     /// activates this instance, so answer `Staged` only after the service's state is restored too.
-    pub fn restore_checkpoint(&mut self, checkpoint: &[u8]) -> Result<(), CheckpointError> {
+    pub fn restore_checkpoint(&mut self, mut checkpoint: &[u8]) -> Result<(), CheckpointError> {
         if !matches!(self.phase, Phase::Empty) {
             return Err(CheckpointError::WrongTarget);
         }
-        let header = self.read_tunnels(checkpoint).inspect_err(|_| self.tunnels.clear())?;
+        let version = CheckpointVersion::try_from(take_decoded::<u64>(&mut checkpoint)?)?;
+        let header = version.run_decoder(|| self.read_tunnels(checkpoint));
+        let header = header.inspect_err(|_| self.tunnels.clear())?;
         self.next_tunnel_id = header.next_tunnel_id;
         self.handle_roster(&header.roster);
         self.phase = Phase::Staged;
@@ -85,10 +85,6 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
     }
 
     fn read_tunnels(&mut self, mut input: &[u8]) -> Result<Header, CheckpointError> {
-        let version = take_decoded(&mut input)?;
-        if version != CHECKPOINT_VERSION {
-            return Err(CheckpointError::Version(version));
-        }
         let header: Header = take_decoded(&mut input)?;
         if header.target != (self.generation, self.placement.epoch, self.placement.instance_id) {
             return Err(CheckpointError::WrongTarget);
@@ -112,4 +108,12 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
             None => Ok(header),
         }
     }
+}
+
+#[test]
+fn released_checkpoint_types_decode() {
+    CheckpointVersion::FIRST.run_decoder(|| {
+        splice_golden::assert_samples_decode!("holder_header", Header);
+        splice_golden::assert_samples_decode!("tunnel_owner", super::Owner);
+    });
 }

@@ -4,11 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use super::{Holder, OwnedTunnel, Owner, Phase, find_tunnel};
 use crate::{
-    frame::{AbortReason, Decoded, Hello, LinkMessage, Message, ProtocolError, WIRE_VERSION},
+    frame::{AbortReason, Decoded, Hello, LinkMessage, Message, ProtocolError},
     id::{LinkId, TunnelId},
     link::CloseReason,
     route::Placement,
     tunnel::{Event, Side, Tunnel},
+    version::{INITIAL_WIRE_VERSION, MAX_WIRE_VERSION},
 };
 
 impl<T> Holder<T> {
@@ -85,7 +86,7 @@ impl<T> Holder<T> {
             }
             (LinkMessage::Ping, Some(_)) => link.link.send_acknowledgement(tunnel),
             (LinkMessage::Skip(byte_count), Some(_)) => link.link.skip_input(byte_count),
-            (LinkMessage::Version(WIRE_VERSION), None) => link.has_version = true,
+            (LinkMessage::Version(INITIAL_WIRE_VERSION), None) => link.has_version = true,
             (LinkMessage::Version(version), None) => return Err(ProtocolError::Version(version)),
             (LinkMessage::Hello(hello), None) if link.has_version => {
                 self.handle_hello(id, hello)?
@@ -117,6 +118,10 @@ impl<T> Holder<T> {
             return Ok(());
         };
         link.hello = Some(hello);
+        if hello.max_wire_version > INITIAL_WIRE_VERSION {
+            link.link.wire_version = hello.max_wire_version.min(MAX_WIRE_VERSION);
+            link.link.send_message(LinkMessage::Version(link.link.wire_version));
+        }
         if is_for_readdress || matches!(self.phase, Phase::Empty | Phase::Staged) {
             link.link.send_message(LinkMessage::Standby);
         }
@@ -156,6 +161,7 @@ impl<T> Holder<T> {
             return Ok(());
         };
         link.tunnel_id = Some(tunnel_id);
+        owned.tunnel.wire_version = owned.tunnel.wire_version.max(link.link.wire_version);
         if let Some((received, start)) = link.pending_attach.take() {
             owned.tunnel.handle_attach(received, start)?;
         }

@@ -13,7 +13,6 @@ use std::{
 };
 
 pub use action::{Action, ExitReason, MoveFailure};
-pub use checkpoint::CHECKPOINT_VERSION;
 use handover::Handover;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};

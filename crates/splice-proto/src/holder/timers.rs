@@ -1,6 +1,6 @@
 //! The holder's timeouts.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{GatewayLink, Holder, MoveFailure};
 use crate::link::CloseReason;
@@ -49,8 +49,11 @@ impl<T> Holder<T> {
     fn expire_links_and_tunnels(&mut self) {
         let now = self.now;
         let elapsed = now - std::mem::replace(&mut self.last_expiry_check, now);
-        let link_timeout = self.settings.link_timeout;
-        self.close_links(CloseReason::Timeout, |link| link.link.last_input + link_timeout <= now);
+        let default_timeout = self.settings.link_timeout;
+        self.close_links(CloseReason::Timeout, |link| {
+            let timeout_ms = link.hello.and_then(|hello| hello.link_timeout_ms).map(u64::from);
+            link.link.last_input + timeout_ms.map_or(default_timeout, Duration::from_millis) <= now
+        });
         if !self.is_running() {
             return;
         }

@@ -15,13 +15,14 @@ use crate::{
     frame::append_encoded,
     id::{StreamId, TunnelId},
     settings::Settings,
+    version::{self, CHECKPOINT_VERSION, INITIAL_WIRE_VERSION},
 };
 
 /// Why a checkpoint was not restored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointError {
-    #[error("tunnel checkpoint version {0} is not supported")]
-    Version(u32),
+    #[error("checkpoint format {0} is not supported; expected 1 to {CHECKPOINT_VERSION}")]
+    Version(u64),
     #[error("the tunnel checkpoint is truncated or malformed")]
     Malformed,
     #[error("the checkpoint is for another generation or epoch, or this instance is not a target")]
@@ -47,6 +48,8 @@ struct Header<'a> {
     backlog_runs: Vec<SegmentRun>,
     send_queue: VecDeque<StreamId>,
     overflowed: Vec<StreamId>,
+    #[serde(deserialize_with = "version::deserialize_since::<2, _, _>")]
+    wire_version: u32,
 }
 
 /// Consecutive segments of one backlog. A stream's queued broadcasts usually form a few runs.
@@ -74,6 +77,7 @@ impl<T: Serialize> Tunnel<T> {
             backlog_runs: Vec::new(),
             send_queue: self.send_queue.clone(),
             overflowed: self.overflowed.clone(),
+            wire_version: self.wire_version,
         };
         let mut buffer_indexes = FxHashMap::default();
         for (id, stream) in &self.streams {
@@ -120,6 +124,7 @@ impl<T: DeserializeOwned> Tunnel<T> {
             writer: Writer::new(settings, header.log_start, header.received, now),
             send_queue: header.send_queue,
             overflowed: header.overflowed,
+            wire_version: header.wire_version.max(INITIAL_WIRE_VERSION),
             broadcast_cursor: header.broadcast_cursor,
             ..Self::new(header.id, Side::Instance, Arc::clone(settings), now)
         };
@@ -156,4 +161,12 @@ pub(crate) fn take_decoded<'a, V: Deserialize<'a>>(
     let (value, rest) = postcard::take_from_bytes(input).map_err(|_| CheckpointError::Malformed)?;
     *input = rest;
     Ok(value)
+}
+
+#[test]
+fn released_checkpoint_types_decode() {
+    crate::version::CheckpointVersion::FIRST.run_decoder(|| {
+        splice_golden::assert_samples_decode!("tunnel_header", Header);
+        splice_golden::assert_samples_decode!("tunnel_stream", super::Stream<u64>);
+    });
 }

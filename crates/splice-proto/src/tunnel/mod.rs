@@ -33,6 +33,7 @@ use crate::{
     },
     id::{StreamId, TunnelId},
     settings::Settings,
+    version::INITIAL_WIRE_VERSION,
 };
 
 /// How often windows shrink to what their streams use.
@@ -66,6 +67,7 @@ pub struct Tunnel<T> {
     broadcast_cursor: usize,
     /// The peer takes no further datagrams for now.
     pub(crate) are_datagrams_paused: bool,
+    pub(crate) wire_version: u32,
     next_sweep: Instant,
 }
 
@@ -122,6 +124,11 @@ impl<T> Tunnel<T> {
     /// Returns the id, which is stable across moves.
     pub fn id(&self) -> TunnelId {
         self.id
+    }
+
+    /// Returns the highest wire version whose frames may be logged. It never decreases.
+    pub fn wire_version(&self) -> u32 {
+        self.wire_version
     }
 
     /// Returns whether the log has space for an open. An instance's opens need none.
@@ -237,6 +244,7 @@ impl<T> Tunnel<T> {
             overflowed: Vec::new(),
             broadcast_cursor: 0,
             are_datagrams_paused: false,
+            wire_version: INITIAL_WIRE_VERSION,
             next_sweep: now + SWEEP_INTERVAL,
             settings,
         }

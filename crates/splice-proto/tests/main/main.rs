@@ -5,3 +5,4 @@ mod fixture;
 mod flow_control;
 mod handover;
 mod resume;
+mod versions;

@@ -126,3 +126,13 @@ fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
     postcard::from_bytes_exact(record)
         .map_err(|error| format!("the checkpoint's stream table is malformed: {error}").into())
 }
+
+#[test]
+fn released_checkpoint_types_decode() {
+    splice_proto::version::CheckpointVersion::FIRST.run_decoder(|| {
+        splice_golden::assert_samples_decode!("record_kind", crate::transfer::record::Kind);
+        splice_golden::assert_samples_decode!("stream_entries", Entries);
+        splice_golden::assert_samples_decode!("stream_queues", Queues);
+        splice_golden::assert_samples_decode!("timers", TimerSnapshot);
+    });
+}

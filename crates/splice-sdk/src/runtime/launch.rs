@@ -132,3 +132,11 @@ fn resolve_addresses(list: &str) -> std::io::Result<Vec<SocketAddr>> {
     }
     Ok(addresses)
 }
+
+#[test]
+fn released_launch_file_is_read_and_still_written() {
+    let file: LaunchFile = serde_json::from_slice(splice_golden::LAUNCH_FILE).unwrap();
+    assert_eq!(file.format_version, LAUNCH_FILE_VERSION);
+    let expected = serde_json::from_slice(splice_golden::LAUNCH_FILE).unwrap();
+    assert!(splice_golden::extends_value(&serde_json::json!(file), &expected));
+}

@@ -3,4 +3,5 @@
 mod benchmarks;
 mod checkpoints;
 mod harness;
+mod released_formats;
 mod streams;

@@ -4,8 +4,8 @@ use std::{collections::VecDeque, mem};
 
 use serde::{Deserialize, Serialize};
 
-/// Changes with any change to the records or to the SDK state that they carry.
-pub(crate) const FORMAT_VERSION: u64 = 1;
+/// The key of `Hello`.
+pub(crate) const FORMAT_VERSION: u64 = splice_proto::version::CHECKPOINT_VERSION as u64;
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 << 30;
 
 /// Kind (1 byte), key (8), payload length (4), and the CRC-32 of those fields and the payload (4).

@@ -3,20 +3,21 @@
 use std::time::Instant;
 
 use splice_io::ReadBuffer;
-use splice_proto::id::Epoch;
+use splice_proto::version::CheckpointVersion;
 
 use super::{
     Channel,
     difference::apply_difference,
     heap::prefault_heap,
     parts::SLICE_BYTES,
-    record::{FORMAT_VERSION, Kind, MAX_PAYLOAD_BYTES, Record},
+    record::{Kind, MAX_PAYLOAD_BYTES, Record},
 };
 use crate::{Activation, Context, Result, Service, context::ServicePhase};
 
 #[derive(Default)]
 pub(crate) struct Target {
     step: Step,
+    version: CheckpointVersion,
     base_snapshot: Vec<u8>,
     /// `Synced` is due once the service has applied the parts so far.
     is_sync_pending: bool,
@@ -121,7 +122,10 @@ impl Target {
         match (kind, self.step) {
             (_, Step::Failed) | (Kind::Padding, _) => {}
             (Kind::Hello, Step::AwaitingHello) => {
-                check_hello(key, payload, epoch)?;
+                self.version = key.try_into()?;
+                if payload != epoch.0.to_le_bytes() {
+                    return Err(format!("the checkpoint is not for epoch {epoch}").into());
+                }
                 self.step = Step::AwaitingTunnels;
             }
             (Kind::Part | Kind::PartRemoved, Step::AwaitingTunnels | Step::AwaitingSnapshot) => {
@@ -135,7 +139,7 @@ impl Target {
                 self.expected_stream_count = Some(key as usize)
             }
             (Kind::SteadyStreams, Step::AwaitingTunnels) => {
-                context.restore_steady_streams(payload)?
+                self.version.run_decoder(|| context.restore_steady_streams(payload))?
             }
             (Kind::Backlogs, Step::AwaitingTunnels) => context.holder.restore_backlogs(payload)?,
             (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
@@ -144,7 +148,7 @@ impl Target {
                 self.step = Step::AwaitingStreams;
             }
             (Kind::Streams, Step::AwaitingStreams) => {
-                context.restore_streams(payload)?;
+                self.version.run_decoder(|| context.restore_streams(payload))?;
                 self.step = Step::AwaitingSnapshot;
             }
             (Kind::Snapshot, Step::AwaitingSnapshot) => {
@@ -169,17 +173,6 @@ impl Target {
         if self.step != previous_step {
             tracing::debug!(?kind, duration = ?start_time.elapsed(), "applied a checkpoint record");
         }
-        Ok(())
-    }
-}
-
-fn check_hello(version: u64, payload: &[u8], epoch: Epoch) -> Result {
-    if version != FORMAT_VERSION {
-        Err(format!("checkpoint format {version} is not supported; expected {FORMAT_VERSION}")
-            .into())
-    } else if payload != epoch.0.to_le_bytes() {
-        Err(format!("the checkpoint is not for epoch {epoch}").into())
-    } else {
         Ok(())
     }
 }

@@ -238,6 +238,14 @@ mod tests {
     }
 
     #[test]
+    fn released_snapshot_trailer_decodes() {
+        let (snapshot, answers) =
+            crate::bridge::PendingAnswers::split_trailer(splice_golden::SIDECAR_SNAPSHOT).unwrap();
+        assert_eq!((snapshot, &answers.events[..]), (&b"state"[..], &[1, 2, 3][..]));
+        assert_eq!(answers.writable_requests, [splice_sdk::StreamId(7)].into());
+    }
+
+    #[test]
     fn unrequested_reply_is_an_error() {
         let mut handover = Handover::default();
         handover.start_copy();
