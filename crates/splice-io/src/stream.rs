@@ -70,7 +70,8 @@ enum OutputState {
 /// 4. Call [`read`](Self::read) until it returns [`Read::Blocked`]. A caller that stops earlier,
 ///    for lack of credit, gets no new event and resumes by itself.
 ///
-/// Every error is final: later calls fail with the same kind.
+/// Every error is final: later calls fail with the same kind. Reads first return the input that
+/// arrived before the failure.
 pub struct Stream {
     tcp: Tcp,
     tls: Option<Box<Tls>>,
@@ -125,10 +126,18 @@ impl Stream {
 
     /// Reads like [`read`](Self::read), into the start of `buffer`.
     pub fn read_into<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
-        self.run_operation(|tcp, tls| match tls {
-            Some(tls) => tls.read(tcp, buffer),
-            None => tcp.read(buffer),
-        })
+        let has_space = !buffer.is_empty();
+        self.tcp.is_readable |= self.failure.is_some();
+        let result = match &mut self.tls {
+            Some(tls) => tls.read(&mut self.tcp, buffer),
+            None => self.tcp.read(buffer),
+        };
+        match (result, self.failure) {
+            (result, None) => result.inspect_err(|error| self.failure = Some(error.kind())),
+            (Ok(Read::Data(data)), _) => Ok(Read::Data(data)),
+            (Ok(Read::Blocked), _) if !has_space && self.has_unread_input() => Ok(Read::Blocked),
+            (_, Some(kind)) => Err(kind.into()),
+        }
     }
 
     /// Writes a prefix of `data` and returns its length. A short count means that the socket is
@@ -191,7 +200,9 @@ impl Stream {
 
     /// Returns whether a read may yield something other than [`Read::Blocked`].
     pub fn is_readable(&self) -> bool {
-        self.tcp.is_readable || self.tls.as_ref().is_some_and(|tls| tls.has_input())
+        self.tcp.is_readable
+            || self.failure.is_some()
+            || self.tls.as_ref().is_some_and(|tls| tls.has_input())
     }
 
     /// Returns whether a write may accept bytes.
@@ -228,6 +239,11 @@ impl Stream {
     pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
         let state = self.tls.as_ref()?.state();
         state.peer_certificates().filter(|_| !state.is_handshaking())
+    }
+
+    fn has_unread_input(&self) -> bool {
+        self.tls.as_ref().is_some_and(|tls| tls.has_input())
+            || matches!(self.tcp.socket.peek(&mut [0]), Ok(1))
     }
 
     fn run_operation<T>(

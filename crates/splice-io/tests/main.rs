@@ -159,6 +159,31 @@ fn fin_without_close_notify_is_truncation() {
     assert_eq!(server.read_to_end(100).unwrap_err().kind(), ErrorKind::UnexpectedEof);
 }
 
+#[test]
+fn input_that_precedes_a_reset_is_read_after_a_write_has_failed() {
+    for version in [None, Some(&TLS13)] {
+        let [mut client, mut server] = connect_endpoints(version);
+        assert_eq!(client.stream.write(b"last").unwrap(), 4);
+        client.stream.reset();
+        server.wait_until(|stream| stream.write(b"reply").map(|_| false)).unwrap_err();
+        for expected in [b"la", b"st"] {
+            assert_eq!(server.stream.read_into(&mut []).unwrap(), Read::Blocked);
+            assert_eq!(server.stream.read_into(&mut [0; 2]).unwrap(), Read::Data(expected));
+        }
+        server.stream.read_into(&mut []).unwrap_err();
+        server.stream.read_into(&mut [0; 2]).unwrap_err();
+    }
+}
+
+#[test]
+fn valid_record_is_read_before_the_corrupt_one_that_arrived_with_it() {
+    let [mut client, mut server] = connect_endpoints(Some(&TLS13));
+    assert_eq!(client.stream.write(b"last").unwrap(), 4);
+    client.stream.socket().write_all(&[&[23, 3, 3, 0, 32][..], &[0; 32]].concat()).unwrap();
+    server.wait_until(|stream| Ok(stream.read_into(&mut [0; 64])? == Read::Data(b"last"))).unwrap();
+    assert_eq!(server.read_to_end(100).unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
 /// Sends each byte in its own TCP segment.
 struct BytewiseSocket(TcpStream);
 

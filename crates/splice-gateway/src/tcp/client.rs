@@ -28,8 +28,10 @@ pub(super) struct Client {
     /// Output from this turn's link input. It follows `backlog`.
     pub(super) staged: Option<Chain>,
     backlog: Option<Box<Backlog>>,
-    /// Bytes that `stream` accepted but still holds as ciphertext. Their credit is withheld.
+    /// Bytes that `stream` accepted but still holds as ciphertext.
     unflushed_len: u32,
+    /// Bytes of the backlog and `unflushed_len`, whose credit is withheld.
+    withheld_len: u32,
     /// Bytes relayed in either direction that `SocketBuffers` has not counted yet.
     pub(super) relayed_len: u32,
     pub(super) input_state: InputState,
@@ -55,6 +57,8 @@ pub(super) enum OutputState {
     /// The FIN follows the buffered output.
     Finishing,
     Finished,
+    /// The socket failed. Output is discarded while the remaining input is relayed.
+    Failed,
     /// A reset follows the output that the socket accepts at once.
     Aborted(AbortReason),
 }
@@ -68,6 +72,7 @@ impl Client {
             staged: None,
             backlog: None,
             unflushed_len: 0,
+            withheld_len: 0,
             relayed_len: 0,
             input_state: InputState::Open,
             output_state: OutputState::Open,
@@ -85,7 +90,12 @@ impl Client {
         tunnel: Option<&mut Tunnel<Leg>>,
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
-        let flushed_len = self.write_output(staged)?;
+        self.withheld_len += staged.iter().map(|slice| slice.len() as u32).sum::<u32>();
+        let flushed_len = match self.write_output(staged) {
+            Err(_) if self.input_state == InputState::Open => self.discard_output(),
+            result => result?,
+        };
+        self.withheld_len -= flushed_len as u32;
         self.relayed_len += flushed_len as u32;
         if let Some((tunnel, id)) = tunnel.zip(self.stream_id) {
             if flushed_len > 0 {
@@ -102,11 +112,16 @@ impl Client {
                 Read::End => self.input_state = InputState::Ended,
             }
         }
-        // A client that is not being read learns of a reset or a keepalive timeout only here.
-        if !self.is_queued && mem::take(&mut self.has_error_event) {
-            self.stream.check_error()?;
-        }
         Ok(())
+    }
+
+    /// Returns the number of discarded bytes. A read reports the failure after the last input.
+    fn discard_output(&mut self) -> usize {
+        if !matches!(self.output_state, OutputState::Aborted(_)) {
+            self.output_state = OutputState::Failed;
+        }
+        (self.backlog, self.unflushed_len) = (None, 0);
+        self.withheld_len as usize
     }
 
     /// Returns the bytes that have not reached the client's kernel.
@@ -141,6 +156,10 @@ impl Client {
 
     /// Returns the number of payload bytes that have left this process.
     fn write_output(&mut self, mut staged: &mut [IoSlice]) -> io::Result<usize> {
+        // A client that is not being read learns of a reset or a keepalive timeout only here.
+        if mem::take(&mut self.has_error_event) {
+            self.stream.check_error()?;
+        }
         let mut accepted_len = self.write_backlog()?;
         if self.backlog.is_none() && !staged.is_empty() {
             let written_len = self.stream.write_vectored(staged)?;

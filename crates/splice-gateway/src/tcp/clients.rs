@@ -32,6 +32,8 @@ use crate::{
 
 /// How often waiting clients are retried and lingering ones checked.
 const TICK_INTERVAL: Duration = Duration::from_millis(20);
+/// The longest that a client's reset waits for the service to take more of the input before it.
+const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
 
 /// The clients whose tunnels this worker owns.
 pub(crate) struct Clients {
@@ -228,7 +230,10 @@ impl Clients {
             (.., Err(error)) => {
                 self.close_client(index, classify_error(&error).into(), Some(error), context)
             }
-            (_, InputState::Discarding, _) | (OutputState::Finished, InputState::Ended, _) => {
+            (OutputState::Failed, ..) if client.is_queued => _ = self.lingering.remove(&index),
+            (OutputState::Failed, ..)
+            | (_, InputState::Discarding, _)
+            | (OutputState::Finished, InputState::Ended, _) => {
                 self.lingering.entry(index).or_insert_with(|| Linger::new(client, context));
             }
             _ => {}
@@ -244,7 +249,9 @@ impl Clients {
         let expired = self.lingering.extract_if(|_, linger| linger.deadline <= context.now);
         for (index, previous) in expired.collect::<Vec<_>>() {
             let linger = Linger::new(&self.table[index as usize], context);
-            if linger.undelivered_len < previous.undelivered_len {
+            if self.table[index as usize].output_state == OutputState::Failed {
+                self.close_client(index, AbortReason::Client(0).into(), None, context);
+            } else if linger.undelivered_len < previous.undelivered_len {
                 self.lingering.insert(index, linger);
             } else if linger.undelivered_len == 0 {
                 self.close_client(index, CloseReason::Finished, None, context);
@@ -289,7 +296,10 @@ impl Clients {
 
 impl Linger {
     fn new(client: &Client, context: &Context) -> Self {
-        let timeout = Duration::from_millis(context.shared.config.timeouts.linger_ms);
+        let mut timeout = Duration::from_millis(context.shared.config.timeouts.linger_ms);
+        if client.output_state == OutputState::Failed {
+            timeout = timeout.min(MAX_RESET_DELAY);
+        }
         Self { deadline: context.now + timeout, undelivered_len: client.count_undelivered_bytes() }
     }
 }

@@ -53,6 +53,8 @@ pub(crate) struct Tls {
     unread_plaintext: Vec<u8>,
     unsent_ciphertext: Vec<u8>,
     is_peer_closed: bool,
+    /// Why the input failed. It is reported after the plaintext that preceded it.
+    input_error: Option<io::Error>,
     /// Parses the ClientHello, because an unbuffered server does not expose the server name.
     hello_parser: Option<Box<Acceptor>>,
     server_name: Option<Box<str>>,
@@ -79,6 +81,7 @@ impl Tls {
             unread_plaintext: Vec::new(),
             unsent_ciphertext: Vec::new(),
             is_peer_closed: false,
+            input_error: None,
             hello_parser: None,
             server_name: None,
         }
@@ -93,7 +96,7 @@ impl Tls {
     }
 
     pub(crate) fn has_input(&self) -> bool {
-        !self.unread_plaintext.is_empty() || self.is_peer_closed
+        !self.unread_plaintext.is_empty() || self.is_peer_closed || self.input_error.is_some()
     }
 
     pub(crate) fn buffered_output_len(&self) -> usize {
@@ -105,6 +108,9 @@ impl Tls {
         self.flush(tcp)?;
         while self.state().is_handshaking() && tcp.is_readable {
             self.receive_records(tcp, HANDSHAKE_READ_LEN, &mut [])?;
+            if self.state().is_handshaking() {
+                self.check_input()?;
+            }
         }
         Ok(!self.state().is_handshaking())
     }
@@ -115,9 +121,12 @@ impl Tls {
             buffer[..read_len].copy_from_slice(&self.unread_plaintext[..read_len]);
             remove_prefix(&mut self.unread_plaintext, read_len);
         }
-        while read_len == 0 && !buffer.is_empty() && tcp.is_readable && !self.is_peer_closed {
+        while read_len == 0 && !buffer.is_empty() && tcp.is_readable && !self.has_input() {
             let overhead = buffer.len().div_ceil(MAX_FRAGMENT_LEN) * RECORD_OVERHEAD;
             read_len = self.receive_records(tcp, buffer.len() + overhead, buffer)?;
+        }
+        if read_len == 0 && self.unread_plaintext.is_empty() {
+            self.check_input()?;
         }
         Ok(match read_len {
             0 if self.is_peer_closed && self.unread_plaintext.is_empty() => Read::End,
@@ -156,6 +165,11 @@ impl Tls {
         Ok(())
     }
 
+    fn check_input(&mut self) -> io::Result<()> {
+        let Some(error) = &mut self.input_error else { return Ok(()) };
+        Err(std::mem::replace(error, error.kind().into()))
+    }
+
     /// Reads once, up to `target_len` bytes of input or the end of the partial record. Returns
     /// the length of the plaintext placed in `output`, and retains the excess.
     fn receive_records(
@@ -179,14 +193,14 @@ impl Tls {
             self.parse_server_name(received);
             let input_len = start + received.len();
             input[..start].copy_from_slice(&self.partial_input);
-            self.decrypt(&mut input[..input_len], output)
+            Ok(self.decrypt(&mut input[..input_len], output))
         });
-        // Also after a failure, for the alert.
-        let flush_result = self.flush(tcp);
-        result.and_then(|output_len| flush_result.map(|_| output_len))
+        // Also after a failure, for the alert. The next flush repeats a write error.
+        let _ = self.flush(tcp);
+        result
     }
 
-    fn decrypt(&mut self, input: &mut [u8], output: &mut [u8]) -> io::Result<usize> {
+    fn decrypt(&mut self, input: &mut [u8], output: &mut [u8]) -> usize {
         let mut output_len = 0;
         let exchange = Exchange {
             payload: Payload::None,
@@ -201,18 +215,27 @@ impl Tls {
             },
             is_peer_closed: &mut self.is_peer_closed,
         };
-        let consumed_len = self.session.process_records(input, exchange)?.consumed_len;
+        let consumed_len = match self.session.process_records(input, exchange) {
+            Ok(progress) => progress.consumed_len,
+            Err(error) => {
+                self.input_error = Some(error);
+                return output_len;
+            }
+        };
         let remainder = if self.is_peer_closed { &[] } else { &input[consumed_len..] };
         if remainder.len() > MAX_RETAINED_INPUT_LEN {
             let message = format!("TLS handshake message exceeds {MAX_RETAINED_INPUT_LEN} bytes");
-            return Err(convert_error(message));
+            self.input_error = Some(convert_error(message));
         }
         self.partial_input = remainder.to_vec();
-        Ok(output_len)
+        output_len
     }
 
     /// Returns the length of the records that it wrote to `ciphertext`.
     fn encrypt(&mut self, payload: Payload, ciphertext: &mut [u8]) -> io::Result<usize> {
+        if let Some(error) = &self.input_error {
+            return Err(error.kind().into());
+        }
         let exchange = Exchange {
             payload,
             ciphertext,
