@@ -58,7 +58,7 @@ impl Backend {
 
     fn deliver_input(&mut self, index: usize, mut input: &[u8], frontend: &mut impl Frontend) {
         let link = &mut self.links.table[index];
-        let entry = &mut self.entries[link.key.0 as usize];
+        let entry = &mut self.entries[link.key];
         let Some(follower) = &mut entry.follower else { return };
         self.statistics.received_bytes += (input.len() - link.partial_input.len()) as u64;
         while let Some(event) = follower.poll_input(link.id, &mut input, self.now) {

@@ -17,7 +17,7 @@ pub(crate) use input::LinkInput;
 use links::Links;
 use mio::{Registry, event::Event};
 use rustc_hash::FxHashMap;
-use slab::Slab;
+use slotmap::SlotMap;
 use splice_proto::{
     follower::{Action, Follower},
     frame::{AbortReason, GatewayProcess},
@@ -40,9 +40,10 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 const TIMER_GRANULARITY: Duration = Duration::from_millis(5);
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Identifies a service in one worker. It stays valid as long as any [`Lease`] of the service.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) struct ServiceKey(u32);
+slotmap::new_key_type! {
+    /// Identifies a service in one worker. Once its entry is removed, it names no other.
+    pub(crate) struct ServiceKey;
+}
 
 /// Receives the events of all tunnels.
 pub(crate) trait Frontend {
@@ -76,7 +77,7 @@ pub(crate) struct Backend {
     shared: Arc<Shared>,
     now: Instant,
     map: Arc<MapUpdate>,
-    entries: Slab<Entry>,
+    entries: SlotMap<ServiceKey, Entry>,
     keys: FxHashMap<ServiceId, ServiceKey>,
     links: Links,
     /// Services that may have events, actions or output.
@@ -89,7 +90,7 @@ pub(crate) struct Backend {
     /// Set when a tunnel waits for a round trip for credit. The worker resets it.
     pub(crate) is_window_limited: bool,
     /// An item counts only while it equals its entry's `timer_deadline`.
-    timers: BinaryHeap<Reverse<(Instant, u32)>>,
+    timers: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
     notices: VecDeque<Notice>,
     output_buffer: Vec<u8>,
     next_sweep: Instant,
@@ -122,7 +123,7 @@ impl Backend {
             shared,
             now,
             map: Arc::default(),
-            entries: Slab::new(),
+            entries: SlotMap::with_key(),
             keys: FxHashMap::default(),
             dirty_keys: VecDeque::new(),
             delayed_keys: Vec::new(),
@@ -143,31 +144,35 @@ impl Backend {
     }
 
     fn follow_service(&mut self, service: &Arc<Service>) -> ServiceKey {
+        // A restore creates another `Service` with the id of a deleted one.
         if let Some(&key) = self.keys.get(&service.id) {
-            self.entries[key.0 as usize].last_use = self.now;
-            return key;
+            if Arc::ptr_eq(&self.entries[key].service, service) {
+                self.entries[key].last_use = self.now;
+                return key;
+            }
+            self.refresh_route(key);
         }
         let gateway =
             GatewayProcess { boot_id: self.shared.boot_id, incarnation: self.map.incarnation };
         let (settings, networks) =
             (self.shared.settings.clone(), self.map.private_networks.clone());
-        let key = ServiceKey(
-            self.entries.insert(Entry {
-                service: service.clone(),
-                follower: (service.get_initial_route())
-                    .map(|route| Follower::new(settings, gateway, networks, &route, self.now)),
-                links: Vec::new(),
-                is_dirty: false,
-                is_delayed: false,
-                timer_deadline: None,
-                last_use: self.now,
-                move_id: None,
-                move_time: None,
-                stall_start: None,
-                failure_count: 0,
-            }) as u32,
-        );
-        self.keys.insert(service.id, key);
+        let key = self.entries.insert(Entry {
+            service: service.clone(),
+            follower: (service.get_initial_route())
+                .map(|route| Follower::new(settings, gateway, networks, &route, self.now)),
+            links: Vec::new(),
+            is_dirty: false,
+            is_delayed: false,
+            timer_deadline: None,
+            last_use: self.now,
+            move_id: None,
+            move_time: None,
+            stall_start: None,
+            failure_count: 0,
+        });
+        if !self.is_deleted(key) {
+            self.keys.insert(service.id, key);
+        }
         self.mark_dirty(key);
         key
     }
@@ -197,11 +202,11 @@ impl Backend {
     }
 
     pub(crate) fn is_deleted(&self, key: ServiceKey) -> bool {
-        self.entries[key.0 as usize].follower.is_none()
+        self.entries.get(key).is_none_or(|entry| entry.follower.is_none())
     }
 
     pub(crate) fn get_status(&self, key: ServiceKey) -> BackendStatus {
-        let entry = &self.entries[key.0 as usize];
+        let entry = &self.entries[key];
         BackendStatus {
             epoch: entry.follower.as_ref().and_then(Follower::holder).map(|holder| holder.epoch),
             move_id: entry.move_id,
@@ -263,7 +268,7 @@ impl Backend {
     }
 
     fn refresh_route(&mut self, key: ServiceKey) {
-        let entry = &mut self.entries[key.0 as usize];
+        let entry = &mut self.entries[key];
         let Some(follower) = &mut entry.follower else { return };
         if let Some(route) = entry.service.get_route() {
             entry.move_id = route.pending.map(|grant| grant.move_id).or(entry.move_id);
@@ -283,7 +288,7 @@ impl Backend {
 
     #[inline]
     fn mark_dirty(&mut self, key: ServiceKey) -> &mut Entry {
-        let entry = &mut self.entries[key.0 as usize];
+        let entry = &mut self.entries[key];
         if !mem::replace(&mut entry.is_dirty, true) {
             self.dirty_keys.push_back(key);
         }
@@ -292,7 +297,7 @@ impl Backend {
 
     fn run_actions(&mut self, key: ServiceKey) {
         loop {
-            let entry = &mut self.entries[key.0 as usize];
+            let entry = &mut self.entries[key];
             let Some(action) = entry.follower.as_mut().and_then(Follower::poll_action) else {
                 return;
             };
@@ -326,7 +331,7 @@ impl Backend {
     }
 
     fn remove_link(&mut self, key: ServiceKey, link: LinkId) {
-        for (_, index) in self.entries[key.0 as usize].links.extract_if(.., |(id, _)| *id == link) {
+        for (_, index) in self.entries[key].links.extract_if(.., |(id, _)| *id == link) {
             self.links.remove_link(index);
         }
     }
@@ -354,16 +359,16 @@ impl Backend {
     }
 
     fn run_timers(&mut self) {
-        while let Some(&Reverse((deadline, index))) = self.timers.peek()
+        while let Some(&Reverse((deadline, key))) = self.timers.peek()
             && deadline <= self.now
         {
             self.timers.pop();
-            if let Some(entry) = self.entries.get_mut(index as usize)
+            if let Some(entry) = self.entries.get_mut(key)
                 && entry.timer_deadline.take_if(|armed| *armed == deadline).is_some()
                 && let Some(follower) = &mut entry.follower
             {
                 follower.handle_timeout(self.now);
-                self.mark_dirty(ServiceKey(index));
+                self.mark_dirty(key);
             }
         }
     }

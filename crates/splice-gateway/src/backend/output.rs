@@ -28,7 +28,7 @@ impl Backend {
         }
         for _ in 0..self.dirty_keys.len() {
             let Some(key) = self.dirty_keys.pop_front() else { break };
-            self.entries[key.0 as usize].is_dirty = false;
+            self.entries[key].is_dirty = false;
             self.deliver_events(key, frontend);
             self.run_actions(key);
             if !self.delay_write(key) {
@@ -43,7 +43,7 @@ impl Backend {
 
     /// Delivers the events that no link input carries.
     pub(super) fn deliver_events(&mut self, key: ServiceKey, frontend: &mut impl Frontend) {
-        let Some(follower) = &mut self.entries[key.0 as usize].follower else { return };
+        let Some(follower) = &mut self.entries[key].follower else { return };
         while let Some(event) = follower.poll_event() {
             let tunnel = follower.tunnel_mut().expect("only a tunnel yields events");
             frontend.handle_tunnel_event(key, event, tunnel);
@@ -53,7 +53,7 @@ impl Backend {
 
     /// Returns true if the service's output waits for the end of the current delay.
     fn delay_write(&mut self, key: ServiceKey) -> bool {
-        let entry = &mut self.entries[key.0 as usize];
+        let entry = &mut self.entries[key];
         let (Some(_), Some(follower), &[(link, _)]) =
             (self.delay_end, &entry.follower, &entry.links[..])
         else {
@@ -68,8 +68,8 @@ impl Backend {
     }
 
     fn write_service_links(&mut self, key: ServiceKey) {
-        for position in (0..self.entries[key.0 as usize].links.len()).rev() {
-            let (id, index) = self.entries[key.0 as usize].links[position];
+        for position in (0..self.entries[key].links.len()).rev() {
+            let (id, index) = self.entries[key].links[position];
             match self.write_link(index) {
                 Ok(false) => {}
                 Ok(true) => _ = self.mark_dirty(key),
@@ -81,7 +81,7 @@ impl Backend {
     /// Returns whether output remains that the socket would accept.
     fn write_link(&mut self, index: usize) -> io::Result<bool> {
         let link = &mut self.links.table[index];
-        let follower = &mut self.entries[link.key.0 as usize].follower;
+        let follower = &mut self.entries[link.key].follower;
         let (true, Some(stream), Some(follower)) =
             (link.is_established, &mut link.stream, follower)
         else {
@@ -109,12 +109,12 @@ impl Backend {
 
     /// A deadline that moves later keeps its earlier timer, because an early timeout is harmless.
     fn arm_timer(&mut self, key: ServiceKey) {
-        let entry = &mut self.entries[key.0 as usize];
+        let entry = &mut self.entries[key];
         if let Some(deadline) = entry.follower.as_ref().and_then(|follower| follower.next_timeout())
             && entry.timer_deadline.is_none_or(|armed| deadline < armed)
         {
             entry.timer_deadline = Some(deadline);
-            self.timers.push(Reverse((deadline, key.0)));
+            self.timers.push(Reverse((deadline, key)));
         }
     }
 }

@@ -1,0 +1,62 @@
+"""The gateway delivers a client's input completely, and only to the service that it dialled."""
+
+import os
+import signal
+import socket
+import struct
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, run_dev_cluster, wait_until
+from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo
+from test_gateway_streams import SegmentedTlsClient
+
+# More than a stream's initial credit, and less than a client's initial congestion window.
+REQUEST_COUNT = 4000
+
+
+@pytest.mark.parametrize("scheme", ["tcp", "tls"])
+def test_input_that_precedes_a_reset_reaches_the_service(cluster: Cluster, scheme: str) -> None:
+    gateway = cluster.gateways[0]
+    ports = cluster.create_service(f"last-input-{scheme}", "tcp", "tls")
+    holder_pid = cluster.get_holder(f"last-input-{scheme}")["pid"]
+    observer = socket.create_connection((gateway.public_ip, ports["tcp"]), SOCKET_TIMEOUT_S)
+    replies = observer.makefile()
+
+    def count_other_requests() -> int:
+        observer.sendall(b"\n")
+        sequence, _, total, *_ = replies.readline().split()
+        return int(total) - int(sequence)
+
+    assert count_other_requests() == 0
+    # A stopped holder grants no credit, so the reset arrives while the input is still unread.
+    os.kill(holder_pid, signal.SIGSTOP)
+    try:
+        client = socket.create_connection((gateway.public_ip, ports[scheme]), SOCKET_TIMEOUT_S)
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        if scheme == "tls":
+            client = cluster.create_tls_context().wrap_socket(client, server_hostname="localhost")
+        with client:
+            client.sendall(b"x\n" * REQUEST_COUNT)
+        gateway.read_metrics()
+    finally:
+        os.kill(holder_pid, signal.SIGCONT)
+    wait_until(lambda: count_other_requests() == REQUEST_COUNT, "all requests of the reset client")
+
+
+def test_service_that_was_deleted_during_a_handshake_serves_after_a_restore(tmp_path: Path) -> None:
+    options = [*SMALL_CLUSTER_OPTIONS, "--set=gateway.worker_count=1"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        endpoint, backup_file = ScriptedEndpoint(cluster), str(tmp_path / "backup")
+        cluster.run_command("backup", backup_file)
+        late_client = SegmentedTlsClient(endpoint, 1 << 16)
+        cluster.run_command("service", "delete", endpoint.name)
+        wait_until(lambda: endpoint.read_metric("services") == 0, "the deletion")
+        late_client.flush_output()
+        wait_until(lambda: endpoint.read_metric("handshakes") == 0, "the end of the handshake")
+        cluster.run_command("restore", backup_file)
+        wait_until(lambda: cluster.get_holder(endpoint.name), "the restored service")
+        wait_until(lambda: endpoint.read_metric("services") == 1, "the restored route")
+        check_echo(endpoint.connect("echo", "tls"))
