@@ -12,29 +12,25 @@ import struct
 import subprocess
 import tempfile
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, NamedTuple
 
 TIMEOUT_S = 20
 HEADER = struct.Struct("<IBQ")
 INSTRUCTION_STREAM = 2
+GOLDEN_FILE = Path(__file__).parent / "golden/version-1.txt"
 
 
-def number_names(first_number: int, names: str) -> dict[str, int]:
-    return {name: number for number, name in enumerate(names.split(), first_number)}
+def read_golden_frames(sender: str) -> dict[str, bytes]:
+    """Return the frames that `sender` wrote in release 0.1.0, by type name."""
+    rows = map(str.split, GOLDEN_FILE.read_text().splitlines())
+    return {row[1]: bytes.fromhex(row[2]) for row in rows if row[0] == sender}
 
 
-EVENT_TYPES = number_names(
-    1,
-    "Activate Stop Open Data BinaryMessage TextMessage Finish Close Writable StreamStatus "
-    "ConnectionOpen Datagram ConnectionClose StreamOpened Timer Ping",
-) | number_names(32, "Prepare Copy Freeze Resume Part PartRemoved Restore Sync Unassigned")
-SERVICE_TYPES = number_names(
-    64,
-    "SendBinary SendText BroadcastBinary BroadcastText Finish Close CloseWebSocket Reset "
-    "PauseReading ResumeReading RequestWritable RequestStatus SendDatagram OpenStream "
-    "CloseConnection SetTimer CancelTimer FinishConnection",
-) | number_names(96, "Hello Part PartRemoved Copied Snapshot Restored Failed Synced Pong")
-SERVICE_TYPE_NAMES = {number: name for name, number in SERVICE_TYPES.items()}
+GOLDEN_EVENTS = read_golden_frames("sidecar")
+GOLDEN_SERVICE_FRAMES = read_golden_frames("service")
+EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {"Unassigned": 63}
+SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()}
 
 
 class Frame(NamedTuple):

@@ -107,6 +107,8 @@ impl Channel {
         Ok(())
     }
 
+    /// The id is the lowest version that the service speaks, and the payload may offer a higher
+    /// one. Version 1 is chosen by sending no answer.
     fn read_hello(&mut self) -> Result<Option<()>> {
         let mut hello = None;
         self.read_frames(|Frame { frame_type, id, .. }| {
@@ -128,5 +130,28 @@ impl Channel {
 impl AsFd for Channel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn send_hello(lowest_version: u64, payload: &[u8]) -> Result<Option<()>> {
+        let (socket, mut service) = UnixStream::pair()?;
+        let length = (payload.len() as u32).to_le_bytes();
+        let version = lowest_version.to_le_bytes();
+        service.write_all(&[&length[..], &[Reply::Hello as u8], &version, payload].concat())?;
+        Channel { socket, input: Vec::new(), output: BytesMut::new() }.read_hello()
+    }
+
+    #[test]
+    fn hello_is_accepted_only_if_its_range_has_version_1() {
+        assert!(send_hello(1, &[]).unwrap().is_some());
+        assert!(send_hello(1, &99u64.to_le_bytes()).unwrap().is_some());
+        for version in [0, 99] {
+            let error = send_hello(version, &[]).unwrap_err().to_string();
+            assert!(error.contains(&format!("version {version} is not supported")), "{error}");
+        }
     }
 }

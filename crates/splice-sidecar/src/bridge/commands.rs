@@ -132,6 +132,15 @@ mod tests {
 
     use super::*;
 
+    #[test]
+    fn version_1_trailer_is_decoded() {
+        let checkpoint = b"state{\"events\":[9],\"writable_requests\":[5]}\x26\0\0\0\0\0\0\0\x01";
+        let (snapshot, answers) = PendingAnswers::split_trailer(checkpoint).unwrap();
+        assert_eq!(snapshot, b"state");
+        assert_eq!(answers.events, [9]);
+        assert_eq!(answers.writable_requests, [StreamId(5)].into());
+    }
+
     proptest! {
         #[test]
         fn trailer_round_trips(snapshot: Vec<u8>, events: Vec<u8>, stream: u64) {

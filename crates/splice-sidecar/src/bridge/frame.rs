@@ -10,6 +10,7 @@ pub(super) const MAX_PAYLOAD_BYTES: usize = 256 << 20;
 
 /// The type of a frame from the sidecar to the service.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[cfg_attr(test, derive(strum::FromRepr))]
 #[repr(u8)]
 pub(super) enum Event {
     Activate = 1,
@@ -113,6 +114,34 @@ mod tests {
     use proptest::prelude::*;
 
     use super::*;
+
+    const GOLDEN_FRAMES: &str = include_str!("../../../../sdk/conformance/golden/version-1.txt");
+
+    #[test]
+    fn version_1_frames_keep_their_types_and_layout() {
+        let lines: Vec<_> = GOLDEN_FRAMES.lines().filter(|line| !line.starts_with('#')).collect();
+        assert_eq!(lines.len(), 51);
+        for line in lines {
+            let [sender, name, hex] = line.split(' ').collect::<Vec<_>>().try_into().unwrap();
+            let parse_byte = |index| u8::from_str_radix(&hex[index..index + 2], 16).unwrap();
+            let bytes: Vec<_> = (0..hex.len()).step_by(2).map(parse_byte).collect();
+            let Frame { frame_type, id, payload } =
+                Frame::decode(&mut &bytes[..]).unwrap().unwrap();
+            assert_eq!(id.to_le_bytes(), bytes[5..13], "{name}");
+            assert_eq!(payload, &bytes[13..], "{name}");
+            let decoded_name = if sender == "sidecar" {
+                let (event, mut encoded) = (Event::from_repr(frame_type).unwrap(), Vec::new());
+                event.encode(id, payload, &mut encoded);
+                assert_eq!(encoded, bytes, "{name}");
+                format!("{event:?}")
+            } else if let Some(command) = Command::from_repr(frame_type) {
+                format!("{command:?}")
+            } else {
+                format!("{:?}", Reply::from_repr(frame_type).unwrap())
+            };
+            assert_eq!(decoded_name, name);
+        }
+    }
 
     proptest! {
         #[test]
