@@ -9,14 +9,14 @@ use std::{
 use anyhow::{Context, ensure};
 use openraft::{EntryPayload, LogIdOptionExt, entry::RaftEntry};
 use splice_identity::write_private_file;
-use splice_map::{Command, RouteMap};
+use splice_map::{Command, FormatVersion, RouteMap};
 
 use crate::{
     Config, Peer,
     certificates::Certificates,
     leader::{encode_proposal, get_unix_time_ms},
-    raft::{EncodedProposal, Entry, LogId, MemberId, Vote, generate_member_id},
-    storage::{Change, Database, MarkFile, SnapshotFile, record::decode_record},
+    raft::{Entry, LogId, MemberId, Vote, generate_member_id},
+    storage::{Change, Database, MarkFile, SnapshotFile, record::decode_versioned_record},
 };
 
 /// An operator's override of the checks that keep a node from starting.
@@ -43,7 +43,8 @@ pub fn bootstrap_cluster(members: &[(Peer, PathBuf)]) -> anyhow::Result<()> {
     let members: BTreeMap<_, _> =
         members.iter().map(|member| (generate_member_id(), member)).collect();
     let peers = members.iter().map(|(id, (peer, _))| (*id, peer.clone())).collect();
-    let changes = build_first_changes(peers, None);
+    let command = Command::RecordAudit { action: "create the cluster".into() };
+    let changes = build_first_changes(peers, "init", command);
     for (member_id, (_, directory)) in members {
         Database::create(directory, member_id, &changes)
             .with_context(|| format!("cannot create data directory {directory:?}"))?;
@@ -74,13 +75,15 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
                 None => own_backup.context(empty_message)?,
             };
             RouteMap::decode_snapshot(&backup).context("the backup is invalid")?;
-            let restore =
-                encode_proposal("force-new-cluster".into(), None, Command::Restore { backup });
             // The new id keeps the former members from reaching this node.
             let member_id = generate_member_id();
             let peer =
                 Peer { name: certificates.node_name, address: config.get_advertised_address() };
-            let changes = build_first_changes([(member_id, peer)].into(), Some(restore));
+            let changes = build_first_changes(
+                [(member_id, peer)].into(),
+                "force-new-cluster",
+                Command::Restore { backup },
+            );
             Database::create(directory, member_id, &changes)?
         }
     };
@@ -89,15 +92,18 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// The first proposal also puts the map in the current format version.
 fn build_first_changes(
     peers: BTreeMap<MemberId, Peer>,
-    proposal: Option<EncodedProposal>,
+    actor: &str,
+    command: Command,
 ) -> [Change; 2] {
     let vote = Vote::new(0, 0);
-    let mut entries = vec![Entry::new_membership(LogId::new(vote.leader_id, 0), peers.into())];
-    entries.extend(
-        proposal.map(|proposal| Entry::new_normal(LogId::new(vote.leader_id, 1), proposal)),
-    );
+    let proposal = encode_proposal(FormatVersion::CURRENT, actor.into(), None, command);
+    let entries = vec![
+        Entry::new_membership(LogId::new(vote.leader_id, 0), peers.into()),
+        Entry::new_normal(LogId::new(vote.leader_id, 1), proposal),
+    ];
     [Change::SaveVote(vote), Change::Append(entries)]
 }
 
@@ -107,11 +113,12 @@ fn save_backup(database: &Database, directory: &Path) -> anyhow::Result<Vec<u8>>
         Some(saved) => {
             (RouteMap::decode_snapshot(&saved.snapshot)?, saved.meta.last_log_id.next_index())
         }
-        None => (RouteMap::default(), 0),
+        None => (RouteMap::new(FormatVersion::V1), 0),
     };
     for entry in database.read_entries()?.split_off(&first_index).into_values() {
         if let EntryPayload::Normal(proposal) = entry.payload {
-            map.apply(decode_record(&proposal.0)?);
+            let (version, proposal) = decode_versioned_record(&proposal.0)?;
+            map.apply_logged(version, proposal);
         }
     }
     let backup = map.encode_snapshot();

@@ -176,11 +176,13 @@ impl Consensus {
                 Box::pin(self.handle_leader_request(request.clone())).await
             }
             Some((_, address)) => {
-                let result =
-                    self.get_leader_client(address).call(LEADER_PATH, request, Duration::MAX).await;
-                result.map_err(|error| {
+                let convert_error = |error| {
                     build_unavailable_error(format!("no quorum: leader {address} failed: {error}"))
-                })?
+                };
+                let client = self.get_leader_client(address);
+                let connection = client.get_connection().await.map_err(convert_error)?;
+                let request = request.clone().restrict_to_version(connection.format_version)?;
+                connection.call(LEADER_PATH, &request).await.map_err(convert_error)?
             }
         }
     }

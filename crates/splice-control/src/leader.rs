@@ -3,11 +3,12 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use futures_util::StreamExt;
+use futures_util::{StreamExt, future::join};
 use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat, Status};
-use splice_map::{Command, Proposal, RouteMap, Scheduler, SchedulerConfig};
+use splice_map::{Command, FormatVersion, Proposal, RouteMap, Scheduler, SchedulerConfig, Stored};
 use splice_proto::id::InstanceId;
 use tokio::{
     sync::{MappedMutexGuard, Mutex, MutexGuard, Notify},
@@ -19,7 +20,7 @@ use crate::{
     api::encode_json,
     consensus::{Consensus, build_internal_error, build_unavailable_error},
     raft::{EncodedProposal, MemberId, Types},
-    storage::record::encode_record,
+    storage::record::encode_versioned_record,
 };
 
 const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
@@ -55,12 +56,22 @@ pub(crate) enum LeaderRequest {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) enum Heartbeat {
-    Gateway(String, GatewayHeartbeat),
-    Agent(String, AgentHeartbeat),
-    Instance(InstanceId, InstanceHeartbeat),
+    Gateway(String, #[serde(with = "As::<Stored>")] GatewayHeartbeat),
+    Agent(String, #[serde(with = "As::<Stored>")] AgentHeartbeat),
+    Instance(InstanceId, #[serde(with = "As::<Stored>")] InstanceHeartbeat),
 }
 
 impl LeaderRequest {
+    /// Returns the request as a leader that reads `version` can decode it.
+    pub fn restrict_to_version(mut self, version: FormatVersion) -> Result<Self, ApiError> {
+        if let Self::Propose { command, .. } = &mut self
+            && version < FormatVersion::CURRENT
+        {
+            **command = command.clone().restrict_to_version(version)?;
+        }
+        Ok(self)
+    }
+
     /// Returns the time that the request may need beyond an election.
     pub fn get_extra_timeout(&self) -> Duration {
         Duration::from_secs(match self {
@@ -96,6 +107,7 @@ pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>
 }
 
 pub(crate) fn encode_proposal(
+    version: FormatVersion,
     actor: String,
     idempotency_key: Option<String>,
     command: Command,
@@ -107,7 +119,7 @@ pub(crate) fn encode_proposal(
         idempotency_key,
         command,
     };
-    EncodedProposal(encode_record(&proposal).into())
+    EncodedProposal(encode_versioned_record(version, &proposal).into())
 }
 
 impl Consensus {
@@ -116,7 +128,7 @@ impl Consensus {
         let json = match request {
             LeaderRequest::GetReadIndex => encode_json(&self.confirm_leadership().await?),
             LeaderRequest::Propose { actor, idempotency_key, command } => {
-                self.commit_proposal(encode_proposal(actor, idempotency_key, *command)).await?
+                self.commit_command(actor, idempotency_key, *command).await?
             }
             LeaderRequest::RecordHeartbeats(batch) => {
                 encode_json(&self.record_heartbeats(batch).await?)
@@ -161,7 +173,28 @@ impl Consensus {
             .index())
     }
 
-    /// Returns the JSON reply to `proposal` once it is durable on a quorum and applied.
+    /// Returns the JSON reply to `command` once it is durable on a quorum and applied.
+    pub async fn commit_command(
+        &self,
+        actor: String,
+        idempotency_key: Option<String>,
+        command: Command,
+    ) -> Result<Vec<u8>, ApiError> {
+        let version = self.get_format_version().await?;
+        let command = command.restrict_to_version(version)?;
+        self.commit_proposal(encode_proposal(version, actor, idempotency_key, command)).await
+    }
+
+    /// Returns the version in which this leader must encode proposals.
+    pub async fn get_format_version(&self) -> Result<FormatVersion, ApiError> {
+        // A new leader may not have applied the upgrade yet.
+        if self.replica.map.read().await.format_version() < FormatVersion::CURRENT {
+            self.confirm_leadership().await?;
+            return Ok(self.replica.map.read().await.format_version());
+        }
+        Ok(FormatVersion::CURRENT)
+    }
+
     pub async fn commit_proposal(&self, proposal: EncodedProposal) -> Result<Vec<u8>, ApiError> {
         let response = self.raft.client_write(proposal).await.map_err(convert_raft_error)?;
         Ok(response.data.expect("the state machine answers each proposal")?.to_json())
@@ -176,7 +209,7 @@ impl Consensus {
             let scheduler = Scheduler::new(config.clone(), get_unix_time_ms(), rand::random());
             *self.leader_state.scheduler.lock().await = Some(scheduler);
             tokio::select! {
-                () = self.plan_continuously() => {}
+                _ = join(self.plan_continuously(), self.upgrade_format()) => {}
                 _ = metrics.wait_until(|metrics| metrics.vote != elected.vote || !metrics.state.is_leader()) => {}
             }
             *self.leader_state.scheduler.lock().await = None;
@@ -230,8 +263,11 @@ impl Consensus {
             scheduler.plan(&*self.replica.map.read().await, get_unix_time_ms())
         };
         if !commands.is_empty() {
-            let encode = |command| encode_proposal("scheduler".into(), None, command);
-            let proposals: Vec<_> = commands.into_iter().map(encode).collect();
+            let version = self.get_format_version().await?;
+            let proposals: Vec<_> = (commands.into_iter())
+                .filter_map(|command| command.restrict_to_version(version).ok())
+                .map(|command| encode_proposal(version, "scheduler".into(), None, command))
+                .collect();
             let results = self.raft.client_write_many(proposals, Default::default()).await;
             results.map_err(build_internal_error)?.count().await;
         }

@@ -4,13 +4,14 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
     time::Duration,
 };
 
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, metrics::RaftMetrics};
 use splice_api::{ApiError, ErrorCode, Member};
-use splice_map::Command;
-use tokio::sync::MutexGuard;
+use splice_map::{Command, FormatVersion};
+use tokio::{sync::MutexGuard, time::sleep};
 
 use crate::{
     Peer,
@@ -21,6 +22,7 @@ use crate::{
 };
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+const UPGRADE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Consensus {
     /// Lists the committed members.
@@ -154,12 +156,51 @@ impl Consensus {
             || answered_at.is_some_and(|instant| instant.elapsed() < self.election_timeout)
     }
 
+    /// Puts the map in the current format version as soon as every member reads that version.
+    pub async fn upgrade_format(&self) {
+        while let Err(error) = self.try_upgrade_format().await {
+            tracing::debug!(%error, "cannot upgrade the format version yet");
+            sleep(UPGRADE_RETRY_INTERVAL).await;
+        }
+    }
+
+    async fn try_upgrade_format(&self) -> Result<(), ApiError> {
+        let version = FormatVersion::CURRENT;
+        if self.get_format_version().await? == version {
+            return Ok(());
+        }
+        let (_guard, members) = self.lock_membership().await?;
+        for member in members {
+            self.check_format_support(member.address, version).await?;
+        }
+        let action = format!("upgrade the map to format version {}", version as u8);
+        let proposal =
+            encode_proposal(version, self.name.clone(), None, Command::RecordAudit { action });
+        self.commit_proposal(proposal).await.map(drop)
+    }
+
+    async fn check_format_support(
+        &self,
+        address: SocketAddr,
+        version: FormatVersion,
+    ) -> Result<(), ApiError> {
+        let connection = self.connector.create_client(address).get_connection().await;
+        if connection.map_err(build_unavailable_error)?.format_version < version {
+            return Err(build_refusal(format!(
+                "the node at {address} cannot read format version {}: upgrade it",
+                version as u8
+            )));
+        }
+        Ok(())
+    }
+
     async fn add_learner(
         &self,
         actor: &str,
         member_id: MemberId,
         peer: &Peer,
     ) -> Result<(), ApiError> {
+        self.check_format_support(peer.address, self.get_format_version().await?).await?;
         self.change_members(ChangeMembers::AddNodes(BTreeMap::from([(member_id, peer.clone())])))
             .await?;
         self.record_audit(
@@ -191,13 +232,7 @@ impl Consensus {
     }
 
     async fn record_audit(&self, actor: &str, action: String) -> Result<(), ApiError> {
-        self.commit_proposal(encode_proposal(
-            actor.to_owned(),
-            None,
-            Command::RecordAudit { action },
-        ))
-        .await
-        .map(drop)
+        self.commit_command(actor.to_owned(), None, Command::RecordAudit { action }).await.map(drop)
     }
 }
 

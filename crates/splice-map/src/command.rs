@@ -1,10 +1,11 @@
 //! Inputs and outputs of the state machine.
 //!
-//! The log stores these types by position: append new variants, and never reorder.
+//! The log stores these types by position: see [`crate::format`] before changing one.
 
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{
     AgentReport, ApiError, Committed, EvacuateRequest, GatewayRegistration, HostRegistration,
     InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation, OperationId,
@@ -12,6 +13,8 @@ use splice_api::{
     ServiceUpdate,
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
+
+use crate::Stored;
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -32,9 +35,10 @@ pub struct Proposal {
 /// A change to the map.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Command {
-    CreateService(ServiceSpec),
+    CreateService(#[serde(with = "As::<Stored>")] ServiceSpec),
     UpdateService {
         name: String,
+        #[serde(with = "As::<Stored>")]
         update: ServiceUpdate,
     },
     DeleteService {
@@ -44,18 +48,20 @@ pub enum Command {
     RestartService {
         name: String,
     },
-    RequestMove(MoveRequest),
-    RequestBatch(MoveBatchRequest),
-    Reshuffle(ReshuffleRequest),
+    RequestMove(#[serde(with = "As::<Stored>")] MoveRequest),
+    RequestBatch(#[serde(with = "As::<Stored>")] MoveBatchRequest),
+    Reshuffle(#[serde(with = "As::<Stored>")] ReshuffleRequest),
     Evacuate {
         host: String,
+        #[serde(with = "As::<Stored>")]
         request: EvacuateRequest,
     },
     CancelMove(MoveId),
     CancelOperation(OperationId),
-    SetPolicy(PolicyUpdate),
+    SetPolicy(#[serde(with = "As::<Stored>")] PolicyUpdate),
     RegisterHost {
         name: String,
+        #[serde(with = "As::<Stored>")]
         registration: HostRegistration,
     },
     CordonHost {
@@ -68,6 +74,7 @@ pub enum Command {
     },
     RegisterGateway {
         name: String,
+        #[serde(with = "As::<Stored>")]
         registration: GatewayRegistration,
     },
     DrainGateway {
@@ -79,10 +86,12 @@ pub enum Command {
     },
     AgentReports {
         host: String,
+        #[serde(with = "As::<Vec<Stored>>")]
         reports: Vec<AgentReport>,
     },
     InstanceReports {
         instance_id: InstanceId,
+        #[serde(with = "As::<Vec<Stored>>")]
         reports: Vec<InstanceReport>,
     },
     AddJoinToken {
@@ -153,13 +162,13 @@ pub struct Applied {
 /// The response document of a command.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Reply {
-    Committed(Committed),
-    Service(Box<Service>),
-    Move(Box<Move>),
-    Plan(OperationPlan),
-    Operation(Operation),
-    Policy(PolicyStatus),
-    Launch(Box<Launch>),
+    Committed(#[serde(with = "As::<Stored>")] Committed),
+    Service(#[serde(with = "As::<Box<Stored>>")] Box<Service>),
+    Move(#[serde(with = "As::<Box<Stored>>")] Box<Move>),
+    Plan(#[serde(with = "As::<Stored>")] OperationPlan),
+    Operation(#[serde(with = "As::<Stored>")] Operation),
+    Policy(#[serde(with = "As::<Stored>")] PolicyStatus),
+    Launch(#[serde(with = "As::<Box<Stored>>")] Box<Launch>),
 }
 
 impl Reply {

@@ -7,6 +7,7 @@
 mod apply;
 mod change_log;
 mod command;
+mod format;
 mod index;
 mod map;
 mod query;
@@ -17,6 +18,7 @@ mod state;
 mod watch;
 
 pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
+pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use snapshot::SnapshotError;

@@ -9,7 +9,7 @@ use splice_proto::{
 };
 
 use crate::{
-    Topic,
+    FormatVersion, Topic,
     change_log::ChangeLogs,
     index::{Edit, Index},
     service::{ActivityQuery, InstanceRecord, MoveRecord, ServiceRecord},
@@ -38,11 +38,20 @@ struct PreviousView {
 
 impl Default for RouteMap {
     fn default() -> Self {
-        Self::from_parts(Cluster::default(), Services::new())
+        Self::new(FormatVersion::CURRENT)
     }
 }
 
 impl RouteMap {
+    /// Creates an empty map. One that replays a log from its start needs [`FormatVersion::V1`].
+    pub fn new(format_version: FormatVersion) -> Self {
+        Self::from_parts(Cluster { format_version, ..Cluster::default() }, Services::new())
+    }
+
+    pub fn format_version(&self) -> FormatVersion {
+        self.cluster.format_version
+    }
+
     /// Returns the version of the last proposal that succeeded.
     pub fn version(&self) -> MapVersion {
         self.cluster.version

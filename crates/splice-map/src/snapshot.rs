@@ -1,18 +1,15 @@
 //! The format of snapshots and backups: magic, format version, CRC-32, then the state in postcard.
 
-use serde::Serialize;
-
-use crate::{RouteMap, map::Services, state::Cluster};
+use crate::{FormatVersion, RouteMap, map::Services, state::Cluster};
 
 const MAGIC: &[u8] = b"SPLICEMAP";
-const FORMAT_VERSION: u8 = 1;
 
 /// The bytes are not a usable snapshot.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
     #[error("the data is not a Splice map snapshot")]
     UnknownFormat,
-    #[error("the snapshot has format version {0}, but this build reads version {FORMAT_VERSION}")]
+    #[error("the snapshot has format version {0}, but this build reads up to version {max}", max = FormatVersion::CURRENT as u8)]
     UnsupportedVersion(u8),
     #[error("the snapshot is truncated or corrupt")]
     Corrupt,
@@ -21,34 +18,44 @@ pub enum SnapshotError {
 impl RouteMap {
     /// Returns the whole replicated state. Replicas at the same log index return the same bytes.
     pub fn encode_snapshot(&self) -> Vec<u8> {
-        let body = encode_value(&(&self.cluster, &self.services));
-        [MAGIC, &[FORMAT_VERSION], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+        let version = self.format_version();
+        let body = version.encode_value(&(&self.cluster, &self.services));
+        [MAGIC, &[version as u8], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
     }
 
     /// Rebuilds a map from the output of [`Self::encode_snapshot`].
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, SnapshotError> {
         decode_parts(bytes).map(|(cluster, services)| Self::from_parts(cluster, services))
     }
+
+    /// Leaves version 1. Newer fields return to their defaults, as on a replica that has just
+    /// loaded a version 1 snapshot, so all replicas are equal from here on.
+    pub(crate) fn upgrade_format(&mut self, version: FormatVersion) {
+        let (mut cluster, services) =
+            decode_parts(&self.encode_snapshot()).expect("the map encoded this snapshot");
+        cluster.format_version = version;
+        *self = Self::from_parts(cluster, services);
+    }
+}
+
+pub(crate) fn read_version(bytes: &[u8]) -> Result<FormatVersion, SnapshotError> {
+    let rest = bytes.strip_prefix(MAGIC).ok_or(SnapshotError::UnknownFormat)?;
+    let &number = rest.first().ok_or(SnapshotError::Corrupt)?;
+    FormatVersion::from_number(number).ok_or(SnapshotError::UnsupportedVersion(number))
 }
 
 pub(crate) fn decode_parts(bytes: &[u8]) -> Result<(Cluster, Services), SnapshotError> {
-    let rest = bytes.strip_prefix(MAGIC).ok_or(SnapshotError::UnknownFormat)?;
-    let (&[version, ref checksum @ ..], body) =
-        rest.split_first_chunk::<5>().ok_or(SnapshotError::Corrupt)?;
-    if version != FORMAT_VERSION {
-        return Err(SnapshotError::UnsupportedVersion(version));
-    }
+    let version = read_version(bytes)?;
+    let (checksum, body) =
+        bytes[MAGIC.len() + 1..].split_first_chunk().ok_or(SnapshotError::Corrupt)?;
     if crc32fast::hash(body).to_le_bytes() != *checksum {
         return Err(SnapshotError::Corrupt);
     }
-    let (cluster, services): (Cluster, Services) =
-        postcard::from_bytes_exact(body).map_err(|_| SnapshotError::Corrupt)?;
+    let (mut cluster, services): (Cluster, Services) =
+        version.decode_value(body).map_err(|_| SnapshotError::Corrupt)?;
+    cluster.format_version = version;
     if services.iter().any(|(&service_id, service)| service.id() != service_id) {
         return Err(SnapshotError::Corrupt);
     }
     Ok((cluster, services))
-}
-
-pub(crate) fn encode_value(value: &impl Serialize) -> Vec<u8> {
-    postcard::to_vec(value).expect("every sequence in the map has a known length")
 }

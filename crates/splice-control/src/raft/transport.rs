@@ -13,10 +13,11 @@ use hyper::{Request, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_identity::{CONTROL_SERVER_NAME, Credentials};
+use splice_map::FormatVersion;
 use tokio::{net::TcpSocket, runtime::Handle, sync::Mutex, time::timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::storage::record::{decode_record, encode_record};
+use crate::storage::record::{decode_record, encode_versioned_record};
 
 pub(crate) const APPEND_PATH: &str = "/raft/append";
 pub(crate) const VOTE_PATH: &str = "/raft/vote";
@@ -28,6 +29,9 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 
 /// Offered by ALPN and never selected. It marks the ClientHello of a control node.
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
+
+/// HTTP/2 between two control nodes that read format version 2. Otherwise ALPN selects `h2`.
+pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"splice-control/2";
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -47,7 +51,14 @@ pub(crate) struct Connector {
 pub(crate) struct PeerClient {
     connector: Connector,
     pub address: SocketAddr,
-    sender: Mutex<Option<http2::SendRequest<Full<Bytes>>>>,
+    connection: Mutex<Option<PeerConnection>>,
+}
+
+#[derive(Clone)]
+pub(crate) struct PeerConnection {
+    sender: http2::SendRequest<Full<Bytes>>,
+    /// The highest version that both nodes read.
+    pub format_version: FormatVersion,
 }
 
 /// Creates a socket of the family of `address`, with `TCP_NODELAY`.
@@ -60,15 +71,16 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
 impl Connector {
     pub fn new(credentials: &Credentials, source_ip: IpAddr, raft_runtime: Handle) -> Self {
         let mut config = credentials.build_control_client_config();
-        config.alpn_protocols = vec![b"h2".to_vec(), PEER_MARKER.to_vec()];
+        config.alpn_protocols =
+            vec![VERSION_2_PROTOCOL.to_vec(), b"h2".to_vec(), PEER_MARKER.to_vec()];
         Self { tls: Arc::new(config).into(), raft_runtime, source_ip }
     }
 
     pub fn create_client(&self, address: SocketAddr) -> PeerClient {
-        PeerClient { connector: self.clone(), address, sender: Mutex::default() }
+        PeerClient { connector: self.clone(), address, connection: Mutex::default() }
     }
 
-    async fn connect(&self, address: SocketAddr) -> io::Result<http2::SendRequest<Full<Bytes>>> {
+    async fn connect(&self, address: SocketAddr) -> io::Result<PeerConnection> {
         let socket = create_socket(address)?;
         let source_ip = self.source_ip;
         if !source_ip.is_unspecified() && source_ip.is_ipv4() == address.is_ipv4() {
@@ -78,6 +90,10 @@ impl Connector {
 
         let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
         let stream = self.tls.connect(server_name, socket).await?;
+        let format_version = match stream.get_ref().1.alpn_protocol() {
+            Some(VERSION_2_PROTOCOL) => FormatVersion::V2,
+            _ => FormatVersion::V1,
+        };
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_INTERVAL)
@@ -87,7 +103,7 @@ impl Connector {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(sender)
+        Ok(PeerConnection { sender, format_version })
     }
 }
 
@@ -98,32 +114,14 @@ impl PeerClient {
         request: &impl Serialize,
         call_timeout: Duration,
     ) -> io::Result<Response> {
-        decode_record(
-            &timeout(call_timeout, self.post_record(path, encode_record(request))).await??,
-        )
+        timeout(call_timeout, async { self.get_connection().await?.call(path, request).await })
+            .await?
     }
 
-    async fn post_record(&self, path: &str, record: Vec<u8>) -> io::Result<Bytes> {
-        let request = Request::post(format!("https://{CONTROL_SERVER_NAME}{path}"))
-            .body(record.into())
-            .map_err(io::Error::other)?;
-        let response = self.get_sender().await?.send_request(request).await;
-        let (head, body) = response.map_err(io::Error::other)?.into_parts();
-        let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
-        if !head.status.is_success() {
-            let text = String::from_utf8_lossy(&body);
-            return Err(io::Error::other(format!(
-                "{} answered {}: {text}",
-                self.address, head.status
-            )));
-        }
-        Ok(body)
-    }
-
-    async fn get_sender(&self) -> io::Result<http2::SendRequest<Full<Bytes>>> {
-        let mut cached = self.sender.lock().await;
+    pub async fn get_connection(&self) -> io::Result<PeerConnection> {
+        let mut cached = self.connection.lock().await;
         match &*cached {
-            Some(sender) if !sender.is_closed() => Ok(sender.clone()),
+            Some(connection) if !connection.sender.is_closed() => Ok(connection.clone()),
             _ => {
                 let (connector, address) = (self.connector.clone(), self.address);
                 let connecting =
@@ -131,5 +129,25 @@ impl PeerClient {
                 Ok(cached.insert(self.connector.raft_runtime.spawn(connecting).await??).clone())
             }
         }
+    }
+}
+
+impl PeerConnection {
+    pub async fn call<Response: DeserializeOwned>(
+        mut self,
+        path: &str,
+        request: &impl Serialize,
+    ) -> io::Result<Response> {
+        let request = Request::post(format!("https://{CONTROL_SERVER_NAME}{path}"))
+            .body(encode_versioned_record(self.format_version, request).into())
+            .map_err(io::Error::other)?;
+        let response = self.sender.send_request(request).await;
+        let (head, body) = response.map_err(io::Error::other)?.into_parts();
+        let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
+        if !head.status.is_success() {
+            let text = String::from_utf8_lossy(&body);
+            return Err(io::Error::other(format!("the node answered {}: {text}", head.status)));
+        }
+        decode_record(&body)
     }
 }

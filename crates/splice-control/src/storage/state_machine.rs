@@ -15,10 +15,10 @@ use openraft::{
     storage::{EntryResponder, RaftStateMachine},
 };
 use parking_lot::Mutex;
-use splice_map::{Applied, Proposal, RouteMap, Topic};
+use splice_map::{Applied, FormatVersion, Proposal, RouteMap, Topic};
 use tokio::task::spawn_blocking;
 
-use super::record::{decode_record, encode_record};
+use super::record::{decode_record, decode_versioned_record, encode_record};
 use crate::{
     metrics::MoveMetrics,
     raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
@@ -113,15 +113,18 @@ impl StateMachine {
             file,
             next_snapshot_index: 0,
         };
-        if let Some(Snapshot { meta, snapshot }) = machine.get_current_snapshot().await? {
-            machine.replace_map(meta, decode_map(snapshot).await?).await;
-        }
+        let (meta, map) = match machine.get_current_snapshot().await? {
+            Some(Snapshot { meta, snapshot }) => (meta, decode_map(snapshot).await?),
+            None => (SnapshotMeta::default(), RouteMap::new(FormatVersion::V1)),
+        };
+        machine.replace_map(meta, map).await;
         Ok(machine)
     }
 
-    fn apply_proposal(&self, map: &mut RouteMap, proposal: Proposal) -> Applied {
+    fn apply_proposal(&self, map: &mut RouteMap, record: &[u8]) -> io::Result<Applied> {
+        let (version, proposal) = decode_versioned_record::<Proposal>(record)?;
         let time_ms = proposal.time_ms;
-        let applied = map.apply(proposal);
+        let applied = map.apply_logged(version, proposal);
         for topic in &applied.topics {
             if let Topic::Move(id) = topic
                 && let Ok(record) = map.get_move(*id)
@@ -130,7 +133,7 @@ impl StateMachine {
                 self.metrics.record_move(&record);
             }
         }
-        applied
+        Ok(applied)
     }
 
     async fn replace_map(&mut self, applied: SnapshotMeta, map: RouteMap) {
@@ -171,7 +174,7 @@ impl RaftStateMachine<Types> for StateMachine {
                         None
                     }
                     EntryPayload::Normal(proposal) => {
-                        let applied = self.apply_proposal(&mut map, decode_record(&proposal.0)?);
+                        let applied = self.apply_proposal(&mut map, &proposal.0)?;
                         topics.extend(applied.topics);
                         Some(applied.reply)
                     }

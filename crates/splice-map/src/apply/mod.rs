@@ -12,31 +12,38 @@ use splice_api::{ApiError, Committed, ErrorCode, OperationPlan};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
 use crate::{
-    Applied, Command, Proposal, Reply, RouteMap,
+    Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,
     service::ServiceRecord,
-    snapshot::encode_value,
-    state::{Cluster, Random},
+    state::{Cluster, CommandDigest, Random},
 };
 
 impl RouteMap {
+    /// Applies a proposal that the log holds in `version`. The first in version 2 upgrades the map.
+    pub fn apply_logged(&mut self, version: FormatVersion, proposal: Proposal) -> Applied {
+        if self.cluster.is_version_1() && version > FormatVersion::V1 {
+            self.upgrade_format(version);
+            return Applied { topics: vec![Topic::All], ..self.apply(proposal) };
+        }
+        self.apply(proposal)
+    }
+
     /// Applies one committed proposal. The result depends only on the proposals applied so far.
     pub fn apply(&mut self, proposal: Proposal) -> Applied {
         // A retry of `AddJoinToken` carries a new token, which must be stored too.
-        let cache_entry = (proposal.idempotency_key.as_ref())
+        let cache_key = (proposal.idempotency_key.as_ref())
             .filter(|_| !matches!(proposal.command, Command::AddJoinToken { .. }))
-            .map(|key| {
-                let command_checksum = crc32fast::hash(&encode_value(&proposal.command));
-                (format!("{}/{key}", proposal.actor), command_checksum)
-            });
-        if let Some((key, command_checksum)) = &cache_entry
-            && let Some(reply) = self.cluster.history.get_reply(key, *command_checksum)
+            .map(|key| format!("{}/{key}", proposal.actor));
+        if let Some(key) = &cache_key
+            && let Some(reply) = self.cluster.history.get_reply(key, &proposal.command)
         {
             return Applied { reply, topics: Vec::new() };
         }
+        let cache_entry = cache_key
+            .map(|key| (key, CommandDigest::new(&proposal.command, self.format_version())));
         let time_ms = proposal.time_ms;
         let reply = self.execute_proposal(proposal);
-        if let Some((key, command_checksum)) = cache_entry {
-            self.cluster.history.insert_reply(&key, command_checksum, &reply, time_ms);
+        if let Some((key, digest)) = cache_entry {
+            self.cluster.history.insert_reply(&key, digest, &reply, time_ms);
         }
         let mut topics = std::mem::take(&mut self.cluster.topics);
         topics.sort_unstable();

@@ -1,12 +1,13 @@
 //! Creating, updating, restarting and deleting services.
 
+use serde_with::ser::SerializeAsWrap;
 use splice_api::{ApiError, ErrorCode, MoveOutcome, ServiceSpec, ServiceUpdate, validate_name};
 use splice_proto::id::{MapVersion, ServiceId};
 
 use super::{check_range, check_version};
 use crate::{
-    Reply, RouteMap, index::is_listen_conflict, query::describe_service, service::ServiceRecord,
-    snapshot::encode_value,
+    FormatVersion, Reply, RouteMap, Stored, index::is_listen_conflict, query::describe_service,
+    service::ServiceRecord,
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -88,7 +89,7 @@ impl RouteMap {
         service_id: ServiceId,
         spec: &ServiceSpec,
     ) -> Result<(), ApiError> {
-        validate_spec(spec)?;
+        validate_spec(spec, self.format_version())?;
         if self.index.names.get(&spec.name).is_some_and(|&owner| owner != service_id) {
             let message = format!("service {} already exists", spec.name);
             return Err(ApiError::new(ErrorCode::Conflict, message));
@@ -108,12 +109,13 @@ impl RouteMap {
     }
 }
 
-fn validate_spec(spec: &ServiceSpec) -> Result<(), ApiError> {
+fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Result<(), ApiError> {
     let reject = |message| Err(ApiError::new(ErrorCode::InvalidRequest, message));
     validate_name("service", &spec.name)?;
     validate_name("group", spec.group_name())?;
     check_range("the number of listen URLs", spec.listen.len(), 1..=MAX_LISTEN_URLS)?;
-    check_range("the definition's size in bytes", encode_value(spec).len(), 0..=MAX_SPEC_BYTES)?;
+    let encoded = version.encode_value(&SerializeAsWrap::<_, Stored>::new(spec));
+    check_range("the definition's size in bytes", encoded.len(), 0..=MAX_SPEC_BYTES)?;
     for (index, url) in spec.listen.iter().enumerate() {
         if let Some(other) =
             spec.listen[..index].iter().find(|other| is_listen_conflict(url, other))

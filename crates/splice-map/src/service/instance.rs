@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{AddressPolicy, AddressState, AssignedAddress, Directive, Instance, Launch};
 use splice_proto::{
     id::{Epoch, InstanceId, LinkSecret, MapVersion},
@@ -10,14 +11,17 @@ use splice_proto::{
 };
 
 use super::ServiceRecord;
-use crate::state::Cluster;
+use crate::{Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
     /// The placement that it was started for. A readdress does not change it.
+    #[serde(with = "As::<Stored>")]
     pub first_placement: Placement,
     pub host: String,
+    #[serde(with = "As::<Vec<Stored>>")]
     pub addresses: Vec<AssignedAddress>,
+    #[serde(with = "As::<Stored>")]
     pub directive: Directive,
     /// Set by its `Ready` report.
     pub pid: Option<u32>,

@@ -8,6 +8,7 @@ mod takeover;
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{Directive, Instance, MovePhase, ServiceSpec};
 use splice_proto::{
     id::{Epoch, Generation, InstanceId, MapVersion, ServiceId},
@@ -19,11 +20,13 @@ pub(crate) use self::{
     moves::{MoveRecord, MoveSchedule, Position},
     takeover::{ActivityQuery, Recovery},
 };
-use crate::{TokenHash, state::Cluster};
+use crate::{Stored, TokenHash, state::Cluster};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ServiceRecord {
+    #[serde(with = "As::<Stored>")]
     pub spec: ServiceSpec,
+    #[serde(with = "As::<Stored>")]
     pub route: Route,
     /// The version that last changed `spec` or `route`.
     pub version: MapVersion,
@@ -41,6 +44,7 @@ pub(crate) struct ServiceRecord {
     /// The unfinished moves. At most one is starting or granted.
     pub moves: Vec<MoveRecord>,
     /// The source of the last completed move.
+    #[serde(with = "As::<Option<Stored>>")]
     pub previous_holder: Option<Instance>,
     /// Bytes that the last move transferred.
     pub state_bytes: u64,

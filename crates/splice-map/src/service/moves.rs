@@ -1,6 +1,7 @@
 //! The life cycle of a move: queued, starting, granted, retiring, finished.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{
     AddressState, Directive, Move, MoveMode, MoveOutcome, MovePhase, MoveRequest, OperationId,
 };
@@ -10,7 +11,7 @@ use splice_proto::{
 };
 
 use super::{Location, ServiceRecord};
-use crate::state::Cluster;
+use crate::{Stored, state::Cluster};
 
 const DEFAULT_MAX_ATTEMPTS: u32 = 3;
 /// The delay before a retry is this, times the number of failed attempts.
@@ -20,7 +21,9 @@ const URGENT_QUEUE_TIME_MS: u64 = 500;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct MoveRecord {
+    #[serde(with = "As::<Stored>")]
     pub status: Move,
+    #[serde(with = "As::<Stored>")]
     pub request: MoveRequest,
     /// The move is not admitted before this time.
     pub due_at_ms: u64,
@@ -36,7 +39,9 @@ pub(crate) struct MoveRecord {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Attempt {
+    #[serde(with = "As::<Stored>")]
     pub source: Placement,
+    #[serde(with = "As::<Stored>")]
     pub target: Placement,
     /// Why control asked the source to abort a granted attempt.
     pub target_failure: Option<String>,

@@ -1,8 +1,11 @@
 //! The gateways of one group.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::GatewayPeer;
 use splice_proto::{id::MapVersion, route::GatewayRoster};
+
+use crate::Stored;
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -18,6 +21,7 @@ pub(crate) struct Group {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GatewayRecord {
     /// The latest incarnation.
+    #[serde(with = "As::<Stored>")]
     pub peer: GatewayPeer,
     pub lock_id: Option<u64>,
     /// The version that registered the first incarnation.

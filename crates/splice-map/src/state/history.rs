@@ -7,10 +7,11 @@ use std::{
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 use splice_api::{ApiError, AuditEntry, ErrorCode, Move};
 use splice_proto::id::MoveId;
 
-use crate::{Reply, snapshot::encode_value};
+use crate::{Command, FormatVersion, Reply, Since2, Stored};
 
 const MAX_FINISHED_MOVES: usize = 10_000;
 const MAX_AUDIT_ENTRIES: usize = 10_000;
@@ -23,9 +24,11 @@ const MAX_CACHED_REPLY_BYTES: usize = 16 << 20;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct History {
+    #[serde(with = "As::<BTreeMap<Same, Box<Stored>>>")]
     pub moves: BTreeMap<MoveId, Box<Move>>,
     /// The keys of `moves` in order of finishing, so that a long move is not evicted at once.
     move_order: VecDeque<MoveId>,
+    #[serde(with = "As::<VecDeque<Stored>>")]
     pub audit: VecDeque<AuditEntry>,
     replies: BTreeMap<Arc<str>, CachedReply>,
     /// The keys of `replies` with their commit times, oldest first.
@@ -36,8 +39,23 @@ pub(crate) struct History {
 
 #[derive(Serialize, Deserialize)]
 struct CachedReply {
-    command_checksum: u32,
+    digest: CommandDigest,
+    /// In the version of `digest`.
     encoded_reply: Bytes,
+}
+
+/// Recognizes a repeated command, also after an upgrade of the format.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct CommandDigest {
+    checksum: u32,
+    #[serde(with = "As::<Since2>")]
+    version: FormatVersion,
+}
+
+impl CommandDigest {
+    pub fn new(command: &Command, version: FormatVersion) -> Self {
+        Self { checksum: crc32fast::hash(&version.encode_value(command)), version }
+    }
 }
 
 impl History {
@@ -59,24 +77,25 @@ impl History {
     }
 
     /// Returns the result of the write that first used `key`.
-    pub fn get_reply(&self, key: &str, command_checksum: u32) -> Option<Result<Reply, ApiError>> {
+    pub fn get_reply(&self, key: &str, command: &Command) -> Option<Result<Reply, ApiError>> {
         let cached = self.replies.get(key)?;
-        if cached.command_checksum != command_checksum {
+        let version = cached.digest.version;
+        if cached.digest != CommandDigest::new(command, version) {
             let message = format!("idempotency key {key:?} was used for a different request");
             return Some(Err(ApiError::new(ErrorCode::Conflict, message)));
         }
-        Some(postcard::from_bytes(&cached.encoded_reply).expect("insert_reply encoded this value"))
+        Some(version.decode_value(&cached.encoded_reply).expect("insert_reply encoded this value"))
     }
 
     pub fn insert_reply(
         &mut self,
         key: &str,
-        command_checksum: u32,
+        digest: CommandDigest,
         reply: &Result<Reply, ApiError>,
         time_ms: u64,
     ) {
         // A copy of the exact size: shrinking the encoder's buffer would leave a gap in the heap.
-        let encoded_reply = Bytes::copy_from_slice(&encode_value(reply));
+        let encoded_reply = Bytes::copy_from_slice(&digest.version.encode_value(reply));
         self.reply_bytes += key.len() + encoded_reply.len();
         while self.should_evict_reply(time_ms)
             && let Some((oldest, _)) = self.reply_order.pop_front()
@@ -86,7 +105,7 @@ impl History {
         }
         let key = Arc::<str>::from(key);
         self.reply_order.push_back((key.clone(), time_ms));
-        self.replies.insert(key, CachedReply { command_checksum, encoded_reply });
+        self.replies.insert(key, CachedReply { digest, encoded_reply });
     }
 
     fn should_evict_reply(&self, time_ms: u64) -> bool {
@@ -105,10 +124,12 @@ mod tests {
     fn count_cached_replies(interval_ms: u64) -> usize {
         let mut history = History::default();
         let reply = Err(ApiError::new(ErrorCode::Refused, ""));
+        let command = Command::CancelMove(MoveId(1));
+        let digest = CommandDigest::new(&command, FormatVersion::CURRENT);
         for index in 0..40_000 {
-            history.insert_reply(&index.to_string(), 0, &reply, index * interval_ms);
+            history.insert_reply(&index.to_string(), digest, &reply, index * interval_ms);
         }
-        let is_cached = |index: &u64| history.get_reply(&index.to_string(), 0).is_some();
+        let is_cached = |index: &u64| history.get_reply(&index.to_string(), &command).is_some();
         (0..40_000).rev().take_while(is_cached).count()
     }
 

@@ -8,6 +8,7 @@ use std::{collections::BTreeMap, net::SocketAddr};
 
 use rand::{Rng, SeedableRng, rngs::ChaCha12Rng};
 use serde::{Deserialize, Serialize};
+use serde_with::{As, Same};
 use splice_api::{
     AddressPolicy, AddressPool, ApiError, AuditEntry, ErrorCode, HostRegistration, Move,
     MoveFailure, MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus,
@@ -20,9 +21,9 @@ use splice_proto::{
 pub(crate) use self::{
     allocator::Allocator,
     group::{GatewayRecord, Group},
-    history::History,
+    history::{CommandDigest, History},
 };
-use crate::Topic;
+use crate::{FormatVersion, Stored, Topic};
 
 const MAX_LISTED_FAILURES: usize = 100;
 
@@ -39,9 +40,14 @@ pub(crate) struct Cluster {
     /// Has an entry for the pool of each host. No two overlap.
     pub pools: BTreeMap<AddressPool, Allocator>,
     pub groups: BTreeMap<String, Group>,
+    #[serde(with = "As::<BTreeMap<Same, Stored>>")]
     pub operations: BTreeMap<OperationId, Operation>,
+    #[serde(with = "As::<Stored>")]
     pub policy: PolicyStatus,
     pub history: History,
+    /// The encoding of snapshots, and the rules by which commands apply.
+    #[serde(skip)]
+    pub format_version: FormatVersion,
     /// Seeded by the proposal that is being applied.
     #[serde(skip)]
     pub random: Random,
@@ -52,6 +58,7 @@ pub(crate) struct Cluster {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HostRecord {
+    #[serde(with = "As::<Stored>")]
     pub registration: HostRegistration,
     pub is_cordoned: bool,
     /// The agent's heartbeats stopped, so the host's instances must send their own.
@@ -59,6 +66,11 @@ pub(crate) struct HostRecord {
 }
 
 impl Cluster {
+    /// Returns whether a replica of release 0.1.0 may apply, or has applied, the same proposals.
+    pub fn is_version_1(&self) -> bool {
+        self.format_version == FormatVersion::V1
+    }
+
     pub fn get_host(&self, name: &str) -> Result<&HostRecord, ApiError> {
         self.hosts.get(name).ok_or_else(|| not_found_error("host", name))
     }

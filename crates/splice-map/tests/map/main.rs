@@ -3,6 +3,7 @@
 mod addresses;
 mod admission;
 mod fleet;
+mod formats;
 mod handover;
 mod join;
 mod random_faults;

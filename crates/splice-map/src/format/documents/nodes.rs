@@ -1,0 +1,127 @@
+//! The stored layouts of what nodes send: registrations, reports and heartbeats.
+
+use std::net::SocketAddr;
+
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::*;
+use splice_proto::id::*;
+
+use super::{Stored, register_layout};
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "HostRegistration")]
+struct StoredHostRegistration {
+    pool: AddressPool,
+    max_instances: Option<u32>,
+    failure_domain: Option<String>,
+}
+register_layout!(HostRegistration, StoredHostRegistration);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "GatewayRegistration")]
+struct StoredGatewayRegistration {
+    group: Option<String>,
+    lock_id: Option<u64>,
+    forwarding_address: Option<SocketAddr>,
+}
+register_layout!(GatewayRegistration, StoredGatewayRegistration);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "GatewayPeer")]
+struct StoredGatewayPeer {
+    name: String,
+    incarnation: Incarnation,
+    forwarding_address: Option<SocketAddr>,
+    is_draining: bool,
+}
+register_layout!(GatewayPeer, StoredGatewayPeer);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AgentReport")]
+enum StoredAgentReport {
+    AddressAdded { instance_id: InstanceId, epoch: Epoch },
+    AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
+    AddressRemoved { instance_id: InstanceId, epoch: Epoch },
+    Exited { instance_id: InstanceId, reason: String },
+}
+register_layout!(AgentReport, StoredAgentReport);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "InstanceReport")]
+enum StoredInstanceReport {
+    Ready {
+        pid: u32,
+    },
+    Released {
+        epoch: Epoch,
+        #[serde(with = "As::<Stored>")]
+        statistics: HandoverStatistics,
+    },
+    Aborted {
+        epoch: Epoch,
+        reason: String,
+        is_retryable: bool,
+    },
+    Active {
+        epoch: Epoch,
+    },
+    Inactive {
+        query: MapVersion,
+    },
+    Unbound {
+        epoch: Epoch,
+    },
+    RosterApplied {
+        version: MapVersion,
+    },
+    MoveRequested,
+    Stopped {
+        reason: String,
+    },
+    RefusesMoves {
+        reason: String,
+    },
+}
+register_layout!(InstanceReport, StoredInstanceReport);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AgentHeartbeat")]
+struct StoredAgentHeartbeat {
+    cpu_percent: u32,
+    available_memory_bytes: Option<u64>,
+}
+register_layout!(AgentHeartbeat, StoredAgentHeartbeat);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "GatewayHeartbeat")]
+struct StoredGatewayHeartbeat {
+    incarnation: Incarnation,
+    applied_version: MapVersion,
+    connection_count: u64,
+    link_count: u64,
+    available_link_count: Option<u64>,
+    budget_used_bytes: u64,
+    budget_limit_bytes: u64,
+    pressure_percent: u64,
+    #[serde(with = "As::<Vec<Stored>>")]
+    listen_errors: Vec<ListenError>,
+    reachable_suspects: Vec<ServiceId>,
+    is_delayed: bool,
+}
+register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ListenError")]
+struct StoredListenError {
+    service_id: ServiceId,
+    message: String,
+}
+register_layout!(ListenError, StoredListenError);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "InstanceHeartbeat")]
+struct StoredInstanceHeartbeat {
+    state_bytes: Option<u64>,
+}
+register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

@@ -1,0 +1,152 @@
+//! The stored layouts of services, routes and instances.
+
+use std::{collections::BTreeMap, net::SocketAddr};
+
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::*;
+use splice_proto::{id::*, route::*};
+
+use super::{Stored, register_layout};
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Route")]
+struct StoredRoute {
+    service_id: ServiceId,
+    version: MapVersion,
+    generation: Generation,
+    #[serde(with = "As::<Option<Stored>>")]
+    holder: Option<Placement>,
+    #[serde(with = "As::<Option<Stored>>")]
+    pending: Option<Grant>,
+}
+register_layout!(Route, StoredRoute);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Placement")]
+struct StoredPlacement {
+    epoch: Epoch,
+    instance_id: InstanceId,
+    private_address: SocketAddr,
+    link_secret: LinkSecret,
+}
+register_layout!(Placement, StoredPlacement);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Grant")]
+struct StoredGrant {
+    move_id: MoveId,
+    #[serde(with = "As::<Stored>")]
+    target: Placement,
+    force: bool,
+    cancel_requested: bool,
+}
+register_layout!(Grant, StoredGrant);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "GatewayRoster")]
+struct StoredGatewayRoster {
+    version: MapVersion,
+    incarnations: Vec<Incarnation>,
+}
+register_layout!(GatewayRoster, StoredGatewayRoster);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ServiceSpec")]
+struct StoredServiceSpec {
+    name: String,
+    listen: Vec<ListenUrl>,
+    command: Vec<String>,
+    environment: BTreeMap<String, String>,
+    labels: BTreeMap<String, String>,
+    group: Option<String>,
+    host: Option<String>,
+}
+register_layout!(ServiceSpec, StoredServiceSpec);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ServiceUpdate")]
+struct StoredServiceUpdate {
+    listen: Option<Vec<ListenUrl>>,
+    command: Option<Vec<String>>,
+    environment: Option<BTreeMap<String, String>>,
+    labels: Option<BTreeMap<String, String>>,
+    expected_version: Option<MapVersion>,
+}
+register_layout!(ServiceUpdate, StoredServiceUpdate);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Service")]
+struct StoredService {
+    name: String,
+    service_id: ServiceId,
+    version: MapVersion,
+    generation: Generation,
+    epoch: Epoch,
+    #[serde(with = "As::<Option<Stored>>")]
+    holder: Option<Instance>,
+    #[serde(with = "As::<Option<Stored>>")]
+    target: Option<Instance>,
+    move_id: Option<MoveId>,
+    waiting_for: Option<String>,
+    failure_count: u32,
+    last_failure: Option<String>,
+    listen: Vec<ListenUrl>,
+    command: Vec<String>,
+    labels: BTreeMap<String, String>,
+    group: String,
+}
+register_layout!(Service, StoredService);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Instance")]
+struct StoredInstance {
+    instance_id: InstanceId,
+    host: String,
+    private_address: SocketAddr,
+    pid: Option<u32>,
+}
+register_layout!(Instance, StoredInstance);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Directive")]
+enum StoredDirective {
+    Run,
+    Retire,
+    Stop,
+}
+register_layout!(Directive, StoredDirective);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AssignedAddress")]
+struct StoredAssignedAddress {
+    epoch: Epoch,
+    address: SocketAddr,
+    #[serde(with = "As::<Stored>")]
+    state: AddressState,
+}
+register_layout!(AssignedAddress, StoredAssignedAddress);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AddressState")]
+enum StoredAddressState {
+    Adding,
+    Assigned,
+    Removing,
+}
+register_layout!(AddressState, StoredAddressState);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Launch")]
+struct StoredLaunch {
+    service_name: String,
+    service_id: ServiceId,
+    host: String,
+    generation: Generation,
+    #[serde(with = "As::<Stored>")]
+    placement: Placement,
+    is_move_target: bool,
+    #[serde(with = "As::<Stored>")]
+    roster: GatewayRoster,
+}
+register_layout!(Launch, StoredLaunch);
