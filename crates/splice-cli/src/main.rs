@@ -6,7 +6,7 @@ use std::{alloc::System, io::Write, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
-use splice_quic::RecordingAllocator;
+use splice_io::prefetch::RecordingAllocator;
 
 use crate::operator::{GatewayCommand, OperatorCommand, OperatorOptions, run_operator_command};
 

@@ -2,13 +2,17 @@
 //!
 //! A [`Stream`] makes one system call for each message read or written, and owns no heap buffer
 //! while it is idle. [`socket`] holds the socket options of links and client legs.
+//! The `quic` feature adds the UDP sockets of quinn-proto's drivers.
 
 mod pacer;
+pub mod prefetch;
 pub mod socket;
 mod stream;
 mod syscalls;
 mod tcp;
 mod tls;
+#[cfg(feature = "quic")]
+pub mod udp;
 
 pub use pacer::Pacer;
 pub use stream::{Read, ReadBuffer, Stream};

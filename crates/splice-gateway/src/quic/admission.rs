@@ -5,8 +5,8 @@ use std::{sync::Arc, time::Instant};
 use prometheus_client::metrics::gauge::Gauge;
 use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
+use splice_io::prefetch::PrefetchBox;
 use splice_proto::frame::ConnectionInfo;
-use splice_quic::PrefetchBox;
 
 use super::{
     Frontend, Message,

@@ -8,8 +8,8 @@ use std::{
 };
 
 use quinn_proto::{ConnectionId, DatagramEvent};
+use splice_io::udp::ReceiveBatch;
 use splice_proto::budget::Reservation;
-use splice_quic::ReceiveBatch;
 
 use super::{
     Frontend, Message,

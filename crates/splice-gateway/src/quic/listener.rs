@@ -7,7 +7,7 @@ use quinn_proto::{EcnCodepoint, Transmit};
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
 use splice_io::socket::attach_steering_program;
-use splice_quic::{QuicSocket, ReceiveBatch, create_udp_socket};
+use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
 
 use super::connection_id::{LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET};
 use crate::{

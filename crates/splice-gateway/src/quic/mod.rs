@@ -47,8 +47,8 @@ use send_queue::SendQueue;
 use settings::Settings;
 use slab::Slab;
 pub(crate) use sockets::{Sockets, bind_listener, publish_group};
+use splice_io::udp::ReceiveBatch;
 use splice_proto::{frame::AbortReason, tunnel};
-use splice_quic::ReceiveBatch;
 use table::{ClientTable, Entry};
 
 use crate::{

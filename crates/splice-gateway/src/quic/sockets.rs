@@ -10,8 +10,8 @@ use std::{
 use anyhow::Context as _;
 use parking_lot::RwLock;
 use splice_api::GatewayGroup;
+use splice_io::udp::create_udp_socket;
 use splice_proto::{budget::Pool, id::Incarnation};
-use splice_quic::create_udp_socket;
 
 use super::{Message, forwarding::Roster, listener::Listener};
 use crate::{Config, directory::to_wildcard, shared::Shared};

@@ -8,7 +8,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
-use splice_quic::PrefetchBox;
+use splice_io::prefetch::PrefetchBox;
 
 use super::{client::Client, listener::Listener, timers::Timers};
 use crate::backend::ServiceKey;

@@ -55,7 +55,7 @@ impl Timers {
     }
 
     pub(super) fn prefetch_timer(&self, index: usize) {
-        self.timers.get(index).inspect(|&timer| splice_quic::prefetch_value(timer));
+        self.timers.get(index).inspect(|&timer| splice_io::prefetch::prefetch_value(timer));
     }
 
     /// Clears a timer whose deadline has passed, and returns its index.

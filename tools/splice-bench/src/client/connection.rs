@@ -1,6 +1,6 @@
 //! One client: a session on a TCP or QUIC transport.
 
-use splice_quic::PrefetchBox;
+use splice_io::prefetch::PrefetchBox;
 
 use super::{
     impairment::ReadLimiter,

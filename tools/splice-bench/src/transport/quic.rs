@@ -14,7 +14,7 @@ use quinn_proto::{
     ClientConfig, ConnectError, Connection, ConnectionEvent, ConnectionHandle, DatagramEvent,
     EcnCodepoint, Endpoint, EndpointEvent, StreamId, Transmit, WriteError,
 };
-use splice_quic::{QuicSocket, ReceiveBatch, create_udp_socket};
+use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
 
 thread_local! {
     // A thread may have thousands of endpoints, so they share their buffers.

@@ -1,9 +1,9 @@
-//! The allocator hook that a [`PrefetchBox`](crate::PrefetchBox) records through.
+//! The allocator hook that a [`PrefetchBox`](super::PrefetchBox) records through.
 #![allow(unsafe_code)]
 
 use std::alloc::{GlobalAlloc, Layout};
 
-use crate::prefetch::{record_allocation, record_deallocation};
+use super::{record_allocation, record_deallocation};
 
 /// Forwards to the allocator `A`. Unless it is the global allocator, no heap block is recorded.
 pub struct RecordingAllocator<A>(pub A);

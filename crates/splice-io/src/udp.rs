@@ -10,7 +10,8 @@ use mio::{Interest, Registry, Token, unix::SourceFd};
 use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
-use splice_io::socket::set_integer_option;
+
+use crate::socket::set_integer_option;
 
 /// Requested size of each socket buffer. `net.core.rmem_max` and `wmem_max` cap it.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;

@@ -4,10 +4,14 @@
 //! cached, and a packet misses on them one after another. Knowing their addresses lets those misses
 //! overlap. An address is only ever a hint to the CPU, so a stale one is harmless.
 
+mod allocator;
+
 use std::{
     cell::{Cell, RefCell},
     ptr,
 };
+
+pub use allocator::RecordingAllocator;
 
 const CACHE_LINE_LEN: usize = 64;
 const MAX_BLOCK_COUNT: usize = 63;
@@ -172,7 +176,6 @@ mod tests {
     use std::{alloc::System, hint::black_box};
 
     use super::*;
-    use crate::RecordingAllocator;
 
     #[global_allocator]
     static ALLOCATOR: RecordingAllocator<System> = RecordingAllocator(System);
