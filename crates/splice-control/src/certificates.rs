@@ -2,7 +2,7 @@
 
 use std::{
     path::PathBuf,
-    time::{Duration, SystemTime},
+    time::{Duration, Instant, SystemTime},
 };
 
 use anyhow::{Context, bail};
@@ -25,6 +25,9 @@ pub(crate) struct Certificates {
     pub mark_file: PathBuf,
     authority: Authority,
     lifetime: Duration,
+    /// The time at `started_at`: the wall clock's, or the own certificate's issuance if later.
+    start_time: SystemTime,
+    started_at: Instant,
 }
 
 impl Certificates {
@@ -41,6 +44,8 @@ impl Certificates {
         let cluster_tag = hex::encode(&hmac::sign(&session_key, b"mark").as_ref()[..8]);
         Ok(Self {
             mark_file: config.mark_directory.join(format!("splice-{name}-{cluster_tag}.mark")),
+            start_time: SystemTime::now().max(credentials.certificate_info().issued_at),
+            started_at: Instant::now(),
             node_name: name,
             credentials,
             session_key,
@@ -51,9 +56,11 @@ impl Certificates {
 
     /// Certifies the key of `csr_pem` as `identity`, and returns the chain.
     pub fn sign_request(&self, csr_pem: &str, identity: &Identity) -> Result<String, ApiError> {
-        self.authority.sign_request(csr_pem, identity, &[], self.lifetime).map_err(|error| {
-            ApiError::new(ErrorCode::InvalidRequest, format!("csr_pem is invalid: {error}"))
-        })
+        self.authority.sign_request(csr_pem, identity, &[], self.compute_lifetime()).map_err(
+            |error| {
+                ApiError::new(ErrorCode::InvalidRequest, format!("csr_pem is invalid: {error}"))
+            },
+        )
     }
 
     /// Renews the node's own certificate whenever it is due. This needs no quorum, because a quorum
@@ -61,13 +68,21 @@ impl Certificates {
     pub async fn run_renewal(&self) {
         loop {
             tokio::time::sleep(RENEWAL_CHECK_INTERVAL).await;
-            if SystemTime::now() >= self.credentials.certificate_info().renew_at()
+            let (now, info) = (SystemTime::now(), self.credentials.certificate_info());
+            if (now >= info.renew_at() || info.is_postdated(now))
                 && let Err(error) = tokio::task::block_in_place(|| self.renew_certificate())
             {
                 tracing::error!(%error, "cannot renew the node's certificate");
                 tokio::time::sleep(RENEWAL_RETRY_INTERVAL).await;
             }
         }
+    }
+
+    /// Adds the time by which the wall clock has stepped back. If that step was an error, the
+    /// certificate would otherwise have expired when the clock is corrected.
+    fn compute_lifetime(&self) -> Duration {
+        let expected_time = self.start_time + self.started_at.elapsed();
+        self.lifetime + expected_time.duration_since(SystemTime::now()).unwrap_or_default()
     }
 
     fn renew_certificate(&self) -> Result<(), splice_identity::Error> {
@@ -77,7 +92,7 @@ impl Certificates {
             &request,
             &current.identity,
             &current.ip_addresses,
-            self.lifetime,
+            self.compute_lifetime(),
         )?;
         self.credentials.replace_certificate(&chain)
     }

@@ -45,6 +45,11 @@ impl CertificateInfo {
         })
     }
 
+    /// Returns whether a standard TLS client would refuse the certificate as not yet valid at `now`.
+    pub fn is_postdated(&self, now: SystemTime) -> bool {
+        now + CLOCK_SKEW_ALLOWANCE < self.issued_at
+    }
+
     /// Returns when renewal is due: after a third of the lifetime, so that the rest covers an outage.
     pub fn renew_at(&self) -> SystemTime {
         self.issued_at + self.expires_at.duration_since(self.issued_at).unwrap_or_default() / 3

@@ -15,6 +15,7 @@ use crate::{
     certificate::parse_certificates,
     files::{read_pem_file, write_private_file},
     tls::PROVIDER,
+    verifier::verify_without_start_time,
 };
 
 /// The trusted roots, and one certificate with its key. Clones share a renewal.
@@ -37,7 +38,7 @@ struct Certificate {
 }
 
 impl Credentials {
-    /// Parses credentials, and checks the key, the chain and the validity period.
+    /// Parses credentials, and checks the key, the chain and the expiry.
     pub fn from_pem(ca_pem: &str, chain_pem: &str, private_key_pem: &str) -> Result<Self, Error> {
         Self::new(ca_pem, chain_pem, private_key_pem, None)
     }
@@ -133,7 +134,9 @@ impl Certificate {
     ) -> Result<Self, Error> {
         let certified_key = parse_certified_key(chain_pem, private_key_pem)?;
         let leaf = certified_key.end_entity_cert()?;
-        verifier.verify_client_cert(leaf, &certified_key.cert[1..], UnixTime::now())?;
+        verify_without_start_time(UnixTime::now(), |time| {
+            verifier.verify_client_cert(leaf, &certified_key.cert[1..], time)
+        })?;
         Ok(Self { info: CertificateInfo::parse(leaf)?, certified_key: Arc::new(certified_key) })
     }
 }

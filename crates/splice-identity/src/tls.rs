@@ -4,7 +4,7 @@
 use std::sync::{Arc, LazyLock};
 
 use rustls::{
-    ClientConfig, ConfigBuilder, ServerConfig, SignatureScheme, WantsVerifier,
+    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme,
     client::{ResolvesClientCert, Resumption, WantsClientCert},
     crypto::{CryptoProvider, aws_lc_rs},
     server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
@@ -16,7 +16,7 @@ use splice_proto::{id::InstanceId, route::Placement};
 use crate::{
     Credentials, Error,
     credentials::parse_roots,
-    verifier::{ClientPolicy, ClientVerifier, InstanceVerifier},
+    verifier::{ClientPolicy, ClientVerifier, ServerPolicy, ServerVerifier},
 };
 
 /// The DNS name that every control node's certificate carries, and no other certificate does.
@@ -39,7 +39,7 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 impl Credentials {
     /// Builds the configuration for dialling a control node as [`CONTROL_SERVER_NAME`].
     pub fn build_control_client_config(&self) -> ClientConfig {
-        self.finish_client_config(start_client_config().with_root_certificates(self.roots()))
+        self.finish_client_config(start_client_config(self.roots(), ServerPolicy::ServerName))
     }
 
     /// Builds a control node's server configuration. A client may present no certificate, which
@@ -52,8 +52,7 @@ impl Credentials {
     /// channel. The handshake fails, before the client has sent its own certificate, unless the
     /// peer proves that it is `instance_id`. It is cheap enough to build for each dial.
     pub fn build_link_client_config(&self, instance_id: InstanceId) -> Arc<ClientConfig> {
-        let verifier = Arc::new(InstanceVerifier { roots: self.roots(), instance_id });
-        let builder = start_client_config().dangerous().with_custom_certificate_verifier(verifier);
+        let builder = start_client_config(self.roots(), ServerPolicy::Instance(instance_id));
         Arc::new(self.finish_client_config(builder))
     }
 
@@ -94,13 +93,18 @@ impl Credentials {
 
 /// Builds the configuration for dialling a control node without a certificate, to join with a token.
 pub fn build_anonymous_client_config(ca_pem: &str) -> Result<ClientConfig, Error> {
-    Ok(start_client_config().with_root_certificates(parse_roots(ca_pem)?).with_no_client_auth())
+    Ok(start_client_config(parse_roots(ca_pem)?, ServerPolicy::ServerName).with_no_client_auth())
 }
 
-fn start_client_config() -> ConfigBuilder<ClientConfig, WantsVerifier> {
+fn start_client_config(
+    roots: Arc<RootCertStore>,
+    policy: ServerPolicy,
+) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(PROVIDER.clone())
         .with_protocol_versions(&[&TLS13])
         .expect("the provider has TLS 1.3 cipher suites")
+        .dangerous()
+        .with_custom_certificate_verifier(Arc::new(ServerVerifier { roots, policy }))
 }
 
 /// Supplies the current certificate to each handshake.

@@ -19,11 +19,19 @@ use crate::{CertificateInfo, Identity, tls::PROVIDER};
 const WRONG_IDENTITY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
 
-/// Accepts the server certificate of exactly one instance.
+/// Accepts the server certificates of the cluster that `policy` admits.
 #[derive(Debug)]
-pub(crate) struct InstanceVerifier {
+pub(crate) struct ServerVerifier {
     pub roots: Arc<RootCertStore>,
-    pub instance_id: InstanceId,
+    pub policy: ServerPolicy,
+}
+
+#[derive(Debug)]
+pub(crate) enum ServerPolicy {
+    /// A certificate that carries the dialled name. Only those of control nodes carry any.
+    ServerName,
+    /// Exactly one instance.
+    Instance(InstanceId),
 }
 
 /// Accepts the client certificates of the cluster that `policy` admits.
@@ -82,28 +90,35 @@ macro_rules! implement_signature_methods {
     };
 }
 
-impl ServerCertVerifier for InstanceVerifier {
+impl ServerCertVerifier for ServerVerifier {
     fn verify_server_cert(
         &self,
         leaf: &CertificateDer<'_>,
         intermediates: &[CertificateDer<'_>],
-        _: &ServerName<'_>,
+        server_name: &ServerName<'_>,
         _: &[u8],
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
-        rustls::client::verify_server_cert_signed_by_trust_anchor(
-            &ParsedCertificate::try_from(leaf)?,
-            &self.roots,
-            intermediates,
-            now,
-            PROVIDER.signature_verification_algorithms.all,
-        )?;
-        match parse_identity(leaf)? {
-            Identity::Instance { instance_id, .. } if instance_id == self.instance_id => {
-                Ok(ServerCertVerified::assertion())
+        let certificate = ParsedCertificate::try_from(leaf)?;
+        verify_without_start_time(now, |time| {
+            rustls::client::verify_server_cert_signed_by_trust_anchor(
+                &certificate,
+                &self.roots,
+                intermediates,
+                time,
+                PROVIDER.signature_verification_algorithms.all,
+            )
+        })?;
+        match self.policy {
+            ServerPolicy::ServerName => {
+                rustls::client::verify_server_name(&certificate, server_name)?
             }
-            _ => Err(WRONG_IDENTITY),
+            ServerPolicy::Instance(expected_id) => match parse_identity(leaf)? {
+                Identity::Instance { instance_id, .. } if instance_id == expected_id => {}
+                _ => return Err(WRONG_IDENTITY),
+            },
         }
+        Ok(ServerCertVerified::assertion())
     }
 
     implement_signature_methods!();
@@ -124,11 +139,32 @@ impl ClientCertVerifier for ClientVerifier {
         intermediates: &[CertificateDer<'_>],
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
-        let verified = self.chain_verifier.verify_client_cert(leaf, intermediates, now)?;
+        let verified = verify_without_start_time(now, |time| {
+            self.chain_verifier.verify_client_cert(leaf, intermediates, time)
+        })?;
         self.policy.is_admitted(&parse_identity(leaf)?).then_some(verified).ok_or(WRONG_IDENTITY)
     }
 
     implement_signature_methods!();
+}
+
+/// Calls `verify` with `now`, or with the start of the chain's validity if that is later.
+///
+/// No certificate is issued for later use, so one that is not yet valid only shows a wrong clock.
+/// Refusing it would lock its holder out, also from renewal, after that clock is corrected.
+pub(crate) fn verify_without_start_time<T>(
+    mut now: UnixTime,
+    verify: impl Fn(UnixTime) -> Result<T, Error>,
+) -> Result<T, Error> {
+    loop {
+        match verify(now) {
+            Err(Error::InvalidCertificate(CertificateError::NotValidYetContext {
+                not_before,
+                ..
+            })) if not_before > now => now = not_before,
+            result => return result,
+        }
+    }
 }
 
 fn parse_identity(leaf: &CertificateDer<'_>) -> Result<Identity, Error> {
