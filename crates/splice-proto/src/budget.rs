@@ -9,6 +9,10 @@ use std::sync::{
 pub const MIN_BASE_WINDOW: usize = 64;
 /// The largest receive window that a stream keeps while it is idle.
 pub const MAX_BASE_WINDOW: usize = 16 << 10;
+/// A log may always grow to this size, so that a datagram fits however full the pool is.
+pub const MIN_LOG_LIMIT: usize = 4 << 10;
+/// The guaranteed share of a log is computed for at least this many logs.
+const MIN_LOG_SHARE_COUNT: usize = 64;
 
 /// The payload memory of one process, split into pools so that no use can starve another.
 ///
@@ -27,6 +31,8 @@ pub struct Budget {
     pub driver: Pool,
     /// Counts the streams that share `base_windows`.
     pub(crate) window_count: Pool,
+    /// Counts the tunnels that share `logs`.
+    pub(crate) log_count: Pool,
 }
 
 impl Budget {
@@ -56,6 +62,24 @@ impl Budget {
         share.clamp(MIN_BASE_WINDOW, MAX_BASE_WINDOW)
     }
 
+    /// Returns the size up to which a log accepts payload.
+    ///
+    /// In the first five eighths of the pool, a log may grow to the size that it leaves available
+    /// there. Stalled tunnels can exhaust that part, so each log also has a guaranteed share of the
+    /// next quarter. The last eighth is for frames without payload, which are always accepted.
+    #[inline]
+    pub(crate) fn compute_log_limit(&self) -> usize {
+        let (limit, available) = (self.logs.limit(), self.logs.available());
+        let shared_bytes = available.saturating_sub(limit / 8 * 3);
+        if shared_bytes >= limit / 16 {
+            return shared_bytes;
+        }
+        let share_bytes = limit / 4 / self.log_count.used().max(MIN_LOG_SHARE_COUNT);
+        shared_bytes
+            .max(share_bytes.min(available / MIN_LOG_SHARE_COUNT))
+            .max(MIN_LOG_LIMIT.min(limit / 64))
+    }
+
     /// Returns the bytes by which windows may still grow.
     ///
     /// An instance promises no more credit than its backlogs have space for. A service that echoes,
@@ -76,8 +100,8 @@ impl Budget {
     fn from_eighths(total_bytes: usize, eighths: [usize; 5]) -> Self {
         let [base_windows, extra_windows, logs, backlogs, driver] =
             eighths.map(|share| Pool::new(total_bytes / 8 * share));
-        let window_count = Pool::new(usize::MAX);
-        Self { base_windows, extra_windows, logs, backlogs, driver, window_count }
+        let [window_count, log_count] = [usize::MAX; 2].map(Pool::new);
+        Self { base_windows, extra_windows, logs, backlogs, driver, window_count, log_count }
     }
 }
 

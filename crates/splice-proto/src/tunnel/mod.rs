@@ -2,11 +2,14 @@
 
 mod backlog;
 mod checkpoint;
+mod connection;
 mod copied;
 mod log;
 mod receive;
 mod send;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod window;
 mod writer;
 
@@ -18,6 +21,7 @@ use std::{
 
 pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
+pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES};
 pub(crate) use copied::{ReceivedBuffers, SentBuffers};
 use rustc_hash::FxHashMap;
 pub use send::SendError;
@@ -104,7 +108,7 @@ pub struct Offsets {
 /// Why a stream was not opened.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum OpenError {
-    /// Retry when [`Tunnel::can_open_stream`] is true.
+    /// The log, or the share of it that a substream's connection has, is full. Retry later.
     #[error("the tunnel's log is full")]
     LogFull,
     #[error("the memory budget cannot back another stream window")]
@@ -139,6 +143,11 @@ impl<T> Tunnel<T> {
     /// Opens a stream or connection.
     pub fn open_stream(&mut self, kind: StreamKind, context: T) -> Result<StreamId, OpenError> {
         if !self.can_open_stream() {
+            return Err(OpenError::LogFull);
+        }
+        if let StreamKind::Substream { connection, .. } = kind
+            && !self.admit_connection_event(connection)
+        {
             return Err(OpenError::LogFull);
         }
         if let StreamKind::Connection(info) = &kind {

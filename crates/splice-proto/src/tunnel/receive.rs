@@ -119,6 +119,7 @@ impl<T> Tunnel<T> {
             }
             StreamFrame::Abort(reason) => {
                 stream.end_both_directions();
+                stream.set_close_reason(data);
                 Event::Aborted { stream: id, reason }
             }
             _ if !stream.is_receiving => return None,
@@ -141,11 +142,16 @@ impl<T> Tunnel<T> {
             StreamFrame::Datagram => Event::Datagram { connection: id, data },
             StreamFrame::Finish { .. } => {
                 stream.end_receiving();
+                stream.set_close_reason(data);
                 Event::Finished { stream: id }
             }
             StreamFrame::Reset { code } => {
                 stream.end_receiving();
                 Event::Reset { stream: id, code }
+            }
+            StreamFrame::Blocked(flag) if stream.window.size() == 0 => {
+                stream.connection.get_or_insert_default().is_paused = flag != 0;
+                (flag == 0).then_some(Event::Writable { stream: id })?
             }
             _ if stream.window.size() == 0 => return None,
             StreamFrame::Blocked(demand) => {

@@ -86,13 +86,14 @@ impl<T> Tunnel<T> {
     }
 
     /// Sends a datagram on a multiplexed connection. Returns false if it was dropped, because
-    /// the connection is closed, the log is full, the peer has paused datagrams, or `data` is above
+    /// the connection is closed, the log is full, the peer is behind, or `data` is above
     /// [`MAX_PAYLOAD_SIZE`].
     pub fn send_datagram(&mut self, connection: StreamId, data: &[u8]) -> bool {
         let is_accepted = data.len() <= MAX_PAYLOAD_SIZE
             && !self.are_datagrams_paused
             && data.len() < self.writer.capacity()
-            && self.streams.get(&connection).is_some_and(is_open);
+            && self.streams.get(&connection).is_some_and(is_open)
+            && self.admit_connection_event(connection);
         if is_accepted {
             self.writer.send_frame(connection, StreamFrame::Datagram, data);
         }

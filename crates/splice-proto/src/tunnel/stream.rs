@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{backlog::Backlog, window::Window, writer::Writer};
+use super::{backlog::Backlog, connection::ConnectionState, window::Window, writer::Writer};
 use crate::{
     frame::{MAX_PAYLOAD_SIZE, StreamFrame, StreamKind},
     id::StreamId,
@@ -36,6 +36,8 @@ pub(super) struct Stream<T> {
     /// Bytes delivered to the driver so far.
     pub receive_offset: u64,
     pub window: Window,
+    #[serde(skip)]
+    pub connection: Option<Box<ConnectionState>>,
 }
 
 /// Which directions of a stream exist, and whether they carry bytes.
@@ -74,6 +76,7 @@ impl<T> Stream<T> {
             is_receiving: directions.can_receive,
             receive_offset: 0,
             window,
+            connection: None,
         }
     }
 
@@ -125,6 +128,13 @@ impl<T> Stream<T> {
     pub fn end_receiving(&mut self) -> bool {
         self.window.credit = 0;
         std::mem::take(&mut self.is_receiving)
+    }
+
+    /// Keeps the payload of a `Finish` or `Abort` until the driver has handled that event.
+    pub fn set_close_reason(&mut self, reason: &[u8]) {
+        if !reason.is_empty() {
+            self.connection.get_or_insert_default().close_reason = reason.to_vec();
+        }
     }
 
     /// Ends both directions. Returns whether either was open.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::log::Log;
 use crate::{
-    budget::Pool,
+    budget::{Budget, Reservation},
     frame::{Frame, LinkMessage, Message, ProtocolError, StreamFrame},
     id::StreamId,
     settings::Settings,
@@ -31,18 +31,24 @@ pub(super) struct Writer {
     is_acknowledgement_due: bool,
     /// A ping asked the peer to free log space, and no acknowledgement has done so yet.
     is_ping_outstanding: bool,
+    /// A sender waits for an acknowledgement although the log has space.
+    is_acknowledgement_requested: bool,
     /// See [`super::Tunnel::take_window_limited`].
     pub is_window_limited: bool,
     /// When delayed frames and acknowledgements become urgent.
     pub flush_deadline: Option<Instant>,
     /// The latest time that the driver has passed in.
     pub now: Instant,
-    pool: Pool,
+    budget: Budget,
+    /// Counts this log in the budget.
+    _log_count: Reservation,
     max_log: usize,
 }
 
 impl Writer {
     pub fn new(settings: &Settings, log_start: u64, received: u64, now: Instant) -> Self {
+        let mut log_count = settings.budget.log_count.create_reservation();
+        log_count.grow(1);
         Self {
             log: Log::new(log_start, &settings.budget.logs),
             received,
@@ -50,23 +56,25 @@ impl Writer {
             urgent_end: 0,
             is_acknowledgement_due: false,
             is_ping_outstanding: false,
+            is_acknowledgement_requested: false,
             is_window_limited: false,
             flush_deadline: None,
             now,
-            pool: settings.budget.logs.clone(),
+            budget: settings.budget.clone(),
+            _log_count: log_count,
             max_log: settings.max_log,
         }
     }
 
     /// Returns how many payload bytes the log accepts.
-    ///
-    /// A log never grows beyond what it leaves available to the others, so any number of stalled
-    /// tunnels leave space for a flowing one. An eighth of the pool is kept for frames without
-    /// payload, which are always accepted.
     #[inline]
     pub fn capacity(&self) -> usize {
-        let available = self.pool.available().saturating_sub(self.pool.limit() / 8);
-        available.min(self.max_log).saturating_sub(self.log.memory_size()) / 2
+        self.budget.compute_log_limit().min(self.max_log).saturating_sub(self.log.memory_size()) / 2
+    }
+
+    /// Pings the peer, so that it acknowledges the log without delay.
+    pub fn request_acknowledgement(&mut self) {
+        self.is_acknowledgement_requested = true;
     }
 
     #[inline]
@@ -107,7 +115,9 @@ impl Writer {
     }
 
     pub fn handle_acknowledgement(&mut self, position: u64) -> Result<(), ProtocolError> {
-        self.is_ping_outstanding &= !self.log.truncate_before(position)?;
+        if self.log.truncate_before(position)? {
+            (self.is_ping_outstanding, self.is_acknowledgement_requested) = (false, false);
+        }
         Ok(())
     }
 
@@ -156,7 +166,9 @@ impl Writer {
 
     fn is_ping_due(&self) -> bool {
         let memory_size = self.log.memory_size();
-        !self.is_ping_outstanding && memory_size > 0 && memory_size > self.capacity()
+        !self.is_ping_outstanding
+            && memory_size > 0
+            && (self.is_acknowledgement_requested || memory_size > self.capacity())
     }
 
     #[inline]

@@ -1,0 +1,59 @@
+//! How tunnels and connections share a gateway's log space.
+
+use super::*;
+use crate::budget::{Budget, MIN_LOG_LIMIT};
+
+const SUBSTREAM: StreamKind =
+    StreamKind::Substream { connection: CONNECTION, is_bidirectional: false };
+const CONNECTION: StreamId = StreamId(1);
+const OTHER_CONNECTION: StreamId = StreamId(3);
+
+fn create_tunnel(settings: &Arc<Settings>) -> Tunnel<()> {
+    #[expect(clippy::disallowed_methods, reason = "these tests never advance the time")]
+    let now = Instant::now();
+    let mut tunnel = Tunnel::new(TunnelId(0), Side::Gateway, Arc::clone(settings), now);
+    for connection in [CONNECTION, OTHER_CONNECTION] {
+        let directions = Directions { can_send: true, can_receive: true, has_bytes: false };
+        tunnel.streams.insert(connection, Stream::new(directions, 0, Window::default()));
+    }
+    tunnel
+}
+
+fn create_settings() -> Arc<Settings> {
+    Arc::new(Settings::new(Budget::for_gateway(256 << 20)))
+}
+
+#[test]
+fn stalled_tunnels_leave_log_space_for_a_flowing_one() {
+    let settings = create_settings();
+    let mut flowing_tunnel = create_tunnel(&settings);
+    let mut stalled_tunnels = Vec::new();
+    for stalled_count in 1..=1000 {
+        let mut tunnel = create_tunnel(&settings);
+        while tunnel.writer.capacity() > 0 {
+            let payload = vec![0; tunnel.writer.capacity().min(16_000)];
+            tunnel.writer.send_frame(CONNECTION, StreamFrame::Datagram, &payload);
+        }
+        stalled_tunnels.push(tunnel);
+        assert!(flowing_tunnel.send_datagram(CONNECTION, &[0; 1400]), "{stalled_count} stalled");
+        flowing_tunnel.handle_acknowledgement(flowing_tunnel.log_end()).unwrap();
+    }
+    let logs = &settings.budget.logs;
+    assert!(logs.used() <= logs.limit() + stalled_tunnels.len() * 2 * MIN_LOG_LIMIT);
+}
+
+#[test]
+fn one_connection_has_a_bounded_share_of_the_log() {
+    let mut tunnel = create_tunnel(&create_settings());
+    for _ in 0..CONNECTION_BATCH_EVENT_COUNT {
+        assert!(tunnel.send_datagram(CONNECTION, b"") && tunnel.open_stream(SUBSTREAM, ()).is_ok());
+    }
+    let mut cursor = 0;
+    tunnel.write_output(&mut cursor, &mut Vec::new(), usize::MAX);
+    assert_eq!(tunnel.open_stream(SUBSTREAM, ()), Err(OpenError::LogFull));
+    assert!(tunnel.has_output(cursor), "no ping asks for the acknowledgement");
+    assert!(!tunnel.send_datagram(CONNECTION, b"") && tunnel.send_datagram(OTHER_CONNECTION, b""));
+
+    tunnel.handle_acknowledgement(cursor).unwrap();
+    assert!(tunnel.send_datagram(CONNECTION, b""));
+}
