@@ -6,7 +6,7 @@ use splice_api::{Directive, InstanceHeartbeat, InstanceReport, InstanceView, Lau
 use splice_map::Command;
 use splice_proto::{
     budget::Budget,
-    holder::{Action, Holder, MoveFailure},
+    holder::{Action, HandoverStep, Holder, MoveFailure},
     id::{InstanceId, LinkId, TunnelId},
     route::Placement,
     tunnel::Tunnel,
@@ -33,7 +33,6 @@ pub struct Instance {
     /// The source writes a length and the checkpoint. `Staged` and `Release` are one byte each.
     to_target: Option<(Placement, Socket)>,
     from_source: Option<Socket>,
-    is_prepared: bool,
     is_staged: bool,
     watch: Watch<InstanceView>,
     reports: Vec<InstanceReport>,
@@ -53,7 +52,6 @@ impl Instance {
             sockets: BTreeMap::new(),
             to_target: None,
             from_source: None,
-            is_prepared: false,
             is_staged: false,
             watch: Watch::new(),
             reports: vec![InstanceReport::Ready { pid: 1 }],
@@ -167,7 +165,7 @@ impl Instance {
         }
         // The last byte of a record says whether it is the checkpoint or a slice of backlogs.
         let mut record = Vec::new();
-        let is_checkpoint = self.is_prepared
+        let is_checkpoint = self.holder.handover_step(*epoch) == Some(HandoverStep::Prepared)
             && environment.draw_bool(0.5)
             && self.holder.freeze(*epoch, &mut record);
         if self.holder.is_running() {
@@ -275,10 +273,9 @@ impl Instance {
                 self.bind_address(placement, environment);
                 self.holder.handle_bound(placement.epoch);
             }
-            Action::Prepared { .. } => self.is_prepared = true,
             Action::Aborted { epoch, failure } => {
                 environment.count_event("aborts");
-                (self.to_target, self.is_prepared) = (None, false);
+                self.to_target = None;
                 let reason = failure.to_string();
                 self.reports.push(InstanceReport::Aborted { epoch, reason, is_retryable: true });
             }

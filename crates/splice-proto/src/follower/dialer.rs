@@ -6,6 +6,9 @@ use crate::{frame::LinkMessage, id::LinkId, link::Link, route::Placement, settin
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
+/// However long the link timeout is, a gateway must notice a reset link before the tunnel timeout,
+/// and an instance of wire version 1 closes a link after 6 s of silence.
+const MAX_PING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Dialer {
@@ -76,12 +79,13 @@ impl Dialer {
     }
 
     pub fn next_timeout(&self, settings: &Settings) -> Instant {
+        let ping_interval = settings.ping_interval.min(MAX_PING_INTERVAL);
         match &self.state {
             State::Waiting { dial_time } => *dial_time,
             State::Dialing { deadline, .. } => *deadline,
             State::Established { link, .. } => match link.probe_time {
-                Some(time) => time + settings.link_timeout.saturating_sub(settings.ping_interval),
-                None => link.last_input + settings.ping_interval,
+                Some(time) => time + settings.link_timeout.saturating_sub(ping_interval),
+                None => link.last_input + ping_interval,
             },
         }
     }

@@ -22,8 +22,6 @@ pub enum Action<T> {
     StartTransfer(Grant),
     /// A readdress begins: listen on the placement, then call `handle_bound` or `abort_move`.
     Bind(Placement),
-    /// The gateways have their standby links. Call `freeze` once the state is copied ahead.
-    Prepared { epoch: Epoch },
     /// The move or readdress will never happen. Drop the transfer, resume service code if it was
     /// frozen, and report to control.
     Aborted { epoch: Epoch, failure: MoveFailure },
@@ -59,4 +57,11 @@ pub enum MoveFailure {
     /// The service cannot move to any target.
     #[error("{0}")]
     Refused(String),
+}
+
+impl MoveFailure {
+    /// Returns whether a move to another target may succeed.
+    pub fn is_retryable(&self) -> bool {
+        !matches!(self, Self::Refused(_) | Self::Cancelled)
+    }
 }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{Holder, OwnedTunnel, Phase, handover::Step};
+use super::{Holder, OwnedTunnel, Phase, handover::HandoverStep};
 use crate::{
     frame::append_encoded,
     id::{Epoch, Generation, InstanceId},
@@ -47,12 +47,17 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
     /// `TunnelLost` action has been polled.
     #[must_use]
     pub fn freeze(&mut self, epoch: Epoch, output: &mut Vec<u8>) -> bool {
-        let start_time = self.now;
+        let now = self.now;
         let has_lost_tunnel =
             self.actions.iter().any(|action| matches!(action, super::Action::TunnelLost { .. }));
-        let handover = self.find_handover(epoch).filter(|it| it.step == Step::Prepared);
-        let Some(handover) = handover.filter(|_| !has_lost_tunnel) else { return false };
-        handover.step = Step::Frozen { start_time };
+        let Some(handover) = self.find_handover(epoch).filter(|_| !has_lost_tunnel) else {
+            return false;
+        };
+        handover.step = match handover.step {
+            HandoverStep::Prepared => HandoverStep::Frozen { pause_time: now },
+            HandoverStep::Quiescing { pause_time } => HandoverStep::Frozen { pause_time },
+            _ => return false,
+        };
         let copies = std::mem::take(&mut handover.sent_buffers);
         let instance_id = handover.grant.target.instance_id;
         let header = Header {

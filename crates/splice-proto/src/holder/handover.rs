@@ -19,7 +19,7 @@ const REDIAL_PERIOD: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub(super) struct Handover {
     pub grant: Grant,
-    pub step: Step,
+    pub step: HandoverStep,
     pub sent_buffers: SentBuffers,
     /// Links that have not answered `Prepare`.
     pub unanswered: Vec<LinkId>,
@@ -27,24 +27,31 @@ pub(super) struct Handover {
     overridden_gateway: Option<String>,
 }
 
+/// How far the source of a move or readdress is. Service code, the SDK and the sidecar all follow it.
+///
+/// ```text
+/// readdress: Binding -> Preparing -> released
+/// move:                 Preparing -> Prepared -> [Quiescing] -> Frozen -> released
+/// ```
+///
+/// [`Holder::abort_move`] ends any step, and the source then runs as before.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum Step {
-    /// The driver is binding the new address of a readdress.
+pub enum HandoverStep {
+    /// The driver is binding the new address of a readdress, until [`Holder::handle_bound`].
     Binding,
-    /// Gateways are dialling standby links.
-    Preparing {
-        start_time: Instant,
-    },
-    /// The driver may freeze.
+    /// Gateways are dialling standby links, while the driver copies state ahead.
+    Preparing { start_time: Instant },
+    /// The driver may call [`Holder::start_pause`] once it has copied enough.
     Prepared,
-    Frozen {
-        start_time: Instant,
-    },
+    /// The driver withholds input while the service finishes its work, until [`Holder::freeze`].
+    Quiescing { pause_time: Instant },
+    /// The checkpoint is taken, and the source waits for [`Holder::handle_staged`].
+    Frozen { pause_time: Instant },
 }
 
 impl Handover {
     pub fn is_frozen(&self) -> bool {
-        matches!(self.step, Step::Frozen { .. })
+        matches!(self.step, HandoverStep::Frozen { .. })
     }
 }
 
@@ -92,18 +99,33 @@ impl<T> Holder<T> {
 
     /// Reports that the driver listens on the placement of [`Action::Bind`].
     pub fn handle_bound(&mut self, epoch: Epoch) {
-        if self.find_handover(epoch).is_some_and(|handover| handover.step == Step::Binding) {
+        if self.find_handover(epoch).is_some_and(|handover| handover.step == HandoverStep::Binding)
+        {
             self.prepare_gateways();
+        }
+    }
+
+    /// Returns the step of the move or readdress to `epoch`, unless that is released or aborted.
+    pub fn handover_step(&self, epoch: Epoch) -> Option<HandoverStep> {
+        self.handover().filter(|it| it.grant.target.epoch == epoch).map(|handover| handover.step)
+    }
+
+    /// Reports that clients are stalled since `pause_time`, which starts the freeze timeout.
+    pub fn start_pause(&mut self, epoch: Epoch, pause_time: Instant) {
+        if let Some(handover) = self.find_handover(epoch)
+            && handover.step == HandoverStep::Prepared
+        {
+            handover.step = HandoverStep::Quiescing { pause_time };
         }
     }
 
     /// Reports that the target has restored the checkpoint. A source that is still frozen for
     /// `epoch` gives the service up for good.
     pub fn handle_staged(&mut self, epoch: Epoch) {
-        if let Some(&mut Handover { step: Step::Frozen { start_time }, .. }) =
+        if let Some(&mut Handover { step: HandoverStep::Frozen { pause_time }, .. }) =
             self.find_handover(epoch)
         {
-            self.release_service(self.now - start_time);
+            self.release_service(self.now.saturating_duration_since(pause_time));
         }
     }
 
@@ -149,7 +171,7 @@ impl<T> Holder<T> {
     /// Passes the grant, if there is one, to the gateway of an attached link.
     pub(super) fn send_prepare(&mut self, id: LinkId) {
         if let Phase::Holding(Some(handover)) = &mut self.phase
-            && handover.step != Step::Binding
+            && handover.step != HandoverStep::Binding
             && let Some(link) = self.links.get_mut(&id)
         {
             link.link.send_message(LinkMessage::Prepare(Box::new(handover.grant.target)));
@@ -182,9 +204,11 @@ impl<T> Holder<T> {
     pub(super) fn handover_deadline(&self) -> Option<Instant> {
         let handover = self.handover()?;
         match handover.step {
-            Step::Binding | Step::Prepared => None,
-            Step::Frozen { start_time } => Some(start_time + self.settings.freeze_timeout),
-            Step::Preparing { start_time } => {
+            HandoverStep::Binding | HandoverStep::Prepared => None,
+            HandoverStep::Quiescing { pause_time } | HandoverStep::Frozen { pause_time } => {
+                Some(pause_time + self.settings.freeze_timeout)
+            }
+            HandoverStep::Preparing { start_time } => {
                 // A live gateway answers within its dial timeout. A silent one gets no such time.
                 let links = handover.unanswered.iter().filter_map(|id| self.links.get(id));
                 let answer_time = start_time + self.settings.dial_timeout;
@@ -199,13 +223,13 @@ impl<T> Holder<T> {
     /// Ends the prepare step if no gateway is worth waiting for.
     pub(super) fn check_prepared(&mut self) {
         let is_due = self.handover_deadline().is_some_and(|deadline| deadline <= self.now);
-        if let Some(handover) = self.handover_mut().filter(|it| is_due && !it.is_frozen()) {
-            handover.step = Step::Prepared;
+        if let Some(handover) = self.handover_mut().filter(|_| is_due)
+            && let HandoverStep::Preparing { .. } = handover.step
+        {
+            handover.step = HandoverStep::Prepared;
             let grant = handover.grant;
             if self.is_readdress(&grant) {
                 self.release_service(Duration::ZERO);
-            } else {
-                self.actions.push_back(Action::Prepared { epoch: grant.target.epoch });
             }
         }
     }
@@ -230,7 +254,7 @@ impl<T> Holder<T> {
         self.last_grant_epoch = grant.target.epoch;
         self.phase = Phase::Holding(Some(Handover {
             grant,
-            step: Step::Binding,
+            step: HandoverStep::Binding,
             sent_buffers: SentBuffers::default(),
             unanswered: Vec::new(),
             overridden_gateway: None,
@@ -246,7 +270,7 @@ impl<T> Holder<T> {
     fn prepare_gateways(&mut self) {
         let start_time = self.now;
         if let Some(handover) = self.handover_mut() {
-            handover.step = Step::Preparing { start_time };
+            handover.step = HandoverStep::Preparing { start_time };
         }
         for link in self.select_links(|link| link.attached_tunnel_id().is_some()) {
             self.send_prepare(link);

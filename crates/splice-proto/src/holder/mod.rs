@@ -14,6 +14,7 @@ use std::{
 
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
+pub use handover::HandoverStep;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 

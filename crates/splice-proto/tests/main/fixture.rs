@@ -99,13 +99,19 @@ impl Fixture {
         fixture
     }
 
-    #[expect(clippy::disallowed_methods, reason = "the fake clock needs an origin")]
     pub fn without_tunnel(budget_size: usize) -> Self {
+        Self::with_gateway_settings(budget_size, |_| {})
+    }
+
+    #[expect(clippy::disallowed_methods, reason = "the fake clock needs an origin")]
+    pub fn with_gateway_settings(budget_size: usize, configure: fn(&mut Settings)) -> Self {
         let now = Instant::now();
         let gateway_budget = Budget::for_gateway(budget_size);
         let process = GatewayProcess { boot_id: 1, incarnation: Incarnation(1) };
         let pools = Arc::new(["127.0.0.0/8".parse().unwrap()]);
-        let settings = Arc::new(Settings::new(gateway_budget.clone()));
+        let mut settings = Settings::new(gateway_budget.clone());
+        configure(&mut settings);
+        let settings = Arc::new(settings);
         let mut instances: Vec<_> = (0..3)
             .map(|epoch| {
                 let settings = Arc::new(Settings::new(Budget::for_instance(budget_size)));

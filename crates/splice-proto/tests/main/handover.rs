@@ -256,3 +256,20 @@ fn holder_discards_unread_input_after_a_long_pause() {
     fixture.advance_time(Duration::from_secs(1));
     assert_eq!(fixture.at_service.bytes[&stream], b"unread");
 }
+
+#[test]
+fn quiescing_and_freezing_share_one_timeout() {
+    for should_freeze in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.grant_move(0);
+        fixture.instances[0].start_pause(Epoch(1), fixture.now);
+        fixture.advance_time(Duration::from_millis(950));
+        assert!(fixture.instances[0].handover_step(Epoch(1)).is_some());
+        if should_freeze {
+            fixture.freeze_source(0);
+        }
+        fixture.advance_time(Duration::from_millis(50));
+        let failure = MoveFailure::FreezeTimeout(Duration::from_secs(1));
+        assert!(fixture.actions.contains(&(0, Action::Aborted { epoch: Epoch(1), failure })));
+    }
+}

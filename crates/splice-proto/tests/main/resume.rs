@@ -84,3 +84,19 @@ fn expired_tunnel_resets_its_streams_and_is_replaced() {
     assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::UnknownTunnel)]);
     assert_ne!(fixture.gateway_tunnel().id(), expired_id);
 }
+
+#[test]
+fn instance_applies_the_link_timeout_of_its_gateway() {
+    let mut fixture = Fixture::with_gateway_settings(16 << 20, |settings| {
+        settings.link_timeout = Duration::from_secs(30);
+        settings.ping_interval = Duration::from_secs(10);
+    });
+    fixture.run_until_idle();
+    assert!(fixture.follower.next_timeout().unwrap() <= fixture.now + Duration::from_secs(2));
+    let instance = &mut fixture.instances[0];
+    let close_time_s = (1..60).find(|&seconds| {
+        instance.handle_time(fixture.now + Duration::from_secs(seconds));
+        instance.poll_action().is_some()
+    });
+    assert_eq!(close_time_s, Some(30));
+}

@@ -102,7 +102,6 @@ impl<S: Service> EventLoop<S> {
                 }
                 Action::StartTransfer(grant) => self.start_transfer(&grant),
                 Action::Bind(placement) => self.start_readdress(&placement),
-                Action::Prepared { epoch } => self.handle_prepared(epoch),
                 Action::Aborted { epoch, failure } => self.handle_aborted(epoch, &failure),
                 Action::Released { target, .. } => self.handle_released(target.epoch),
                 Action::Unbind(placement) => {

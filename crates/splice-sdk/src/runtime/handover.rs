@@ -62,12 +62,6 @@ impl<S: Service> EventLoop<S> {
         }
     }
 
-    pub(super) fn handle_prepared(&mut self, epoch: Epoch) {
-        if let Transfer::Outgoing(source) = &mut self.transfer {
-            source.are_gateways_prepared |= source.epoch == epoch;
-        }
-    }
-
     pub(super) fn read_channel(&mut self) {
         let Self { service, context, read_buffer, channel: Some(channel), .. } = self else {
             return;
@@ -113,7 +107,7 @@ impl<S: Service> EventLoop<S> {
             source.notify_abort(&mut self.service, &mut self.context);
             self.end_transfer();
         }
-        let is_retryable = !matches!(failure, MoveFailure::Refused(_) | MoveFailure::Cancelled);
+        let is_retryable = failure.is_retryable();
         let reason = failure.to_string();
         self.control.queue_report(InstanceReport::Aborted { epoch, reason, is_retryable });
     }

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use splice_proto::{frame::AbortReason, holder::MoveFailure, id::Epoch};
+use splice_proto::{frame::AbortReason, holder::HandoverStep, id::Epoch};
 
 use super::{
     Channel,
@@ -20,7 +20,6 @@ const MAX_BACKLOG_ROUND_COUNT: u32 = 3;
 /// An error from any method means that the move must be aborted.
 pub(crate) struct Source {
     pub(crate) epoch: Epoch,
-    pub(crate) are_gateways_prepared: bool,
     step: Step,
     base: Option<BaseSnapshot>,
     /// The entries of the stream table that are still to be copied ahead.
@@ -56,14 +55,7 @@ impl Source {
         context.record_writer.push(Kind::SizeHint, stream_count as u64, &[]);
         context.part_copier = Some(PartCopier::new(service.list_parts(), duration, stream_count));
         service.handle_prepare(context);
-        Self {
-            epoch,
-            are_gateways_prepared: false,
-            step: Step::Preparing,
-            base: None,
-            uncopied_ids,
-            backlog_round_count: 0,
-        }
+        Self { epoch, step: Step::Preparing, base: None, uncopied_ids, backlog_round_count: 0 }
     }
 
     pub(crate) fn pause_duration(&self) -> Duration {
@@ -128,15 +120,12 @@ impl Source {
             channel.write_records(&mut context.record_writer)?;
             self.copy_ahead(service, context)?;
         }
-        if let Step::Quiescing { start_time } = self.step {
-            let timeout = context.options.freeze_timeout;
-            if context.now >= start_time + timeout {
-                context.holder.abort_move(self.epoch, MoveFailure::FreezeTimeout(timeout));
-            } else if service.poll_freeze(context)?.is_ready() {
-                let tunnels = context.freeze_holder(self.epoch)?;
-                self.step = Step::Frozen { start_time };
-                self.send_checkpoint(tunnels, channel, service, context)?;
-            }
+        if let Step::Quiescing { start_time } = self.step
+            && service.poll_freeze(context)?.is_ready()
+        {
+            let tunnels = context.freeze_holder(self.epoch)?;
+            self.step = Step::Frozen { start_time };
+            self.send_checkpoint(tunnels, channel, service, context)?;
         }
         channel.write_records(&mut context.record_writer)?;
         match self.step {
@@ -158,7 +147,9 @@ impl Source {
             return Ok(());
         }
         let Some(copier) = &mut context.part_copier else { return Ok(()) };
-        if !(copier.is_ready() && self.are_gateways_prepared) {
+        if !(copier.is_ready()
+            && context.holder.handover_step(self.epoch) == Some(HandoverStep::Prepared))
+        {
             copier.copy_slice(service, &mut context.record_writer)?;
         } else if self.backlog_round_count < MAX_BACKLOG_ROUND_COUNT
             && context.holder.select_backlogs() >= MIN_BACKLOG_ROUND_BYTES
@@ -194,6 +185,7 @@ impl Source {
     fn start_pause(&mut self, service: &mut impl Service, context: &mut Context) {
         tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
         self.step = Step::Quiescing { start_time: Instant::now() };
+        context.holder.start_pause(self.epoch, Instant::now());
         if context.options.move_refusal.is_some() {
             context.abort_all(AbortReason::Takeover);
             context.dispatch_notifications(service);
