@@ -42,24 +42,26 @@ class Frame(NamedTuple):
         return HEADER.pack(len(self.payload), EVENT_TYPES[self.type], self.id) + self.payload
 
 
-def build_instruction(*instruction: Any) -> Frame:
-    return Frame(
-        "TextMessage", INSTRUCTION_STREAM, json.dumps(instruction, ensure_ascii=False).encode()
-    )
+def build_instruction(*instruction: Any, stream: int = INSTRUCTION_STREAM) -> Frame:
+    return Frame("TextMessage", stream, json.dumps(instruction, ensure_ascii=False).encode())
 
 
 class FakeSidecar:
     def __init__(self, connection: socket.socket, process: subprocess.Popen[bytes]) -> None:
         self.connection = connection
         self.process = process
+        self.received_frames: set[bytes] = set()
 
     def send_frames(self, *frames: Frame) -> None:
         """Send `frames` in one write."""
         self.connection.sendall(b"".join(frame.encode() for frame in frames))
 
     def read_frame(self) -> Frame:
-        length, number, frame_id = HEADER.unpack(self._read_bytes(HEADER.size))
-        return Frame(SERVICE_TYPE_NAMES[number], frame_id, self._read_bytes(length))
+        header = self._read_bytes(HEADER.size)
+        length, number, frame_id = HEADER.unpack(header)
+        payload = self._read_bytes(length)
+        self.received_frames.add(header + payload)
+        return Frame(SERVICE_TYPE_NAMES[number], frame_id, payload)
 
     def read_parts(self, parts: dict[int, bytes]) -> Frame:
         """Apply the next part frames to `parts`, and return the frame that follows them."""

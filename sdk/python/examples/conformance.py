@@ -4,16 +4,29 @@ import asyncio
 import contextlib
 import json
 from collections.abc import Callable, Iterable
+from functools import partial
 from typing import Any
 
 from splice_sdk import Context, Message, NotActiveError, Service, run
 
 REPORT_STREAM = 1
+FAILING_ID = 13
+SLOW_ID = 50
+CALLBACK_DEPTH = 3
+DELAYS_S = {"slow": 0.05, "hang": 3600}
 
 
-def create_reporter(event: str) -> Callable[..., None]:
-    def report_event(service: Service, *arguments: object) -> None:
-        service.context.send(REPORT_STREAM, json.dumps([event, *arguments], default=list))
+def create_reporter(event: str) -> Callable[..., Any]:
+    def report_event(service: Service, *arguments: Any) -> Any:
+        if arguments[0] == FAILING_ID:
+            raise ValueError(f"id {FAILING_ID} is invalid")
+        report = json.dumps([event, *arguments], default=list)
+        send_report = partial(service.context.send, REPORT_STREAM, report)
+        if event == "activate":
+            is_slow = arguments[0]["service_name"] == "slow"
+        else:
+            is_slow = arguments[0] == SLOW_ID
+        return call_later(DELAYS_S["slow"], send_report) if is_slow else send_report()
 
     return report_event
 
@@ -26,7 +39,7 @@ class ConformanceService(Service):
     handle_writable = create_reporter("writable")
     handle_status = create_reporter("status")
     handle_connection_open = create_reporter("connection_open")
-    handle_datagram = create_reporter("datagram")
+    report_datagram = create_reporter("datagram")
     handle_stream_opened = create_reporter("stream_opened")
     handle_connection_close = create_reporter("connection_close")
     handle_timer = create_reporter("timer")
@@ -35,33 +48,57 @@ class ConformanceService(Service):
         super().__init__(context)
         self.state = b""
         self.parts: dict[int, bytes] = {}
+        self.snapshot_instructions: list[list[Any]] = []
+        self.continuation = asyncio.Event()
         self.tasks: list[asyncio.Task[None]] = []
 
-    def snapshot(self) -> bytes:
-        return reject_invalid(self.state)
+    def snapshot(self) -> Any:
+        if self.snapshot_instructions:
+            instruction = self.snapshot_instructions.pop()
+            asyncio.get_running_loop().call_later(0.001, self.run_instruction, instruction)
+        return transfer_value(self.state, bytes)
 
-    def restore(self, snapshot: bytes) -> None:
-        self.state = reject_invalid(snapshot)
+    def restore(self, snapshot: bytes) -> Any:
+        return transfer_value(snapshot, partial(setattr, self, "state"))
 
     def list_parts(self) -> Iterable[int]:
         return self.parts
 
-    def snapshot_part(self, key: int) -> bytes | None:
-        return reject_invalid(self.parts[key]) if key in self.parts else None
+    def snapshot_part(self, key: int) -> Any:
+        return transfer_value(self.parts[key], bytes) if key in self.parts else None
 
-    def restore_part(self, key: int, part: bytes | None) -> None:
+    def restore_part(self, key: int, part: bytes | None) -> Any:
         if part is None:
-            self.parts.pop(key, None)
-        else:
-            self.parts[key] = reject_invalid(part)
+            return self.parts.pop(key, None)
+        return transfer_value(part, partial(self.parts.__setitem__, key))
 
-    def handle_message(self, stream: int, message: Message) -> None:
+    def handle_message(self, stream: int, message: Message) -> Any:
         if isinstance(message, bytes):
-            self.context.send(stream, message)
-        else:
-            self.run_instruction(json.loads(message))
+            return self.context.send(stream, message)
+        return self.run_instruction(json.loads(message))
 
-    def run_instruction(self, instruction: list[Any]) -> None:
+    def handle_datagram(self, connection: int, data: bytes) -> Any:
+        return (
+            self.continuation.wait() if data == b"wait" else self.report_datagram(connection, data)
+        )
+
+    def defer_instruction(self, mode: str, delay_s: float, instruction: list[Any]) -> Any:
+        function = partial(self.run_instruction, instruction)
+        run_later = partial(call_later, delay_s, function)
+        match mode:
+            case "handler":
+                return run_later()
+            case "callback":
+                call_soon: Any = asyncio.get_running_loop().call_soon
+                call_soon(*[call_soon] * (CALLBACK_DEPTH - 1), function)
+            case "call":
+                self.tasks.append(asyncio.create_task(self.context.call(run_later)))
+            case "hold":
+                hold = self.context.hold()
+                self.tasks.append(asyncio.create_task(run_later()))
+                self.tasks[-1].add_done_callback(lambda _: hold.release())
+
+    def run_instruction(self, instruction: list[Any]) -> Any:
         match instruction:
             case ["set_state", text]:
                 self.state = text.encode()
@@ -73,6 +110,12 @@ class ConformanceService(Service):
                 self.context.mark_dirty(key)
             case ["send_from_task", stream, text]:
                 self.tasks.append(asyncio.create_task(self.send_from_task(stream, text)))
+            case ["defer", mode, delay_s, deferred]:
+                return self.defer_instruction(mode, delay_s, deferred)
+            case ["after_snapshot", deferred]:
+                self.snapshot_instructions.append(deferred)
+            case ["continue"]:
+                self.continuation.set()
             case ["open_stream", connection, token, is_bidirectional]:
                 self.context.open_stream(connection, token, is_bidirectional=is_bidirectional)
             case [operation, target, list(data)]:
@@ -86,10 +129,19 @@ class ConformanceService(Service):
             await self.context.call(lambda: self.context.send(stream, text))
 
 
-def reject_invalid(data: bytes) -> bytes:
-    if data == b"invalid":
-        raise ValueError("the state is invalid")
-    return data
+async def call_later(delay_s: float, function: Callable[[], Any]) -> Any:
+    await asyncio.sleep(delay_s)
+    return function()
+
+
+def transfer_value(value: bytes, consume_value: Callable[[bytes], Any]) -> Any:
+    def finish_transfer() -> Any:
+        if value.endswith(b"invalid"):
+            raise ValueError("the state is invalid")
+        return consume_value(value)
+
+    delay_s = DELAYS_S.get(value[:4].decode())
+    return call_later(delay_s, finish_transfer) if delay_s else finish_transfer()
 
 
 if __name__ == "__main__":

@@ -1,23 +1,41 @@
 // The service that sdk/conformance/README.md specifies.
 
+import { EventEmitter, once } from "node:events";
 import { setTimeout } from "node:timers/promises";
 
-import { type Context, serve } from "splice-sdk";
+import { type Context, type InstanceInfo, serve } from "splice-sdk";
 
 const REPORT_STREAM = 1;
+const FAILING_ID = 13;
+const SLOW_ID = 50;
+const DELAYS_MS: Record<string, number> = { slow: 50, hang: 3_600_000 };
 
 let state: Buffer = Buffer.alloc(0);
 const parts = new Map<number, Buffer>();
+const signals = new EventEmitter();
+const snapshotInstructions: string[] = [];
 
-function rejectInvalid<T extends Buffer | undefined>(data: T): T {
-  if (data?.toString() === "invalid") throw new Error("the state is invalid");
-  return data;
+function transferValue<T>(value: Buffer, consumeValue: () => T): T | Promise<T> {
+  const finishTransfer = () => {
+    if (value.toString().endsWith("invalid")) throw new Error("the state is invalid");
+    return consumeValue();
+  };
+  const delayMs = DELAYS_MS[value.toString("utf8", 0, 4)];
+  return delayMs ? setTimeout(delayMs).then(finishTransfer) : finishTransfer();
 }
 
-function runInstruction(context: Context, instruction: string): void {
+function deferCallback(context: Context, mode: string, delayMs: number, callback: () => unknown) {
+  const runLater = () => setTimeout(delayMs).then(callback);
+  if (mode === "handler") return runLater();
+  if (mode === "callback") setImmediate(() => setImmediate(() => setImmediate(callback)));
+  if (mode === "call") context.call(runLater);
+  if (mode === "hold") runLater().finally(context.hold().release);
+}
+
+function runInstruction(context: Context, instruction: string): unknown {
   const [operation, target, argument, extra] = JSON.parse(instruction);
   const value = Array.isArray(argument) ? Buffer.from(argument) : argument;
-  const operations: Record<string, () => void> = {
+  const operations: Record<string, () => unknown> = {
     send: () => context.send(target, value),
     broadcast: () => context.broadcast(target, value),
     finish: () => context.finish(target),
@@ -34,6 +52,12 @@ function runInstruction(context: Context, instruction: string): void {
     close_connection: () => context.closeConnection(target, value),
     set_timer: () => context.setTimer(target, value * 1000),
     cancel_timer: () => context.cancelTimer(target),
+    defer: () =>
+      deferCallback(context, target, value * 1000, () =>
+        runInstruction(context, JSON.stringify(extra)),
+      ),
+    after_snapshot: () => snapshotInstructions.push(JSON.stringify(target)),
+    continue: () => signals.emit("continue"),
     set_state() {
       state = Buffer.from(target);
     },
@@ -50,28 +74,44 @@ function runInstruction(context: Context, instruction: string): void {
       await context.call(() => context.send(target, value)).catch(() => {});
     },
   };
-  operations[operation]();
+  return operations[operation]();
 }
 
 await serve((context) => {
   const createReporter =
     (event: string) =>
     (...values: unknown[]) => {
+      if (values[0] === FAILING_ID) throw new Error(`id ${FAILING_ID} is invalid`);
       const encoded = values.map((value) => (value instanceof Buffer ? [...value] : value));
-      context.send(REPORT_STREAM, JSON.stringify([event, ...encoded]));
+      const sendReport = () => context.send(REPORT_STREAM, JSON.stringify([event, ...encoded]));
+      const isSlow =
+        event === "activate"
+          ? (values[0] as InstanceInfo).service_name === "slow"
+          : values[0] === SLOW_ID;
+      return isSlow ? setTimeout(DELAYS_MS.slow).then(sendReport) : sendReport();
     };
+  const saveValue = (value: Buffer) => transferValue(value, () => value);
   return {
-    snapshot: () => rejectInvalid(state),
-    restore(snapshot) {
-      state = rejectInvalid(snapshot);
+    snapshot() {
+      const instruction = snapshotInstructions.pop();
+      if (instruction) setTimeout(1).then(() => runInstruction(context, instruction));
+      return saveValue(state);
     },
+    restore: (snapshot) =>
+      transferValue(snapshot, () => {
+        state = snapshot;
+      }),
     listParts: () => parts.keys(),
-    snapshotPart: (key) => rejectInvalid(parts.get(key)),
-    restorePart: (key, part) => (part ? parts.set(key, rejectInvalid(part)) : parts.delete(key)),
-    handleMessage(stream, message) {
-      if (typeof message === "string") runInstruction(context, message);
-      else context.send(stream, message);
+    snapshotPart(key) {
+      const part = parts.get(key);
+      return part && saveValue(part);
     },
+    restorePart: (key, part) =>
+      part ? transferValue(part, () => parts.set(key, part)) : parts.delete(key),
+    handleMessage: (stream, message) =>
+      typeof message === "string"
+        ? runInstruction(context, message)
+        : context.send(stream, message),
     handleActivate: createReporter("activate"),
     handleOpen: createReporter("open"),
     handleData: createReporter("data"),
@@ -79,7 +119,10 @@ await serve((context) => {
     handleWritable: createReporter("writable"),
     handleStatus: createReporter("status"),
     handleConnectionOpen: createReporter("connection_open"),
-    handleDatagram: createReporter("datagram"),
+    handleDatagram: (connection, data) =>
+      data.toString() === "wait"
+        ? once(signals, "continue")
+        : createReporter("datagram")(connection, data),
     handleStreamOpened: createReporter("stream_opened"),
     handleConnectionClose: createReporter("connection_close"),
     handleTimer: createReporter("timer"),

@@ -1,63 +1,57 @@
 /** The operations that a service has on its clients, timers and state. */
 
-import { encodeUint64s, type FrameWriter, type Payload } from "./codec.js";
+import { encodeUint64s } from "./codec.js";
 import { Command } from "./frames.js";
-
-/** The service is not yet activated, is frozen for a move, or has stopped. */
-export class NotActiveError extends Error {}
-
-type Phase = "waiting" | "active" | "stopped";
-
-/** What the runtime shares with the context. */
-export class InstanceState {
-  phase: Phase = "waiting";
-  /** The parts that the target lacks, oldest first. Undefined while no move is under way. */
-  dirtyParts?: Set<number>;
-  #waiters: (() => void)[] = [];
-
-  setPhase(phase: Phase): void {
-    this.phase = phase;
-    for (const wake of this.#waiters.splice(0)) wake();
-  }
-
-  waitForChange(): Promise<void> {
-    return new Promise((resolve) => this.#waiters.push(resolve));
-  }
-}
+import { type InstanceState, NotActiveError } from "./state.js";
+import { checkCloseCode, checkType, normalizePayload, type Payload } from "./values.js";
 
 /**
- * Operations on a closed stream or connection have no effect.
+ * Operations on a closed stream or connection have no effect. Payloads are copied at once. Keys and
+ * codes are non-negative safe integers.
  *
- * Every operation except `call` throws `NotActiveError` unless the service is active. It is in each
- * `handle*` method but `handleStop`, and inside `call`. Keys and codes are non-negative integers.
+ * While the service is frozen, a background task's operations are deferred. They take effect if the
+ * move is aborted, and are otherwise discarded with this process's state. Once `handleStop` has
+ * finished, every operation throws `NotActiveError`.
  */
 export class Context {
-  constructor(
-    private readonly state: InstanceState,
-    private readonly writer: FrameWriter,
-  ) {}
+  constructor(private readonly state: InstanceState) {}
+
+  /** Whether a change of the state now would be in the next snapshot. */
+  get isActive(): boolean {
+    return this.state.phase === "active";
+  }
 
   /**
-   * Runs the synchronous `callback` once the service is active. Asynchronous code changes the
-   * service only this way. Rejects with `NotActiveError` if the service has stopped.
+   * Runs `callback` once the service is active. If it returns a promise, the snapshot waits for it.
+   * Rejects with `NotActiveError`, without running `callback`, if the service has stopped.
    */
-  async call<T>(callback: () => T): Promise<T> {
+  async call<T>(callback: () => T | PromiseLike<T>): Promise<T> {
     while (this.state.phase === "waiting") await this.state.waitForChange();
-    this.#checkActive();
-    return callback();
+    const hold = this.hold();
+    try {
+      return await callback();
+    } finally {
+      hold.release();
+    }
+  }
+
+  /** Delays the snapshot until the result is released. Throws `NotActiveError` if too late. */
+  hold(): Hold {
+    if (!this.isActive) throw new NotActiveError("the service is not active");
+    return { release: this.state.acquireHold() };
   }
 
   /** Sends one message on a WebSocket, or bytes on any other stream. */
   send(stream: number, message: Payload): void {
     const command = typeof message === "string" ? Command.SendText : Command.SendBinary;
-    this.#sendCommand(command, stream, message);
+    this.#sendCommand(command, stream, normalizePayload(message));
   }
 
   /** Sends `message` on each of `streams`. It crosses each link only once. */
   broadcast(streams: Iterable<number>, message: Payload): void {
     const command = typeof message === "string" ? Command.BroadcastText : Command.BroadcastBinary;
     const ids = [...streams];
-    this.#sendCommand(command, ids.length, message, encodeUint64s(ids));
+    this.#sendCommand(command, ids.length, normalizePayload(message), encodeUint64s(ids));
   }
 
   /** Half-closes after all output. Input still arrives. */
@@ -70,8 +64,10 @@ export class Context {
     this.#sendCommand(Command.Close, stream);
   }
 
-  /** Closes with a WebSocket status code. */
+  /** Closes with a WebSocket status code. `reason` is truncated to 123 bytes. */
   closeWebSocket(stream: number, code: number, reason = ""): void {
+    checkCloseCode(code);
+    checkType(reason, "string", "reason");
     this.#sendCommand(Command.CloseWebSocket, stream, reason, Uint8Array.of(code, code >> 8));
   }
 
@@ -101,12 +97,13 @@ export class Context {
   }
 
   /** Sends a QUIC datagram. It may be dropped. */
-  sendDatagram(connection: number, data: Uint8Array): void {
-    this.#sendCommand(Command.SendDatagram, connection, data);
+  sendDatagram(connection: number, data: Payload): void {
+    this.#sendCommand(Command.SendDatagram, connection, normalizePayload(data));
   }
 
   /** Opens a QUIC stream. `handleStreamOpened` gets its id with `token`. */
   openStream(connection: number, token: number, isBidirectional = true): void {
+    checkType(isBidirectional, "boolean", "isBidirectional");
     const flag = Uint8Array.of(Number(isBidirectional));
     this.#sendCommand(Command.OpenStream, connection, flag, encodeUint64s([token]));
   }
@@ -123,6 +120,7 @@ export class Context {
 
   /** Calls `handleTimer(key)` once. It replaces the timer with that key, and survives moves. */
   setTimer(key: number, delayMs: number): void {
+    checkType(delayMs, "number", "delayMs");
     const delayUs = Math.max(0, Math.round(delayMs * 1000));
     this.#sendCommand(Command.SetTimer, key, encodeUint64s([delayUs]));
   }
@@ -134,16 +132,21 @@ export class Context {
 
   /** Records that the part `key` was changed, added or removed. */
   markDirty(key: number): void {
-    this.#checkActive();
+    if (!this.isActive) this.state.recordInactiveOperation();
     this.state.dirtyParts?.add(key);
   }
 
-  #sendCommand(command: Command, id: number, payload?: Payload, prefix?: Uint8Array): void {
-    this.#checkActive();
-    this.writer.writeFrame(command, id, payload, prefix);
+  #sendCommand(
+    command: Command,
+    id: number,
+    payload?: string | Uint8Array,
+    prefix?: Uint8Array,
+  ): void {
+    this.state.getCommandWriter().writeFrame(command, id, payload, prefix);
   }
+}
 
-  #checkActive(): void {
-    if (this.state.phase !== "active") throw new NotActiveError("the service is not active");
-  }
+export interface Hold {
+  /** Ends the hold. A second call has no effect. */
+  release(): void;
 }

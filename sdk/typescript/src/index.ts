@@ -1,5 +1,7 @@
 /** Write a movable service for Node, and run it with `splice sidecar -- node service.js`. */
 
-export { type Context, NotActiveError } from "./context.js";
+export type { Context, Hold } from "./context.js";
 export { serve } from "./runtime.js";
 export type * from "./service.js";
+export { NotActiveError } from "./state.js";
+export type { Payload } from "./values.js";

@@ -1,5 +1,9 @@
 /** The interface of services. Its values are plain JSON data, so a snapshot can hold them. */
 
+import type { Payload } from "./values.js";
+
+export type Awaitable<T> = T | PromiseLike<T>;
+
 export type StopReason = "moved" | "retired" | "terminated";
 
 export interface InstanceInfo {
@@ -17,10 +21,13 @@ export interface ClientInfo {
   public_address: string;
 }
 
-/** The HTTP request that opened a WebSocket. Header names are in lower case. */
+/** The HTTP request that opened a WebSocket. */
 export interface UpgradeRequest {
   path: string;
+  /** Names are in lower case, and repeated values are joined. */
   headers: Record<string, string>;
+  /** Each name and value in the order received, decoded as Latin-1. */
+  raw_headers: [string, string][];
   subprotocol: string | null;
 }
 
@@ -37,57 +44,60 @@ export interface StreamStatus {
   backlog: number;
 }
 
-/** `name` is "finished" after a clean close. `code` is the client's QUIC error code, or 0. */
+/** `name` is "finished" after a clean close. `code` and `reason` are the client's. */
 export interface CloseReason {
   name: string;
   code: number;
+  reason: string;
 }
 
 /**
- * Handlers are synchronous, so that a snapshot between two of them is consistent.
+ * Every method may return a promise. The handlers of one stream, connection or timer run one at a
+ * time, in order, and the snapshot waits for all handlers.
  *
- * An exception in a handler of a stream or connection resets that stream or connection. One in a
- * snapshot or restore method aborts the move. Any other rejects the promise of `serve`.
- * Each `Buffer` is a view of a larger one, so copy it before keeping it for long.
+ * An error in a handler of a stream or connection resets that stream or connection. One in
+ * `handleTimer` is logged. One in a snapshot or restore method aborts the move. One in
+ * `handleActivate` or `handleStop` rejects the promise of `serve`.
+ * A handler's `Buffer` is a view of a larger one, so copy it before keeping it for long.
  */
 export interface Service {
   /** Serializes the state that is not in parts. Clients wait meanwhile. */
-  snapshot(): Uint8Array;
+  snapshot(): Awaitable<Payload>;
   /** Loads a snapshot on the target, after all parts. Clients wait meanwhile. */
-  restore(snapshot: Buffer): void;
+  restore(snapshot: Buffer): unknown;
   /** Returns the keys of the state that is copied ahead, while clients are served. */
-  listParts?(): Iterable<number>;
+  listParts?(): Awaitable<Iterable<number> | AsyncIterable<number>>;
   /** Serializes one part, or returns undefined if it no longer exists. */
-  snapshotPart?(key: number): Uint8Array | undefined;
+  snapshotPart?(key: number): Awaitable<Payload | null | undefined>;
   /** Loads one part on the target, or removes it if `part` is undefined. A key may repeat. */
-  restorePart?(key: number, part: Buffer | undefined): void;
+  restorePart?(key: number, part: Buffer | undefined): unknown;
 
-  /** This process now holds the service. */
-  handleActivate?(instance: InstanceInfo): void;
+  /** This process now holds the service. All other events wait until this has finished. */
+  handleActivate?(instance: InstanceInfo): unknown;
   /** The last call. */
-  handleStop?(reason: StopReason): void;
+  handleStop?(reason: StopReason): unknown;
   /** A client opened a stream. Its id stays the same across moves. */
-  handleOpen?(stream: number, info: StreamInfo): void;
+  handleOpen?(stream: number, info: StreamInfo): unknown;
   /** Bytes arrived on a TCP, TLS or QUIC stream. */
-  handleData?(stream: number, data: Buffer): void;
+  handleData?(stream: number, data: Buffer): unknown;
   /** One whole WebSocket message arrived. */
-  handleMessage?(stream: number, message: string | Buffer): void;
+  handleMessage?(stream: number, message: string | Buffer): unknown;
   /** The client half-closed the stream. Without this handler, the service does the same. */
-  handleFinish?(stream: number): void;
+  handleFinish?(stream: number): unknown;
   /** The stream is gone. This is called exactly once, whoever closed it. */
-  handleClose?(stream: number, reason: CloseReason): void;
+  handleClose?(stream: number, reason: CloseReason): unknown;
   /** The answer to `Context.requestWritable`. */
-  handleWritable?(stream: number): void;
+  handleWritable?(stream: number): unknown;
   /** The answer to `Context.requestStatus`. */
-  handleStatus?(stream: number, status: StreamStatus): void;
+  handleStatus?(stream: number, status: StreamStatus): unknown;
   /** A QUIC client connected. */
-  handleConnectionOpen?(connection: number, info: ClientInfo): void;
+  handleConnectionOpen?(connection: number, info: ClientInfo): unknown;
   /** A QUIC datagram arrived. */
-  handleDatagram?(connection: number, data: Buffer): void;
+  handleDatagram?(connection: number, data: Buffer): unknown;
   /** The answer to `Context.openStream`. `stream` is undefined if it could not be opened. */
-  handleStreamOpened?(stream: number | undefined, token: number): void;
+  handleStreamOpened?(stream: number | undefined, token: number): unknown;
   /** A QUIC connection is gone, after its streams. */
-  handleConnectionClose?(connection: number, reason: CloseReason): void;
+  handleConnectionClose?(connection: number, reason: CloseReason): unknown;
   /** A timer of `Context.setTimer` expired. */
-  handleTimer?(key: number): void;
+  handleTimer?(key: number): unknown;
 }

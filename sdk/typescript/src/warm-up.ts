@@ -4,12 +4,17 @@
  * See journal/sidecar.md.
  */
 
-import { type FrameReader, FrameWriter } from "./codec.js";
-import type { Context } from "./context.js";
+import { setImmediate } from "node:timers/promises";
+
+import { FrameReader, FrameWriter } from "./codec.js";
+import { Context } from "./context.js";
+import { Dispatcher } from "./dispatcher.js";
 import { Event } from "./frames.js";
 import type { Service } from "./service.js";
+import { InstanceState } from "./state.js";
 
 const ROUND_COUNT = 100;
+const TIMEOUT_MS = 50;
 const EVENTS = [
   Event.Part,
   Event.Sync,
@@ -23,8 +28,23 @@ const EVENTS = [
   Event.Freeze,
 ];
 
+export async function warmUpLibrary(): Promise<void> {
+  const state = new InstanceState(new FrameWriter(() => {}));
+  const context = new Context(state);
+  const reader = new FrameReader(new Dispatcher(createWarmUpService(context), context, state));
+  const writer = new FrameWriter((bytes) => reader.appendChunk(bytes));
+  const deadline = performance.now() + TIMEOUT_MS;
+  for (let round = 0; round < ROUND_COUNT && performance.now() < deadline; round++) {
+    for (const event of EVENTS) writer.writeFrame(event, 1, "{}");
+    writer.flushFrames();
+    for (let step = reader.dispatchFrames(); step; step = reader.dispatchFrames()) await step;
+    while (context.isActive) await state.waitForChange();
+    await setImmediate();
+  }
+}
+
 /** Returns a stand-in for the real service, whose code must not run before its activation. */
-export function createWarmUpService(context: Context): Service {
+function createWarmUpService(context: Context): Service {
   return {
     snapshot: () => Buffer.from("{}"),
     restore() {},
@@ -36,12 +56,4 @@ export function createWarmUpService(context: Context): Service {
     handleMessage: (stream, message) => context.broadcast([stream], message),
     handleDatagram: (connection, data) => context.sendDatagram(connection, data),
   };
-}
-
-export function sendWarmUpEvents(reader: FrameReader): void {
-  const writer = new FrameWriter((bytes) => reader.readChunk(bytes));
-  for (let round = 0; round < ROUND_COUNT; round++) {
-    for (const event of EVENTS) writer.writeFrame(event, 1, "{}");
-    writer.flushFrames();
-  }
 }

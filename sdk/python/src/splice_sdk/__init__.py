@@ -1,13 +1,15 @@
 """Write a movable service in Python, and run it with `splice sidecar -- python3 service.py`."""
 
-from ._context import Context, NotActiveError
+from ._context import Context
 from ._runtime import run, serve
 from ._service import Service
+from ._state import Hold, NotActiveError
 from ._types import (
     ClientInfo,
     CloseReason,
     InstanceInfo,
     Message,
+    Payload,
     StopReason,
     StreamInfo,
     StreamStatus,
@@ -18,9 +20,11 @@ __all__ = [
     "ClientInfo",
     "CloseReason",
     "Context",
+    "Hold",
     "InstanceInfo",
     "Message",
     "NotActiveError",
+    "Payload",
     "Service",
     "StopReason",
     "StreamInfo",

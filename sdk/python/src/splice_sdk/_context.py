@@ -1,70 +1,79 @@
 """The operations that a service has on its clients, timers and state."""
 
 import asyncio
-import struct
-from collections import OrderedDict
-from collections.abc import Callable, Collection
-from dataclasses import dataclass, field
-from typing import TypeVar
+import inspect
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, TypeVar, overload
 
+from ._encoding import (
+    encode_close_status,
+    encode_delay,
+    encode_error_code,
+    encode_frame,
+    encode_ids,
+    encode_payload,
+)
 from ._frames import Command
-from ._types import Message
+from ._state import Hold, InstanceState, NotActiveError
+from ._types import Payload
 
 T = TypeVar("T")
 
-
-class NotActiveError(RuntimeError):
-    """The service is not yet activated, is frozen for a move, or has stopped."""
-
-
-@dataclass
-class InstanceState:
-    """What the runtime shares with the context."""
-
-    is_active: bool = False
-    # Set while the service is active, and for good once it has stopped.
-    settled: asyncio.Event = field(default_factory=asyncio.Event)
-    # The parts that the target lacks, oldest first. None while no move is under way.
-    dirty_parts: OrderedDict[int, None] | None = None
+# Looking up an enum member costs as much as encoding a frame's header.
+SEND_TEXT, SEND_BINARY = Command.SEND_TEXT.value, Command.SEND_BINARY.value
 
 
 class Context:
-    """Operations on a closed stream or connection have no effect.
+    """Operations on a closed stream or connection have no effect. Payloads are copied at once.
 
-    Every operation except `call` raises `NotActiveError` unless the service is active. It is in
-    each `handle_*` method but `handle_stop`, and inside `call`.
+    While the service is frozen, a background task's operations are deferred. They take effect if
+    the move is aborted, and are otherwise discarded with this process's state. Once `handle_stop`
+    has returned, every operation raises `NotActiveError`.
     """
 
-    def __init__(
-        self, state: InstanceState, write_frame: Callable[[int, int, bytes], None]
-    ) -> None:
+    def __init__(self, state: InstanceState) -> None:
         self._state = state
-        self._write_frame = write_frame
 
-    async def call(self, function: Callable[[], T]) -> T:
-        """Run `function` once the service is active. Tasks change the service only this way.
+    @property
+    def is_active(self) -> bool:
+        """Whether a change of the state now would be in the next snapshot."""
+        return self._state.is_active
+
+    @overload
+    async def call(self, function: Callable[[], Coroutine[Any, Any, T]]) -> T: ...
+    @overload
+    async def call(self, function: Callable[[], T]) -> T: ...
+    async def call(self, function: Callable[[], Any]) -> Any:
+        """Run `function` once the service is active. If it is `async`, the snapshot waits for it.
 
         Raises `NotActiveError`, without running `function`, if the service has stopped.
         """
         while not self._state.settled.is_set():
             await self._state.settled.wait()
-        self._check_active()
-        return function()
+        with self.hold():
+            result = function()
+            is_pending = inspect.isawaitable(result) and not isinstance(result, asyncio.Task)
+            return await result if is_pending else result
 
-    def send(self, stream: int, message: Message) -> None:
+    def hold(self) -> Hold:
+        """Delay the snapshot until the result is released. Raises `NotActiveError` if too late."""
+        self._state.check_thread()
+        if not self._state.is_active:
+            raise NotActiveError("the service is not active")
+        return Hold(self._state)
+
+    def send(self, stream: int, message: Payload) -> None:
         """Send one message on a WebSocket, or bytes on any other stream."""
         if isinstance(message, str):
-            self._send_command(Command.SEND_TEXT, stream, message.encode())
+            self._state.send_command(encode_frame(SEND_TEXT, stream, message.encode()))
         else:
-            self._send_command(Command.SEND_BINARY, stream, message)
+            self._state.send_command(encode_frame(SEND_BINARY, stream, message))
 
-    def broadcast(self, streams: Collection[int], message: Message) -> None:
+    def broadcast(self, streams: Iterable[int], message: Payload) -> None:
         """Send `message` on each of `streams`. It crosses each link only once."""
-        ids = struct.pack(f"<{len(streams)}Q", *streams)
-        if isinstance(message, str):
-            self._send_command(Command.BROADCAST_TEXT, len(streams), ids + message.encode())
-        else:
-            self._send_command(Command.BROADCAST_BINARY, len(streams), ids + message)
+        command = Command.BROADCAST_TEXT if isinstance(message, str) else Command.BROADCAST_BINARY
+        ids = tuple(streams)
+        self._send_command(command, len(ids), encode_ids(ids) + encode_payload(message))
 
     def finish(self, stream: int) -> None:
         """Half-close after all output. Input still arrives."""
@@ -75,14 +84,12 @@ class Context:
         self._send_command(Command.CLOSE, stream)
 
     def close_websocket(self, stream: int, code: int, reason: str = "") -> None:
-        """Close with a WebSocket status code."""
-        self._send_command(
-            Command.CLOSE_WEBSOCKET, stream, struct.pack("<H", code) + reason.encode()
-        )
+        """Close with a WebSocket status code. `reason` is truncated to 123 bytes."""
+        self._send_command(Command.CLOSE_WEBSOCKET, stream, encode_close_status(code, reason))
 
     def reset(self, stream: int, code: int = 0) -> None:
         """Abort both directions."""
-        self._send_command(Command.RESET, stream, struct.pack("<Q", code))
+        self._send_command(Command.RESET, stream, encode_error_code(code))
 
     def pause_reading(self, stream: int) -> None:
         """Hold the stream's input at the client. Events already in flight still arrive."""
@@ -100,14 +107,14 @@ class Context:
         """Ask for one `handle_status`."""
         self._send_command(Command.REQUEST_STATUS, stream)
 
-    def send_datagram(self, connection: int, data: bytes) -> None:
+    def send_datagram(self, connection: int, data: Payload) -> None:
         """Send a QUIC datagram. It may be dropped."""
         self._send_command(Command.SEND_DATAGRAM, connection, data)
 
     def open_stream(self, connection: int, token: int, *, is_bidirectional: bool = True) -> None:
         """Open a QUIC stream. `handle_stream_opened` gets its id with `token`."""
         self._send_command(
-            Command.OPEN_STREAM, connection, struct.pack("<Q?", token, is_bidirectional)
+            Command.OPEN_STREAM, connection, encode_ids([token]) + bytes([bool(is_bidirectional)])
         )
 
     def finish_connection(self, connection: int) -> None:
@@ -116,11 +123,11 @@ class Context:
 
     def close_connection(self, connection: int, code: int = 0) -> None:
         """Abort a QUIC connection and its streams."""
-        self._send_command(Command.CLOSE_CONNECTION, connection, struct.pack("<Q", code))
+        self._send_command(Command.CLOSE_CONNECTION, connection, encode_error_code(code))
 
     def set_timer(self, key: int, delay_s: float) -> None:
         """Call `handle_timer(key)` once. It replaces a timer with that key and survives moves."""
-        self._send_command(Command.SET_TIMER, key, struct.pack("<Q", max(0, round(delay_s * 1e6))))
+        self._send_command(Command.SET_TIMER, key, encode_delay(delay_s))
 
     def cancel_timer(self, key: int) -> None:
         """Cancel a timer. If it has just expired, `handle_timer` is still called."""
@@ -128,14 +135,10 @@ class Context:
 
     def mark_dirty(self, key: int) -> None:
         """Record that the part `key` was changed, added or removed."""
-        self._check_active()
+        if not self._state.is_active:
+            self._state.record_operation()
         if self._state.dirty_parts is not None:
             self._state.dirty_parts[key] = None
 
-    def _send_command(self, command: Command, frame_id: int, payload: bytes = b"") -> None:
-        self._check_active()
-        self._write_frame(command, frame_id, payload)
-
-    def _check_active(self) -> None:
-        if not self._state.is_active:
-            raise NotActiveError("the service is not active")
+    def _send_command(self, command: Command, frame_id: int, payload: Payload = b"") -> None:
+        self._state.send_command(encode_frame(command, frame_id, payload))

@@ -2,97 +2,124 @@
 
 import asyncio
 import os
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import cast
 
+from ._awaiting import SERVICE_ERRORS, resolve_result
 from ._context import Context
 from ._dispatcher import Dispatcher
-from ._frames import HEADER, MAX_PAYLOAD_BYTES, PROTOCOL_VERSION, Reply
+from ._encoding import encode_frame
+from ._frames import HEADER, PROTOCOL_VERSION, Reply
 from ._service import Service
+from ._state import InstanceState
 
 SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET"
 
+ServiceFactory = Callable[[Context], Service | Awaitable[Service]]
 
-def run(create_service: Callable[[Context], Service]) -> None:
+
+def run(create_service: ServiceFactory) -> None:
     """Run `serve` on a new event loop."""
     asyncio.run(serve(create_service))
 
 
-async def serve(create_service: Callable[[Context], Service]) -> None:
+async def serve(create_service: ServiceFactory) -> None:
     """Serve until the service has moved away or is stopped. The process should then exit."""
     path = os.environ.get(SOCKET_VARIABLE)
     if path is None:
         raise RuntimeError(f"{SOCKET_VARIABLE} is not set; run this with `splice sidecar --`")
-    connection = Connection(create_service)
-    transport, _ = await asyncio.get_running_loop().create_unix_connection(lambda: connection, path)
-    try:
-        await connection.result
-    finally:
-        transport.abort()
+    await Connection().run_service(create_service, path)
 
 
 class Connection(asyncio.Protocol):
-    """Splits input into frames, and writes the frames of one batch of events together."""
+    """Collects input into whole frames, and writes the frames of one batch of events together."""
 
     _transport: asyncio.Transport
+    _dispatcher: Dispatcher
 
-    def __init__(self, create_service: Callable[[Context], Service]) -> None:
+    def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
-        self.result: asyncio.Future[None] = self._loop.create_future()
+        self._result: asyncio.Future[None] = self._loop.create_future()
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # Until the first frame in `_chunks` is complete.
         self._output = bytearray()
-        self._dispatcher = Dispatcher(create_service, self._write_frame)
+        self._state = InstanceState(self._write_frame)
+        # The restore, activation or stop that the frames in `_chunks` wait for.
+        self._blocking_task: asyncio.Task[None] | None = None
+
+    async def run_service(self, create_service: ServiceFactory, path: str) -> None:
+        context = Context(self._state)
+        service: Service = await resolve_result(create_service(context), "create_service")
+        self._dispatcher = Dispatcher(service, context, self._state)
+        await self._loop.create_unix_connection(lambda: self, path)
+        try:
+            await self._result
+        finally:
+            self._transport.abort()
+            if self._blocking_task:
+                self._blocking_task.cancel()
+            self._dispatcher.stop_service()
+            self._state.rejects_commands = True
+            self._state.discard_deferred_commands()
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._write_frame(Reply.HELLO, PROTOCOL_VERSION, b"")
+        self._write_frame(encode_frame(Reply.HELLO, PROTOCOL_VERSION))
 
     def connection_lost(self, error: Exception | None) -> None:
-        self._set_result(error or ConnectionError("the sidecar closed its socket"))
+        if not self._state.has_stopped:
+            self._set_result(error or ConnectionError("the sidecar closed its socket"))
 
     def data_received(self, data: bytes) -> None:
         self._chunks.append(data)
         self._missing_bytes -= len(data)
-        if self._missing_bytes > 0:
-            return
+        if self._blocking_task:
+            self._transport.pause_reading()
+        elif self._missing_bytes <= 0:
+            self._dispatch_frames()
+
+    def _dispatch_frames(self) -> None:
+        data = b"".join(self._chunks)
         try:
-            self._dispatch_frames(b"".join(self._chunks))
-        except Exception as error:
+            offset, step = self._dispatcher.dispatch_frames(data)
+        except SERVICE_ERRORS as error:
             self._set_result(error)
+            return
+        rest = data[offset:]
+        self._chunks = [rest] if rest else []
+        payload_bytes = HEADER.unpack_from(rest)[0] if len(rest) >= HEADER.size else 0
+        self._missing_bytes = HEADER.size + payload_bytes - len(rest)
+        if step is not None:
+            self._blocking_task = asyncio.Task(self._finish_step(step))  # Never starts eagerly.
         self._flush_output()
-        if self._dispatcher.has_stopped:
+
+    async def _finish_step(self, step: Awaitable[object]) -> None:
+        try:
+            await resolve_result(step, "the restore, activation or stop")
+        except SERVICE_ERRORS as error:
+            self._set_result(error)
+            return
+        if self._state.has_stopped:
             self._set_result(None)
+        else:
+            self._blocking_task = None
+            self._transport.resume_reading()
+            self._dispatch_frames()
 
-    def _dispatch_frames(self, data: bytes) -> None:
-        dispatcher, offset = self._dispatcher, 0
-        while (start := offset + HEADER.size) <= len(data) and not dispatcher.has_stopped:
-            length, event, frame_id = HEADER.unpack_from(data, offset)
-            if start + length > len(data):
-                self._missing_bytes = start + length - len(data)
-                break
-            offset = start + length
-            dispatcher.dispatch_event(event, frame_id, data[start:offset])
-        self._chunks = [data[offset:]] if offset < len(data) else []
-
-    def _write_frame(self, frame_type: int, frame_id: int, payload: bytes) -> None:
-        if len(payload) > MAX_PAYLOAD_BYTES:
-            raise ValueError(f"payload length {len(payload)} exceeds {MAX_PAYLOAD_BYTES}")
+    def _write_frame(self, frame: bytes) -> None:
         if not self._output:
             self._loop.call_soon(self._flush_output)
-        # One expression, so that a payload of the wrong type leaves no partial frame.
-        self._output += HEADER.pack(len(payload), frame_type, frame_id) + payload
+        self._output += frame
 
     def _flush_output(self) -> None:
-        if self._output:
-            output, self._output = self._output, bytearray()
+        output, self._output = self._output, bytearray()
+        if output and not self._transport.is_closing():
             self._transport.write(output)
 
-    def _set_result(self, error: Exception | None) -> None:
-        self._dispatcher.deactivate_permanently()
-        if self.result.done():
+    def _set_result(self, error: BaseException | None) -> None:
+        if self._result.done():
             return
         if error is None:
-            self.result.set_result(None)
+            self._result.set_result(None)
         else:
-            self.result.set_exception(error)
+            self._result.set_exception(error)

@@ -3,14 +3,16 @@
 # ruff: noqa: B027 (an empty handler is an optional one)
 
 from abc import ABC, abstractmethod
-from collections.abc import Iterable
+from collections.abc import AsyncIterable, Awaitable, Iterable
 
 from ._context import Context
 from ._types import (
     ClientInfo,
     CloseReason,
+    Completion,
     InstanceInfo,
     Message,
+    Payload,
     StopReason,
     StreamInfo,
     StreamStatus,
@@ -18,74 +20,77 @@ from ._types import (
 
 
 class Service(ABC):
-    """Handlers are synchronous, so that a snapshot between two of them is consistent.
+    """Every method may be `async`. The handlers of one stream, connection or timer run one at a
+    time, in order, and the snapshot waits for all handlers.
 
-    An exception in a handler of a stream or connection resets that stream or connection. One in a
-    snapshot or restore method aborts the move. Any other ends the process.
+    An exception in a handler of a stream or connection resets that stream or connection. One in
+    `handle_timer` is logged. One in a snapshot or restore method aborts the move. One in
+    `handle_activate` or `handle_stop` ends the process.
     """
 
     def __init__(self, context: Context) -> None:
         self.context = context
 
     @abstractmethod
-    def snapshot(self) -> bytes:
+    def snapshot(self) -> Payload | Awaitable[Payload]:
         """Serialize the state that is not in parts. Clients wait meanwhile."""
 
     @abstractmethod
-    def restore(self, snapshot: bytes) -> None:
+    def restore(self, snapshot: bytes) -> Completion:
         """Load a snapshot on the target, after all parts. Clients wait meanwhile."""
 
-    def list_parts(self) -> Iterable[int]:
+    def list_parts(self) -> Iterable[int] | AsyncIterable[int] | Awaitable[Iterable[int]]:
         """Return the keys of the state that is copied ahead, while clients are served."""
         return ()
 
-    def snapshot_part(self, key: int) -> bytes | None:
+    def snapshot_part(self, key: int) -> Payload | Awaitable[Payload | None] | None:
         """Serialize one part, or return None if it no longer exists."""
         raise NotImplementedError(f"the service has no snapshot_part for part {key}")
 
-    def restore_part(self, key: int, part: bytes | None) -> None:
+    def restore_part(self, key: int, part: bytes | None) -> Completion:
         """Load one part on the target, or remove it if `part` is None. A key may repeat."""
         raise NotImplementedError(f"the service has no restore_part for part {key}")
 
-    def handle_activate(self, instance: InstanceInfo) -> None:
-        """This process now holds the service."""
+    def handle_activate(self, instance: InstanceInfo) -> Completion:
+        """This process now holds the service. All other events wait until this has finished."""
 
-    def handle_stop(self, reason: StopReason) -> None:
+    def handle_stop(self, reason: StopReason) -> Completion:
         """The last call."""
 
-    def handle_open(self, stream: int, info: StreamInfo) -> None:
+    def handle_open(self, stream: int, info: StreamInfo) -> Completion:
         """A client opened a stream. Its id stays the same across moves."""
 
-    def handle_data(self, stream: int, data: bytes) -> None:
+    def handle_data(self, stream: int, data: bytes) -> Completion:
         """Bytes arrived on a TCP, TLS or QUIC stream."""
 
-    def handle_message(self, stream: int, message: Message) -> None:
+    def handle_message(self, stream: int, message: Message) -> Completion:
         """One whole WebSocket message arrived."""
 
-    def handle_finish(self, stream: int) -> None:
+    def handle_finish(self, stream: int) -> Completion:
         """The client half-closed the stream. By default the service does the same."""
         self.context.finish(stream)
+        return None
 
-    def handle_close(self, stream: int, reason: CloseReason) -> None:
+    def handle_close(self, stream: int, reason: CloseReason) -> Completion:
         """The stream is gone. This is called exactly once, whoever closed it."""
 
-    def handle_writable(self, stream: int) -> None:
+    def handle_writable(self, stream: int) -> Completion:
         """The answer to `Context.request_writable`."""
 
-    def handle_status(self, stream: int, status: StreamStatus) -> None:
+    def handle_status(self, stream: int, status: StreamStatus) -> Completion:
         """The answer to `Context.request_status`."""
 
-    def handle_connection_open(self, connection: int, info: ClientInfo) -> None:
+    def handle_connection_open(self, connection: int, info: ClientInfo) -> Completion:
         """A QUIC client connected."""
 
-    def handle_datagram(self, connection: int, data: bytes) -> None:
+    def handle_datagram(self, connection: int, data: bytes) -> Completion:
         """A QUIC datagram arrived."""
 
-    def handle_stream_opened(self, stream: int | None, token: int) -> None:
+    def handle_stream_opened(self, stream: int | None, token: int) -> Completion:
         """The answer to `Context.open_stream`. `stream` is None if it could not be opened."""
 
-    def handle_connection_close(self, connection: int, reason: CloseReason) -> None:
+    def handle_connection_close(self, connection: int, reason: CloseReason) -> Completion:
         """A QUIC connection is gone, after its streams."""
 
-    def handle_timer(self, key: int) -> None:
+    def handle_timer(self, key: int) -> Completion:
         """A timer of `Context.set_timer` expired."""

@@ -1,8 +1,14 @@
 """The values that handlers receive. They are plain JSON data, so a snapshot can hold them."""
 
-from typing import Literal, TypedDict
+from array import array
+from collections.abc import Awaitable
+from typing import Any, Literal, TypeAlias, TypedDict, Union
 
 Message = str | bytes
+# Every other object with the buffer protocol works too. Python 3.11 has no type for that.
+Payload: TypeAlias = Union[str, bytes, bytearray, "memoryview[Any]", "array[Any]"]
+# The result of a method that may be defined with `def` or `async def`.
+Completion = Awaitable[None] | None
 StopReason = Literal["moved", "retired", "terminated"]
 
 
@@ -22,10 +28,15 @@ class ClientInfo(TypedDict):
 
 
 class UpgradeRequest(TypedDict):
-    """The HTTP request that opened a WebSocket. Header names are in lower case."""
+    """The HTTP request that opened a WebSocket.
+
+    `headers` has lower-case names, and joins repeated values. `raw_headers` has each name and value
+    in the order received, decoded as Latin-1.
+    """
 
     path: str
     headers: dict[str, str]
+    raw_headers: list[list[str]]
     subprotocol: str | None
 
 
@@ -44,7 +55,8 @@ class StreamStatus(TypedDict):
 
 
 class CloseReason(TypedDict):
-    """`name` is "finished" after a clean close. `code` is the client's QUIC error code, or 0."""
+    """`name` is "finished" after a clean close. `code` and `reason` are the client's."""
 
     name: str
     code: int
+    reason: str

@@ -1,0 +1,71 @@
+"""Waits for the asynchronous work of a service."""
+
+import asyncio
+import inspect
+from collections.abc import Awaitable
+from typing import Any
+
+from ._state import InstanceState, logger
+
+SLOW_CALL_WARNING_S = 5
+# A task that never stops yielding is a background task, so the wait for callbacks is bounded.
+MIN_ITERATION_COUNT = 3
+MAX_ITERATION_COUNT = 1000
+CALLBACK_TIMEOUT_S = 0.1
+
+# Service code also raises CancelledError when it awaits a task that was cancelled.
+SERVICE_ERRORS = (Exception, asyncio.CancelledError)
+
+
+def get_awaitable(result: object) -> Awaitable[Any] | None:
+    """Return the `result` of a service method if the method has yet to finish."""
+    if result is None or type(result) is bytes:
+        return None
+    if inspect.isawaitable(result):
+        return result
+    if inspect.isgenerator(result) or inspect.isasyncgen(result):
+        raise TypeError(f"the service returned {result!r}, which would never run")
+    return None
+
+
+async def resolve_result(result: object, name: str) -> Any:
+    """Await the `result` of the method `name`, and any awaitable that it returns in turn."""
+    while (awaitable := get_awaitable(result)) is not None:
+        warning = asyncio.get_running_loop().call_later(
+            SLOW_CALL_WARNING_S,
+            logger.warning,
+            "%s has run for %d s; later events and moves wait for it",
+            name,
+            SLOW_CALL_WARNING_S,
+        )
+        try:
+            result = await awaitable
+        finally:
+            warning.cancel()
+    return result
+
+
+def raise_if_cancelled() -> None:
+    """Tell the cancellation of the current task from an error in service code."""
+    if (task := asyncio.current_task()) and task.cancelling():
+        raise asyncio.CancelledError
+
+
+async def wait_until_idle(state: InstanceState) -> None:
+    """Return once no hold exists and the queued callbacks have run."""
+    await run_queued_callbacks()
+    while state.hold_count:
+        await state.holds_released.wait()
+        await run_queued_callbacks()
+
+
+async def run_queued_callbacks() -> None:
+    loop = asyncio.get_running_loop()
+    deadline, idle_count = loop.time() + CALLBACK_TIMEOUT_S, 0
+    for index in range(MAX_ITERATION_COUNT):
+        await asyncio.sleep(0)
+        # asyncio has no public view of its queue. Other loops run to the limit.
+        idle_count = 0 if getattr(loop, "_ready", True) else idle_count + 1
+        has_expired = index >= MIN_ITERATION_COUNT and loop.time() >= deadline
+        if idle_count == MIN_ITERATION_COUNT or has_expired:
+            return

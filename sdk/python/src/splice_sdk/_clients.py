@@ -1,0 +1,116 @@
+"""Turns the events of clients and timers into calls of the service."""
+
+import asyncio
+import json
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from ._awaiting import get_awaitable, resolve_result
+from ._context import Context
+from ._encoding import encode_frame
+from ._frames import Event, Reply
+from ._scheduler import Handler, Scheduler
+from ._service import Service
+from ._state import InstanceState, logger
+
+# A closed stream no longer counts against its connection's stream limit, but its handlers remain.
+MAX_CLOSING_STREAM_COUNT = 1024
+# Stands for the connection of a stream that has none, or that was opened before a move.
+UNKNOWN_CONNECTION = 0
+FAILED_OPEN_KEY = -1
+FIRST_TIMER_KEY = -2
+
+
+class ClientEvents:
+    """Also keeps the handlers of a QUIC connection's streams between its open and its close."""
+
+    def __init__(self, service: Service, context: Context, state: InstanceState) -> None:
+        self._service = service
+        self._context = context
+        self._stream_connections: dict[int, int] = {}
+        # By connection: its unfinished open handler, and the tasks of its closed streams.
+        self._opening_tasks: dict[int, asyncio.Task[object]] = {}
+        self._closing_tasks: dict[int, set[asyncio.Task[None]]] = {}
+        handlers: dict[int, Handler] = {
+            Event.OPEN: self._handle_open,
+            Event.DATA: service.handle_data,
+            Event.BINARY_MESSAGE: service.handle_message,
+            Event.TEXT_MESSAGE: lambda stream, text: service.handle_message(stream, text.decode()),
+            Event.FINISH: lambda stream, _: service.handle_finish(stream),
+            Event.WRITABLE: lambda stream, _: service.handle_writable(stream),
+            Event.STREAM_STATUS: lambda stream, status: service.handle_status(
+                stream, json.loads(status)
+            ),
+            Event.PING: lambda stream, _: state.write_frame(encode_frame(Reply.PONG, stream)),
+            Event.CONNECTION_OPEN: self._handle_connection_open,
+            Event.DATAGRAM: service.handle_datagram,
+            Event.CONNECTION_CLOSE: self._handle_connection_close,
+        }
+        # These go to `scheduler` with their id as the key. The others need `dispatch_event`.
+        self.direct_events = frozenset(handlers)
+        handlers |= {
+            Event.CLOSE: lambda stream, reason: service.handle_close(stream, json.loads(reason)),
+            Event.STREAM_OPENED: lambda stream, token: service.handle_stream_opened(
+                stream or None, int.from_bytes(token, "little")
+            ),
+            Event.TIMER: lambda key, _: service.handle_timer(key),
+        }
+        self.scheduler = Scheduler(state, handlers)
+
+    def dispatch_event(self, event: int, frame_id: int, payload: bytes) -> None:
+        """Handle an event that is not in `direct_events`. One of an unknown type is ignored."""
+        match event:
+            case Event.TIMER:
+                self.scheduler.schedule_event(FIRST_TIMER_KEY - frame_id, event, frame_id, payload)
+            case Event.STREAM_OPENED:
+                self.scheduler.schedule_event(frame_id or FAILED_OPEN_KEY, event, frame_id, payload)
+            case Event.CLOSE:
+                self.scheduler.schedule_event(frame_id, event, frame_id, payload)
+                self._track_closing_stream(frame_id)
+
+    def _handle_connection_open(self, connection: int, info: bytes) -> object:
+        result = self._service.handle_connection_open(connection, json.loads(info))
+        if get_awaitable(result) is None:
+            return None
+        task = asyncio.create_task(resolve_result(result, "handle_connection_open"))
+        self._opening_tasks[connection] = task
+        task.add_done_callback(lambda _: self._opening_tasks.pop(connection))
+        return task
+
+    def _handle_open(self, stream: int, payload: bytes) -> object:
+        info = json.loads(payload)
+        if connection := info["connection"]:
+            self._stream_connections[stream] = connection
+            if task := self._opening_tasks.get(connection):
+                return call_after(task, lambda: self._service.handle_open(stream, info))
+        return self._service.handle_open(stream, info)
+
+    def _track_closing_stream(self, stream: int) -> None:
+        connection = self._stream_connections.pop(stream, UNKNOWN_CONNECTION)
+        if (task := self.scheduler.get_task(stream)) is None:
+            return
+        tasks = self._closing_tasks.setdefault(connection, set())
+        tasks.add(task)
+        task.add_done_callback(tasks.discard)
+        if connection != UNKNOWN_CONNECTION and len(tasks) == MAX_CLOSING_STREAM_COUNT + 1:
+            logger.error(
+                "closing connection %d: over %d of its closed streams have unfinished handlers",
+                connection,
+                MAX_CLOSING_STREAM_COUNT,
+            )
+            self._context.close_connection(connection)
+
+    def _handle_connection_close(self, connection: int, reason: bytes) -> object:
+        def call_handler() -> object:
+            return self._service.handle_connection_close(connection, json.loads(reason))
+
+        tasks = [
+            *self._closing_tasks.pop(connection, ()),
+            *self._closing_tasks.get(UNKNOWN_CONNECTION, ()),
+        ]
+        return call_after(asyncio.wait(tasks), call_handler) if tasks else call_handler()
+
+
+async def call_after(prerequisite: Awaitable[Any], function: Callable[[], object]) -> object:
+    await prerequisite
+    return function()

@@ -1,0 +1,185 @@
+"""Answers the steps of a handover, on the source and on the target."""
+
+import asyncio
+import inspect
+import time
+from collections import OrderedDict, deque
+from collections.abc import AsyncIterable, Awaitable, Callable
+from functools import partial
+from typing import Any
+
+from ._awaiting import (
+    SERVICE_ERRORS,
+    get_awaitable,
+    raise_if_cancelled,
+    resolve_result,
+    wait_until_idle,
+)
+from ._encoding import encode_frame
+from ._frames import Event, Reply
+from ._service import Service
+from ._state import InstanceState, logger
+
+# One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
+SLICE_BYTES = 128 << 10
+SLICE_DURATION_S = 0.001
+MAX_SNAPSHOT_ATTEMPTS = 5
+
+
+class Source:
+    """Runs `Prepare`, `Copy` and `Freeze` in a task, so that other events are still read."""
+
+    def __init__(self, service: Service, state: InstanceState) -> None:
+        self._service = service
+        self._state = state
+        # The steps that are not finished. `_task` runs the first.
+        self._steps: deque[int] = deque()
+        self._task: asyncio.Task[None] | None = None
+        # The `Failed` frame for the first error of this move. It answers every later request.
+        self._failure: bytes | None = None
+
+    def schedule_step(self, event: int) -> None:
+        self._steps.append(event)
+        if len(self._steps) == 1:
+            self._task = asyncio.create_task(self._run_steps())
+
+    def abort_move(self) -> None:
+        """Answer the outstanding requests at once, because their steps may never finish."""
+        if Event.FREEZE in self._steps and (count := self._state.hold_count):
+            logger.warning("the move was aborted with %d handlers or holds unfinished", count)
+        for event in self._steps:
+            if event != Event.PREPARE:
+                self._state.write_frame(encode_frame(Reply.FAILED, 0, "the move was aborted"))
+        self.cancel_steps()
+
+    def cancel_steps(self) -> None:
+        if self._task:
+            self._task.cancel()
+        self._steps.clear()
+        self._failure = None
+
+    async def _run_steps(self) -> None:
+        while self._steps:
+            event, answer = self._steps[0], b""
+            try:
+                answer = self._failure or await self._run_step(event)
+            except SERVICE_ERRORS as error:
+                raise_if_cancelled()
+                self._failure = report_failure(error)
+            if event != Event.PREPARE:
+                self._state.write_frame(self._failure or answer)
+            self._steps.popleft()
+
+    async def _run_step(self, event: int) -> bytes:
+        """Return the answer, which is empty for `Prepare`."""
+        if event == Event.FREEZE:
+            return await self._take_snapshot()
+        if event == Event.COPY:
+            await self._copy_parts(SLICE_BYTES, SLICE_DURATION_S)
+            return encode_frame(Reply.COPIED, len(self._state.dirty_parts or ()))
+        await self._mark_all_parts_dirty()
+        return b""
+
+    async def _mark_all_parts_dirty(self) -> None:
+        dirty_parts = self._state.dirty_parts = OrderedDict()
+        result = self._service.list_parts()
+        keys = await result if inspect.isawaitable(result) else result
+        if isinstance(keys, AsyncIterable):
+            keys = [key async for key in keys]
+        raise_if_cancelled()
+        dirty_parts.update(dict.fromkeys(keys))
+
+    async def _copy_parts(self, limit_bytes: float, limit_s: float) -> None:
+        copied_bytes, deadline = 0, time.monotonic() + limit_s
+        dirty_parts = self._state.dirty_parts or OrderedDict()
+        for _ in range(len(dirty_parts)):
+            key = dirty_parts.popitem(last=False)[0]
+            part = await self._serialize_state(partial(self._service.snapshot_part, key))
+            if part is None:
+                frame = encode_frame(Reply.PART_REMOVED, key)
+            else:
+                frame = encode_frame(Reply.PART, key, part)
+            self._state.write_frame(frame)
+            copied_bytes += len(frame)
+            if copied_bytes >= limit_bytes or time.monotonic() >= deadline:
+                return
+
+    async def _take_snapshot(self) -> bytes:
+        state = self._state
+        await wait_until_idle(state)
+        state.freeze_service()
+        for _ in range(MAX_SNAPSHOT_ATTEMPTS):
+            operation_count = state.inactive_operation_count
+            await self._copy_parts(float("inf"), float("inf"))
+            snapshot = await self._serialize_state(self._service.snapshot)
+            if state.inactive_operation_count == operation_count:
+                return encode_frame(Reply.SNAPSHOT, 0, snapshot)
+            # A task ran during an await. This snapshot may lack its change, but the next has it.
+            state.flush_deferred_commands()
+        raise RuntimeError(
+            f"a task used the context during each of {MAX_SNAPSHOT_ATTEMPTS} asynchronous "
+            "snapshots; use context.call in background tasks"
+        )
+
+    async def _serialize_state(self, method: Callable[[], object]) -> Any:
+        self._state.rejects_commands = True
+        try:
+            result = method()
+        finally:
+            self._state.rejects_commands = False
+        value = await resolve_result(result, "a snapshot method")
+        raise_if_cancelled()  # The method may have suppressed the cancellation.
+        return value
+
+
+class Target:
+    """A method that returns an awaitable must finish before the next frame is read."""
+
+    def __init__(self, service: Service, state: InstanceState) -> None:
+        self._service = service
+        self._state = state
+        self._failure: bytes | None = None
+        # `inactive_operation_count` when the first part or the snapshot arrived.
+        self._initial_operation_count: int | None = None
+
+    def restore_part(self, key: int, part: bytes | None) -> Awaitable[None] | None:
+        return self._run_step(partial(self._service.restore_part, key, part))
+
+    def confirm_parts(self) -> None:
+        self._state.write_frame(self._failure or encode_frame(Reply.SYNCED, 0))
+
+    async def restore_service(self, snapshot: bytes) -> None:
+        self._state.discard_deferred_commands()
+        if step := self._run_step(partial(self._service.restore, snapshot)):
+            await step
+        self._run_step(self._check_state_unchanged)
+        self._state.write_frame(self._failure or encode_frame(Reply.RESTORED, 0))
+
+    def _check_state_unchanged(self) -> None:
+        if self._state.inactive_operation_count != self._initial_operation_count:
+            raise RuntimeError(
+                "the context was used during the restore; start tasks in handle_activate"
+            )
+
+    def _run_step(self, method: Callable[[], object]) -> Awaitable[None] | None:
+        if self._initial_operation_count is None:
+            self._initial_operation_count = self._state.inactive_operation_count
+        try:
+            if self._failure is None and (awaitable := get_awaitable(method())) is not None:
+                return self._finish_step(awaitable)
+        except SERVICE_ERRORS as error:
+            self._failure = report_failure(error)
+        return None
+
+    async def _finish_step(self, awaitable: Awaitable[object]) -> None:
+        try:
+            await resolve_result(awaitable, "a restore method")
+        except SERVICE_ERRORS as error:
+            raise_if_cancelled()
+            self._failure = report_failure(error)
+
+
+def report_failure(error: BaseException) -> bytes:
+    """Log `error`, and return its `Failed` frame."""
+    logger.error("the service failed in a handover", exc_info=error)
+    return encode_frame(Reply.FAILED, 0, f"{error!r:.1000}".encode(errors="replace"))

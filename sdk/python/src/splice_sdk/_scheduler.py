@@ -1,0 +1,106 @@
+"""Runs the handlers of each stream, connection and timer one at a time, in order."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
+
+from ._awaiting import SERVICE_ERRORS, get_awaitable, resolve_result
+from ._encoding import encode_error_code, encode_frame
+from ._frames import Command, Event
+from ._state import Hold, InstanceState, logger
+
+# The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
+MAX_QUEUED_DATAGRAM_BYTES = 1 << 20
+EVENT_OVERHEAD_BYTES = 128
+
+CONNECTION_EVENTS = {Event.CONNECTION_OPEN, Event.DATAGRAM}
+CLOSE_EVENTS = {Event.CLOSE, Event.CONNECTION_CLOSE}
+INPUT_EVENTS = {Event.DATA, Event.BINARY_MESSAGE, Event.TEXT_MESSAGE, Event.FINISH, Event.DATAGRAM}
+
+Handler = Callable[[int, bytes], object]
+
+
+@dataclass(slots=True)
+class EventQueue:
+    """The events that wait for an asynchronous handler."""
+
+    task: asyncio.Task[None]
+    events: deque[tuple[int, bytes]] = field(default_factory=deque)
+    size_bytes: int = 0
+    has_overflowed: bool = False
+
+
+class Scheduler:
+    """A queue's key is the id of its stream or connection. All other keys are negative."""
+
+    def __init__(self, state: InstanceState, handlers: Mapping[int, Handler]) -> None:
+        self._state = state
+        self._handlers = handlers
+        self._queues: dict[int, EventQueue] = {}
+        # Streams and connections that were reset for an error. Their input is discarded.
+        self._failed_keys: set[int] = set()
+
+    def schedule_event(self, key: int, event: int, frame_id: int, payload: bytes) -> None:
+        if key in self._queues:
+            self._enqueue_event(key, event, payload)
+        elif (awaitable := self._call_handler(key, event, frame_id, payload)) is not None:
+            coroutine = self._drain_queue(key, event, frame_id, awaitable, Hold(self._state))
+            self._queues[key] = EventQueue(asyncio.Task(coroutine))  # Never starts eagerly.
+
+    def get_task(self, key: int) -> asyncio.Task[None] | None:
+        """Return the task that runs the handlers of `key`, if one is unfinished."""
+        return queue.task if (queue := self._queues.get(key)) else None
+
+    def cancel_handlers(self) -> None:
+        for queue in self._queues.values():
+            queue.events.clear()
+            queue.task.cancel()
+
+    def _enqueue_event(self, key: int, event: int, payload: bytes) -> None:
+        queue = self._queues[key]
+        if event != Event.DATAGRAM or queue.size_bytes < MAX_QUEUED_DATAGRAM_BYTES:
+            queue.events.append((event, payload))
+            queue.size_bytes += EVENT_OVERHEAD_BYTES + len(payload)
+        elif not queue.has_overflowed:
+            queue.has_overflowed = True
+            logger.warning("dropping datagrams of connection %d, whose handler is behind", key)
+
+    def _call_handler(
+        self, key: int, event: int, frame_id: int, payload: bytes
+    ) -> Awaitable[object] | None:
+        if key in self._failed_keys:
+            if event in INPUT_EVENTS:
+                return None
+            if event in CLOSE_EVENTS:
+                self._failed_keys.remove(key)
+        try:
+            result = self._handlers[event](frame_id, payload)
+            return None if result is None else get_awaitable(result)
+        except SERVICE_ERRORS:
+            self._handle_error(key, event, frame_id)
+            return None
+
+    async def _drain_queue(
+        self, key: int, event: int, frame_id: int, awaitable: Awaitable[object] | None, hold: Hold
+    ) -> None:
+        queue = self._queues[key]
+        with hold:
+            while True:
+                try:
+                    await resolve_result(awaitable, f"a handler with id {frame_id}")
+                except SERVICE_ERRORS:
+                    self._handle_error(key, event, frame_id)
+                if not queue.events:
+                    break
+                event, payload = queue.events.popleft()
+                queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
+                awaitable = self._call_handler(key, event, frame_id, payload)
+            del self._queues[key]
+
+    def _handle_error(self, key: int, event: int, frame_id: int) -> None:
+        logger.exception("the service failed on %s with id %d", Event(event).name, frame_id)
+        if key > 0 and event not in CLOSE_EVENTS and self._state.is_active:
+            self._failed_keys.add(key)
+            command = Command.CLOSE_CONNECTION if event in CONNECTION_EVENTS else Command.RESET
+            self._state.send_command(encode_frame(command, key, encode_error_code(0)))

@@ -1,0 +1,101 @@
+/** Turns the events of clients and timers into calls of the service. */
+
+import { isPending } from "./awaiting.js";
+import { parseJson, readUint64 } from "./codec.js";
+import type { Context } from "./context.js";
+import { Event, Reply } from "./frames.js";
+import { Scheduler } from "./scheduler.js";
+import type { CloseReason, Service, StreamInfo } from "./service.js";
+import type { InstanceState } from "./state.js";
+
+/** A closed stream no longer counts against its connection's limit, but its handlers remain. */
+const MAX_CLOSING_STREAM_COUNT = 1024;
+/** Stands for the connection of a stream that has none, or that was opened before a move. */
+const UNKNOWN_CONNECTION = 0;
+const FAILED_OPEN_KEY = -1;
+const FIRST_TIMER_KEY = -2;
+
+/** Also keeps the handlers of a QUIC connection's streams between its open and its close. */
+export class ClientEvents {
+  #scheduler: Scheduler;
+  #streamConnections = new Map<number, number>();
+  /** The unfinished open handler of each connection. */
+  #openingHandlers = new Map<number, Promise<unknown>>();
+  /** The unfinished handlers of each connection's closed streams. */
+  #closingHandlers = new Map<number, Set<Promise<void>>>();
+
+  constructor(
+    private readonly service: Service,
+    private readonly context: Context,
+    state: InstanceState,
+  ) {
+    this.#scheduler = new Scheduler(state, context, {
+      [Event.Open]: (stream, info) => this.#handleOpen(stream, parseJson(info)),
+      [Event.Data]: (stream, data) => service.handleData?.(stream, data),
+      [Event.BinaryMessage]: (stream, data) => service.handleMessage?.(stream, data),
+      [Event.TextMessage]: (stream, text) => service.handleMessage?.(stream, text.toString()),
+      [Event.Finish]: (stream) =>
+        service.handleFinish ? service.handleFinish(stream) : context.finish(stream),
+      [Event.Close]: (stream, reason) => service.handleClose?.(stream, parseJson(reason)),
+      [Event.Writable]: (stream) => service.handleWritable?.(stream),
+      [Event.StreamStatus]: (stream, status) => service.handleStatus?.(stream, parseJson(status)),
+      [Event.StreamOpened]: (stream, token) =>
+        service.handleStreamOpened?.(stream || undefined, readUint64(token, 0)),
+      [Event.Ping]: (stream) => state.writer.writeFrame(Reply.Pong, stream),
+      [Event.ConnectionOpen]: (id, info) => this.#handleConnectionOpen(id, info),
+      [Event.Datagram]: (id, data) => service.handleDatagram?.(id, data),
+      [Event.ConnectionClose]: (id, reason) => this.#handleConnectionClose(id, parseJson(reason)),
+      [Event.Timer]: (key) => service.handleTimer?.(key),
+    });
+  }
+
+  /** Handles one event. One of an unknown type is ignored. */
+  dispatchEvent(type: Event, id: number, payload: Buffer): void {
+    let key = id;
+    if (type === Event.Timer) key = FIRST_TIMER_KEY - id;
+    else if (type === Event.StreamOpened && id === 0) key = FAILED_OPEN_KEY;
+    this.#scheduler.scheduleEvent(key, type, id, payload);
+    if (type === Event.Close) this.#trackClosingStream(id);
+  }
+
+  #handleConnectionOpen(connection: number, info: Buffer): unknown {
+    const result = this.service.handleConnectionOpen?.(connection, parseJson(info));
+    if (!isPending(result)) return;
+    const handler = Promise.resolve(result).finally(() => this.#openingHandlers.delete(connection));
+    this.#openingHandlers.set(connection, handler);
+    return handler;
+  }
+
+  #handleOpen(stream: number, info: StreamInfo): unknown {
+    const callHandler = () => this.service.handleOpen?.(stream, info);
+    if (!info.connection) return callHandler();
+    this.#streamConnections.set(stream, info.connection);
+    return this.#openingHandlers.get(info.connection)?.then(callHandler) ?? callHandler();
+  }
+
+  #trackClosingStream(stream: number): void {
+    const connection = this.#streamConnections.get(stream) ?? UNKNOWN_CONNECTION;
+    this.#streamConnections.delete(stream);
+    const completion = this.#scheduler.getCompletion(stream);
+    if (!completion) return;
+    const handlers = this.#closingHandlers.get(connection) ?? new Set();
+    this.#closingHandlers.set(connection, handlers.add(completion));
+    completion.then(() => handlers.delete(completion));
+    if (connection !== UNKNOWN_CONNECTION && handlers.size === MAX_CLOSING_STREAM_COUNT + 1) {
+      console.error(
+        `closing connection ${connection}: over ${MAX_CLOSING_STREAM_COUNT} of its closed streams ` +
+          "have unfinished handlers",
+      );
+      this.context.closeConnection(connection);
+    }
+  }
+
+  #handleConnectionClose(connection: number, reason: CloseReason): unknown {
+    const callHandler = () => this.service.handleConnectionClose?.(connection, reason);
+    const handlers = [connection, UNKNOWN_CONNECTION].flatMap((id) => [
+      ...(this.#closingHandlers.get(id) ?? []),
+    ]);
+    this.#closingHandlers.delete(connection);
+    return handlers.length > 0 ? Promise.all(handlers).then(callHandler) : callHandler();
+  }
+}

@@ -1,0 +1,83 @@
+/** Routes the sidecar's events, and runs the activation and the stop of the service. */
+
+import { setTimeout } from "node:timers/promises";
+
+import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
+import { ClientEvents } from "./clients.js";
+import { parseJson } from "./codec.js";
+import type { Context } from "./context.js";
+import { Event } from "./frames.js";
+import { Source, Target } from "./handover.js";
+import type { InstanceInfo, Service, StopReason } from "./service.js";
+import type { InstanceState } from "./state.js";
+
+/** Leaves `handleStop` most of the 5 s after which the sidecar kills the process. */
+const TERMINATION_TIMEOUT_MS = 2000;
+
+export class Dispatcher {
+  #clients: ClientEvents;
+  #target: Target;
+  #source?: Source;
+
+  constructor(
+    private readonly service: Service,
+    context: Context,
+    private readonly state: InstanceState,
+  ) {
+    this.#clients = new ClientEvents(service, context, state);
+    this.#target = new Target(service, state);
+  }
+
+  /** Returns a promise if later frames must wait for this one. */
+  dispatchEvent(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
+    if (type >= Event.Open && type <= Event.Ping) {
+      this.#clients.dispatchEvent(type, id, payload);
+      return;
+    }
+    switch (type) {
+      case Event.Part:
+        return this.#target.restorePart(id, payload);
+      case Event.PartRemoved:
+        return this.#target.restorePart(id);
+      case Event.Sync:
+        return this.#target.confirmParts();
+      case Event.Restore:
+        return this.#target.restoreService(payload);
+      case Event.Activate:
+        return this.#handleActivate(parseJson(payload));
+      case Event.Prepare:
+      case Event.Copy:
+      case Event.Freeze:
+        this.#source ??= new Source(this.service, this.state);
+        this.#source.scheduleStep(type);
+        return;
+      case Event.Resume:
+        this.#source?.abortMove();
+        this.#source = undefined;
+        this.state.activateService();
+        return;
+      case Event.Stop:
+        return this.#handleStop(parseJson(payload));
+    }
+  }
+
+  stopService(): void {
+    this.#source?.cancelSteps();
+    this.state.setPhase("stopped");
+  }
+
+  #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
+    this.state.activateService();
+    const result = this.service.handleActivate?.(instance);
+    if (isPending(result)) return resolveResult(result, "handleActivate");
+  }
+
+  async #handleStop(reason: StopReason): Promise<void> {
+    if (reason === "terminated") {
+      const timeout = setTimeout(TERMINATION_TIMEOUT_MS, undefined, { ref: false });
+      await Promise.race([callWhenIdle(this.state, () => {}), timeout]);
+    }
+    this.stopService();
+    await resolveResult(this.service.handleStop?.(reason), "handleStop");
+  }
+}

@@ -1,0 +1,114 @@
+/** Runs the handlers of each stream, connection and timer one at a time, in order. */
+
+import { isPending, resolveResult } from "./awaiting.js";
+import { copyUnpooled } from "./codec.js";
+import type { Context } from "./context.js";
+import { Event } from "./frames.js";
+import type { InstanceState } from "./state.js";
+
+// The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
+const MAX_QUEUED_DATAGRAM_BYTES = 1 << 20;
+const EVENT_OVERHEAD_BYTES = 128;
+
+const CONNECTION_EVENTS = [Event.ConnectionOpen, Event.Datagram];
+const CLOSE_EVENTS = [Event.Close, Event.ConnectionClose];
+const INPUT_EVENTS = [
+  Event.Data,
+  Event.BinaryMessage,
+  Event.TextMessage,
+  Event.Finish,
+  Event.Datagram,
+];
+
+export type Handlers = Record<number, (id: number, payload: Buffer) => unknown>;
+
+/** The events that wait for an asynchronous handler. */
+class EventQueue {
+  events: { type: Event; payload: Buffer }[] = [];
+  sizeBytes = 0;
+  hasOverflowed = false;
+  completion?: Promise<void>;
+}
+
+/** A queue's key is the id of its stream or connection. All other keys are negative. */
+export class Scheduler {
+  #queues = new Map<number, EventQueue>();
+  /** Streams and connections that were reset for an error. Their input is discarded. */
+  #failedKeys = new Set<number>();
+
+  constructor(
+    private readonly state: InstanceState,
+    private readonly context: Context,
+    private readonly handlers: Handlers,
+  ) {}
+
+  scheduleEvent(key: number, type: Event, id: number, payload: Buffer): void {
+    const queue = this.#queues.size > 0 ? this.#queues.get(key) : undefined;
+    if (!queue) {
+      const result = this.#callHandler(key, type, id, payload);
+      if (result) this.#startQueue(key, id, result);
+    } else if (type !== Event.Datagram || queue.sizeBytes < MAX_QUEUED_DATAGRAM_BYTES) {
+      // A copy, because a view would retain all input that was read with it.
+      queue.events.push({ type, payload: copyUnpooled(payload) });
+      queue.sizeBytes += EVENT_OVERHEAD_BYTES + payload.length;
+    } else if (!queue.hasOverflowed) {
+      queue.hasOverflowed = true;
+      console.warn(`dropping datagrams of connection ${id}, whose handler is behind`);
+    }
+  }
+
+  /** Returns a promise for the end of the handlers of `key`, if one is unfinished. */
+  getCompletion(key: number): Promise<void> | undefined {
+    return this.#queues.get(key)?.completion;
+  }
+
+  #startQueue(key: number, id: number, result: Promise<unknown>): void {
+    const queue = new EventQueue();
+    const releaseHold = this.state.acquireHold();
+    this.#queues.set(key, queue);
+    queue.completion = result.then(async () => {
+      while (queue.events.length > 0) {
+        for (const { type, payload } of queue.events.splice(0)) {
+          if (this.state.phase === "stopped") return;
+          queue.sizeBytes -= EVENT_OVERHEAD_BYTES + payload.length;
+          await this.#callHandler(key, type, id, payload);
+        }
+      }
+      this.#queues.delete(key);
+      releaseHold();
+    });
+  }
+
+  /** Returns a promise, which never rejects, if the handler is asynchronous. */
+  #callHandler(
+    key: number,
+    type: Event,
+    id: number,
+    payload: Buffer,
+  ): Promise<unknown> | undefined {
+    if (this.#failedKeys.size > 0 && this.#failedKeys.has(key)) {
+      if (INPUT_EVENTS.includes(type)) return;
+      if (CLOSE_EVENTS.includes(type)) this.#failedKeys.delete(key);
+    }
+    try {
+      const result = this.handlers[type]?.(id, payload);
+      if (isPending(result)) return this.#awaitHandler(key, type, id, result);
+    } catch (error) {
+      this.#handleError(key, type, id, error);
+    }
+  }
+
+  #awaitHandler(key: number, type: Event, id: number, result: unknown): Promise<unknown> {
+    return resolveResult(result, `a handler with id ${id}`).catch((error) =>
+      this.#handleError(key, type, id, error),
+    );
+  }
+
+  #handleError(key: number, type: Event, id: number, error: unknown): void {
+    console.error(`the service failed on ${Event[type]} with id ${id}:`, error);
+    if (key <= 0 || CLOSE_EVENTS.includes(type) || !this.context.isActive) return;
+    this.#failedKeys.add(key);
+    if (CONNECTION_EVENTS.includes(type)) this.context.closeConnection(id);
+    else this.context.reset(id);
+  }
+}

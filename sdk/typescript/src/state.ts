@@ -1,0 +1,94 @@
+/** The phase of an instance, and what becomes of its commands in each phase. */
+
+import { FrameWriter } from "./codec.js";
+
+const MAX_DEFERRED_BYTES = 64 << 20;
+
+/** The service has stopped, or the operation cannot be deferred until it is active. */
+export class NotActiveError extends Error {}
+
+type Phase = "waiting" | "active" | "stopped";
+
+/** What the runtime shares with the context. */
+export class InstanceState {
+  phase: Phase = "waiting";
+  /** Whether an inactive service's commands throw instead of being deferred. */
+  rejectsCommands = false;
+  /** The parts that the target lacks, oldest first. Undefined while no move is under way. */
+  dirtyParts?: Set<number>;
+  /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
+  inactiveOperationCount = 0;
+  holdCount = 0;
+  #waiters: (() => void)[] = [];
+  #deferredChunks: Buffer[] = [];
+  #deferredBytes = 0;
+  #deferredWriter = new FrameWriter((bytes) => {
+    this.#deferredChunks.push(bytes);
+    this.#deferredBytes += bytes.length;
+  });
+
+  constructor(readonly writer: FrameWriter) {}
+
+  getCommandWriter(): FrameWriter {
+    if (this.phase === "active") return this.writer;
+    this.recordInactiveOperation();
+    if (this.#deferredBytes > MAX_DEFERRED_BYTES) {
+      throw new NotActiveError(`deferred commands exceed ${MAX_DEFERRED_BYTES} bytes`);
+    }
+    return this.#deferredWriter;
+  }
+
+  recordInactiveOperation(): void {
+    if (this.rejectsCommands) throw new NotActiveError("the service is not active");
+    this.inactiveOperationCount++;
+  }
+
+  /** Delays the snapshot until the result is called. */
+  acquireHold(): () => void {
+    let isHeld = true;
+    this.holdCount++;
+    return () => {
+      if (isHeld && --this.holdCount === 0) this.#wakeWaiters();
+      isHeld = false;
+    };
+  }
+
+  activateService(): void {
+    this.dirtyParts = undefined;
+    this.setPhase("active");
+    this.flushDeferredCommands();
+  }
+
+  setPhase(phase: Phase): void {
+    this.phase = phase;
+    this.#wakeWaiters();
+  }
+
+  /** Resolves when the phase is set, or the last hold is released. */
+  waitForChange(): Promise<void> {
+    return new Promise((resolve) => this.#waiters.push(resolve));
+  }
+
+  flushDeferredCommands(): void {
+    for (const chunk of this.#takeDeferredChunks()) this.writer.writeEncodedFrames(chunk);
+  }
+
+  discardDeferredCommands(): void {
+    const byteCount = this.#takeDeferredChunks().reduce((sum, chunk) => sum + chunk.length, 0);
+    if (byteCount === 0) return;
+    console.warn(
+      `discarded ${byteCount} bytes of commands from a background task while the service was not ` +
+        "active, with that task's state changes; use context.call to wait instead",
+    );
+  }
+
+  #takeDeferredChunks(): Buffer[] {
+    this.#deferredWriter.flushFrames();
+    this.#deferredBytes = 0;
+    return this.#deferredChunks.splice(0);
+  }
+
+  #wakeWaiters(): void {
+    for (const wake of this.#waiters.splice(0)) wake();
+  }
+}
