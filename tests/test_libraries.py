@@ -244,3 +244,14 @@ def test_unfinished_handler_holds_input_at_its_client(service: Service) -> None:
                 raw_socket.sendall(frame * 1000)
             raw_socket.shutdown(socket.SHUT_RDWR)
         assert service.read_value(bystander, "state.count") == 0
+
+
+def test_version_1_program_is_served_and_moved(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("version_1_service.py"))
+    port = cluster.create_service("version-1", "ws", command=wrap_in_sidecar(command))["ws"]
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
+        for index in range(3):
+            message = bytes([index]) * 600_000  # Exceeds an input quota.
+            client.send(message)
+            cluster.run_command("move", "version-1")
+            assert client.recv(TIMEOUT_S) == message
