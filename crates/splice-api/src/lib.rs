@@ -9,7 +9,6 @@ pub mod path;
 mod cluster;
 mod error;
 mod launch;
-mod listen;
 mod moves;
 mod node;
 mod pool;
@@ -22,10 +21,13 @@ mod watch;
 pub use cluster::*;
 pub use error::*;
 pub use launch::*;
-pub use listen::*;
 pub use moves::*;
 pub use node::*;
 pub use pool::*;
 pub use report::*;
 pub use service::*;
+pub use splice_proto::{
+    frame::Protocol as Scheme,
+    listen::{ListenUrl, ParseListenUrlError},
+};
 pub use watch::*;

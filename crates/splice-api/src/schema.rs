@@ -5,18 +5,12 @@ use utoipa::{
     openapi::{RefOr, Schema},
 };
 
-use crate::{AddressPool, ListenUrl};
+use crate::AddressPool;
 
-macro_rules! implement_string_schema {
-    ($($name:ty),*) => {$(
-        impl PartialSchema for $name {
-            fn schema() -> RefOr<Schema> {
-                String::schema()
-            }
-        }
-
-        impl ToSchema for $name {}
-    )*};
+impl PartialSchema for AddressPool {
+    fn schema() -> RefOr<Schema> {
+        String::schema()
+    }
 }
 
-implement_string_schema!(AddressPool, ListenUrl);
+impl ToSchema for AddressPool {}

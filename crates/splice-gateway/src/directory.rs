@@ -1,176 +1,206 @@
-//! Finds the service that a client dialled, by address, server name and ALPN.
+//! Finds the service that a client dialled. The rules are those of `splice_proto::listen`.
 
 use std::{
     collections::HashMap,
-    net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr},
+    net::{IpAddr, SocketAddr},
     sync::Arc,
 };
 
-use parking_lot::RwLock;
-use splice_api::{ListenUrl, Scheme};
+use parking_lot::{RwLock, RwLockWriteGuard};
+use splice_api::Scheme;
+use splice_proto::{
+    frame::ConnectionInfo,
+    id::ServiceId,
+    listen::{Dial, HostName, ListenTable, Preamble, RoutePath},
+};
+
+pub(crate) use splice_proto::listen::to_wildcard;
 
 use crate::service::Service;
 
-/// What a client speaks first.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
-pub(crate) enum Transport {
-    Tcp,
-    Tls,
-    Quic,
+/// The listen URLs of all services. The control thread writes it and the workers read it.
+pub(crate) struct Directory {
+    public_ips: Vec<IpAddr>,
+    entries: RwLock<Entries>,
 }
 
-/// The first bytes of a TCP client, which carry its server name.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Preamble {
-    ClientHello,
-    HttpHead,
+/// The content of a [`Directory`] at one map version.
+#[derive(Default)]
+pub(crate) struct Entries {
+    /// `None` refuses the clients of a URL whose owner is changing.
+    pub(crate) urls: ListenTable<Option<ServiceId>>,
+    pub(crate) services: HashMap<ServiceId, Arc<Service>>,
+}
+
+/// Everything that selects a client's service.
+#[derive(Clone)]
+pub(crate) struct Destination {
+    pub(crate) scheme: Scheme,
+    pub(crate) address: SocketAddr,
+    pub(crate) name: HostName,
+    /// The negotiated ALPN identifier.
+    pub(crate) alpn: Option<Vec<u8>>,
+    /// `None` until the client has sent a request.
+    pub(crate) path: Option<RoutePath>,
 }
 
 /// The result of a lookup.
 pub(crate) struct Match {
     pub(crate) service: Arc<Service>,
+}
+
+/// The transport of [`Directory::find_service`].
+pub(crate) enum Transport {
+    Quic,
+}
+
+/// The result of [`Directory::find_service`].
+pub(crate) struct QuicMatch {
+    pub(crate) service: Arc<Service>,
     pub(crate) scheme: Scheme,
-    /// The ALPN identifier to negotiate.
     pub(crate) alpn: Option<Vec<u8>>,
 }
 
-/// The listen URLs of all services. The control thread writes it and the workers read it.
-pub(crate) struct Directory {
-    public_ips: Vec<IpAddr>,
-    endpoints: RwLock<HashMap<(Transport, SocketAddr), Endpoint>>,
-}
-
-/// The bindings of one address by server name. The empty name holds those that have none.
-type Endpoint = HashMap<String, Vec<Binding>>;
-
-struct Binding {
-    service: Arc<Service>,
-    scheme: Scheme,
-    alpn: Option<String>,
-}
-
-impl From<Scheme> for Transport {
-    fn from(scheme: Scheme) -> Self {
-        match scheme {
-            Scheme::Tcp | Scheme::Ws => Self::Tcp,
-            Scheme::Tls | Scheme::Wss => Self::Tls,
-            Scheme::Quic | Scheme::WebTransport => Self::Quic,
-        }
-    }
+/// Why a lookup found no service.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Miss {
+    NoUrl,
+    OwnerPending,
 }
 
 impl Directory {
     pub(crate) fn new(public_ips: Vec<IpAddr>) -> Self {
-        Self { public_ips, endpoints: RwLock::default() }
+        let ips = public_ips.iter().map(IpAddr::to_canonical).filter(|ip| !ip.is_unspecified());
+        Self { public_ips: ips.collect(), entries: RwLock::default() }
     }
 
     /// Returns the addresses that the `address` of a listen URL stands for on this gateway.
     pub(crate) fn resolve_address(&self, address: SocketAddr) -> Vec<SocketAddr> {
-        let own_addresses: Vec<_> = (self.public_ips.iter())
-            .filter(|ip| address.ip().is_unspecified() && ip.is_ipv4() == address.is_ipv4())
-            .map(|&ip| SocketAddr::new(ip, address.port()))
-            .collect();
+        let own_ips = self.list_public_ips(address.ip()).filter(|_| address.ip().is_unspecified());
+        let own_addresses: Vec<_> = own_ips.map(|ip| SocketAddr::new(ip, address.port())).collect();
         if own_addresses.is_empty() { vec![address] } else { own_addresses }
     }
 
-    pub(crate) fn insert_url(&self, url: &ListenUrl, service: &Arc<Service>) {
-        for address in self.resolve_address(url.address) {
-            let binding =
-                Binding { service: service.clone(), scheme: url.scheme, alpn: url.alpn.clone() };
-            let mut endpoints = self.endpoints.write();
-            let endpoint = endpoints.entry((url.scheme.into(), address)).or_default();
-            endpoint.entry(url.server_name.clone().unwrap_or_default()).or_default().push(binding);
-        }
+    /// Blocks lookups while the caller applies one map version. Between two of its edits, a client
+    /// could match a less specific URL than in either version.
+    pub(crate) fn lock_entries(&self) -> RwLockWriteGuard<'_, Entries> {
+        self.entries.write()
     }
 
-    pub(crate) fn remove_url(&self, url: &ListenUrl, service: &Service) {
-        let server_name = url.server_name.as_deref().unwrap_or_default();
-        for address in self.resolve_address(url.address) {
-            let key = (url.scheme.into(), address);
-            let mut endpoints = self.endpoints.write();
-            let Some(endpoint) = endpoints.get_mut(&key) else { continue };
-            let Some(bindings) = endpoint.get_mut(server_name) else { continue };
-            bindings.retain(|binding| binding.service.id != service.id || binding.alpn != url.alpn);
-            if bindings.is_empty() {
-                endpoint.remove(server_name);
-            }
-            if endpoint.is_empty() {
-                endpoints.remove(&key);
-            }
-        }
+    /// Returns what the clients of the TCP `address` send first, or `None` if it has no URL.
+    pub(crate) fn get_preamble(&self, address: SocketAddr) -> Option<Preamble> {
+        let name = HostName::default();
+        self.entries.read().urls.get_preamble(&self.build_dial(false, address, &name, &[]))
     }
 
-    /// Returns what selects among the most specific listen URLs of the TCP address `local_address`,
-    /// or `None` if the address alone does.
-    pub(crate) fn get_preamble(&self, local_address: SocketAddr) -> Option<Preamble> {
-        let endpoints = self.endpoints.read();
-        for (_, address) in list_keys(Transport::Tcp, local_address) {
-            if endpoints.contains_key(&(Transport::Tls, address)) {
-                return Some(Preamble::ClientHello);
-            } else if let Some(endpoint) = endpoints.get(&(Transport::Tcp, address)) {
-                return endpoint.keys().any(|name| !name.is_empty()).then_some(Preamble::HttpHead);
-            }
-        }
-        None
-    }
-
-    /// Returns the most specific match: by address first, then server name, then ALPN.
-    pub(crate) fn find_service(
+    /// Selects the scheme and the ALPN identifier for a ClientHello, and the service of a client
+    /// that sends no request.
+    pub(crate) fn route_hello(
         &self,
-        transport: Transport,
-        local_address: SocketAddr,
+        is_udp: bool,
+        address: SocketAddr,
         server_name: Option<&str>,
         offered_alpn: &[&[u8]],
-    ) -> Option<Match> {
-        let endpoints = self.endpoints.read();
-        (list_keys(transport, local_address).iter())
-            .filter_map(|key| endpoints.get(key))
-            .flat_map(|endpoint| {
-                server_name.into_iter().chain([""]).filter_map(|name| endpoint.get(name))
-            })
-            .find_map(|bindings| select_binding(bindings, offered_alpn))
+    ) -> Option<(Destination, Result<Match, Miss>)> {
+        let (entries, name) = (self.entries.read(), HostName::new(server_name.unwrap_or_default()));
+        let dial = self.build_dial(is_udp, address, &name, offered_alpn);
+        let negotiation = entries.urls.negotiate(&dial)?;
+        let (scheme, alpn) = (negotiation.scheme, negotiation.alpn.map(Vec::from));
+        let destination = Destination { scheme, address, name, alpn, path: None };
+        let found = self.find_in_entries(&entries, &destination);
+        scheme.is_encrypted().then_some((destination, found))
+    }
+
+    pub(crate) fn find_service(
+        &self,
+        _: Transport,
+        address: SocketAddr,
+        server_name: Option<&str>,
+        offered_alpn: &[&[u8]],
+    ) -> Option<QuicMatch> {
+        let (Destination { scheme, alpn, .. }, found) =
+            self.route_hello(true, address, server_name, offered_alpn)?;
+        Some(QuicMatch { service: found.ok()?.service, scheme, alpn })
+    }
+
+    pub(crate) fn route_destination(&self, destination: &Destination) -> Result<Match, Miss> {
+        self.find_in_entries(&self.entries.read(), destination)
+    }
+
+    /// Completes `destination` with what a request names, and finds its service.
+    ///
+    /// If `may_be_alias`, an `authority` that no URL names stands for the TLS server name: a CDN
+    /// or a client that dials an IP address sends such a pair.
+    pub(crate) fn route_request(
+        &self,
+        destination: &mut Destination,
+        authority: &str,
+        path: &str,
+        may_be_alias: bool,
+    ) -> Result<Match, Miss> {
+        let (entries, name) = (self.entries.read(), HostName::new(authority));
+        let is_udp = destination.scheme.is_multiplexed();
+        let dial = self.build_dial(is_udp, destination.address, &name, &[]);
+        if !may_be_alias || destination.name.as_str().is_empty() || entries.urls.has_name(&dial) {
+            destination.name = name;
+        }
+        destination.path = Some(RoutePath::new(path));
+        self.find_in_entries(&entries, destination)
+    }
+
+    fn find_in_entries(&self, entries: &Entries, destination: &Destination) -> Result<Match, Miss> {
+        let Destination { scheme, address, name, alpn, path } = destination;
+        let (alpn, root) = (alpn.as_deref(), RoutePath::default());
+        let dial = self.build_dial(scheme.is_multiplexed(), *address, name, alpn.as_slice());
+        let owner = entries.urls.find(&dial, *scheme, path.as_ref().unwrap_or(&root));
+        let service = owner.ok_or(Miss::NoUrl)?.and_then(|id| entries.services.get(&id));
+        Ok(Match { service: service.ok_or(Miss::OwnerPending)?.clone() })
+    }
+
+    fn build_dial<'a>(
+        &self,
+        is_udp: bool,
+        address: SocketAddr,
+        name: &'a HostName,
+        alpn: &'a [&'a [u8]],
+    ) -> Dial<'a> {
+        let ip = address.ip().to_canonical();
+        let mut public_ips = self.list_public_ips(ip).peekable();
+        let is_public_ip = public_ips.peek().is_none() || public_ips.any(|other| other == ip);
+        Dial { is_udp, address, is_public_ip, name, alpn }
+    }
+
+    /// Returns the configured public IPs of the family of `ip`.
+    fn list_public_ips(&self, ip: IpAddr) -> impl Iterator<Item = IpAddr> {
+        self.public_ips.iter().copied().filter(move |other| other.is_ipv4() == ip.is_ipv4())
     }
 }
 
-impl Binding {
-    fn get_required_alpn(&self) -> Option<&[u8]> {
-        let implied_alpn = (self.scheme == Scheme::WebTransport).then_some("h3");
-        self.alpn.as_deref().or(implied_alpn).map(str::as_bytes)
+impl Destination {
+    /// Returns what is known of a plaintext client before its first byte.
+    pub(crate) fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
+        Self { scheme, address, name: HostName::default(), alpn: None, path: None }
     }
 
-    fn to_match(&self, alpn: Option<&[u8]>) -> Match {
-        Match { service: self.service.clone(), scheme: self.scheme, alpn: alpn.map(Vec::from) }
-    }
-}
-
-/// Returns the wildcard address with the family and port of `address`.
-pub(crate) fn to_wildcard(address: SocketAddr) -> SocketAddr {
-    match address {
-        SocketAddr::V4(_) => (Ipv4Addr::UNSPECIFIED, address.port()).into(),
-        SocketAddr::V6(_) => (Ipv6Addr::UNSPECIFIED, address.port()).into(),
-    }
-}
-
-fn list_keys(transport: Transport, address: SocketAddr) -> [(Transport, SocketAddr); 2] {
-    // Rebuilding the address drops the IPv6 flow label and scope.
-    let address = SocketAddr::new(address.ip().to_canonical(), address.port());
-    [(transport, address), (transport, to_wildcard(address))]
-}
-
-fn select_binding(bindings: &[Binding], offered_alpn: &[&[u8]]) -> Option<Match> {
-    let find_binding = |alpn| bindings.iter().find(|binding| binding.get_required_alpn() == alpn);
-    for &alpn in offered_alpn {
-        if let Some(binding) = find_binding(Some(alpn)) {
-            return Some(binding.to_match(Some(alpn)));
+    /// Returns what the service learns about a client.
+    pub(crate) fn describe_connection(&self, client_address: SocketAddr) -> ConnectionInfo {
+        ConnectionInfo {
+            protocol: self.scheme,
+            client_address,
+            public_address: self.address,
+            server_name: Some(self.name.as_str().to_owned()).filter(|name| !name.is_empty()),
+            alpn: self.alpn.as_deref().map(|alpn| String::from_utf8_lossy(alpn).into()),
+            path: None,
+            origin: None,
         }
     }
-    let binding = find_binding(None)?;
-    Some(binding.to_match(match binding.scheme {
-        // A QUIC handshake fails unless it selects one of the offered identifiers (RFC 9001, 8.1).
-        Scheme::Quic => offered_alpn.first().copied(),
-        Scheme::Wss => offered_alpn.iter().copied().find(|alpn| alpn == b"http/1.1"),
-        _ => None,
-    }))
+}
+
+impl std::fmt::Display for Destination {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let path = self.path.as_ref().map_or("", RoutePath::as_str);
+        write!(formatter, "{}{path} server_name={}", self.address, self.name.as_str())
+    }
 }
 
 #[cfg(test)]
@@ -179,46 +209,53 @@ mod tests {
     use crate::service::tests::create_service;
 
     fn create_directory(urls: &[&str]) -> Directory {
-        let directory = Directory::new(vec!["192.0.2.1".parse().unwrap()]);
+        let directory = Directory::new(vec!["::ffff:192.0.2.1".parse().unwrap()]);
         for (index, url) in urls.iter().enumerate() {
-            directory.insert_url(&url.parse().unwrap(), &create_service(index as u128));
+            let (service, mut entries) = (create_service(index as u128), directory.lock_entries());
+            entries.urls.insert(&url.parse().unwrap(), Some(service.id));
+            entries.services.insert(service.id, service);
         }
         directory
     }
 
-    fn find_id(directory: &Directory, address: &str, name: &str, alpn: &[&[u8]]) -> Option<u128> {
-        let address = address.parse().unwrap();
-        Some(directory.find_service(Transport::Tls, address, Some(name), alpn)?.service.id.0)
+    #[test]
+    fn unspecified_ip_matches_only_public_ips_of_its_family_and_yields_to_a_specific_ip() {
+        let urls = ["tcp://0.0.0.0:1", "tcp://[::]:1", "tcp://0.0.0.0:2", "tcp://192.0.2.1:2"];
+        let directory = create_directory(&urls);
+        for (address, expected_id) in [
+            ("192.0.2.1:1", Some(0)),
+            ("192.0.2.2:1", None),
+            ("[2001:db8::1]:1", Some(1)),
+            ("192.0.2.1:2", Some(3)),
+        ] {
+            let destination = Destination::from_address(Scheme::Tcp, address.parse().unwrap());
+            let found = directory.route_destination(&destination).ok();
+            assert_eq!(found.map(|found| found.service.id.0), expected_id, "{address}");
+        }
     }
 
     #[test]
-    fn most_specific_url_matches() {
+    fn authority_selects_the_service_unless_it_is_an_alias_of_the_server_name() {
         let directory = create_directory(&[
-            "tls://0.0.0.0:443",
-            "wss://0.0.0.0:443?server_name=a.test",
-            "tls://192.0.2.1:443?server_name=a.test&alpn=game",
-            "tls://0.0.0.0:443?server_name=b.test&alpn=game",
+            "wss://0.0.0.0:1",
+            "wss://0.0.0.0:1?server_name=a.test",
+            "wss://0.0.0.0:1?server_name=b.test",
+            "wss://0.0.0.0:1/match?server_name=c.test",
+            "tls://0.0.0.0:1?server_name=d.test",
         ]);
-        let find = |name, alpn| find_id(&directory, "192.0.2.1:443", name, alpn);
-        assert_eq!(find("other.test", &[]), Some(0));
-        assert_eq!(find("a.test", &[b"h2"]), Some(1));
-        assert_eq!(find("a.test", &[b"h2", b"game"]), Some(2));
-        assert_eq!(find("b.test", &[b"game"]), Some(3));
-        assert_eq!(find("b.test", &[]), Some(0));
-    }
-
-    #[test]
-    fn unspecified_ip_matches_only_public_ips_of_its_family() {
-        let directory = create_directory(&["tls://0.0.0.0:443", "tls://[::]:443"]);
-        assert_eq!(find_id(&directory, "192.0.2.2:443", "a.test", &[]), None);
-        assert_eq!(find_id(&directory, "[2001:db8::1]:443", "a.test", &[]), Some(1));
-    }
-
-    #[test]
-    fn removal_leaves_no_entry() {
-        let url = "tls://0.0.0.0:443?server_name=a.test";
-        let directory = create_directory(&[url]);
-        directory.remove_url(&url.parse().unwrap(), &create_service(0));
-        assert!(directory.endpoints.read().is_empty());
+        for (authority, may_be_alias, expected_id) in [
+            ("B.test.:1", true, Some(2)),
+            ("192.0.2.1:1", true, Some(1)),
+            ("unknown.test", true, Some(1)),
+            ("unknown.test", false, Some(0)),
+            ("c.test", true, Some(0)),
+            ("d.test", true, None),
+        ] {
+            let address = "192.0.2.1:1".parse().unwrap();
+            let (mut destination, _) =
+                directory.route_hello(false, address, Some("a.test"), &[]).unwrap();
+            let found = directory.route_request(&mut destination, authority, "/", may_be_alias);
+            assert_eq!(found.ok().map(|found| found.service.id.0), expected_id, "{authority}");
+        }
     }
 }

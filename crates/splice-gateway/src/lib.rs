@@ -12,6 +12,7 @@ mod config;
 mod control;
 mod descriptors;
 mod directory;
+mod http;
 mod mailbox;
 mod metrics;
 mod quic;

@@ -23,7 +23,7 @@ impl Source {
     pub(crate) fn register_socket(
         self,
         registry: &Registry,
-        socket: &mut impl event::Source,
+        socket: &mut (impl event::Source + ?Sized),
     ) -> io::Result<()> {
         let interest = Interest::READABLE | Interest::WRITABLE | Interest::PRIORITY;
         registry.register(socket, self.into(), interest)

@@ -44,6 +44,12 @@ impl ReadBuffer {
     }
 }
 
+impl AsMut<[u8]> for ReadBuffer {
+    fn as_mut(&mut self) -> &mut [u8] {
+        &mut self.0
+    }
+}
+
 impl Default for ReadBuffer {
     fn default() -> Self {
         Self::new()
@@ -223,6 +229,10 @@ impl Stream {
     /// Returns the underlying socket, for its addresses and options.
     pub fn socket(&self) -> &TcpStream {
         &self.tcp.socket
+    }
+
+    pub fn is_encrypted(&self) -> bool {
+        self.tls.is_some()
     }
 
     /// Returns the lower-case server name that the client of an accepted TLS stream sent.

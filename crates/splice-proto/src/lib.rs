@@ -10,6 +10,7 @@ pub mod frame;
 pub mod holder;
 pub mod id;
 pub mod link;
+pub mod listen;
 mod protocol;
 pub mod route;
 pub mod settings;

@@ -42,6 +42,11 @@ impl Protocol {
         !matches!(self, Self::Tcp | Self::Ws)
     }
 
+    /// Returns whether clients start with an HTTP request, which names a host and a path.
+    pub fn has_requests(self) -> bool {
+        self.is_websocket() || self == Self::WebTransport
+    }
+
     /// Returns whether the protocol is `ws` or `wss`.
     pub fn is_websocket(self) -> bool {
         matches!(self, Self::Ws | Self::Wss)

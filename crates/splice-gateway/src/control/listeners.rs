@@ -7,9 +7,9 @@ use std::{
 };
 
 use splice_api::{ListenError, ListenUrl};
-use splice_proto::id::ServiceId;
+use splice_proto::{id::ServiceId, listen::to_wildcard};
 
-use crate::{directory::to_wildcard, mailbox::Message, quic, shared::Shared, tcp::Listener};
+use crate::{mailbox::Message, quic, shared::Shared, tcp::Listener};
 
 /// Keeps a heartbeat small when a port that thousands of services share cannot be bound.
 const MAX_REPORTED_ERROR_COUNT: usize = 256;
@@ -142,9 +142,9 @@ impl Listeners {
 
 fn list_keys(url: &ListenUrl, shared: &Shared) -> impl Iterator<Item = SocketKey> {
     let addresses = if shared.config.bind_wildcard {
-        vec![to_wildcard(url.address)]
+        vec![to_wildcard(url.get_address())]
     } else {
-        shared.directory.resolve_address(url.address)
+        shared.directory.resolve_address(url.get_address())
     };
     addresses.into_iter().map(|address| SocketKey { address, is_udp: url.scheme.is_multiplexed() })
 }

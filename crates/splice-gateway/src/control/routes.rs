@@ -12,6 +12,7 @@ use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 use super::listeners::Listeners;
 use crate::{
+    directory::Entries,
     mailbox::{MapUpdate, Message},
     service::Service,
     shared::Shared,
@@ -61,11 +62,14 @@ impl Routes {
             self.private_networks = group.private_networks.into();
         }
         let mut changed_services = view.removed_services;
-        changed_services.iter().for_each(|id| self.remove_service(*id));
+        let shared = self.shared.clone();
+        let mut entries = shared.directory.lock_entries();
+        changed_services.iter().for_each(|id| self.remove_service(*id, &mut entries));
         for entry in view.services {
             changed_services.push(entry.route.service_id);
-            self.update_service(entry);
+            self.update_service(entry, &mut entries);
         }
+        drop(entries);
         self.shared.metrics.services.set(self.services.len() as i64);
         let private_networks = self.private_networks.clone();
         let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
@@ -94,22 +98,24 @@ impl Routes {
         self.suspects.iter().copied().filter(is_reachable).collect()
     }
 
-    fn remove_service(&mut self, id: ServiceId) {
+    fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {
+        entries.services.remove(&id);
         self.suspects.remove(&id);
         if let Some((service, urls)) = self.services.remove(&id) {
             service.set_route(None);
-            self.replace_urls(&service, &urls, &[]);
+            self.replace_urls(id, &urls, &[], entries);
         }
     }
 
-    fn update_service(&mut self, entry: GatewayService) {
+    fn update_service(&mut self, entry: GatewayService, entries: &mut Entries) {
         let id = entry.route.service_id;
         let (service, previous_urls) = (self.services.remove(&id)).unwrap_or_else(|| {
             (Arc::new(Service::new(entry.name, entry.route.clone())), Vec::new())
         });
         service.set_route(Some(entry.route));
         service.is_holder_suspected.store(entry.is_holder_suspected, Relaxed);
-        self.replace_urls(&service, &previous_urls, &entry.listen);
+        self.replace_urls(id, &previous_urls, &entry.listen, entries);
+        entries.services.insert(id, service.clone());
         self.services.insert(id, (service, entry.listen));
         if entry.is_holder_suspected {
             self.suspects.insert(id);
@@ -120,9 +126,10 @@ impl Routes {
 
     fn replace_urls(
         &mut self,
-        service: &Arc<Service>,
+        id: ServiceId,
         previous: &[ListenUrl],
         current: &[ListenUrl],
+        entries: &mut Entries,
     ) {
         if previous == current {
             return;
@@ -130,12 +137,12 @@ impl Routes {
         let (previous, current): (HashSet<_>, HashSet<_>) =
             (previous.iter().collect(), current.iter().collect());
         for url in previous.difference(&current) {
-            self.shared.directory.remove_url(url, service);
-            self.listeners.remove_url(url, service.id, &self.shared);
+            entries.urls.remove(url, &Some(id));
+            self.listeners.remove_url(url, id, &self.shared);
         }
         for url in current.difference(&previous) {
-            self.shared.directory.insert_url(url, service);
-            self.listeners.add_url(url, service.id, &self.shared);
+            entries.urls.insert(url, Some(id));
+            self.listeners.add_url(url, id, &self.shared);
         }
     }
 }

@@ -9,14 +9,19 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mio::{Interest, net::TcpStream, unix::SourceFd};
+use mio::{Interest, unix::SourceFd};
+use splice_api::Scheme;
 use splice_io::{Stream, socket::set_buffer_size};
+use splice_proto::listen::Preamble;
 
-use super::{Clients, Handshakes, Listener, NewClient};
+use super::{
+    Clients, Handshakes, Listener, NewClient, client_stream::ClientStream, handshake_steps::Phase,
+    requests::HttpConnection,
+};
 use crate::{
     close_log::{CloseReason, CloseRecord},
     descriptors::DescriptorPermit,
-    directory::{Preamble, Transport},
+    directory::Destination,
     mailbox::Message,
     shared::Shared,
     token::Source,
@@ -28,18 +33,19 @@ const ACCEPT_BATCH_SIZE: usize = 64;
 /// The pause after `accept` has failed for lack of descriptors or memory.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A connection from which nothing has been read.
+/// A connection that has no service yet.
 pub(crate) struct AcceptedSocket {
-    pub(super) socket: TcpStream,
+    pub(super) phase: Box<Phase>,
     pub(super) origin: Origin,
-    pub(super) preamble: Preamble,
 }
 
 /// What is known about a connection from its start.
 pub(super) struct Origin {
     pub(super) client_address: SocketAddr,
     pub(super) public_address: SocketAddr,
-    pub(super) permit: DescriptorPermit,
+    pub(super) _permit: DescriptorPermit,
+    /// It has served an HTTP request, and closes without a reset until the next is routed.
+    pub(super) is_reused: bool,
 }
 
 /// The listeners of one worker, by descriptor.
@@ -174,16 +180,21 @@ fn accept_connection(listener: &Listener, shared: &Shared) -> io::Result<Admissi
         return Ok(Admission::Refused);
     };
     set_buffer_size(&socket, shared.config.limits.client_socket_buffer_bytes)?;
-    let origin = Origin { client_address, public_address, permit };
-    if let Some(preamble) = shared.directory.get_preamble(public_address) {
-        Ok(Admission::Handshake(AcceptedSocket { socket, origin, preamble }))
-    } else if let Some(found) =
-        shared.directory.find_service(Transport::Tcp, public_address, None, &[])
-    {
-        Ok(Admission::Client(NewClient::new(Stream::plain(socket), origin, found, shared)))
-    } else {
-        let record = CloseRecord::new(CloseReason::NoService, client_address);
-        shared.close_log.record(record.with_detail(public_address));
-        Ok(Admission::Refused)
-    }
+    let origin = Origin { client_address, public_address, _permit: permit, is_reused: false };
+    let phase = match shared.directory.get_preamble(public_address) {
+        Some(Preamble::ClientHello) => Phase::Hello { socket, is_closed: false },
+        Some(Preamble::HttpHead) => Phase::Request(HttpConnection::new(Stream::plain(socket))),
+        Some(Preamble::None) | None => {
+            let destination = Destination::from_address(Scheme::Tcp, public_address);
+            let Ok(found) = shared.directory.route_destination(&destination) else {
+                let record = CloseRecord::new(CloseReason::NoService, client_address);
+                shared.close_log.record(record.with_detail(public_address));
+                return Ok(Admission::Refused);
+            };
+            let stream = ClientStream::new(Stream::plain(socket));
+            let client = NewClient::new(stream, origin, destination, found, shared);
+            return Ok(Admission::Client(client));
+        }
+    };
+    Ok(Admission::Handshake(AcceptedSocket { phase: Box::new(phase), origin }))
 }

@@ -5,11 +5,12 @@ use std::{
     mem,
 };
 
-use splice_io::{Read, ReadBuffer, Stream};
+use splice_io::{Read, ReadBuffer};
 use splice_proto::{frame::AbortReason, id::StreamId, tunnel::Tunnel};
 
 use super::{
     NewClient,
+    client_stream::ClientStream,
     new_client::Details,
     output::{Backlog, Chain},
 };
@@ -21,7 +22,7 @@ const MAX_BACKLOG_SLICE_COUNT: usize = 32;
 
 /// An established client leg.
 pub(super) struct Client {
-    pub(super) stream: Stream,
+    pub(super) stream: ClientStream,
     pub(super) service: ServiceKey,
     /// `None` once the tunnel no longer has the stream.
     pub(super) stream_id: Option<StreamId>,

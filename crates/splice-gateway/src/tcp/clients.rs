@@ -288,7 +288,9 @@ impl Clients {
             detail: error.map(|error| error.to_string()),
             ..client.details.build_record(reason, client.service, context)
         });
-        if reason != CloseReason::Finished {
+        if reason == CloseReason::Finished {
+            client.details.reuse_connection(client.stream, context);
+        } else {
             client.stream.reset();
         }
     }

@@ -1,32 +1,30 @@
-//! Client TLS handshakes and routing by `Host` header, bounded in number, in duration and in their
-//! share of each turn.
+//! The connections that have no service yet: TLS handshakes and HTTP request heads, bounded in
+//! number, in duration and in their share of each turn, and HTTP connections between two requests.
 
 use std::{
     collections::BTreeSet,
-    io::{self, ErrorKind},
     time::{Duration, Instant},
 };
 
-use mio::{event::Event, net::TcpStream};
+use mio::event::Event;
 use slab::Slab;
-use splice_io::Stream;
+use socket2::SockRef;
 
 use super::{
     AcceptedSocket, Clients, NewClient,
     acceptor::Origin,
-    hello::{MAX_HELLO_LEN, parse_hello},
-    host_header::parse_host,
+    handshake_steps::{Phase, Step},
 };
 use crate::{
     close_log::{CloseReason, CloseRecord},
-    directory::{Match, Preamble, Transport},
     shared::Shared,
     token::Source,
     worker::Context,
 };
 
-/// The longest DNS name.
-const MAX_LOGGED_NAME_LEN: usize = 253;
+/// How long an HTTP connection may wait for its next request. It exceeds the 60 s of nginx's
+/// upstream pool, so that the proxy closes first and no request meets a closing connection.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// The unfinished handshakes of one worker.
 #[derive(Default)]
@@ -34,7 +32,10 @@ pub(crate) struct Handshakes {
     table: Slab<Handshake>,
     /// The deadline and index of every handshake, so oldest first.
     deadlines: BTreeSet<(Instant, usize)>,
+    /// The same for the idle connections, which are not counted or limited as handshakes.
+    idle_deadlines: BTreeSet<(Instant, usize)>,
     /// Those that can advance. Oldest first finishes started handshakes before it starts new ones.
+    /// Keyed by `Handshake::queue_time`.
     due: BTreeSet<(Instant, usize)>,
 }
 
@@ -43,60 +44,41 @@ struct Handshake {
     phase: Option<Phase>,
     origin: Origin,
     deadline: Instant,
-}
-
-enum Phase {
-    /// The preamble stays in the kernel until it is complete.
-    Hello {
-        socket: TcpStream,
-        preamble: Preamble,
-        is_closed: bool,
-    },
-    Tls {
-        stream: Stream,
-        found: Match,
-    },
-}
-
-enum Step {
-    Pending(Phase),
-    Complete(Stream, Match),
-    NoService(String),
+    /// Its start, or its last step that left input unread: a flood goes behind the other clients.
+    queue_time: Instant,
+    is_idle: bool,
+    /// Its close is already logged.
+    is_rejected: bool,
 }
 
 impl Handshakes {
     pub(crate) fn add_socket(&mut self, accepted: AcceptedSocket, context: &Context) {
-        let AcceptedSocket { mut socket, origin, preamble } = accepted;
-        let shared = &context.shared;
-        let limit = shared.config.limits.max_handshakes.div_ceil(shared.mailboxes.len());
-        if let Some(&(_, oldest)) = self.deadlines.first().filter(|_| self.table.len() >= limit) {
-            self.fail_handshake(oldest, CloseReason::HandshakeLimit, None, shared);
-        }
-        let index = self.table.vacant_key();
-        let registration = Source::Handshake(index).register_socket(&context.registry, &mut socket);
-        let deadline = Instant::now() + Duration::from_millis(shared.config.timeouts.handshake_ms);
-        let phase = Some(Phase::Hello { socket, preamble, is_closed: false });
-        self.table.insert(Handshake { phase, origin, deadline });
-        self.deadlines.insert((deadline, index));
-        shared.metrics.handshakes.inc();
+        let AcceptedSocket { mut phase, origin } = accepted;
+        let (index, is_idle) = (self.table.vacant_key(), phase.is_idle());
+        let registration =
+            Source::Handshake(index).register_socket(&context.registry, phase.get_source());
+        let (deadline, queue_time) = (context.now, context.now);
+        self.table.insert(Handshake {
+            phase: None,
+            origin,
+            deadline,
+            queue_time,
+            is_idle,
+            is_rejected: false,
+        });
+        self.start_timer(index, &context.shared);
+        self.store_phase(index, *phase, &context.shared);
         if let Err(error) = registration {
-            self.fail_handshake(
-                index,
-                CloseReason::DescriptorLimit,
-                Some(error.to_string()),
-                shared,
-            );
+            let detail = Some(error.to_string());
+            self.fail_handshake(index, CloseReason::DescriptorLimit, detail, &context.shared);
         }
     }
 
     pub(crate) fn handle_event(&mut self, index: usize, event: &Event) {
-        let Some(handshake) = self.table.get_mut(index) else { return };
-        match &mut handshake.phase {
-            Some(Phase::Hello { is_closed, .. }) => *is_closed = event.is_read_closed(),
-            Some(Phase::Tls { stream, .. }) => stream.handle_event(event),
-            None => {}
+        if let Some(Handshake { phase: Some(phase), queue_time, .. }) = self.table.get_mut(index) {
+            phase.handle_event(event);
+            self.due.insert((*queue_time, index));
         }
-        self.due.insert((handshake.deadline, index));
     }
 
     pub(crate) fn has_due_handshakes(&self) -> bool {
@@ -104,9 +86,8 @@ impl Handshakes {
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        self.deadlines
-            .first()
-            .map(|&(deadline, _)| if self.due.is_empty() { deadline } else { now })
+        let (deadline, _) = self.get_next_timer()?;
+        Some(if self.due.is_empty() { deadline } else { now })
     }
 
     /// Runs one handshake step, and more until `end`.
@@ -127,33 +108,89 @@ impl Handshakes {
     }
 
     pub(crate) fn expire_handshakes(&mut self, context: &Context) {
-        while let Some(&(deadline, index)) = self.deadlines.first()
+        while let Some((deadline, index)) = self.get_next_timer()
             && deadline <= context.now
         {
             self.fail_handshake(index, CloseReason::HandshakeTimeout, None, &context.shared);
         }
     }
 
+    fn get_next_timer(&self) -> Option<(Instant, usize)> {
+        self.deadlines.first().into_iter().chain(self.idle_deadlines.first()).min().copied()
+    }
+
     fn advance_handshake(&mut self, index: usize, context: &Context) -> Option<NewClient> {
         let (handshake, shared) = (&mut self.table[index], &context.shared);
-        let (reason, detail) = match run_step(handshake.phase.take()?, &handshake.origin, context) {
-            Ok(Step::Pending(phase)) => {
-                handshake.phase = Some(phase);
-                return None;
+        let step = handshake.phase.take()?.run_step(handshake.origin.public_address, shared);
+        let step = step.and_then(|mut step| {
+            if let Step::Complete(stream, ..) = &mut step {
+                context.registry.deregister(stream)?;
+                if handshake.origin.is_reused {
+                    SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO))?;
+                }
             }
-            Ok(Step::Complete(stream, found)) => {
-                return Some(NewClient::new(
-                    stream,
-                    self.remove_handshake(index, shared),
-                    found,
-                    shared,
-                ));
+            Ok(step)
+        });
+        match step {
+            Ok(Step::Pending(phase)) => self.store_phase(index, phase, shared),
+            Ok(Step::Complete(stream, destination, found)) => {
+                let origin = self.remove_handshake(index, shared).origin;
+                return Some(NewClient::new(stream, origin, destination, found, shared));
             }
-            Ok(Step::NoService(detail)) => (CloseReason::NoService, detail),
-            Err(error) => (CloseReason::HandshakeFailed, error.to_string()),
-        };
-        self.fail_handshake(index, reason, Some(detail), shared);
+            Ok(Step::Rejected(stream, reason, detail)) => {
+                handshake.is_rejected = true;
+                let record = CloseRecord::new(reason, handshake.origin.client_address);
+                shared.close_log.record(record.with_detail(detail));
+                self.store_phase(index, Phase::Rejected(stream), shared);
+            }
+            Ok(Step::NoService(detail)) => {
+                self.fail_handshake(index, CloseReason::NoService, Some(detail), shared);
+            }
+            Err(error) => {
+                let detail = Some(error.to_string());
+                self.fail_handshake(index, CloseReason::HandshakeFailed, detail, shared);
+            }
+        }
         None
+    }
+
+    fn store_phase(&mut self, index: usize, phase: Phase, shared: &Shared) {
+        if self.table[index].is_idle && !phase.is_idle() {
+            self.stop_timer(index, shared);
+            self.table[index].is_idle = false;
+            self.start_timer(index, shared);
+        }
+        let handshake = &mut self.table[index];
+        if phase.has_input() {
+            handshake.queue_time = Instant::now();
+            self.due.insert((handshake.queue_time, index));
+        }
+        handshake.phase = Some(phase);
+    }
+
+    fn start_timer(&mut self, index: usize, shared: &Shared) {
+        let (deadlines, timeout) = if self.table[index].is_idle {
+            (&mut self.idle_deadlines, IDLE_TIMEOUT)
+        } else {
+            let limit = shared.config.limits.max_handshakes.div_ceil(shared.mailboxes.len());
+            if let Some(&(_, oldest)) = self.deadlines.first()
+                && self.deadlines.len() >= limit
+            {
+                self.fail_handshake(oldest, CloseReason::HandshakeLimit, None, shared);
+            }
+            shared.metrics.handshakes.inc();
+            (&mut self.deadlines, Duration::from_millis(shared.config.timeouts.handshake_ms))
+        };
+        self.table[index].deadline = Instant::now() + timeout;
+        deadlines.insert((self.table[index].deadline, index));
+    }
+
+    fn stop_timer(&mut self, index: usize, shared: &Shared) {
+        let key = (self.table[index].deadline, index);
+        self.idle_deadlines.remove(&key);
+        if self.deadlines.remove(&key) {
+            shared.metrics.handshakes.dec();
+        }
     }
 
     fn fail_handshake(
@@ -163,83 +200,19 @@ impl Handshakes {
         detail: Option<String>,
         shared: &Shared,
     ) {
-        let origin = self.remove_handshake(index, shared);
-        shared
-            .close_log
-            .record(CloseRecord { detail, ..CloseRecord::new(reason, origin.client_address) });
+        let handshake = self.remove_handshake(index, shared);
+        if !handshake.is_idle && !handshake.is_rejected {
+            let record = CloseRecord::new(reason, handshake.origin.client_address);
+            shared.close_log.record(CloseRecord { detail, ..record });
+        } else if let Some(Phase::Request(mut connection)) = handshake.phase {
+            // It fails only if the client has already gone.
+            let _ = connection.stream.finish();
+        }
     }
 
-    fn remove_handshake(&mut self, index: usize, shared: &Shared) -> Origin {
-        let handshake = self.table.remove(index);
-        self.deadlines.remove(&(handshake.deadline, index));
-        self.due.remove(&(handshake.deadline, index));
-        shared.metrics.handshakes.dec();
-        handshake.origin
+    fn remove_handshake(&mut self, index: usize, shared: &Shared) -> Handshake {
+        self.stop_timer(index, shared);
+        self.due.remove(&(self.table[index].queue_time, index));
+        self.table.remove(index)
     }
-}
-
-fn run_step(phase: Phase, origin: &Origin, context: &Context) -> io::Result<Step> {
-    match phase {
-        Phase::Hello { socket, preamble, is_closed } => {
-            route_client(socket, preamble, is_closed, origin, context)
-        }
-        Phase::Tls { mut stream, found } => {
-            if !stream.handshake()? {
-                return Ok(Step::Pending(Phase::Tls { stream, found }));
-            }
-            context.registry.deregister(&mut stream)?;
-            Ok(Step::Complete(stream, found))
-        }
-    }
-}
-
-fn route_client(
-    mut socket: TcpStream,
-    preamble: Preamble,
-    is_closed: bool,
-    origin: &Origin,
-    context: &Context,
-) -> io::Result<Step> {
-    let mut buffer = [0; MAX_HELLO_LEN];
-    let peeked_len = match socket.peek(&mut buffer) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-        result => result?,
-    };
-    let (input, shared) = (&buffer[..peeked_len], &context.shared);
-    let address = origin.public_address;
-    let refuse_client = |name: &str| Ok(Step::NoService(format!("{address} server_name={name}")));
-    let missing_part = match preamble {
-        Preamble::ClientHello => {
-            if let Some(accepted) = parse_hello(input)? {
-                let hello = accepted.client_hello();
-                let (name, alpn) = (hello.server_name(), hello.alpn().into_iter().flatten());
-                let alpn: Vec<_> = alpn.collect();
-                let Some(found) =
-                    shared.directory.find_service(Transport::Tls, address, name, &alpn)
-                else {
-                    return refuse_client(name.unwrap_or_default());
-                };
-                let config = shared.tls_configs.get_config(found.alpn.as_deref());
-                let stream = Stream::accept_tls(socket, config)?;
-                return run_step(Phase::Tls { stream, found }, origin, context);
-            }
-            "ClientHello"
-        }
-        Preamble::HttpHead => {
-            if let Some(name) = parse_host(input)? {
-                let Some(found) =
-                    shared.directory.find_service(Transport::Tcp, address, Some(&name), &[])
-                else {
-                    return refuse_client(&name[..name.floor_char_boundary(MAX_LOGGED_NAME_LEN)]);
-                };
-                context.registry.deregister(&mut socket)?;
-                return Ok(Step::Complete(Stream::plain(socket), found));
-            }
-            "HTTP request"
-        }
-    };
-    if is_closed {
-        return Err(io::Error::other(format!("the client closed before its {missing_part}")));
-    }
-    Ok(Step::Pending(Phase::Hello { socket, preamble, is_closed }))
 }

@@ -1,0 +1,247 @@
+//! Parses the heads of requests and responses.
+
+use std::fmt;
+
+use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
+
+use super::body::Body;
+
+/// Limit on a head, whatever its number of headers.
+pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
+
+/// Collects a head, and possibly bytes that follow it.
+#[derive(Default)]
+pub(crate) struct HeadBuffer {
+    pub(super) bytes: Vec<u8>,
+    /// No head ends within this prefix. It keeps the cost linear for one that arrives bytewise.
+    scanned_len: usize,
+}
+
+/// What the gateway needs of a request.
+#[derive(Debug)]
+pub(crate) struct RequestHead {
+    /// The authority of an absolute target, or else the `Host` header. Empty without either.
+    pub(crate) authority: String,
+    pub(crate) path: String,
+    pub(super) is_head_method: bool,
+    pub(super) is_connect_method: bool,
+    pub(super) has_upgrade_header: bool,
+    pub(super) framing: Framing,
+}
+
+/// Where a message ends, and whether another may follow.
+#[derive(Debug)]
+pub(super) struct Framing {
+    pub(super) head_len: usize,
+    pub(super) body: Body,
+    pub(super) is_persistent: bool,
+}
+
+/// Why the gateway answers a request itself.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) enum Rejection {
+    Malformed(String),
+    NoService,
+    TargetTooLong,
+    HeadTooLarge,
+    OwnerPending,
+    Version,
+}
+
+impl HeadBuffer {
+    pub(crate) fn push_bytes(&mut self, data: &[u8]) {
+        // Empty lines may precede a head (RFC 9112, section 2.2).
+        let is_skipped = |byte: &&u8| self.bytes.is_empty() && b"\r\n".contains(byte);
+        let skipped_len = data.iter().take_while(is_skipped).count();
+        self.bytes.extend_from_slice(&data[skipped_len..]);
+    }
+
+    pub(crate) fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+
+    pub(crate) fn has_unparsed_bytes(&self) -> bool {
+        self.scanned_len < self.bytes.len()
+    }
+
+    /// Returns the request at the start of the buffer, or `None` if its head is incomplete.
+    pub(crate) fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
+        // The first bytes are always parsed, to refuse another protocol at once.
+        let is_start = self.scanned_len == 0;
+        let is_full = self.bytes.len() >= MAX_HEAD_LEN;
+        if !self.scan_for_end() && !is_start && !is_full {
+            return Ok(None);
+        }
+        let (input, mut headers) = self.prepare_parse();
+        let mut request = httparse::Request::new(&mut headers);
+        let head_len = match request.parse(input) {
+            Ok(Status::Complete(head_len)) => head_len,
+            Ok(Status::Partial) if !is_full => return Ok(None),
+            Ok(Status::Partial) if request.path.is_none() => return Err(Rejection::TargetTooLong),
+            Ok(Status::Partial) => return Err(Rejection::HeadTooLarge),
+            Err(httparse::Error::Version) if has_version(input) => return Err(Rejection::Version),
+            Err(error) => return Err(Rejection::Malformed(error.to_string())),
+        };
+        if has_token(request.headers, "upgrade", "h2c") {
+            self.remove_upgrade_headers(head_len);
+            return self.parse_request();
+        }
+        describe_request(&request, head_len)
+            .map(Some)
+            .map_err(|reason| Rejection::Malformed(reason.to_owned()))
+    }
+
+    /// Returns the status and framing of the response at the start of the buffer, or `None` if
+    /// its head is incomplete. The body is the one that the headers describe.
+    pub(super) fn parse_response(&mut self) -> Result<Option<(u16, Framing)>, &'static str> {
+        if !self.scan_for_end() && self.bytes.len() < MAX_HEAD_LEN {
+            return Ok(None);
+        }
+        let (input, mut headers) = self.prepare_parse();
+        let mut response = httparse::Response::new(&mut headers);
+        let result = ParserConfig::default()
+            .allow_multiple_spaces_in_response_status_delimiters(true)
+            .allow_spaces_after_header_name_in_responses(true)
+            .allow_obsolete_multiline_headers_in_responses(true)
+            .ignore_invalid_headers_in_responses(true)
+            .parse_response(&mut response, input);
+        let Ok(Status::Complete(head_len)) = result else { return Err("invalid response head") };
+        let body = parse_body_headers(response.headers)?.unwrap_or(Body::UntilClose);
+        let is_persistent = is_persistent(response.version, response.headers);
+        Ok(response.code.map(|status| (status, Framing { head_len, body, is_persistent })))
+    }
+
+    /// Returns whether an empty line ends in the bytes that no earlier call has seen.
+    fn scan_for_end(&mut self) -> bool {
+        let unseen = &self.bytes[self.scanned_len.saturating_sub(2)..];
+        self.scanned_len = self.bytes.len();
+        list_lines(unseen).skip(1).any(|line| matches!(line, b"\n" | b"\r\n"))
+    }
+
+    /// Returns the bytes that may belong to the head, and space for each header in them.
+    fn prepare_parse(&self) -> (&[u8], Vec<Header<'_>>) {
+        let input = &self.bytes[..self.bytes.len().min(MAX_HEAD_LEN)];
+        (input, vec![EMPTY_HEADER; list_lines(input).count()])
+    }
+
+    /// Declines an upgrade to HTTP/2, whose later requests the gateway could not route.
+    fn remove_upgrade_headers(&mut self, head_len: usize) {
+        let (head, rest) = self.bytes.split_at(head_len);
+        let lines =
+            list_lines(head).filter(|line| !line.to_ascii_lowercase().starts_with(b"upgrade:"));
+        *self = Self { bytes: lines.chain([rest]).flatten().copied().collect(), scanned_len: 0 };
+    }
+}
+
+impl Rejection {
+    /// Returns the whole response. Its body is empty, so it also suits a `HEAD` request.
+    pub(crate) fn encode_response(&self) -> String {
+        let status = match self {
+            Self::Malformed(_) => "400 Bad Request",
+            Self::NoService => "404 Not Found",
+            Self::TargetTooLong => "414 URI Too Long",
+            Self::HeadTooLarge => "431 Request Header Fields Too Large",
+            Self::OwnerPending => "503 Service Unavailable\r\nRetry-After: 1",
+            Self::Version => "505 HTTP Version Not Supported",
+        };
+        format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
+    }
+}
+
+impl fmt::Display for Rejection {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Malformed(reason) => write!(formatter, "invalid HTTP request: {reason}"),
+            Self::NoService => write!(formatter, "no listen URL matches"),
+            Self::TargetTooLong | Self::HeadTooLarge => {
+                write!(formatter, "HTTP request head exceeds {MAX_HEAD_LEN} bytes")
+            }
+            Self::OwnerPending => write!(formatter, "the listen URL is changing its owner"),
+            Self::Version => write!(formatter, "the HTTP version is not 1.0 or 1.1"),
+        }
+    }
+}
+
+fn describe_request(
+    request: &httparse::Request,
+    head_len: usize,
+) -> Result<RequestHead, &'static str> {
+    let (headers, target) = (&*request.headers, request.path.unwrap_or_default());
+    let mut hosts = list_values(headers, "host");
+    let host = hosts.next().unwrap_or_default();
+    if hosts.next().is_some() {
+        return Err("the Host header is repeated");
+    }
+    // An absolute target overrides the `Host` header (RFC 9112, section 3.2.2).
+    let (authority, path) = match target.split_once("://").filter(|_| !target.starts_with('/')) {
+        Some((_scheme, rest)) => {
+            let (authority, path) = rest.split_at(rest.find(['/', '?', '#']).unwrap_or(rest.len()));
+            (authority.as_bytes(), path)
+        }
+        None => (host, if target.starts_with('/') { target } else { "" }),
+    };
+    if !authority.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-._~:[]%".contains(byte)) {
+        return Err("the host is not a name or address with an optional port");
+    }
+    let body = match parse_body_headers(headers)? {
+        Some(Body::UntilClose) => return Err("the last Transfer-Encoding is not chunked"),
+        Some(Body::Line(..)) if request.version == Some(0) => {
+            return Err("HTTP/1.0 has no Transfer-Encoding");
+        }
+        body => body.unwrap_or(Body::Length(0)),
+    };
+    Ok(RequestHead {
+        authority: String::from_utf8_lossy(authority).into(),
+        path: path.to_owned(),
+        is_head_method: request.method == Some("HEAD"),
+        is_connect_method: request.method == Some("CONNECT"),
+        has_upgrade_header: list_values(headers, "upgrade").next().is_some(),
+        framing: Framing { head_len, body, is_persistent: is_persistent(request.version, headers) },
+    })
+}
+
+/// Returns the body that `Transfer-Encoding` or `Content-Length` describes, if either is present.
+fn parse_body_headers(headers: &[Header]) -> Result<Option<Body>, &'static str> {
+    let mut lengths = list_tokens(headers, "content-length").map(|token| {
+        let digits = str::from_utf8(token).ok().filter(|text| !text.starts_with('+'))?;
+        digits.parse::<u64>().ok()
+    });
+    match (list_tokens(headers, "transfer-encoding").last(), lengths.next()) {
+        (None, None) => Ok(None),
+        (Some(_), Some(_)) => Err("both Transfer-Encoding and Content-Length are present"),
+        (Some(coding), None) if coding.eq_ignore_ascii_case(b"chunked") => Ok(Some(Body::CHUNKED)),
+        (Some(_), None) => Ok(Some(Body::UntilClose)),
+        (None, Some(Some(length))) if lengths.all(|other| other == Some(length)) => {
+            Ok(Some(Body::Length(length)))
+        }
+        (None, Some(_)) => Err("Content-Length is not one number"),
+    }
+}
+
+fn is_persistent(minor_version: Option<u8>, headers: &[Header]) -> bool {
+    !has_token(headers, "connection", "close")
+        && (minor_version == Some(1) || has_token(headers, "connection", "keep-alive"))
+}
+
+/// Returns whether the third word of `input` is an HTTP version.
+fn has_version(input: &[u8]) -> bool {
+    input.split(|&byte| byte == b' ').nth(2).is_some_and(|word| word.starts_with(b"HTTP/"))
+}
+
+fn has_token(headers: &[Header], name: &str, expected: &str) -> bool {
+    list_tokens(headers, name).any(|token| token.eq_ignore_ascii_case(expected.as_bytes()))
+}
+
+fn list_tokens<'a>(headers: &'a [Header], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    let tokens = list_values(headers, name).flat_map(|value| value.split(|&byte| byte == b','));
+    tokens.map(<[u8]>::trim_ascii)
+}
+
+fn list_values<'a>(headers: &'a [Header], name: &str) -> impl Iterator<Item = &'a [u8]> {
+    let named = headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
+    named.map(|header| header.value)
+}
+
+fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {
+    input.split_inclusive(|&byte| byte == b'\n')
+}

@@ -1,0 +1,164 @@
+use proptest::{prelude::*, sample::Index};
+
+use super::{head::MAX_HEAD_LEN, *};
+
+const GET: &str = "GET / HTTP/1.1\r\nHost: a.test\r\n\r\n";
+const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
+const CHUNKED: &str =
+    "Transfer-Encoding: gzip, Chunked\r\n\r\n5;x=y\r\n0\r\n\r\n\r\n0\r\nA: b\r\n\r\n";
+const OK: &str = "HTTP/1.1 200 OK\r\nContent-Length: 2\r\n\r\nok";
+const NEXT: &str = "GET /next HTTP/1.1\r\nHost: b.test\r\n\r\n";
+
+fn parse_request(input: &[u8]) -> (Result<Option<RequestHead>, Rejection>, HeadBuffer) {
+    let mut buffer = HeadBuffer::default();
+    buffer.push_bytes(input);
+    (buffer.parse_request(), buffer)
+}
+
+fn start_exchange(input: &str) -> Exchange {
+    let (request, buffer) = parse_request(input.as_bytes());
+    Exchange::new(request.unwrap().unwrap(), buffer)
+}
+
+fn take_all_input(exchange: &mut Exchange, part_len: usize) -> String {
+    let (mut input, mut part) = (Vec::new(), vec![0; part_len]);
+    while exchange.has_deliverable_input() {
+        let taken_len = exchange.take_input(&mut part).unwrap();
+        input.extend_from_slice(&part[..taken_len]);
+    }
+    String::from_utf8(input).unwrap()
+}
+
+#[test]
+fn request_is_incomplete_until_its_last_byte() {
+    let mut buffer = HeadBuffer::default();
+    for byte in b"\r\n\r\nGET /a?b HTTP/1.1\r\nX-Host: b.test\r\nhOsT: A.test.:80 \r\n\r" {
+        buffer.push_bytes(&[*byte]);
+        assert!(buffer.parse_request().unwrap().is_none());
+    }
+    buffer.push_bytes(b"\n");
+    let request = buffer.parse_request().unwrap().unwrap();
+    assert_eq!((&*request.authority, &*request.path), ("A.test.:80", "/a?b"));
+}
+
+#[test]
+fn absolute_target_overrides_the_host_header() {
+    let (request, _) = parse_request(b"GET http://b.test/m/1 HTTP/1.1\nHost: a.test\n\n");
+    let request = request.unwrap().unwrap();
+    assert_eq!((&*request.authority, &*request.path), ("b.test", "/m/1"));
+}
+
+#[test]
+fn headers_may_be_many_and_need_not_be_utf8() {
+    let headers = b"Cookie: \xff\xe9\r\n".repeat(5000);
+    let input = [b"GET / HTTP/1.1\r\n", headers.as_slice(), b"Host: a.test\r\n\r\n"].concat();
+    assert_eq!(parse_request(&input).0.unwrap().unwrap().authority, "a.test");
+}
+
+#[test]
+fn invalid_requests_get_their_status() {
+    let long_text = "a".repeat(MAX_HEAD_LEN);
+    for (original, replacement, expected_status) in [
+        ("GET", "\x16\x03\x01", 400),
+        ("/ ", "/a b ", 400),
+        ("a.test", "a.test\r\nHost: b.test", 400),
+        ("a.test", "a.test, b.test", 400),
+        ("a.test", "a.test:1@b.test", 400),
+        ("Host: a.test", "Content-Length: 1\r\nContent-Length: 2", 400),
+        ("Host: a.test", "Content-Length: +1", 400),
+        ("Host: a.test", "Content-Length: 1\r\nTransfer-Encoding: chunked", 400),
+        ("Host: a.test", "Transfer-Encoding: chunked, gzip", 400),
+        ("/ ", &format!("/{long_text} "), 414),
+        ("a.test", &long_text, 431),
+        ("1.1", "2.0", 505),
+    ] {
+        let (result, _) = parse_request(GET.replace(original, replacement).as_bytes());
+        let response = result.unwrap_err().encode_response();
+        assert!(response.starts_with(&format!("HTTP/1.1 {expected_status} ")), "{replacement}");
+    }
+}
+
+#[test]
+fn service_gets_exactly_one_request_however_the_bytes_are_split() {
+    let exchanges = [
+        (GET, OK),
+        (GET, &format!("HTTP/1.1 200 OK\r\n{CHUNKED}")),
+        (GET, "HTTP/1.1 304 Not Modified\r\nContent-Length: 9\r\n\r\n"),
+        ("HEAD / HTTP/1.1\r\n\r\n", "HTTP/1.1 200 OK\r\nContent-Length: 9\r\n\r\n"),
+        ("PUT / HTTP/1.1\r\nContent-Length: 3\r\n\r\nGET", &format!("HTTP/1.1 100\r\n\r\n{OK}")),
+        (&format!("POST / HTTP/1.1\r\n{CHUNKED}"), OK),
+        (UPGRADE, "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n"),
+    ];
+    for (request, response) in exchanges {
+        for part_len in 1..200 {
+            let mut exchange = start_exchange(&format!("{request}{NEXT}"));
+            assert_eq!(take_all_input(&mut exchange, part_len), request);
+            for part in response.as_bytes().chunks(part_len) {
+                assert!(!exchange.is_complete(), "{response}");
+                exchange.record_output(part);
+            }
+            assert!(exchange.is_reusable() && !exchange.has_deliverable_input(), "{response}");
+            assert_eq!(exchange.into_next_head().bytes, NEXT.as_bytes());
+        }
+    }
+}
+
+#[test]
+fn bytes_behind_an_upgrade_request_wait_for_its_acceptance() {
+    let mut exchange = start_exchange(&format!("{UPGRADE}frame"));
+    assert_eq!(take_all_input(&mut exchange, 512), UPGRADE);
+    exchange.record_output(b"HTTP/1.1 101 Switching Protocols\r\n\r\n\x81\x00");
+    assert_eq!(take_all_input(&mut exchange, 512), "frame");
+}
+
+#[test]
+fn upgrade_to_http2_is_not_offered_to_the_service() {
+    let mut exchange = start_exchange(&GET.replace("Host", "UPGRADE: h2c\r\nHost"));
+    assert_eq!(take_all_input(&mut exchange, 512), GET);
+}
+
+#[test]
+fn connection_is_not_reused_unless_both_messages_allow_it() {
+    for (request, response) in [
+        ("GET / HTTP/1.0\r\n\r\n", OK),
+        ("GET / HTTP/1.1\r\nConnection: Close\r\n\r\n", OK),
+        (GET, &OK.replace("OK", "OK\r\nConnection: close")),
+        (GET, "HTTP/1.1 200 OK\r\n\r\nbody without a length"),
+        (GET, &OK.replace(": 2", ": 3")),
+        (GET, &OK.replace(": 2", ": 1")),
+        (GET, "HTTP/1.1 101 Switching Protocols\r\n\r\n"),
+        (GET, "not HTTP\r\n\r\n"),
+    ] {
+        let mut exchange = start_exchange(&format!("{request}{NEXT}"));
+        exchange.record_output(response.as_bytes());
+        assert_eq!(take_all_input(&mut exchange, 512), request);
+        exchange.finish_output();
+        assert!(exchange.is_complete() && !exchange.is_reusable(), "{request}{response}");
+    }
+}
+
+#[test]
+fn ambiguous_chunks_fail_the_request() {
+    for body in
+        ["1\nx\r\n", "1\r\nxy\r\n", "\r\n", "1;a\rb\r\n", "0\r\n\n", "10000000000000000\r\n"]
+    {
+        let request = format!("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{body}");
+        assert!(start_exchange(&request).take_input(&mut [0; 512]).is_err(), "{body:?}");
+    }
+}
+
+proptest! {
+    #[test]
+    fn corrupt_messages_do_not_panic(changes: [(Index, u8); 2]) {
+        let [request, response] = ["POST / HTTP/1.1", "HTTP/1.1 200 OK"].map(|start_line| {
+            let mut message = format!("{start_line}\r\n{CHUNKED}").into_bytes();
+            changes.iter().for_each(|(index, byte)| *index.get_mut(&mut message) = *byte);
+            message
+        });
+        if let (Ok(Some(request)), buffer) = parse_request(&request) {
+            let mut exchange = Exchange::new(request, buffer);
+            let _ = exchange.take_input(&mut [0; 512]);
+            exchange.record_output(&response);
+        }
+    }
+}

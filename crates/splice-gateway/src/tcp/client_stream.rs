@@ -1,0 +1,166 @@
+//! A client's connection, as one tunnel stream sees it.
+
+use std::io::{self, IoSlice};
+
+use mio::{
+    Interest, Registry, Token,
+    event::{Event, Source},
+    net::TcpStream,
+};
+use splice_io::{Read, ReadBuffer, Stream};
+
+use super::requests::HttpConnection;
+use crate::http::Exchange;
+
+/// Bounds the bytes of later requests that one read can bring.
+const MAX_HTTP_READ_LEN: usize = 32 << 10;
+
+/// A [`Stream`] that ends after one HTTP exchange, if it started with one that did not upgrade it.
+pub(crate) struct ClientStream {
+    stream: Stream,
+    /// `None` if the client does not speak HTTP, or no longer does.
+    http: Option<Box<HttpState>>,
+}
+
+struct HttpState {
+    exchange: Exchange,
+    first_authority: String,
+}
+
+impl ClientStream {
+    pub(super) fn new(stream: Stream) -> Self {
+        Self { stream, http: None }
+    }
+
+    pub(super) fn with_exchange(
+        stream: Stream,
+        exchange: Exchange,
+        first_authority: String,
+    ) -> Self {
+        Self { stream, http: Some(Box::new(HttpState { exchange, first_authority })) }
+    }
+
+    /// Returns the connection if it can carry another request.
+    pub(super) fn into_reusable(self) -> Option<HttpConnection> {
+        let http = self.http.filter(|http| http.exchange.is_reusable())?;
+        let (head, first_authority) = (http.exchange.into_next_head(), Some(http.first_authority));
+        Some(HttpConnection { stream: self.stream, head, first_authority })
+    }
+
+    pub(super) fn socket(&self) -> &TcpStream {
+        self.stream.socket()
+    }
+
+    pub(super) fn handle_event(&mut self, event: &Event) {
+        self.stream.handle_event(event);
+    }
+
+    #[inline]
+    pub(super) fn is_readable(&self) -> bool {
+        let Some(HttpState { exchange, .. }) = self.http.as_deref() else {
+            return self.stream.is_readable();
+        };
+        exchange.has_deliverable_input() || exchange.is_complete() || self.stream.is_readable()
+    }
+
+    #[inline]
+    pub(super) fn read<'a>(
+        &mut self,
+        buffer: &'a mut ReadBuffer,
+        limit: usize,
+    ) -> io::Result<Read<'a>> {
+        if self.http.is_none() {
+            return self.stream.read(buffer, limit);
+        }
+        self.read_request(&mut buffer.as_mut()[..limit.min(MAX_HTTP_READ_LEN)])
+    }
+
+    pub(super) fn is_writable(&self) -> bool {
+        self.stream.is_writable()
+    }
+
+    #[inline]
+    pub(super) fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        let written_len = self.stream.write_vectored(slices)?;
+        if let Some(http) = &mut self.http {
+            let mut remaining_len = written_len;
+            for slice in slices {
+                let written = &slice[..slice.len().min(remaining_len)];
+                http.exchange.record_output(written);
+                remaining_len -= written.len();
+            }
+            self.remove_upgraded_exchange();
+        }
+        Ok(written_len)
+    }
+
+    pub(super) fn flush(&mut self) -> io::Result<bool> {
+        self.stream.flush()
+    }
+
+    /// Ends the output. A connection that can carry another request stays open.
+    pub(super) fn finish(&mut self) -> io::Result<bool> {
+        if let Some(http) = &mut self.http {
+            http.exchange.finish_output();
+        }
+        if self.is_reusable() { self.stream.flush() } else { self.stream.finish() }
+    }
+
+    /// Returns the length of the output that closing the tunnel stream now could lose.
+    pub(super) fn get_unacknowledged_len(&self) -> io::Result<usize> {
+        if self.is_reusable() && self.stream.buffered_output_len() == 0 {
+            return Ok(0);
+        }
+        self.stream.get_unacknowledged_len()
+    }
+
+    pub(super) fn check_error(&mut self) -> io::Result<()> {
+        self.stream.check_error()
+    }
+
+    pub(super) fn reset(self) {
+        self.stream.reset();
+    }
+
+    fn is_reusable(&self) -> bool {
+        self.http.as_ref().is_some_and(|http| http.exchange.is_reusable())
+    }
+
+    #[cold]
+    fn read_request<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
+        let Some(HttpState { exchange, .. }) = self.http.as_deref_mut() else {
+            return self.stream.read_into(buffer);
+        };
+        if exchange.is_complete() {
+            return Ok(Read::End);
+        }
+        if exchange.needs_input() {
+            match self.stream.read_into(buffer)? {
+                Read::Data(data) => exchange.push_input(data),
+                Read::Blocked => return Ok(Read::Blocked),
+                Read::End => return Ok(Read::End),
+            }
+        }
+        let taken_len = exchange.take_input(buffer)?;
+        self.remove_upgraded_exchange();
+        Ok(if taken_len == 0 { Read::Blocked } else { Read::Data(&buffer[..taken_len]) })
+    }
+
+    fn remove_upgraded_exchange(&mut self) {
+        self.http.take_if(|http| http.exchange.is_upgraded() && http.exchange.needs_input());
+    }
+}
+
+impl Source for ClientStream {
+    fn register(&mut self, registry: &Registry, token: Token, kinds: Interest) -> io::Result<()> {
+        self.stream.register(registry, token, kinds)
+    }
+
+    fn reregister(&mut self, registry: &Registry, token: Token, kinds: Interest) -> io::Result<()> {
+        self.stream.reregister(registry, token, kinds)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.stream.deregister(registry)
+    }
+}

@@ -1,0 +1,157 @@
+//! The steps that take one connection from its first byte to its service.
+
+use std::{
+    io::{self, ErrorKind},
+    net::SocketAddr,
+};
+
+use mio::{
+    event::{Event, Source},
+    net::TcpStream,
+};
+use splice_api::Scheme;
+use splice_io::{Read, Stream};
+
+use super::{
+    client_stream::ClientStream,
+    hello::{MAX_HELLO_LEN, parse_hello},
+    requests::{HttpConnection, Progress, READ_LEN},
+};
+use crate::{
+    close_log::CloseReason,
+    directory::{Destination, Match},
+    shared::Shared,
+};
+
+/// What a connection without a service waits for.
+pub(super) enum Phase {
+    /// The ClientHello stays in the kernel until it is complete.
+    Hello {
+        socket: TcpStream,
+        is_closed: bool,
+    },
+    /// `found` is `None` if each request selects its own service.
+    Tls {
+        stream: Stream,
+        found: Option<Box<(Destination, Match)>>,
+    },
+    Request(HttpConnection),
+    /// Discards input until the client closes, because a reset could destroy its error response.
+    Rejected(Stream),
+}
+
+/// The result of [`Phase::run_step`].
+pub(super) enum Step {
+    Pending(Phase),
+    Complete(ClientStream, Destination, Match),
+    NoService(String),
+    Rejected(Stream, CloseReason, String),
+}
+
+impl Phase {
+    pub(super) fn get_source(&mut self) -> &mut dyn Source {
+        match self {
+            Self::Hello { socket, .. } => socket,
+            Self::Tls { stream, .. }
+            | Self::Request(HttpConnection { stream, .. })
+            | Self::Rejected(stream) => stream,
+        }
+    }
+
+    pub(super) fn handle_event(&mut self, event: &Event) {
+        match self {
+            Self::Hello { is_closed, .. } => *is_closed = event.is_read_closed(),
+            Self::Tls { stream, .. }
+            | Self::Request(HttpConnection { stream, .. })
+            | Self::Rejected(stream) => stream.handle_event(event),
+        }
+    }
+
+    /// Returns whether another step may advance without a new event.
+    pub(super) fn has_input(&self) -> bool {
+        match self {
+            Self::Hello { .. } | Self::Tls { .. } => false,
+            Self::Request(HttpConnection { stream, head, .. }) => {
+                stream.is_readable() || head.has_unparsed_bytes()
+            }
+            Self::Rejected(stream) => stream.is_readable(),
+        }
+    }
+
+    pub(super) fn is_idle(&self) -> bool {
+        matches!(self, Self::Request(connection) if connection.is_idle())
+    }
+
+    /// Advances a connection that dialled `address`.
+    pub(super) fn run_step(self, address: SocketAddr, shared: &Shared) -> io::Result<Step> {
+        match self {
+            Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, shared),
+            Self::Tls { mut stream, found } => match (stream.handshake()?, found) {
+                (false, found) => Ok(Step::Pending(Self::Tls { stream, found })),
+                (true, None) => {
+                    Self::Request(HttpConnection::new(stream)).run_step(address, shared)
+                }
+                (true, Some(found)) => {
+                    Ok(Step::Complete(ClientStream::new(stream), found.0, found.1))
+                }
+            },
+            Self::Request(connection) => {
+                Ok(match connection.read_request(address, &shared.directory)? {
+                    Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
+                    Progress::Routed(stream, destination, found) => {
+                        Step::Complete(stream, destination, found)
+                    }
+                    Progress::Rejected(stream, reason, detail) => {
+                        Step::Rejected(stream, reason, detail)
+                    }
+                })
+            }
+            Self::Rejected(mut stream) => {
+                stream.flush()?;
+                match stream.read_into(&mut [0; READ_LEN])? {
+                    Read::End => Err(ErrorKind::UnexpectedEof.into()),
+                    _ => Ok(Step::Pending(Self::Rejected(stream))),
+                }
+            }
+        }
+    }
+}
+
+fn read_hello(
+    socket: TcpStream,
+    is_closed: bool,
+    address: SocketAddr,
+    shared: &Shared,
+) -> io::Result<Step> {
+    let mut buffer = [0; MAX_HELLO_LEN];
+    let peeked_len = match socket.peek(&mut buffer) {
+        Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
+        result => result?,
+    };
+    let Some(accepted) = parse_hello(&buffer[..peeked_len])? else {
+        if is_closed {
+            return Err(io::Error::other("the client closed before its ClientHello"));
+        }
+        return Ok(Step::Pending(Phase::Hello { socket, is_closed }));
+    };
+    let (hello, directory) = (accepted.client_hello(), &shared.directory);
+    let (name, alpn) = (hello.server_name(), Vec::from_iter(hello.alpn().into_iter().flatten()));
+    let refuse_client =
+        || Ok(Step::NoService(format!("{address} server_name={}", name.unwrap_or_default())));
+    let Some((destination, found)) = directory.route_hello(false, address, name, &alpn) else {
+        return refuse_client();
+    };
+    let config = shared.tls_configs.get_config(destination.alpn.as_deref());
+    let found = match found {
+        _ if is_routed_by_request(&destination) => None,
+        Ok(found) => Some(Box::new((destination, found))),
+        Err(_) => return refuse_client(),
+    };
+    Phase::Tls { stream: Stream::accept_tls(socket, config)?, found }.run_step(address, shared)
+}
+
+/// A `wss` URL may negotiate another protocol than HTTP/1, which the gateway does not read.
+fn is_routed_by_request(destination: &Destination) -> bool {
+    destination.scheme == Scheme::Wss
+        && destination.alpn.as_ref().is_none_or(|alpn| alpn.starts_with(b"http/1"))
+}

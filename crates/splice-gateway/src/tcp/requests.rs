@@ -1,0 +1,115 @@
+//! Reads the next HTTP request of a `ws` or `wss` connection, and routes it.
+
+use std::{io, net::SocketAddr};
+
+use splice_api::Scheme;
+use splice_io::{Read, Stream};
+use splice_proto::listen::HostName;
+
+use super::client_stream::ClientStream;
+use crate::{
+    close_log::CloseReason,
+    directory::{Destination, Directory, Match, Miss},
+    http::{Exchange, HeadBuffer, Rejection, RequestHead},
+};
+
+pub(super) const READ_LEN: usize = 16 << 10;
+
+/// A connection that waits for the head of a request.
+pub(super) struct HttpConnection {
+    pub(super) stream: Stream,
+    pub(super) head: HeadBuffer,
+    /// The authority of the connection's first request, once that is routed.
+    pub(super) first_authority: Option<String>,
+}
+
+/// The result of one read of an [`HttpConnection`].
+pub(super) enum Progress {
+    Incomplete(HttpConnection),
+    Routed(ClientStream, Destination, Match),
+    /// The response is written. The text is for the log.
+    Rejected(Stream, CloseReason, String),
+}
+
+impl HttpConnection {
+    pub(super) fn new(stream: Stream) -> Self {
+        Self { stream, head: HeadBuffer::default(), first_authority: None }
+    }
+
+    /// Returns whether it has served a request, and nothing of the next has arrived.
+    pub(super) fn is_idle(&self) -> bool {
+        self.first_authority.is_some() && self.head.is_empty()
+    }
+
+    /// Reads at most once, so that a client cannot occupy its worker.
+    pub(super) fn read_request(
+        mut self,
+        address: SocketAddr,
+        directory: &Directory,
+    ) -> io::Result<Progress> {
+        self.stream.flush()?;
+        let mut parsed = self.head.parse_request();
+        if matches!(parsed, Ok(None)) {
+            match self.stream.read_into(&mut [0; READ_LEN])? {
+                Read::Data(data) => self.head.push_bytes(data),
+                Read::Blocked => {}
+                Read::End => {
+                    self.stream.finish()?;
+                    return Err(io::Error::other("the client closed before its HTTP request"));
+                }
+            }
+            parsed = self.head.parse_request();
+        }
+        match parsed {
+            Ok(None) => Ok(Progress::Incomplete(self)),
+            Ok(Some(request)) => self.route_request(request, address, directory),
+            Err(rejection) => {
+                self.reject_request(&rejection, CloseReason::HandshakeFailed, rejection.to_string())
+            }
+        }
+    }
+
+    fn route_request(
+        mut self,
+        request: RequestHead,
+        address: SocketAddr,
+        directory: &Directory,
+    ) -> io::Result<Progress> {
+        let mut destination = Destination {
+            scheme: if self.stream.is_encrypted() { Scheme::Wss } else { Scheme::Ws },
+            address,
+            name: HostName::new(self.stream.server_name().unwrap_or_default()),
+            alpn: self.stream.alpn_protocol().map(Vec::from),
+            path: None,
+        };
+        let RequestHead { authority, path, .. } = &request;
+        let first_authority = self.first_authority.take().unwrap_or_else(|| authority.clone());
+        // The client chose the server name for its first request only.
+        let may_be_alias = *authority == first_authority;
+        let rejection =
+            match directory.route_request(&mut destination, authority, path, may_be_alias) {
+                Ok(found) => {
+                    let exchange = Exchange::new(request, self.head);
+                    let stream =
+                        ClientStream::with_exchange(self.stream, exchange, first_authority);
+                    return Ok(Progress::Routed(stream, destination, found));
+                }
+                Err(Miss::NoUrl) => Rejection::NoService,
+                Err(Miss::OwnerPending) => Rejection::OwnerPending,
+            };
+        let detail = format!("{destination}: {rejection}");
+        self.reject_request(&rejection, CloseReason::NoService, detail)
+    }
+
+    fn reject_request(
+        mut self,
+        rejection: &Rejection,
+        reason: CloseReason,
+        detail: String,
+    ) -> io::Result<Progress> {
+        // A client that has left no space for this short response gets a truncated one.
+        self.stream.write(rejection.encode_response().as_bytes())?;
+        self.stream.finish()?;
+        Ok(Progress::Rejected(self.stream, reason, detail))
+    }
+}

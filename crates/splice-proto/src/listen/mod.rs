@@ -1,0 +1,16 @@
+//! Public routes: listen URLs, and the one matcher that control, gateways and instances share.
+//!
+//! A client reaches the most specific URL that matches it: by IP, then server name, then ALPN
+//! identifier, then path. See `docs/routing.md`.
+
+mod name;
+mod path;
+mod table;
+#[cfg(test)]
+mod tests;
+mod url;
+
+pub use name::{HostName, format_gateway_host_name};
+pub use path::RoutePath;
+pub use table::{Dial, ListenTable, Negotiation};
+pub use url::{ListenUrl, ParseListenUrlError, Preamble, to_wildcard};

@@ -1,0 +1,65 @@
+//! Server names, as clients send them and as listen URLs select them.
+
+use std::iter;
+
+pub(super) const MAX_NAME_LEN: usize = 253;
+const MAX_LABEL_LEN: usize = 63;
+/// Starts the label that names one gateway. Hyphens in positions 3 and 4 would make it a reserved
+/// label (RFC 5890, section 2.3.1).
+const GATEWAY_LABEL_PREFIX: &str = "via--";
+
+/// The name that a client dialled, in the one spelling that routes. Empty if it sent none.
+#[derive(Debug, Default, Clone, PartialEq, Eq)]
+pub struct HostName(String);
+
+impl HostName {
+    /// Normalizes a TLS server name or an HTTP authority. Ignores letter case, a port, final dots
+    /// and the label of [`format_gateway_host_name`].
+    pub fn new(authority: &str) -> Self {
+        let host = authority.split_once(':').map_or(authority, |(host, _port)| host);
+        let name = host.trim_end_matches('.').to_ascii_lowercase();
+        if name.starts_with('[') || name.len() > MAX_NAME_LEN {
+            return Self::default();
+        }
+        match name.strip_prefix(GATEWAY_LABEL_PREFIX).and_then(|rest| rest.split_once('.')) {
+            Some((_gateway, shared_name)) => Self(shared_name.to_owned()),
+            None => Self(name),
+        }
+    }
+
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+}
+
+/// Returns a name that DNS can point at one gateway, and that routes like `shared_name` on every
+/// gateway. A certificate for `*.SHARED_NAME` covers it.
+pub fn format_gateway_host_name(gateway: &str, shared_name: &str) -> String {
+    let label = gateway.replace(['.', '_'], "-").to_ascii_lowercase();
+    format!("{GATEWAY_LABEL_PREFIX}{label}.{shared_name}")
+}
+
+/// Returns the keys that cover `key`, most specific first. A key is a name, `.DOMAIN` for
+/// `*.DOMAIN`, or empty for every name.
+pub(super) fn list_covering_keys(key: &str) -> impl Iterator<Item = &str> {
+    let domains = key.match_indices('.').filter(|&(index, _)| index > 0);
+    let any_name = (!key.is_empty()).then_some("");
+    iter::once(key).chain(domains.map(|(index, _)| &key[index..])).chain(any_name)
+}
+
+/// Checks that some client could send a name that `pattern` matches.
+pub(super) fn validate_pattern(pattern: &str, is_encrypted: bool) -> Result<(), &'static str> {
+    let pattern = pattern.strip_suffix('.').unwrap_or(pattern);
+    let is_number = |label: &str| label.bytes().all(|byte| byte.is_ascii_digit());
+    if pattern.split('.').any(|label| !(1..=MAX_LABEL_LEN).contains(&label.len())) {
+        Err("each label of server_name must have 1 to 63 characters")
+    } else if pattern.starts_with(GATEWAY_LABEL_PREFIX) {
+        Err("a server_name that starts with via-- is reserved for per-gateway host names")
+    } else if is_encrypted && pattern.rsplit('.').next().is_some_and(is_number) {
+        Err("TLS clients never send an IP address as their server name")
+    } else if is_encrypted && pattern.split('.').any(|label| label != label.trim_matches('-')) {
+        Err("a label of a TLS server name cannot start or end with a hyphen")
+    } else {
+        Ok(())
+    }
+}
