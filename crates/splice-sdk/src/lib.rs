@@ -30,6 +30,7 @@
 //! ```
 
 mod context;
+mod hold;
 mod mailbox;
 mod options;
 mod runtime;
@@ -42,13 +43,14 @@ mod types;
 mod websocket;
 
 pub use context::Context;
+pub use hold::MoveHold;
 pub use mailbox::{Mailbox, MailboxClosed};
 pub use options::Options;
 pub use runtime::{RunError, Runtime, run};
 pub use service::Service;
 pub use splice_proto::id::InstanceId;
 pub use types::{
-    Activation, ClientInfo, CloseReason, ConnectionId, Direction, Error, InstanceInfo, Message,
-    Offsets, Protocol, Result, StopReason, StreamId, StreamInfo,
+    Activation, ClientId, ClientInfo, CloseReason, CloseStatus, ConnectionId, Direction, Error,
+    InstanceInfo, Message, Offsets, Protocol, Result, StopReason, StreamId, StreamInfo,
 };
 pub use websocket::handshake::{HttpRequest, HttpResponse};

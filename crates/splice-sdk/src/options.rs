@@ -4,6 +4,8 @@ use std::time::Duration;
 
 use splice_proto::{budget::Budget, settings::Settings};
 
+use crate::timers::MAX_DELAY;
+
 /// The settings of an instance. Build them as `Options { field, ..Options::default() }`.
 #[derive(Debug, Clone)]
 pub struct Options {
@@ -23,6 +25,9 @@ pub struct Options {
     /// The longest that input and timers wait to be handled in a batch, while the event loop is
     /// busy and competes for a CPU. With a free CPU nothing waits. Zero turns this off.
     pub max_batching_delay: Duration,
+    /// A WebSocket without output for this long gets a Ping frame, so that proxies and NATs keep
+    /// its connection. Zero turns this off.
+    pub websocket_ping_interval: Duration,
     /// Delivers `ws` and `wss` connections as plain bytes, the upgrade request included.
     pub raw_websocket: bool,
     /// Refuses moves with this reason. A forced move resets every stream and starts the target
@@ -47,6 +52,7 @@ impl Default for Options {
             copy_ahead_duration: Duration::from_millis(1500),
             termination_timeout: Duration::from_secs(25),
             max_batching_delay: Duration::from_millis(3),
+            websocket_ping_interval: Duration::from_secs(20),
             raw_websocket: false,
             move_refusal: None,
             chunk_differences: false,
@@ -55,6 +61,20 @@ impl Default for Options {
 }
 
 impl Options {
+    /// Shortens durations such as `Duration::MAX`, so that deadline arithmetic cannot overflow.
+    pub(crate) fn clamp_durations(mut self) -> Self {
+        for duration in [
+            &mut self.freeze_timeout,
+            &mut self.copy_ahead_duration,
+            &mut self.termination_timeout,
+            &mut self.max_batching_delay,
+            &mut self.websocket_ping_interval,
+        ] {
+            *duration = MAX_DELAY.min(*duration);
+        }
+        self
+    }
+
     pub(crate) fn create_settings(&self) -> Settings {
         Settings {
             max_backlog: self.backlog_limit_bytes,

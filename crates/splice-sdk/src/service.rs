@@ -12,6 +12,9 @@ use crate::{
 /// Handlers never nest, and a move happens between two of them. A handler that blocks delays
 /// every client; run slow work on another thread and return its result by a
 /// [`Mailbox`](crate::Mailbox).
+///
+/// In a build that unwinds, a panic in the handler of a stream or connection resets only that one.
+/// A panic in `handle_timer` is logged, and one in `snapshot` aborts the move.
 #[allow(unused_variables)]
 pub trait Service {
     /// Serializes all state that is not in [parts](Self::list_parts). Clients are stalled
@@ -55,6 +58,7 @@ pub trait Service {
     }
 
     /// `stream` ended. Called once for each open stream, whichever side opened or closed it.
+    /// [`Context::stream_close_status`] has the code and reason of a WebSocket.
     fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {}
 
     /// The [backlog](Context::backlog_bytes) of `stream` drained.
@@ -75,6 +79,7 @@ pub trait Service {
     }
 
     /// `connection` ended. Its streams were closed before.
+    /// [`Context::connection_close_status`] has the client's code and reason.
     fn handle_connection_close(
         &mut self,
         context: &mut Context,

@@ -8,7 +8,7 @@ use std::{
 use rustc_hash::FxHashMap;
 
 /// Longer delays are shortened to this, so that deadline arithmetic cannot overflow.
-const MAX_DELAY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+pub(crate) const MAX_DELAY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// Timer keys with their remaining delays, in expiry order. Hosts share no clock, so a checkpoint
 /// carries no deadlines.

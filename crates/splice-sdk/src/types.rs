@@ -21,6 +21,11 @@ pub struct StreamId(pub u64);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ConnectionId(pub u64);
 
+/// Identifies one client connection, by the number of its [`ConnectionId`] on QUIC and
+/// WebTransport, and otherwise by that of its [`StreamId`].
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ClientId(pub u64);
+
 pub use splice_proto::frame::Protocol;
 
 /// The directions in which a stream carries bytes, from the service's side.
@@ -73,7 +78,8 @@ pub enum Message<'a> {
 pub enum CloseReason {
     /// Both directions ended cleanly.
     Finished,
-    /// The client aborted or vanished. The value is the QUIC error code, or 0.
+    /// The client aborted or vanished, or ended a WebSocket without a Close frame. The value is the
+    /// QUIC error code, or 0.
     ClientReset(u64),
     /// The service reset the stream or closed its connection.
     ServiceReset,
@@ -87,6 +93,15 @@ pub enum CloseReason {
     OffsetMismatch,
     /// The client's gateway was removed, or stayed unreachable for the tunnel timeout.
     GatewayLost,
+}
+
+/// The code and reason that a client gave when it closed a WebSocket, a QUIC connection or a
+/// WebTransport session.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CloseStatus {
+    pub code: u64,
+    /// Bytes of a QUIC reason phrase that are not UTF-8 become U+FFFD.
+    pub reason: String,
 }
 
 /// How an instance came to hold its service.
@@ -120,6 +135,20 @@ pub struct InstanceInfo {
     pub generation: u64,
     /// The epoch of the instance's first placement.
     pub epoch: u64,
+}
+
+impl From<ConnectionId> for ClientId {
+    fn from(connection: ConnectionId) -> Self {
+        Self(connection.0)
+    }
+}
+
+impl StreamInfo {
+    /// Returns the client of `stream`, which these properties describe.
+    #[inline]
+    pub(crate) fn get_client_id(&self, stream: StreamId) -> ClientId {
+        self.connection.map_or(ClientId(stream.0), ClientId::from)
+    }
 }
 
 impl<'a> Message<'a> {

@@ -5,15 +5,17 @@
 use std::collections::VecDeque;
 
 use indexmap::IndexSet;
-use serde::de::DeserializeOwned;
-use splice_proto::id::Epoch;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, de::DeserializeOwned};
+use splice_proto::{id::Epoch, version::deserialize_since};
 
 use super::{
     Context, ServicePhase,
+    queues::QueueSnapshot,
     table::{ConnectionState, Notification, StreamState, StreamTable},
 };
 use crate::{
-    ConnectionId, Result, StreamId,
+    CloseReason, CloseStatus, ConnectionId, Result, StreamId,
     timers::{TimerSnapshot, Timers},
 };
 
@@ -21,6 +23,13 @@ type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState
 
 /// The last id, removed copies, undelivered notifications, and streams with waiting input.
 type Queues = (u64, Vec<u64>, VecDeque<Notification>, IndexSet<StreamId>);
+
+/// The clients' queues, pending failures and close statuses.
+#[derive(Deserialize)]
+struct Undelivered(
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
+    (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>),
+);
 
 impl Context {
     /// Stops all events, and returns the checkpoint of the tunnels.
@@ -73,6 +82,8 @@ impl Context {
             connections,
             notifications,
             waiting_streams,
+            pending_failures,
+            close_statuses,
             removed_copies,
         } = &self.table;
         let entries: (Vec<_>, Vec<_>) = (
@@ -80,14 +91,18 @@ impl Context {
             connections.iter().filter(|(_, state)| !state.is_copied || state.is_dirty).collect(),
         );
         let queues = (last_id, removed_copies, notifications, waiting_streams);
-        Ok(postcard::to_vec(&(entries, queues, self.timers.snapshot(self.now)))?)
+        let undelivered = (self.queues.get_snapshot(), pending_failures, close_statuses);
+        Ok(postcard::to_vec(&(entries, queues, self.timers.snapshot(self.now), undelivered))?)
     }
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
-        let (entries, queues, timers): (Entries, Queues, TimerSnapshot) = decode_record(record)?;
-        let removed_copies;
+        let (entries, queues, timers, undelivered): (Entries, Queues, TimerSnapshot, Undelivered) =
+            decode_record(record)?;
+        let (removed_copies, client_queues);
         let table = &mut self.table;
         (table.last_id, removed_copies, table.notifications, table.waiting_streams) = queues;
+        (client_queues, table.pending_failures, table.close_statuses) = undelivered.0;
+        self.queues.restore_snapshot(client_queues);
         for id in removed_copies {
             table.streams.remove(&StreamId(id));
             table.connections.remove(&ConnectionId(id));

@@ -4,9 +4,13 @@ use splice_proto::frame::AbortReason;
 
 use super::{
     Context,
+    queues::ClientEvent,
     table::{Framing, InputState, Leg, Notification},
 };
-use crate::{CloseReason, ConnectionId, StreamId, websocket::frame::encode_close};
+use crate::{
+    ClientId, CloseReason, ConnectionId, StreamId,
+    websocket::frame::{ABNORMAL_CLOSE, encode_close},
+};
 
 impl Context {
     /// Ends the output of `stream` after its backlog; on a WebSocket, with a Close frame. Input
@@ -22,6 +26,10 @@ impl Context {
     }
 
     /// Like [`close`](Self::close), with the status `code` and `reason` of the Close frame.
+    ///
+    /// `reason` is truncated to 123 bytes. The codes 1005 and 1006, which stand for the absence of
+    /// a code, send a frame without one. Any other code that RFC 6455 forbids is logged as an error
+    /// and replaced by 1011.
     pub fn close_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
         self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
     }
@@ -75,7 +83,9 @@ impl Context {
             && !state.is_sending
             && state.input_state == InputState::Ended
         {
-            let reason = state.stop_code.map_or(CloseReason::Finished, CloseReason::ClientReset);
+            let reason = (self.table.pending_failures.get(&stream.0).copied())
+                .or(state.stop_code.map(CloseReason::ClientReset))
+                .unwrap_or(CloseReason::Finished);
             self.close_cleanly(stream, None, reason);
         }
     }
@@ -95,29 +105,8 @@ impl Context {
         }
     }
 
-    /// Handles the clean end of `connection`. Its streams still deliver their unread input, which
-    /// the client was told had arrived.
-    pub(super) fn drain_connection(&mut self, connection: ConnectionId) {
-        let Some(state) = self.table.connections.get_mut(&connection) else { return };
-        (state.is_finished, state.is_dirty) = (true, true);
-        for stream in state.streams.clone() {
-            let input_state = self.table.streams.get(&stream).map(|state| state.input_state);
-            if matches!(input_state, Some(InputState::Open | InputState::Ended)) {
-                self.abort_stream(stream, AbortReason::Client(0));
-            }
-        }
-        self.remove_if_drained(connection);
-    }
-
-    fn remove_if_drained(&mut self, connection: ConnectionId) {
-        let state = self.table.connections.get(&connection);
-        if state.is_some_and(|state| state.is_finished && state.streams.is_empty()) {
-            self.remove_connection(connection, AbortReason::Client(0), CloseReason::Finished);
-        }
-    }
-
     /// Removes `connection`. Its remaining streams fail with `abort_reason`.
-    fn remove_connection(
+    pub(super) fn remove_connection(
         &mut self,
         connection: ConnectionId,
         abort_reason: AbortReason,
@@ -129,7 +118,13 @@ impl Context {
         for stream in state.streams {
             self.abort_stream(stream, abort_reason);
         }
-        self.table.notifications.push_back(Notification::ConnectionClosed(connection, reason));
+        self.table.pending_failures.remove(&connection.0);
+        let first_event = self.queues.remove_client(connection.into());
+        if matches!(first_event, Some(ClientEvent::ConnectionOpened { .. })) {
+            self.table.close_statuses.remove(&connection.0);
+        } else {
+            self.table.notifications.push_back(Notification::ConnectionClosed(connection, reason));
+        }
     }
 
     fn abort_connection(&mut self, connection: ConnectionId, reason: AbortReason) {
@@ -163,16 +158,20 @@ impl Context {
         self.request_bytes -= state.framing.request_bytes();
         if let Framing::WebSocket { decoder, .. } = &mut state.framing {
             decoder.clear(&mut self.reassembly_pool);
+            if !reason.is_clean() {
+                self.table.close_statuses.entry(stream.0).or_insert(ABNORMAL_CLOSE);
+            }
         }
-        if !matches!(state.framing, Framing::Handshake(_)) {
+        if state.framing.is_announced() {
             self.table.notifications.push_back(Notification::StreamClosed(stream, reason));
         }
-        if let Some(connection) = state.info.connection {
-            self.remove_if_drained(connection);
+        match state.info.connection {
+            Some(connection) => self.remove_if_drained(connection),
+            None => drop(self.queues.remove_client(ClientId(stream.0))),
         }
     }
 
-    fn remove_leg(&mut self, leg: Leg, abort_reason: AbortReason) {
+    pub(super) fn remove_leg(&mut self, leg: Leg, abort_reason: AbortReason) {
         if let Some(tunnel) = self.holder.tunnel_mut(leg.tunnel) {
             tunnel.remove_stream(leg.stream, abort_reason);
         }

@@ -1,21 +1,31 @@
 //! Delivers a stream's bytes to the service: as they are, as an HTTP request, or as messages.
 
-use std::mem;
+use std::{mem, time::Instant};
 
 use bytes::Buf;
 use splice_proto::frame::MAX_PAYLOAD_SIZE;
 
 use super::{
     Context,
+    accept::TIME_SLICE,
+    queues::ClientEvent,
     table::{Framing, InputState},
 };
 use crate::{
-    CloseReason, HttpRequest, HttpResponse, Message, Service, StreamId,
+    CloseReason, CloseStatus, HttpRequest, HttpResponse, Message, Service, StreamId,
     websocket::{
         decoder::Decoded,
-        frame::{FrameError, Opcode, encode_frame, parse_close_code, parse_text},
+        frame::{
+            ABNORMAL_CLOSE, CLOSE_NO_STATUS, CLOSE_NORMAL, FrameError, Opcode, encode_frame,
+            parse_close, parse_text,
+        },
     },
 };
+
+/// A chunk of this size can hold many requests, so the time of its handler is measured.
+const MIN_TIMED_BYTES: usize = 1024;
+/// An incomplete request up to this size is never refused, so large ones cannot exclude it.
+const UNLIMITED_REQUEST_BYTES: usize = 4096;
 
 impl Context {
     #[inline]
@@ -47,8 +57,16 @@ impl Context {
         }
         let Some(state) = self.table.streams.get_mut(&stream) else { return };
         state.unread_input = unread_input.filter(|buffer| !buffer.is_empty());
+        if matches!(state.framing, Framing::Unannounced) {
+            return;
+        }
         if state.input_state == InputState::Resetting && state.unread_input.is_none() {
-            return self.close_cleanly(stream, None, CloseReason::ClientReset(0));
+            let failure = self.table.pending_failures.get(&stream.0).copied();
+            return self.close_cleanly(
+                stream,
+                None,
+                failure.unwrap_or(CloseReason::ClientReset(0)),
+            );
         }
         if state.input_state != InputState::Finishing
             || state.is_paused
@@ -59,13 +77,21 @@ impl Context {
         match &state.framing {
             Framing::Handshake(_) => self.close(stream),
             Framing::WebSocket { decoder, .. } if !decoder.is_idle() => {
-                self.fail_websocket(stream, FrameError::Protocol("stream ended inside a message"));
+                let error = FrameError::Protocol("stream ended inside a message");
+                let status = (error.close_code(), &*error.to_string());
+                self.close_cleanly(stream, Some(status), CloseReason::ClientReset(0));
+            }
+            Framing::WebSocket { .. } => {
+                self.table.pending_failures.entry(stream.0).or_insert(CloseReason::ClientReset(0));
+                self.table.close_statuses.insert(stream.0, ABNORMAL_CLOSE);
+                self.deliver_finish(service, stream);
             }
             _ => self.deliver_finish(service, stream),
         }
     }
 
-    /// Advances `input` until it is empty, or the stream is closed, paused or short of memory.
+    /// Advances `input` until it is empty, or the stream is closed, paused, short of memory, or
+    /// has to wait for its turn.
     #[inline]
     fn deliver_input(&mut self, service: &mut impl Service, stream: StreamId, input: &mut &[u8]) {
         while !input.is_empty()
@@ -73,8 +99,11 @@ impl Context {
             && !state.is_paused
             && state.unread_input.is_none()
         {
-            if self.is_input_paused {
-                self.table.waiting_streams.insert(stream);
+            let client = state.info.get_client_id(stream);
+            if !self.queues.admit_event(client) {
+                if !mem::replace(&mut state.is_queued, true) {
+                    self.queues.push_event(client, ClientEvent::Readable(stream));
+                }
                 return;
             }
             let input_bytes = input.len();
@@ -82,11 +111,16 @@ impl Context {
                 _ if state.input_state == InputState::Ended => {
                     state.consume_input(tunnel, mem::take(input).len());
                 }
+                Framing::Unannounced => return,
                 Framing::Bytes => {
                     let data;
                     (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_SIZE));
                     state.consume_input(tunnel, data.len());
-                    service.handle_data(self, stream, data);
+                    let start_time = (data.len() >= MIN_TIMED_BYTES).then(Instant::now);
+                    self.call_handler(stream.0, |it| service.handle_data(it, stream, data));
+                    if start_time.is_some_and(|time| time.elapsed() > TIME_SLICE) {
+                        self.queues.end_burst(client);
+                    }
                 }
                 Framing::Handshake(prefix) => {
                     let prefix = mem::take(prefix);
@@ -95,13 +129,13 @@ impl Context {
                 Framing::WebSocket { decoder, .. } => {
                     let decoded =
                         decoder.decode(input, &mut self.payload_buffer, &mut self.reassembly_pool);
-                    state.is_overdue &= !decoder.is_idle();
+                    state.is_overdue &= !(decoder.is_idle() && state.is_sending);
                     state.consume_input(tunnel, input_bytes - input.len());
                     match decoded {
                         Ok(Decoded::Complete(opcode)) => {
                             self.deliver_frame(service, stream, opcode)
                         }
-                        Ok(Decoded::NeedsInput) => {}
+                        Ok(Decoded::NeedsInput | Decoded::Fragment) => {}
                         Ok(Decoded::NeedsSpace) => {
                             self.table.waiting_streams.insert(stream);
                             return;
@@ -116,7 +150,7 @@ impl Context {
     fn deliver_finish(&mut self, service: &mut impl Service, stream: StreamId) {
         if let Some(state) = self.table.streams.get_mut(&stream) {
             state.input_state = InputState::Ended;
-            service.handle_finish(self, stream);
+            self.call_handler(stream.0, |context| service.handle_finish(context, stream));
             self.close_if_ended(stream);
         }
     }
@@ -132,12 +166,18 @@ impl Context {
         let prefix_bytes = head.len();
         self.request_bytes -= prefix_bytes;
         head.extend_from_slice(input);
-        let response = match HttpRequest::parse(&head) {
+        let mut decoded_text = String::new();
+        let response = match HttpRequest::parse(&head, &mut decoded_text) {
             Ok(Some((request, request_bytes))) => {
                 self.skip_input(stream, input, request_bytes.saturating_sub(prefix_bytes));
-                service.handle_request(self, stream, &request).encode(Some(&request))
+                self.call_service(|context| service.handle_request(context, stream, &request))
+                    .unwrap_or_else(|| HttpResponse::error(500, "the request handler failed"))
+                    .encode(Some(&request))
             }
-            Ok(None) if self.request_bytes + head.len() <= self.request_limit_bytes => {
+            Ok(None)
+                if head.len() <= UNLIMITED_REQUEST_BYTES
+                    || self.request_bytes + head.len() <= self.request_limit_bytes =>
+            {
                 self.skip_input(stream, input, input.len());
                 self.request_bytes += head.len();
                 self.set_framing(stream, Framing::Handshake(head));
@@ -150,7 +190,7 @@ impl Context {
         if !response.is_upgrade {
             self.close(stream);
         } else if self.set_framing(stream, Framing::websocket()) {
-            service.handle_open(self, stream);
+            self.call_handler(stream.0, |context| service.handle_open(context, stream));
         }
     }
 
@@ -184,9 +224,12 @@ impl Context {
         payload: &[u8],
     ) -> Result<(), FrameError> {
         match opcode {
-            Opcode::Binary => service.handle_message(self, stream, Message::Binary(payload)),
-            Opcode::Text => {
-                service.handle_message(self, stream, Message::Text(parse_text(payload)?))
+            Opcode::Binary | Opcode::Text => {
+                let message = match opcode {
+                    Opcode::Text => Message::Text(parse_text(payload)?),
+                    _ => Message::Binary(payload),
+                };
+                self.call_handler(stream.0, |it| service.handle_message(it, stream, message));
             }
             Opcode::Ping => {
                 let mut pong = Vec::new();
@@ -194,11 +237,14 @@ impl Context {
                 self.send_raw(stream, &pong);
             }
             Opcode::Close => {
-                let code = parse_close_code(payload)?;
+                let (code, reason) = parse_close(payload)?;
                 if let Some(state) = self.table.streams.get_mut(&stream)
                     && let Framing::WebSocket { decoder, close_code } = &mut state.framing
                 {
-                    *close_code = code;
+                    *close_code = if code == CLOSE_NO_STATUS { CLOSE_NORMAL } else { code };
+                    let status = CloseStatus { code: code.into(), reason: reason.to_owned() };
+                    self.table.close_statuses.insert(stream.0, status);
+                    self.table.pending_failures.remove(&stream.0);
                     decoder.clear(&mut self.reassembly_pool);
                 }
                 self.deliver_finish(service, stream);

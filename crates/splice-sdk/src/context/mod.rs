@@ -1,11 +1,17 @@
 //! The sans-I/O half of the SDK: it turns tunnel events into [`Service`](crate::Service) calls,
 //! and the service's calls into tunnel frames.
 
+mod accept;
 mod checkpoint;
 mod close;
 mod dispatch;
+mod ending;
+pub(crate) mod handlers;
 mod input;
+mod keepalive;
 mod output;
+mod queues;
+mod sweep;
 mod table;
 
 use std::{
@@ -15,14 +21,17 @@ use std::{
     time::{Duration, Instant},
 };
 
+use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
+use queues::ClientQueues;
 use splice_api::Launch;
 use splice_proto::{holder::Holder, tunnel::Tunnel};
 use table::{Notification, StreamState, StreamTable};
 
 use crate::{
-    Activation, ClientInfo, ConnectionId, Error, InstanceInfo, Offsets, Options, StreamId,
-    StreamInfo,
+    Activation, ClientId, ClientInfo, ConnectionId, Error, InstanceInfo, MoveHold, Offsets,
+    Options, StreamId, StreamInfo,
+    hold::MoveHolds,
     runtime::token::EventSource,
     timers::Timers,
     transfer::{
@@ -58,12 +67,15 @@ pub struct Context {
     instance: InstanceInfo,
     table: StreamTable,
     timers: Timers,
-    is_input_paused: bool,
+    pub(crate) move_holds: MoveHolds,
+    queues: ClientQueues,
+    keepalive: Keepalive,
     reassembly_pool: ReassemblyPool,
     /// Bytes of incomplete HTTP requests, and their limit.
     request_bytes: usize,
     request_limit_bytes: usize,
     next_sweep: Instant,
+    next_progress_check: Instant,
     /// Scratch space for one decoded WebSocket message.
     payload_buffer: Vec<u8>,
     output_scratch: output::Scratch,
@@ -101,6 +113,11 @@ impl Context {
         self.table.streams.get(&stream).map(|state| state.info)
     }
 
+    /// Returns the client that an open stream belongs to.
+    pub fn client_id(&self, stream: StreamId) -> Option<ClientId> {
+        self.table.streams.get(&stream).map(|state| state.info.get_client_id(stream))
+    }
+
     /// Describes an open QUIC or WebTransport connection.
     pub fn connection_info(&self, connection: ConnectionId) -> Option<ClientInfo> {
         self.table.connections.get(&connection).map(|state| state.client)
@@ -115,7 +132,7 @@ impl Context {
     }
 
     /// Delivers no input of `stream` until [`resume_reading`](Self::resume_reading), also after a
-    /// move. Flow control then stops the client.
+    /// move. Flow control then stops the client. Its close or reset waits behind unread input.
     pub fn pause_reading(&mut self, stream: StreamId) {
         if let Some((state, _)) = self.find_stream(stream) {
             state.is_paused = true;
@@ -129,16 +146,30 @@ impl Context {
         }
     }
 
-    /// Pauses or resumes reading on all streams at once, independently of
+    /// Pauses or resumes the opens, input and datagrams of all clients, independently of
     /// [`pause_reading`](Self::pause_reading). It may be called in any phase, and a move resets it.
     ///
-    /// Datagrams that the gateways have already accepted still arrive. Later ones wait in their
-    /// connection's queue at the gateway, which drops the oldest.
+    /// Once a connection's queue is full, its further datagrams wait at the gateway, which drops
+    /// the oldest.
     pub fn set_input_paused(&mut self, is_paused: bool) {
-        if std::mem::replace(&mut self.is_input_paused, is_paused) && !is_paused {
-            self.holder.set_datagrams_paused(false);
-            self.table.retry_waiting_streams();
+        self.queues.is_paused = is_paused;
+    }
+
+    /// Like [`set_input_paused`](Self::set_input_paused), for one client.
+    pub fn set_client_paused(&mut self, client: ClientId, is_paused: bool) {
+        if self.client_id(StreamId(client.0)) == Some(client)
+            || self.table.connections.contains_key(&ConnectionId(client.0))
+        {
+            self.queues.set_client_paused(client, is_paused);
         }
+    }
+
+    /// Makes a move wait with its snapshot until the result is dropped, which any thread may do.
+    /// [`Mailbox`](crate::Mailbox) closures still run meanwhile, and clients are stalled. A hold
+    /// that outlasts [`Options::freeze_timeout`] aborts the move.
+    pub fn hold_move(&self) -> MoveHold {
+        self.assert_active();
+        self.move_holds.create_hold()
     }
 
     /// Calls `handle_timer` once, `delay` after [`now`](Self::now), on whichever instance holds
@@ -190,6 +221,8 @@ impl Context {
 
     pub(crate) fn new(launch: &Launch, options: Options, registry: Registry) -> Self {
         let now = Instant::now();
+        crate::mailbox::mark_event_loop_thread();
+        let options = options.clamp_durations();
         let settings = options.create_settings();
         let framing_bytes = settings.budget.driver.limit();
         let Launch { generation, placement, is_move_target, .. } = *launch;
@@ -218,14 +251,17 @@ impl Context {
             },
             table: StreamTable::default(),
             timers: Timers::default(),
-            is_input_paused: false,
+            move_holds: MoveHolds::default(),
+            queues: ClientQueues::new(framing_bytes / 8),
+            keepalive: Keepalive::new(options.websocket_ping_interval, now),
             reassembly_pool: ReassemblyPool::new(
                 options.message_limit_bytes,
-                framing_bytes / 8 * 7,
+                framing_bytes / 8 * 6,
             ),
             request_bytes: 0,
             request_limit_bytes: framing_bytes / 8,
-            next_sweep: now + dispatch::SWEEP_INTERVAL,
+            next_sweep: now + sweep::SWEEP_INTERVAL,
+            next_progress_check: now,
             payload_buffer: Vec::new(),
             output_scratch: output::Scratch::default(),
             options,

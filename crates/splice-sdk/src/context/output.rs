@@ -42,15 +42,16 @@ impl Context {
         message: impl Into<Message<'a>>,
     ) {
         self.assert_active();
+        // If `streams` panics, its recipients must not remain for the next broadcast.
+        let mut recipients = std::mem::take(&mut self.output_scratch.recipients);
         for stream in streams {
             if let Some(state) = self.table.streams.get(stream.borrow())
                 && let Some(is_framed) = state.get_output_framing()
             {
-                let recipients =
-                    self.output_scratch.recipients.entry((state.leg.tunnel, is_framed));
-                recipients.or_default().push(state.leg.stream);
+                recipients.entry((state.leg.tunnel, is_framed)).or_default().push(state.leg.stream);
             }
         }
+        self.output_scratch.recipients = recipients;
         self.send_to_recipients(message.into());
     }
 

@@ -13,8 +13,9 @@ use splice_proto::{
     tunnel::Tunnel,
 };
 
+use super::keepalive::OutputActivity;
 use crate::{
-    ClientInfo, CloseReason, ConnectionId, Direction, StreamId, StreamInfo,
+    ClientInfo, CloseReason, CloseStatus, ConnectionId, Direction, StreamId, StreamInfo,
     websocket::{decoder::Decoder, frame::CLOSE_NORMAL},
 };
 
@@ -25,8 +26,12 @@ pub(super) struct StreamTable {
     pub(super) connections: FxHashMap<ConnectionId, ConnectionState>,
     /// Events that arose inside a handler, or while the service took none.
     pub(super) notifications: VecDeque<Notification>,
-    /// Streams whose input waits for reassembly space or for `set_input_paused`, oldest first.
+    /// Streams whose input waits for reassembly space, oldest first.
     pub(super) waiting_streams: IndexSet<StreamId>,
+    /// The reasons of closes that wait behind input, by the number of the stream or connection.
+    pub(super) pending_failures: FxHashMap<u64, CloseReason>,
+    /// By the number of the stream or connection, until the service has handled its close.
+    pub(super) close_statuses: FxHashMap<u64, CloseStatus>,
     /// The ids of removed entries that the target of the current move has a copy of.
     pub(super) removed_copies: Vec<u64>,
 }
@@ -52,11 +57,16 @@ pub(super) struct StreamState {
     pub(super) is_sending: bool,
     /// The code of the client's QUIC `STOP_SENDING`.
     pub(super) stop_code: Option<u64>,
-    /// The last sweep found the current request or message incomplete.
+    /// The last sweep found the current request, message or closing handshake incomplete.
     pub(super) is_overdue: bool,
     /// The target of the current move has this entry in its [steady](Self::is_steady) state.
     #[serde(skip)]
     pub(super) is_copied: bool,
+    /// The client's queue has a `Readable` event for this stream.
+    #[serde(skip)]
+    pub(super) is_queued: bool,
+    #[serde(skip)]
+    pub(super) output_activity: OutputActivity,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +79,8 @@ pub(super) enum Framing {
         decoder: Decoder,
         close_code: u16,
     },
+    /// A stream of bytes whose open waits in its client's queue.
+    Unannounced,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -78,7 +90,7 @@ pub(super) enum InputState {
     Finishing,
     /// The service was told of the end. Further bytes are discarded.
     Ended,
-    /// A reset with code 0 follows `unread_input`.
+    /// The pending failure, or else a reset with code 0, follows `unread_input`.
     Resetting,
 }
 
@@ -87,7 +99,7 @@ pub(super) struct ConnectionState {
     pub(super) leg: Leg,
     pub(super) client: ClientInfo,
     pub(super) streams: SmallVec<[StreamId; 2]>,
-    /// The connection has ended cleanly, and stays until `streams` have delivered their input.
+    /// The connection has ended, and stays until its queue and `streams` have delivered their input.
     pub(super) is_finished: bool,
     /// The target of the current move has this entry, although perhaps with other `streams`.
     #[serde(skip)]
@@ -104,7 +116,19 @@ pub(super) enum Notification {
     ConnectionClosed(ConnectionId, CloseReason),
 }
 
+impl ConnectionState {
+    pub(super) fn new(leg: Leg, client: ClientInfo) -> Self {
+        let streams = SmallVec::new();
+        Self { leg, client, streams, is_finished: false, is_copied: false, is_dirty: false }
+    }
+}
+
 impl Framing {
+    /// Returns whether the service knows the stream.
+    pub(super) fn is_announced(&self) -> bool {
+        matches!(self, Self::Bytes | Self::WebSocket { .. })
+    }
+
     pub(super) fn websocket() -> Self {
         Self::WebSocket { decoder: Decoder::default(), close_code: CLOSE_NORMAL }
     }
@@ -134,17 +158,24 @@ impl StreamState {
             stop_code: None,
             is_overdue: false,
             is_copied: _,
+            is_queued: _,
+            output_activity: _,
         } = self
         else {
             return false;
         };
         match framing {
             Framing::Bytes => true,
-            Framing::Handshake(_) => false,
+            Framing::Handshake(_) | Framing::Unannounced => false,
             Framing::WebSocket { decoder, close_code } => {
                 decoder.is_idle() && *close_code == CLOSE_NORMAL
             }
         }
+    }
+
+    /// Returns whether only the client can advance the stream's input.
+    pub(super) fn is_waiting_for_client(&self) -> bool {
+        !self.is_paused && self.unread_input.is_none()
     }
 
     /// Returns whether the service may send, and if so whether its messages need framing.
@@ -195,6 +226,8 @@ impl StreamTable {
             stop_code: None,
             is_overdue: false,
             is_copied: false,
+            is_queued: false,
+            output_activity: OutputActivity::default(),
         };
         self.streams.insert(id, state);
     }
@@ -209,6 +242,8 @@ impl StreamTable {
             parent.streams.retain(|stream| *stream != id);
             parent.is_dirty = true;
         }
+        self.waiting_streams.swap_remove(&id);
+        self.pending_failures.remove(&id.0);
         self.removed_copies.extend(state.is_copied.then_some(id.0));
         Some(state)
     }

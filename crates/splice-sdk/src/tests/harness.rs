@@ -18,7 +18,7 @@ use splice_proto::{
 };
 
 use crate::{
-    CloseReason, ConnectionId, Context, Message, Options, Result, Service, StreamId,
+    CloseReason, CloseStatus, ConnectionId, Context, Message, Options, Result, Service, StreamId,
     transfer::{
         record::{FORMAT_VERSION, Kind, Record},
         target::Target,
@@ -31,10 +31,16 @@ pub(super) const UPGRADE_REQUEST: &[u8] = b"GET / HTTP/1.1\r\nUpgrade: websocket
 
 pub(super) type Checkpoint = Vec<(Kind, Vec<u8>)>;
 
+/// Input that makes [`Echo`] panic.
+pub(super) const POISON: &[u8] = b"poison";
+
 /// Echoes its input, and records what else happens.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Echo {
     pub(super) events: Vec<String>,
+    pub(super) received_bytes: usize,
+    /// What each close handler found as the client's code and reason.
+    pub(super) close_statuses: Vec<Option<CloseStatus>>,
 }
 
 impl Service for Echo {
@@ -48,14 +54,17 @@ impl Service for Echo {
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
-        context.send(stream, data);
+        self.handle_message(context, stream, Message::Binary(data));
     }
 
     fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message) {
+        assert_ne!(message.as_bytes(), POISON);
+        self.received_bytes += message.as_bytes().len();
         context.send(stream, message);
     }
 
     fn handle_datagram(&mut self, _: &mut Context, _: ConnectionId, data: &[u8]) {
+        assert_ne!(data, POISON);
         self.events.push(format!("datagram {}", data.escape_ascii()));
     }
 
@@ -63,11 +72,18 @@ impl Service for Echo {
         context.resume_reading(stream);
     }
 
-    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.close_statuses.push(context.stream_close_status(stream).cloned());
         self.events.push(format!("stream {stream} {reason}"));
     }
 
-    fn handle_connection_close(&mut self, _: &mut Context, id: ConnectionId, reason: CloseReason) {
+    fn handle_connection_close(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        reason: CloseReason,
+    ) {
+        self.close_statuses.push(context.connection_close_status(id).cloned());
         self.events.push(format!("connection {id} {reason}"));
     }
 }
@@ -201,7 +217,7 @@ impl Harness {
             self.context.holder.write_output(self.link.1, &mut downstream, usize::MAX);
             self.instance_duration += start_time.elapsed();
             self.receive_at_gateway(&downstream);
-            if upstream.is_empty() && downstream.is_empty() {
+            if upstream.is_empty() && downstream.is_empty() && !self.context.has_queued_events() {
                 return;
             }
         }

@@ -2,6 +2,8 @@
 
 mod benchmarks;
 mod checkpoints;
+mod endings;
 mod harness;
+mod isolation;
 mod released_formats;
 mod streams;

@@ -72,27 +72,6 @@ fn pause_of_all_input_ends_on_request_and_with_a_move() {
 }
 
 #[test]
-fn pause_of_all_input_refuses_datagrams_before_the_log() {
-    let mut harness = Harness::new(Options::default());
-    let connection = harness.connect_client(Protocol::Quic);
-    for resume in [Harness::move_service, |it: &mut Harness| it.context.set_input_paused(false)] {
-        harness.context.set_input_paused(true);
-        assert!(harness.tunnel().send_datagram(connection, b"a"));
-        assert!(harness.tunnel().send_datagram(connection, b"b"));
-        for step in [Harness::exchange_frames, Harness::replace_link] {
-            step(&mut harness);
-            assert!(!harness.tunnel().send_datagram(connection, b"refused"));
-        }
-        resume(&mut harness);
-        harness.exchange_frames();
-        assert!(harness.tunnel().send_datagram(connection, b"c"));
-        harness.exchange_frames();
-        let events = std::mem::take(&mut harness.service.events);
-        assert_eq!(events, ["datagram a", "datagram b", "datagram c"]);
-    }
-}
-
-#[test]
 fn broadcast_frames_only_for_upgraded_websockets() {
     let mut harness = Harness::new(Options::default());
     let websocket = harness.connect_websocket();
@@ -140,14 +119,16 @@ fn stalled_clients_lose_their_handshake_and_reassembly_space() {
     let upgrading = harness.connect_client(Protocol::Ws);
     let frame = encode_client_frame(true, Opcode::Binary, &vec![7; 1 << 20]);
     harness.send_data(upgrading, b"GET");
-    harness.send_data(stalled, &frame[..100]);
+    harness.send_data(stalled, &frame[..5000]);
     harness.send_data(waiting, &frame);
     harness.move_service();
     assert!(harness.take_received(waiting).is_empty());
 
-    harness.advance_time(61);
-    assert!(harness.clients[&stalled].is_aborted && harness.clients[&upgrading].is_aborted);
+    harness.advance_time(3);
+    assert!(harness.clients[&stalled].is_aborted);
     assert_eq!(harness.take_received(waiting).len(), 10 + (1 << 20));
+    harness.advance_time(58);
+    assert!(harness.clients[&upgrading].is_aborted);
 }
 
 #[test]
@@ -179,28 +160,6 @@ fn paused_upload_outlives_the_clean_close_of_its_connection() {
     harness.context.resume_reading(StreamId(2));
     harness.exchange_frames();
     assert_eq!(harness.service.events, ["stream 2 finished", "connection 1 finished"]);
-}
-
-#[test]
-fn only_a_reset_with_code_zero_waits_behind_unread_input() {
-    // A dropped output causes `handle_writable`, in which the service resumes reading.
-    for (code, is_bidirectional, is_closed) in
-        [(0, false, false), (7, false, true), (0, true, true)]
-    {
-        let mut harness = Harness::new(Options::default());
-        let connection = harness.connect_client(Protocol::Quic);
-        let upload = harness.open_stream(StreamKind::Substream { connection, is_bidirectional });
-        harness.context.pause_reading(StreamId(2));
-        harness.send_data(upload, b"data");
-        harness.tunnel().reset_stream(upload, code);
-        harness.exchange_frames();
-        harness.move_service();
-        assert_eq!(!harness.service.events.is_empty(), is_closed, "code {code}");
-
-        harness.context.resume_reading(StreamId(2));
-        harness.exchange_frames();
-        assert_eq!(harness.service.events, ["stream 2 client_reset"]);
-    }
 }
 
 #[test]

@@ -1,6 +1,9 @@
 //! Reassembles a client's frames into messages.
 
-use std::mem;
+use std::{
+    mem,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 
@@ -8,6 +11,11 @@ use super::frame::{FrameError, Header, MAX_HEADER_BYTES, Opcode, append_unmasked
 
 /// A message up to this size needs no reservation, so large messages never delay small ones.
 const UNRESERVED_MESSAGE_BYTES: usize = 4096;
+/// A message limit above the size of the pool enlarges the pool, up to this size.
+const MAX_UNBUDGETED_BYTES: usize = 2 << 30;
+/// A message is stalled if its next `MIN_PROGRESS_BYTES` take longer than this.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
+const MIN_PROGRESS_BYTES: usize = 8 << 10;
 
 /// The space that the incomplete messages of all streams share.
 pub(crate) struct ReassemblyPool {
@@ -21,8 +29,35 @@ pub(crate) struct ReassemblyPool {
 
 impl ReassemblyPool {
     pub(crate) fn new(message_limit_bytes: usize, capacity_bytes: usize) -> Self {
+        let message_limit_bytes = message_limit_bytes.min(capacity_bytes.max(MAX_UNBUDGETED_BYTES));
         let capacity_bytes = capacity_bytes.max(message_limit_bytes);
         Self { message_limit_bytes, capacity_bytes, reserved_bytes: 0, has_freed_space: true }
+    }
+
+    /// Returns whether less than a quarter of the pool is available.
+    pub(crate) fn is_scarce(&self) -> bool {
+        self.reserved_bytes > self.capacity_bytes / 4 * 3
+    }
+
+    /// Grows a reservation of `current_bytes`, and returns its new size.
+    ///
+    /// In the first half of the pool a message reserves only `step_bytes`, so that a declared length
+    /// costs nothing. Beyond it, a message reserves its `whole_bytes` or waits, because streams that
+    /// all hold a part while they wait for the rest would deadlock.
+    fn grow_reservation(
+        &mut self,
+        current_bytes: usize,
+        step_bytes: usize,
+        whole_bytes: usize,
+    ) -> Option<usize> {
+        let other_bytes = self.reserved_bytes - current_bytes;
+        let step_limit_bytes =
+            (self.capacity_bytes / 2).min(self.capacity_bytes - self.message_limit_bytes);
+        let (new_bytes, _) = [(step_bytes, step_limit_bytes), (whole_bytes, self.capacity_bytes)]
+            .into_iter()
+            .find(|&(size, limit)| size <= limit.saturating_sub(other_bytes))?;
+        self.reserved_bytes = other_bytes + new_bytes;
+        Some(new_bytes)
     }
 }
 
@@ -31,6 +66,8 @@ impl ReassemblyPool {
 pub(crate) enum Decoded {
     /// A message or control frame is in the payload buffer.
     Complete(Opcode),
+    /// A frame that is not the last of its message was consumed. Call again.
+    Fragment,
     /// All input was consumed.
     NeedsInput,
     /// The message does not fit the pool now. Retry with the remaining input.
@@ -53,10 +90,13 @@ struct Partial {
     /// A control frame may arrive between two fragments of `message`.
     control_payload: Vec<u8>,
     reserved_bytes: usize,
+    /// When a check last found progress, and the length of `message` then.
+    #[serde(skip)]
+    progress: Option<(Instant, usize)>,
 }
 
 impl Decoder {
-    /// Advances `input` to the end of the next message or control frame, which replaces `payload`.
+    /// Advances `input` to the end of the next frame. A message or control frame replaces `payload`.
     pub(crate) fn decode(
         &mut self,
         input: &mut &[u8],
@@ -84,6 +124,17 @@ impl Decoder {
         pool.reserved_bytes -= self.reserved_bytes();
         pool.has_freed_space |= self.reserved_bytes() > 0;
         self.0 = None;
+    }
+
+    /// Records the progress of the incomplete message, and returns whether it is stalled. Only time
+    /// in which the stream `is_waiting_for_client` counts.
+    pub(crate) fn check_stalled(&mut self, now: Instant, is_waiting_for_client: bool) -> bool {
+        let Some(partial) = &mut self.0 else { return false };
+        let length = partial.message.len();
+        partial.progress.take_if(|(_, previous_length)| {
+            !is_waiting_for_client || length >= *previous_length + MIN_PROGRESS_BYTES
+        });
+        now - partial.progress.get_or_insert((now, length)).0 >= STALL_TIMEOUT
     }
 
     /// Returns whether the input so far ends between two messages.
@@ -116,27 +167,26 @@ impl Partial {
         payload: &mut Vec<u8>,
         pool: &mut ReassemblyPool,
     ) -> Result<Decoded, FrameError> {
-        loop {
-            if self.frame.is_none() {
-                self.frame = self.read_header(input, pool.message_limit_bytes)?;
-            }
-            let Some(frame) = self.frame else { return Ok(Decoded::NeedsInput) };
-            if !frame.opcode.is_control() && !self.reserve_space(&frame, pool) {
-                return Ok(Decoded::NeedsSpace);
-            }
-            self.frame = self.read_payload(frame, input);
-            if self.frame.is_some() {
-                return Ok(Decoded::NeedsInput);
-            }
-            if frame.opcode.is_control() {
-                *payload = mem::take(&mut self.control_payload);
-                return Ok(Decoded::Complete(frame.opcode));
-            }
-            if let Some(opcode) = self.message_opcode.take_if(|_| frame.is_final) {
-                *payload = mem::take(&mut self.message);
-                return Ok(Decoded::Complete(opcode));
-            }
+        if self.frame.is_none() {
+            self.frame = self.read_header(input, pool.message_limit_bytes)?;
         }
+        let Some(frame) = self.frame else { return Ok(Decoded::NeedsInput) };
+        if !frame.opcode.is_control() && !self.reserve_space(&frame, input.len(), pool) {
+            return Ok(Decoded::NeedsSpace);
+        }
+        self.frame = self.read_payload(frame, input);
+        if self.frame.is_some() {
+            return Ok(Decoded::NeedsInput);
+        }
+        if frame.opcode.is_control() {
+            *payload = mem::take(&mut self.control_payload);
+            return Ok(Decoded::Complete(frame.opcode));
+        }
+        if let Some(opcode) = self.message_opcode.take_if(|_| frame.is_final) {
+            *payload = mem::take(&mut self.message);
+            return Ok(Decoded::Complete(opcode));
+        }
+        Ok(Decoded::Fragment)
     }
 
     fn read_header(
@@ -167,20 +217,26 @@ impl Partial {
         Ok(Some(header))
     }
 
-    /// Reserves space once per message. A message of unknown length reserves the whole limit,
-    /// because streams that hold one reservation while they wait for another could deadlock.
-    fn reserve_space(&mut self, frame: &Header, pool: &mut ReassemblyPool) -> bool {
-        let known_bytes = self.message.len().saturating_add(frame.payload_bytes);
-        if self.reserved_bytes > 0 || known_bytes <= UNRESERVED_MESSAGE_BYTES {
-            return true;
+    /// Makes space for the payload of `frame` in the next `input_bytes`. Returns whether there is any.
+    fn reserve_space(
+        &mut self,
+        frame: &Header,
+        input_bytes: usize,
+        pool: &mut ReassemblyPool,
+    ) -> bool {
+        let length = self.message.len();
+        let required_bytes = length + frame.payload_bytes.min(input_bytes);
+        let known_bytes = length.saturating_add(frame.payload_bytes);
+        let whole_bytes =
+            if frame.is_final { known_bytes } else { pool.message_limit_bytes.max(known_bytes) };
+        let step_bytes = required_bytes.next_power_of_two().min(whole_bytes);
+        if required_bytes > self.reserved_bytes.max(UNRESERVED_MESSAGE_BYTES) {
+            match pool.grow_reservation(self.reserved_bytes, step_bytes, whole_bytes) {
+                Some(reserved_bytes) => self.reserved_bytes = reserved_bytes,
+                None => return false,
+            }
         }
-        let required_bytes = if frame.is_final { known_bytes } else { pool.message_limit_bytes };
-        if required_bytes > pool.capacity_bytes.saturating_sub(pool.reserved_bytes) {
-            return false;
-        }
-        pool.reserved_bytes += required_bytes;
-        self.reserved_bytes = required_bytes;
-        self.message.reserve_exact(frame.payload_bytes);
+        self.message.reserve_exact(step_bytes - length);
         true
     }
 
@@ -228,12 +284,14 @@ pub(crate) mod tests {
         let (mut decoder, mut pool) = (Decoder::default(), create_pool());
         let (mut messages, mut payload) = (Vec::new(), Vec::new());
         for mut chunk in input.chunks(chunk_bytes) {
-            while let Decoded::Complete(opcode) =
-                decoder.decode(&mut chunk, &mut payload, &mut pool)?
-            {
-                messages.push((opcode, payload.clone()));
+            while !chunk.is_empty() {
+                match decoder.decode(&mut chunk, &mut payload, &mut pool)? {
+                    Decoded::Complete(opcode) => messages.push((opcode, payload.clone())),
+                    Decoded::Fragment => {}
+                    Decoded::NeedsInput => assert!(chunk.is_empty()),
+                    Decoded::NeedsSpace => panic!("a single message does not fit the pool"),
+                }
             }
-            assert!(chunk.is_empty());
             decoder = postcard::from_bytes(&postcard::to_vec(&decoder).unwrap()).unwrap();
             assert_eq!(pool.reserved_bytes, decoder.reserved_bytes());
         }
@@ -284,11 +342,11 @@ pub(crate) mod tests {
         let mut decode = |index: usize, mut input: &[u8]| {
             decoders[index].decode(&mut input, &mut Vec::new(), &mut pool).unwrap()
         };
-        let (header, payload) = large.split_at(MAX_HEADER_BYTES);
-        assert_eq!(decode(0, header), Decoded::NeedsInput);
-        assert_eq!(decode(1, header), Decoded::NeedsSpace);
+        let (start, rest) = large.split_at(2 * UNRESERVED_MESSAGE_BYTES);
+        assert_eq!(decode(0, start), Decoded::NeedsInput);
+        assert_eq!(decode(1, start), Decoded::NeedsSpace);
         assert_eq!(decode(2, &small[..50]), Decoded::NeedsInput);
-        for (index, rest) in [(2, &small[50..]), (0, payload), (1, payload)] {
+        for (index, rest) in [(2, &small[50..]), (0, rest), (1, &large[MAX_HEADER_BYTES..])] {
             assert_eq!(decode(index, rest), Decoded::Complete(Opcode::Binary));
         }
     }

@@ -2,10 +2,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{CloseReason, Message};
+use crate::{CloseReason, CloseStatus, Message};
 
 pub(crate) const MAX_HEADER_BYTES: usize = 14;
 pub(crate) const CLOSE_NORMAL: u16 = 1000;
+/// Stands for a Close frame without a code. It is never sent.
+pub(crate) const CLOSE_NO_STATUS: u16 = 1005;
+/// Stands for the end of a connection without a Close frame. It is never sent.
+const CLOSE_ABNORMAL: u16 = 1006;
+const CLOSE_INTERNAL_ERROR: u16 = 1011;
+pub(crate) const ABNORMAL_CLOSE: CloseStatus =
+    CloseStatus { code: CLOSE_ABNORMAL as u64, reason: String::new() };
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
 const FINAL_BIT: u8 = 0x80;
 const RESERVED_BITS: u8 = 0x70;
@@ -128,23 +135,34 @@ pub(crate) fn encode_message(message: Message<'_>, output: &mut Vec<u8>) {
 
 /// Appends a Close frame to `output`. `reason` is truncated to fit a control frame.
 pub(crate) fn encode_close(code: u16, reason: &str, output: &mut Vec<u8>) {
+    let code = match code {
+        CLOSE_NO_STATUS | CLOSE_ABNORMAL => return encode_frame(Opcode::Close, &[], output),
+        _ if is_valid_close_code(code) => code,
+        _ => {
+            tracing::error!(code, "invalid WebSocket close code; sending {CLOSE_INTERNAL_ERROR}");
+            CLOSE_INTERNAL_ERROR
+        }
+    };
     let reason_bytes = reason.floor_char_boundary(MAX_CONTROL_PAYLOAD_BYTES - size_of::<u16>());
     let payload = [&code.to_be_bytes(), &reason.as_bytes()[..reason_bytes]].concat();
     encode_frame(Opcode::Close, &payload, output);
 }
 
-/// Validates the payload of a Close frame and returns the status code to answer with.
-pub(crate) fn parse_close_code(payload: &[u8]) -> Result<u16, FrameError> {
+/// Validates the payload of a Close frame, and returns its status code and reason.
+pub(crate) fn parse_close(payload: &[u8]) -> Result<(u16, &str), FrameError> {
     if payload.is_empty() {
-        return Ok(CLOSE_NORMAL);
+        return Ok((CLOSE_NO_STATUS, ""));
     }
     let (&code, reason) =
         payload.split_first_chunk().ok_or(FrameError::Protocol("truncated close code"))?;
-    parse_text(reason)?;
-    match u16::from_be_bytes(code) {
-        code @ (1000..=1003 | 1007..=1014 | 3000..=4999) => Ok(code),
-        _ => Err(FrameError::Protocol("reserved close code")),
-    }
+    let (code, reason) = (u16::from_be_bytes(code), parse_text(reason)?);
+    is_valid_close_code(code)
+        .then_some((code, reason))
+        .ok_or(FrameError::Protocol("reserved close code"))
+}
+
+fn is_valid_close_code(code: u16) -> bool {
+    matches!(code, 1000..=1003 | 1007..=1014 | 3000..=4999)
 }
 
 pub(crate) fn parse_text(payload: &[u8]) -> Result<&str, FrameError> {
@@ -196,13 +214,23 @@ mod tests {
         let mut output = Vec::new();
         encode_close(4000, &"é".repeat(100), &mut output);
         assert_eq!(output[1], 124);
-        assert_eq!(parse_close_code(&output[2..]), Ok(4000));
+        assert_eq!(parse_close(&output[2..]), Ok((4000, &*"é".repeat(61))));
     }
 
     #[test]
-    fn parse_close_code_rejects_invalid_payloads() {
+    fn encode_close_writes_a_valid_frame_for_every_code() {
+        for (code, expected) in [(0, 1011), (1004, 1011), (1005, 1005), (1006, 1005), (5000, 1011)]
+        {
+            let mut output = Vec::new();
+            encode_close(code, "", &mut output);
+            assert_eq!(parse_close(&output[2..]), Ok((expected, "")));
+        }
+    }
+
+    #[test]
+    fn parse_close_rejects_invalid_payloads() {
         for payload in [&[3][..], &1005u16.to_be_bytes(), &999u16.to_be_bytes(), &[3, 232, 0xff]] {
-            assert!(parse_close_code(payload).is_err(), "accepted {payload:?}");
+            assert!(parse_close(payload).is_err(), "accepted {payload:?}");
         }
     }
 }

@@ -2,10 +2,9 @@
 
 use aws_lc_rs::digest;
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
-use http::StatusCode;
+use http::{HeaderValue, StatusCode};
 
 pub(crate) const MAX_REQUEST_BYTES: usize = 16 * 1024;
-const MAX_HEADER_COUNT: usize = 100;
 const ACCEPT_GUID: &str = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 const KEY_BYTES: usize = 16;
 
@@ -14,7 +13,9 @@ const KEY_BYTES: usize = 16;
 pub struct HttpRequest<'a> {
     method: &'a str,
     path: &'a str,
-    headers: Vec<(&'a str, &'a str)>,
+    raw_headers: Vec<httparse::Header<'a>>,
+    /// The text of each value in `raw_headers`.
+    values: Vec<&'a str>,
 }
 
 /// A service's answer to an [`HttpRequest`].
@@ -44,9 +45,15 @@ impl<'a> HttpRequest<'a> {
         self.find_values(name).next()
     }
 
-    /// Returns the name and value of each header whose value is valid UTF-8.
+    /// Returns the name and value of each header, in order and with repeats. A value that is not
+    /// valid UTF-8 is decoded as Latin-1.
     pub fn headers(&self) -> impl Iterator<Item = (&'a str, &'a str)> {
-        self.headers.iter().copied()
+        self.raw_headers.iter().map(|header| header.name).zip(self.values.iter().copied())
+    }
+
+    /// Like [`headers`](Self::headers), with the exact bytes of each value.
+    pub fn raw_headers(&self) -> impl Iterator<Item = (&'a str, &'a [u8])> {
+        self.raw_headers.iter().map(|header| (header.name, header.value))
     }
 
     /// Returns whether the client asks for a WebSocket.
@@ -56,24 +63,29 @@ impl<'a> HttpRequest<'a> {
 
     /// Returns the request at the start of `input` and its length, or `None` if it is incomplete.
     /// The error is the response to an invalid request.
-    pub(crate) fn parse(input: &'a [u8]) -> Result<Option<(Self, usize)>, HttpResponse> {
-        let mut headers = [httparse::EMPTY_HEADER; MAX_HEADER_COUNT];
+    /// The empty `decoded_text` gets the text of values that are not UTF-8.
+    pub(crate) fn parse(
+        input: &'a [u8],
+        decoded_text: &'a mut String,
+    ) -> Result<Option<(Self, usize)>, HttpResponse> {
+        let head = &input[..input.len().min(MAX_REQUEST_BYTES)];
+        let line_count = head.iter().filter(|&&byte| byte == b'\n').count();
+        let mut headers = vec![httparse::EMPTY_HEADER; line_count];
         let mut parser = httparse::Request::new(&mut headers);
-        let request_bytes = match parser.parse(&input[..input.len().min(MAX_REQUEST_BYTES)]) {
+        let request_bytes = match parser.parse(head) {
             Ok(httparse::Status::Complete(request_bytes)) => request_bytes,
             Ok(httparse::Status::Partial) if input.len() < MAX_REQUEST_BYTES => return Ok(None),
             Ok(httparse::Status::Partial) => {
                 let text = format!("request head exceeds {MAX_REQUEST_BYTES} bytes");
-                return Err(HttpResponse::error(431, text));
+                return Err(HttpResponse::error(if line_count == 0 { 414 } else { 431 }, text));
             }
             Err(error) => return Err(HttpResponse::error(400, error.to_string())),
         };
         let request = Self {
             method: parser.method.unwrap_or_default(),
             path: parser.path.unwrap_or_default(),
-            headers: (parser.headers.iter())
-                .filter_map(|header| Some((header.name, str::from_utf8(header.value).ok()?)))
-                .collect(),
+            raw_headers: parser.headers.to_vec(),
+            values: decode_values(parser.headers, decoded_text),
         };
         if request.is_upgrade() {
             request.validate_upgrade(parser.version)?;
@@ -157,6 +169,17 @@ impl HttpResponse {
                 }
             }
             (Self::Upgrade { .. }, None) => Self::error(400, "invalid request").encode(None),
+            (Self::Content { status, content_type, .. }, _)
+                if !(200..1000).contains(status)
+                    || HeaderValue::from_str(content_type).is_err() =>
+            {
+                tracing::error!(
+                    status,
+                    ?content_type,
+                    "invalid status or content type in a response"
+                );
+                Self::error(500, "the request handler returned an invalid response").encode(request)
+            }
             (Self::Content { status, content_type, body }, _) => {
                 let mut bytes = encode_content_head(*status, content_type, body.len()).into_bytes();
                 if request.is_none_or(|request| request.method != "HEAD") {
@@ -171,6 +194,24 @@ impl HttpResponse {
 pub(crate) struct EncodedResponse {
     pub(crate) bytes: Vec<u8>,
     pub(crate) is_upgrade: bool,
+}
+
+/// Returns the text of each value: its bytes if they are UTF-8, and otherwise their decoding as
+/// Latin-1, which is stored in `decoded_text`.
+fn decode_values<'a>(
+    headers: &[httparse::Header<'a>],
+    decoded_text: &'a mut String,
+) -> Vec<&'a str> {
+    let decode_value = |header: &httparse::Header<'a>| {
+        str::from_utf8(header.value).map_err(|_| {
+            let start_index = decoded_text.len();
+            decoded_text.extend(header.value.iter().copied().map(char::from));
+            start_index..decoded_text.len()
+        })
+    };
+    let values: Vec<_> = headers.iter().map(decode_value).collect();
+    let decoded_text: &'a str = decoded_text;
+    values.into_iter().map(|value| value.unwrap_or_else(|range| &decoded_text[range])).collect()
 }
 
 fn encode_content_head(status: u16, content_type: &str, body_bytes: usize) -> String {
@@ -198,7 +239,7 @@ mod tests {
 
     fn get_response(input: &[u8], subprotocol: Option<&str>) -> Option<String> {
         let upgrade = HttpResponse::Upgrade { subprotocol: subprotocol.map(str::to_owned) };
-        let encoded = match HttpRequest::parse(input).transpose()? {
+        let encoded = match HttpRequest::parse(input, &mut String::new()).transpose()? {
             Ok((request, _)) => upgrade.encode(Some(&request)),
             Err(refusal) => refusal.encode(None),
         };
@@ -232,10 +273,39 @@ mod tests {
             ("Version: 13", "Version: 8", 426),
             ("Upgrade: WebSocket", "Accept: */*", 426),
             ("example.com", &long_host, 431),
+            ("chat?room", &long_host, 414),
         ] {
             let request = REQUEST.replace(original, replacement);
             let response = get_response(request.as_bytes(), Some("v2")).unwrap();
             assert!(response.starts_with(&format!("HTTP/1.1 {expected_status} ")), "{response}");
+        }
+    }
+
+    #[test]
+    fn headers_arrive_whatever_their_bytes_and_count() {
+        let repeats = "Cookie: a=1\r\n".repeat(500);
+        let input = [
+            b"GET / HTTP/1.1\r\nA: caf\xe9\r\nB: caf\xc3\xa9\r\nC: \xff\r\n",
+            repeats.as_bytes(),
+            b"\r\n",
+        ]
+        .concat();
+        let mut decoded_text = String::new();
+        let (request, _) = HttpRequest::parse(&input, &mut decoded_text).unwrap().unwrap();
+        assert_eq!(
+            ["a", "b", "c"].map(|name| request.header(name).unwrap()),
+            ["café", "café", "ÿ"]
+        );
+        assert_eq!(request.raw_headers().next(), Some(("A", &b"caf\xe9"[..])));
+        assert_eq!(request.headers().count(), 503);
+    }
+
+    #[test]
+    fn invalid_response_becomes_status_500() {
+        for (status, content_type) in [(200, "text/plain\r\nSet-Cookie: a=1"), (101, "text/plain")]
+        {
+            let response = HttpResponse::Content { status, content_type, body: Vec::new() };
+            assert!(response.encode(None).bytes.starts_with(b"HTTP/1.1 500 "));
         }
     }
 
