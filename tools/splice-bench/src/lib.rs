@@ -25,6 +25,7 @@ mod machine;
 mod peers;
 mod plan;
 mod progress;
+mod proxy;
 mod random;
 mod report;
 mod resources;

@@ -61,6 +61,7 @@ pub enum Domain {
     Payload,
     SharedPayload,
     State,
+    Peers,
 }
 
 /// A SplitMix64 generator.
@@ -97,7 +98,12 @@ impl Random {
 
     /// Draws an exponentially distributed duration of at least one microsecond.
     pub fn draw_exponential(&mut self, mean_s: f64) -> Micros {
-        from_seconds(-mean_s * (1.0 - self.draw_fraction()).ln()).max(1)
+        from_seconds(mean_s * self.draw_standard_exponential()).max(1)
+    }
+
+    /// Draws from the exponential distribution with mean 1.
+    pub fn draw_standard_exponential(&mut self) -> f64 {
+        -(1.0 - self.draw_fraction()).ln()
     }
 
     pub fn draw_normal(&mut self) -> f64 {

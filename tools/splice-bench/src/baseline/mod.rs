@@ -5,7 +5,6 @@
 //! bounds.
 
 pub mod backend;
-mod haproxy;
 pub mod relay;
 mod testbed;
 
@@ -18,7 +17,10 @@ use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 use testbed::Baseline;
 
-use crate::workload::{Distribution, MoveEntry, Protocol, Selection, Workload};
+use crate::{
+    proxy::Peer,
+    workload::{Distribution, MoveEntry, Protocol, Selection, Workload},
+};
 
 /// The arguments of `bench baselines`.
 #[derive(Debug, clap::Args)]
@@ -57,7 +59,7 @@ struct SpliceReport {
 pub fn run_baselines(arguments: &BaselineArguments) -> Result<()> {
     let mut workload = Workload::load(&arguments.file)?;
     restrict_workload(&mut workload)?;
-    haproxy::check_installed()?;
+    Peer::Haproxy.find_program()?;
     let mut comparisons = Vec::new();
     for _ in 0..arguments.runs {
         let splice = measure_splice(&workload)?;

@@ -22,7 +22,10 @@ use tokio::{
 use tokio_rustls::{TlsAcceptor, TlsConnector, client};
 
 use super::testbed::Layout;
-use crate::{coordinator::bind_listener, transport::tls::build_client_config};
+use crate::{
+    coordinator::bind_listener,
+    transport::tls::{SERVER_NAME, build_client_config},
+};
 
 const BUFFER_LEN: usize = 2_048;
 
@@ -47,7 +50,7 @@ pub fn run_relay(directory: &Path, index: usize) -> Result<()> {
         (service.server_name.clone(), Route { backend_address, cutovers: watch::Sender::new(()) })
     });
     let relay = Arc::new(Relay {
-        acceptor: layout.build_server_config()?.into(),
+        acceptor: Arc::new(layout.certificates.build_server_config(false)?).into(),
         connector: Arc::new(build_client_config(&layout.spec.ca_pem)?).into(),
         routes: routes.collect(),
     });
@@ -117,7 +120,7 @@ impl Relay {
         let socket = TcpStream::connect(route.backend_address).await?;
         socket.set_nodelay(true)?;
         let mut backend =
-            self.connector.connect(ServerName::try_from("localhost")?, socket).await?;
+            self.connector.connect(ServerName::try_from(SERVER_NAME)?, socket).await?;
         forward_data([id, offset].map(u64::to_le_bytes).as_flattened(), &mut backend).await?;
         Ok(backend)
     }

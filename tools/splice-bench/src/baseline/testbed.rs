@@ -2,28 +2,24 @@
 
 use std::{
     io::{Read, Write},
-    net::{IpAddr, SocketAddr, TcpStream},
+    net::{IpAddr, SocketAddr},
     os::unix::net::UnixStream,
     path::{Path, PathBuf},
-    process::Child,
-    sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject};
-use splice_identity::Authority;
 use splice_lab::{
     cleanup::ClusterGuard,
     loopback::LoopbackBlock,
-    process::{get_binary_path, raise_priority, read_log_tail, spawn_member},
+    process::{get_binary_path, raise_priority},
 };
 use tempfile::TempDir;
 
-use super::haproxy;
 use crate::{
     coordinator::{Coordinator, TrafficReport},
     plan::{Plan, RunSpec},
+    proxy::{Certificates, Peer, TestbedProcess, haproxy},
     workload::{SizeName, Workload},
 };
 
@@ -46,43 +42,32 @@ pub struct Layout {
     pub directory: PathBuf,
     pub spec: RunSpec,
     pub plan: Plan,
+    pub certificates: Certificates,
 }
 
 impl Layout {
     pub fn load(directory: &Path) -> Result<Self> {
         let spec = serde_json::from_slice(&std::fs::read(directory.join("spec.json"))?)?;
-        Ok(Self { directory: directory.to_owned(), plan: Plan::new(&spec), spec })
+        let certificates = Certificates::from_directory(directory);
+        Ok(Self { directory: directory.to_owned(), plan: Plan::new(&spec), spec, certificates })
     }
 
     fn create(directory: &Path, workload: &Workload, block: &LoopbackBlock) -> Result<Self> {
-        let authority = Authority::create_root("Splice baseline")?;
-        let names = ["localhost".to_owned()];
-        let certificate =
-            authority.issue_public_certificate(&names, splice_identity::DEFAULT_LIFETIME)?;
         let size = workload.get_size(SizeName::Small)?;
         let proxy_count = size.connections.div_ceil(CLIENTS_PER_PROXY).max(size.gateways);
         ensure!(proxy_count < 255, "the baselines need {proxy_count} proxies, at most 254 fit");
         let block_number = block.auxiliary_ip().octets()[1];
         let ips =
             (1..=proxy_count as u8).map(|index| [127, block_number, 1, index].into()).collect();
-        let ca_pem = authority.certificate_pem().to_owned();
+        let ca_pem = Certificates::create(directory)?.read_ca_pem()?;
         let spec = RunSpec::new(workload, SizeName::Small, workload.seed, ips, ca_pem)?;
         std::fs::write(directory.join("spec.json"), serde_json::to_vec(&spec)?)?;
-        let layout = Self::load(directory)?;
-
-        let pem = certificate.certificate_chain_pem + &certificate.private_key_pem;
-        std::fs::write(layout.get_certificate_file(), pem)?;
-        Ok(layout)
+        Self::load(directory)
     }
 
     /// Returns the socket on which a proxy takes one line of commands, separated by semicolons.
     pub fn get_control_socket(&self, proxy_index: usize) -> PathBuf {
         self.directory.join(format!("proxy-{proxy_index}.sock"))
-    }
-
-    /// Returns the file with the certificate and private key of proxies and backends.
-    pub fn get_certificate_file(&self) -> PathBuf {
-        self.directory.join("server.pem")
     }
 
     pub fn get_backend_address(&self, service: usize) -> SocketAddr {
@@ -101,16 +86,25 @@ impl Layout {
         core_count.div_ceil(self.spec.gateway_ips.len())
     }
 
-    pub fn build_server_config(&self) -> Result<Arc<rustls::ServerConfig>> {
-        let file = self.get_certificate_file();
-        let chain = CertificateDer::pem_file_iter(&file)?.collect::<Result<_, _>>()?;
-        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
-        let mut config = rustls::ServerConfig::builder_with_provider(provider)
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_single_cert(chain, PrivateKeyDer::from_pem_file(&file)?)?;
-        config.ticketer = rustls::crypto::aws_lc_rs::Ticketer::new()?;
-        Ok(Arc::new(config))
+    /// Returns the command of HAProxy number `index`, which selects a service by server name.
+    fn prepare_haproxy(&self, index: usize) -> Result<Vec<String>> {
+        let client_count = self.spec.size.connections.div_ceil(self.spec.gateway_ips.len());
+        let mut config = haproxy::format_common_sections(
+            self.get_proxy_thread_count(),
+            client_count * 3 / 2 + 16,
+            &format!("stats socket {} level admin", self.get_control_socket(index).display()),
+        );
+        config += "  backlog 4096\n  default-server ssl verify none\n";
+        config += "frontend public\n  use_backend %[ssl_fc_sni]\n";
+        let server_file = self.certificates.server_file.display();
+        for address in self.list_public_addresses(self.spec.gateway_ips[index]) {
+            config += &format!("  bind {address} ssl crt {server_file}\n");
+        }
+        for (index, service) in self.plan.services.iter().enumerate() {
+            let address = self.get_backend_address(index);
+            config += &format!("backend {}\n  server main {address}\n", service.server_name);
+        }
+        Peer::Haproxy.prepare_command(&config, &self.directory.join(format!("haproxy-{index}.cfg")))
     }
 }
 
@@ -146,8 +140,7 @@ struct Testbed {
     baseline: Baseline,
     layout: Layout,
     coordinator: Coordinator,
-
-    processes: Vec<Child>,
+    processes: Vec<TestbedProcess>,
 }
 
 impl Testbed {
@@ -155,44 +148,36 @@ impl Testbed {
         let Self { baseline, layout, coordinator, processes } = self;
         let coordinator = format!("--coordinator={}", coordinator.local_address());
         let directory = format!("--directory={}", layout.directory.display());
-        let (mut commands, mut addresses) = (Vec::new(), Vec::new());
+        let spawn_process =
+            |command: Vec<String>| TestbedProcess::spawn(&layout.directory, &command);
+        let mut address_lists = Vec::new();
         for (index, &ip) in layout.spec.gateway_ips.iter().enumerate() {
-            commands.push(match baseline {
+            processes.push(spawn_process(match baseline {
                 Baseline::Redial => {
                     build_command(&["baseline-relay", &directory, &format!("--index={index}")])?
                 }
-                Baseline::Reconnect => haproxy::prepare_proxy(layout, index)?,
-            });
-            addresses.extend(layout.list_public_addresses(ip));
+                Baseline::Reconnect => layout.prepare_haproxy(index)?,
+            })?);
+            address_lists.push(layout.list_public_addresses(ip));
         }
         let preamble = format!("--has-preamble={}", *baseline == Baseline::Redial);
         for service in 0..layout.plan.services.len() {
             let index = format!("--index={service}");
-            commands.push(build_command(&[
-                "baseline-backend",
-                &directory,
-                &coordinator,
-                &preamble,
-                &index,
-            ])?);
-            addresses.push(layout.get_backend_address(service));
+            let arguments = ["baseline-backend", &directory, &coordinator, &preamble, &index];
+            processes.push(spawn_process(build_command(&arguments)?)?);
+            address_lists.push(vec![layout.get_backend_address(service)]);
         }
-        commands.extend(vec![
-            build_command(&["client", &coordinator])?;
-            layout.spec.client_process_count
-        ]);
-        let log_file = layout.directory.join("baseline.log");
-        for command in commands {
-            processes.push(spawn_member(&layout.directory, &command, &log_file)?);
+        for _ in 0..layout.spec.client_process_count {
+            processes.push(spawn_process(build_command(&["client", &coordinator])?)?);
         }
         // Proxies and clients get the priority that `bench run` gives gateways and clients.
         let (proxies, others) = processes.split_at(layout.spec.gateway_ips.len());
         let clients = &others[layout.plan.services.len()..];
-        proxies.iter().chain(clients).for_each(|process| raise_priority(process.id()));
-        addresses
-            .into_iter()
-            .try_for_each(wait_for_listener)
-            .with_context(|| read_log_tail(&log_file))
+        proxies.iter().chain(clients).for_each(|process| raise_priority(process.pid()));
+        for (process, addresses) in processes.iter_mut().zip(address_lists) {
+            addresses.into_iter().try_for_each(|address| process.wait_for_listener(address))?;
+        }
+        Ok(())
     }
 
     async fn run_storm(&self) -> Result<TrafficReport> {
@@ -221,7 +206,10 @@ impl Testbed {
     fn cut_over_services(&self, services: &[usize]) -> Result<()> {
         let commands = services.iter().map(|&service| match self.baseline {
             Baseline::Redial => service.to_string(),
-            Baseline::Reconnect => haproxy::format_close_command(&self.layout, service),
+            Baseline::Reconnect => {
+                let backend = &self.layout.plan.services[service].server_name;
+                format!("shutdown sessions server {backend}/main")
+            }
         });
         let line = commands.collect::<Vec<_>>().join(";") + "\n";
         let mut sockets = Vec::new();
@@ -239,23 +227,6 @@ impl Testbed {
     }
 }
 
-impl Drop for Testbed {
-    fn drop(&mut self) {
-        for process in &mut self.processes {
-            let _ = process.kill().and_then(|()| process.wait());
-        }
-    }
-}
-
 fn build_command(arguments: &[&str]) -> Result<Vec<String>> {
     Ok([&get_binary_path()?, "bench"].iter().chain(arguments).map(|&it| it.to_owned()).collect())
-}
-
-fn wait_for_listener(address: SocketAddr) -> Result<()> {
-    let deadline = Instant::now() + START_TIMEOUT;
-    while let Err(error) = TcpStream::connect(address) {
-        ensure!(Instant::now() < deadline, "nothing listens on {address}: {error}");
-        std::thread::sleep(Duration::from_millis(20));
-    }
-    Ok(())
 }

@@ -1,96 +1,30 @@
 //! One client: a session on a TCP or QUIC transport.
 
-use splice_io::prefetch::PrefetchBox;
-
-use super::{
-    impairment::ReadLimiter,
-    network::{Network, Packet},
-    population::Dial,
-    quic::QuicTransport,
-    tcp::TcpTransport,
-    timers::Deadlines,
-};
+use super::{impairment::ReadLimiter, population::Dial};
 use crate::{
     random::Random,
-    session::{ClientLabel, Environment, Output, Script, Session, Side, Violation},
+    session::{ClientLabel, Environment, OwnStreamInput, Script, Session, Side},
     telemetry::{Counter, INFINITE, Reset, ResetCause},
-    time::{Interval, Micros},
+    time::{Interval, Micros, NEVER},
+    transport::{AnyTransport, Closure, Deadlines, Input, Network, Transport},
     workload::{Ending, Protocol},
 };
 
-/// Why a connection closes.
-#[derive(Debug)]
-pub enum Closure {
-    Complete,
-    Abort,
-    Vanish,
-    Reset(ResetCause),
-    Violation(Violation),
-}
-
-impl Closure {
-    pub fn from_error(error: impl std::fmt::Display) -> Self {
-        Self::Reset(ResetCause::Failure(format!("the client saw: {error}")))
-    }
-}
-
-impl From<Violation> for Closure {
-    fn from(violation: Violation) -> Self {
-        Self::Violation(violation)
-    }
-}
-
-impl From<std::io::Error> for Closure {
-    fn from(error: std::io::Error) -> Self {
-        Self::from_error(error)
-    }
-}
-
-/// A client's socket or QUIC connection.
-pub trait Transport: Output {
-    /// Advances the handshake, and passes input to the session as far as the limiter allows.
-    fn receive(
-        &mut self,
-        client: &mut Client,
-        environment: &mut Environment,
-    ) -> Result<(), Closure>;
-    /// Sends queued output, and returns the time at which the transport next has work.
-    fn transmit(&mut self, network: &mut Network, now: Micros) -> Result<Micros, Closure>;
-    /// Returns for how long the modelled path has delayed the session's close.
-    fn get_close_delay(&self, now: Micros) -> Micros;
-    /// Returns the length of the output that waits for flow control.
-    fn get_queued_len(&self) -> usize;
-    /// Returns whether closing loses nothing, given that `session` is complete.
-    fn may_close(&self, session: &Session) -> bool;
-}
-
 /// The transport-independent part of a connection.
-pub struct Client<'a> {
-    pub session: Session,
-    pub script: &'a Script,
-    pub random: Random,
+struct Client<'a> {
+    session: Session,
+    script: &'a Script,
+    random: Random,
     limiter: ReadLimiter,
     dial_due: Micros,
     last_input: Micros,
+    /// When the source port of a QUIC client next changes.
+    next_rebind: Micros,
 }
 
 impl Client<'_> {
-    /// Returns how many bytes the transport may read. The first byte is never held back.
-    pub fn get_allowance(&self, is_first_stream: bool) -> usize {
-        self.limiter.get_allowance(is_first_stream).max(self.session.is_joining().into())
-    }
-
-    pub fn consume_allowance(&mut self, len: usize) {
-        self.limiter.consume_allowance(len);
-    }
-
-    /// Records the arrival of a datagram, or of bytes of a one-way stream.
-    pub fn record_input(&mut self, now: Micros) {
-        self.last_input = now;
-    }
-
     /// Passes bytes of a long-lived stream to the session. The first ones start its flows.
-    pub fn handle_stream_data(
+    fn handle_stream_data(
         &mut self,
         index: usize,
         data: &[u8],
@@ -112,13 +46,20 @@ impl Client<'_> {
 
     fn advance(
         &mut self,
-        transport: &mut impl Transport,
+        transport: &mut dyn Transport,
         environment: &mut Environment,
         network: &mut Network,
     ) -> Result<Micros, Closure> {
         let now = environment.now;
         self.limiter.advance(self.script, now, &mut self.random);
-        transport.receive(self, environment)?;
+        transport.receive(&mut SessionInput { client: self, environment }, now)?;
+        if now >= self.next_rebind {
+            self.next_rebind = draw_next_rebind(self.script, now, &mut self.random);
+            // QUIC forbids migration during the handshake.
+            if !self.session.is_joining() {
+                transport.rebind_port(&mut self.random);
+            }
+        }
         match self.session.client.ending {
             _ if now < self.session.client.ends_at || self.session.is_joining() => {}
             Ending::Abort => return Err(Closure::Abort),
@@ -129,7 +70,7 @@ impl Client<'_> {
         let transport_deadline = transport.transmit(network, now)?;
         if transport.get_queued_len() > self.script.profile.send_queue_bytes {
             return Err(Closure::Reset(ResetCause::ClientOverflow));
-        } else if self.session.is_complete() && transport.may_close(&self.session) {
+        } else if self.session.is_complete() && transport.may_close(self.session.is_initiator()) {
             return Err(Closure::Complete);
         }
         let deadline = self.session.get_deadline().min(self.limiter.get_deadline(self.script));
@@ -171,9 +112,53 @@ impl Client<'_> {
     }
 }
 
-enum AnyTransport {
-    Tcp(TcpTransport),
-    Quic(PrefetchBox<QuicTransport>),
+struct SessionInput<'a, 'b> {
+    client: &'a mut Client<'b>,
+    environment: &'a mut Environment,
+}
+
+impl Input for SessionInput<'_, '_> {
+    fn handle_stream_data(&mut self, index: usize, data: Option<&[u8]>) -> Result<(), Closure> {
+        match data {
+            Some(data) => self.client.handle_stream_data(index, data, self.environment),
+            None => Ok(self.client.session.handle_stream_end(index)?),
+        }
+    }
+
+    /// The first byte is never held back.
+    fn get_allowance(&self, is_first_stream: bool) -> usize {
+        let Client { limiter, session, .. } = &self.client;
+        limiter.get_allowance(is_first_stream).max(session.is_joining().into())
+    }
+
+    fn consume_allowance(&mut self, len: usize) {
+        self.client.limiter.consume_allowance(len);
+    }
+
+    fn handle_datagram(&mut self, data: &[u8]) -> Result<(), Closure> {
+        self.client.last_input = self.environment.now;
+        Ok(self.client.session.handle_datagram(data, self.client.script, self.environment)?)
+    }
+
+    fn accept_own_stream(&mut self) -> Result<OwnStreamInput, Closure> {
+        Ok(self.client.session.accept_own_stream(self.client.script))
+    }
+
+    fn handle_own_stream_data(
+        &mut self,
+        stream: &mut OwnStreamInput,
+        data: Option<&[u8]>,
+    ) -> Result<(), Closure> {
+        let session = &mut self.client.session;
+        let Some(data) = data else { return Ok(session.handle_own_stream_end(stream)?) };
+        self.client.last_input = self.environment.now;
+        Ok(session.handle_own_stream_data(stream, data, self.environment)?)
+    }
+}
+
+fn draw_next_rebind(script: &Script, now: Micros, random: &mut Random) -> Micros {
+    let mean_s = script.profile.rebind_mean_s;
+    if mean_s > 0.0 { now + random.draw_exponential(mean_s) } else { NEVER }
 }
 
 /// A client and its transport.
@@ -182,25 +167,27 @@ pub struct Connection<'a> {
     pub slot: usize,
     pub deadlines: Deadlines,
     client: Client<'a>,
-    transport: AnyTransport,
+    pub transport: AnyTransport,
 }
 
 impl<'a> Connection<'a> {
     /// Starts connecting. It fails only if this machine lacks a resource.
-    pub fn open(mut dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
-        let session = Session::new(Side::Client, dial.client, dial.script);
-        let transport = if dial.client.label.protocol == Protocol::Quic {
-            let mut transport =
-                PrefetchBox::try_new(|| QuicTransport::connect(&mut dial, key, network))?;
-            session.send_hellos(dial.script, transport.get_mut());
-            AnyTransport::Quic(transport)
-        } else {
-            let mut transport = TcpTransport::connect(&mut dial, key, network)?;
-            session.send_hellos(dial.script, &mut transport);
-            AnyTransport::Tcp(transport)
+    pub fn open(dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
+        let Dial { slot, due, options, script, client, limiter, mut random } = dial;
+        let session = Session::new(Side::Client, client, script);
+        let is_quic = options.protocol == Protocol::Quic;
+        let next_rebind = if is_quic { draw_next_rebind(script, due, &mut random) } else { NEVER };
+        let mut transport = AnyTransport::connect(options, key, network, &mut random)?;
+        session.send_hellos(script, transport.get_mut());
+        let client = Client {
+            session,
+            script,
+            random,
+            limiter,
+            dial_due: due,
+            last_input: due,
+            next_rebind,
         };
-        let Dial { slot, due, script, limiter, random, .. } = dial;
-        let client = Client { session, script, random, limiter, dial_due: due, last_input: due };
         Ok(Self { slot, deadlines: Deadlines::default(), client, transport })
     }
 
@@ -212,31 +199,13 @@ impl<'a> Connection<'a> {
         self.client.script
     }
 
-    /// Returns for how long the modelled path has delayed the session's close.
-    pub fn get_close_delay(&mut self, now: Micros) -> Micros {
-        match &mut self.transport {
-            AnyTransport::Tcp(transport) => transport.get_close_delay(now),
-            AnyTransport::Quic(transport) => transport.get_mut().get_close_delay(now),
-        }
-    }
-
-    pub fn handle_event(&mut self, event: &mio::event::Event) {
-        if let AnyTransport::Tcp(transport) = &mut self.transport {
-            transport.handle_event(event);
-        }
-    }
-
-    pub fn handle_packet(&mut self, packet: Packet, now: Micros) {
-        if let AnyTransport::Quic(transport) = &mut self.transport {
-            transport.prefetch().update(|transport| transport.handle_packet(packet, now));
-        }
-    }
-
     /// Has the next [`Self::advance`] change the source port. Returns false on TCP.
     pub fn request_rebind(&mut self) -> bool {
-        let AnyTransport::Quic(transport) = &mut self.transport else { return false };
-        transport.get_mut().next_rebind = 0;
-        true
+        let is_quic = self.get_label().protocol == Protocol::Quic;
+        if is_quic {
+            self.client.next_rebind = 0;
+        }
+        is_quic
     }
 
     /// Does all work that is possible now, and returns the time of the next.
@@ -245,12 +214,7 @@ impl<'a> Connection<'a> {
         environment: &mut Environment,
         network: &mut Network,
     ) -> Result<Micros, Closure> {
-        match &mut self.transport {
-            AnyTransport::Tcp(transport) => self.client.advance(transport, environment, network),
-            AnyTransport::Quic(transport) => transport
-                .prefetch()
-                .update(|transport| self.client.advance(transport, environment, network)),
-        }
+        self.transport.update(|transport| self.client.advance(transport, environment, network))
     }
 
     /// Returns the socket of a TCP client that vanishes, which must stay open to stay silent.
@@ -260,13 +224,7 @@ impl<'a> Connection<'a> {
         environment: &mut Environment,
         network: &mut Network,
     ) -> Option<splice_io::Stream> {
-        let silent_socket = match self.transport {
-            AnyTransport::Tcp(transport) => transport.close(&closure, network),
-            AnyTransport::Quic(mut transport) => {
-                transport.get_mut().close(&closure, network);
-                None
-            }
-        };
+        let silent_socket = self.transport.close(&closure, network);
         self.client.record_closure(closure, environment);
         silent_socket
     }

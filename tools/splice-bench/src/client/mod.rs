@@ -2,29 +2,24 @@
 
 mod connection;
 mod impairment;
-mod network;
 mod population;
-mod quic;
-mod tcp;
-mod timers;
+mod quic_config;
 
 use std::{
     collections::VecDeque,
-    io::ErrorKind,
     net::SocketAddr,
     time::{Duration, Instant},
 };
 
 use anyhow::Result;
-use connection::{Closure, Connection};
-use mio::Events;
-use network::{Network, UDP_TOKEN_BASE};
+use connection::Connection;
 use population::{Dial, Population};
+use quic_config::build_transport_config;
 use slab::Slab;
 use splice_io::Pacer;
-use timers::ConnectionTimers;
 
 use crate::{
+    plan::QUIC_ALPN,
     random::{Domain, Random},
     session::{Environment, Script},
     telemetry::{
@@ -32,13 +27,12 @@ use crate::{
         wire::{Directive, Role},
     },
     time::{MILLISECOND, Micros, NEVER, Phases, SECOND, from_seconds},
+    transport::{BATCH_LEN, Closure, ConnectionTimers, Network},
     workload::FaultKind,
 };
 
 /// Client machines may be started long before the driver.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(600);
-/// Small batches keep input from delaying scheduled sends, and the reverse.
-const BATCH_LEN: usize = 64;
 /// The longest sleep, and so the longest delay in acting on a directive.
 const MAX_POLL_TIMEOUT: Micros = 5 * MILLISECOND;
 /// The longest wait to batch events while the process competes for a CPU. It counts as lateness.
@@ -81,7 +75,12 @@ impl<'a> Generator<'a> {
             link,
             phases: Phases::new(&link.spec.size),
             environment: Environment::default(),
-            network: Network::new(&link.spec)?,
+            network: Network::new(
+                &link.spec.ca_pem,
+                link.spec.gateway_ips[0],
+                Some(QUIC_ALPN),
+                build_transport_config,
+            )?,
             connections: Slab::with_capacity(population.get_slot_count() * 5 / 4),
             population,
             timers: ConnectionTimers::default(),
@@ -91,23 +90,19 @@ impl<'a> Generator<'a> {
     }
 
     fn run(&mut self) -> Result<()> {
-        let mut events = Events::with_capacity(BATCH_LEN);
         let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
         while !self.is_finished() {
             let timeout = self.get_poll_timeout();
-            match self.network.poll.poll(&mut events, Some(timeout)) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => continue,
-                result => result?,
-            }
+            let event_count = self.network.poll_events(timeout)?;
             let (turn_start, now) = (Instant::now(), self.update_time());
-            events.iter().for_each(|event| self.handle_event(event));
-            self.receive_packets();
+            self.handle_arrivals();
             self.handle_timers();
             self.fail_overdue_sessions();
             self.exchange_telemetry()?;
-            let event_count = events.iter().count();
             pacer.record_turn(turn_start, event_count);
-            if event_count < BATCH_LEN && !self.network.udp.has_input() && self.get_deadline() > now
+            if event_count < BATCH_LEN
+                && !self.network.has_queued_packets()
+                && self.get_deadline() > now
             {
                 pacer.wait_for_next_turn(turn_start);
             }
@@ -129,7 +124,8 @@ impl<'a> Generator<'a> {
         let latest_end = self.phases.get_extended_drain_end();
         let overdue_keys: Vec<_> = (self.connections.iter_mut())
             .filter_map(|(key, connection)| {
-                (now >= latest_end.min(drain_end + connection.get_close_delay(now))).then_some(key)
+                let close_delay = connection.transport.get_mut().get_close_delay(now);
+                (now >= latest_end.min(drain_end + close_delay)).then_some(key)
             })
             .collect();
         for key in overdue_keys {
@@ -151,28 +147,17 @@ impl<'a> Generator<'a> {
     fn get_poll_timeout(&mut self) -> Duration {
         let deadline = self.get_deadline();
         Duration::from_micros(match self.update_time() {
-            _ if self.network.udp.has_input() => 0,
             0 => MILLISECOND,
             now => deadline.saturating_sub(now).min(MAX_POLL_TIMEOUT),
         })
     }
 
-    fn handle_event(&mut self, event: &mio::event::Event) {
-        let key = event.token().0;
-        if let Some(socket_index) = key.checked_sub(UDP_TOKEN_BASE) {
-            self.network.udp.mark_readable(socket_index);
-        } else if let Some(connection) = self.connections.get_mut(key) {
-            connection.handle_event(event);
-            self.advance_connection(key);
-        }
-    }
-
-    fn receive_packets(&mut self) {
-        let mut packets = self.network.udp.receive_packets(BATCH_LEN).into_iter().peekable();
-        while let Some((key, packet)) = packets.next() {
+    fn handle_arrivals(&mut self) {
+        let mut arrivals = self.network.take_arrivals().into_iter().peekable();
+        while let Some((key, arrival)) = arrivals.next() {
             let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.handle_packet(packet, self.environment.now);
-            if packets.peek().is_none_or(|(next_key, _)| *next_key != key) {
+            connection.transport.update(|it| it.handle_arrival(arrival, self.environment.now));
+            if arrivals.peek().is_none_or(|(next_key, _)| *next_key != key) {
                 self.advance_connection(key);
             }
         }

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use super::impairment::{NetworkPath, ReadLimiter};
+use super::impairment::ReadLimiter;
 use crate::{
     plan::{Plan, RunSpec, SlotPlan},
     random::{Domain, Random, select_by_share},
     session::{ClientLabel, ClientTraits, Script},
     telemetry::FaultRecord,
     time::{Micros, NEVER, TimerQueue, from_milliseconds},
+    transport::{ConnectOptions, NetworkPath},
     workload::Ending,
 };
 
@@ -36,12 +37,10 @@ struct Slot<'a> {
 pub struct Dial<'a> {
     pub slot: usize,
     pub due: Micros,
-    pub address: SocketAddr,
-    pub server_name: &'a str,
+    pub options: ConnectOptions<'a>,
     pub script: &'a Script,
     pub client: ClientTraits,
     pub limiter: ReadLimiter,
-    pub path: Option<NetworkPath>,
     pub random: Random,
 }
 
@@ -104,9 +103,17 @@ impl<'a> Population<'a> {
         let label = ClientLabel { id, service, gateway: gateway as u16, protocol, is_probe };
         let client = ClientTraits { label, room, is_timed, may_overflow, ending, ends_at };
         let service = &self.plan.services[usize::from(service)];
-        let address = SocketAddr::new(self.spec.gateway_ips[gateway], service.ports[&protocol]);
-        let server_name = &service.server_name;
-        Some(Dial { slot: index, due, address, server_name, script, client, limiter, path, random })
+        let options = ConnectOptions {
+            address: SocketAddr::new(self.spec.gateway_ips[gateway], service.ports[&protocol]),
+            server_name: &service.server_name,
+            protocol,
+            receive_window: script.profile.client_rcvbuf_bytes,
+            quic_stream_count: script.profile.quic_streams.into(),
+            has_own_streams: script.profile.flows.iter().any(|flow| flow.own_stream),
+            path,
+            close_start: ends_at.max(script.phases.drain_start),
+        };
+        Some(Dial { slot: index, due, options, script, client, limiter, random })
     }
 
     /// Replaces connection `id` of slot `index` after `reconnect_ms`, unless its lifetime ends

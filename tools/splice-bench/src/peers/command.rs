@@ -7,15 +7,18 @@ use clap::{ValueEnum, value_parser};
 use splice_init::setting::SettingArguments;
 use splice_lab::{cleanup::ClusterGuard, loopback::LoopbackBlock};
 
-use crate::peers::{
-    backend::run_service,
-    case::{Case, Population},
-    cores::Cores,
-    generator::{Endpoint, Generator},
-    measure::{Measurement, Sample},
-    proxy::{PeerProcess, PeerSetup, RunningProxy, SpliceCluster, run_relay},
-    report::{CaseReport, Report, Runs, Subject},
-    tls::{PeerCertificates, build_client_config},
+use crate::{
+    peers::{
+        backend::run_service,
+        case::{Case, Population},
+        cores::Cores,
+        generator::{Endpoint, Generator},
+        measure::{Measurement, Sample},
+        report::{CaseReport, Report, Runs, Subject},
+        testbed::{PeerProcess, PeerSetup, RunningProxy, SpliceCluster},
+    },
+    proxy::run_relay,
+    workload::Protocol,
 };
 
 /// Arguments of `splice bench peers`.
@@ -145,19 +148,12 @@ impl Trial<'_> {
         let Self { case, population, arguments, cores, .. } = *self;
         let block = LoopbackBlock::reserve_any()?;
         let Some((peer, has_backend_tls)) = subject.get_peer() else {
-            let scheme = if arguments.plaintext_clients {
-                "tcp"
-            } else if arguments.quic {
-                "quic"
-            } else {
-                "tls"
-            };
             let settings = &arguments.overrides.settings;
             let cluster = SpliceCluster::start(
                 guard,
                 &block,
                 population.service_count,
-                scheme,
+                self.get_protocol().as_str(),
                 cores,
                 settings,
             )?;
@@ -169,19 +165,24 @@ impl Trial<'_> {
             cores,
             directory: guard.directory(),
             ip: block.auxiliary_ip(),
-            certificates: &PeerCertificates::create(guard.directory())?,
             has_client_tls: !arguments.plaintext_clients,
             has_backend_tls,
         };
         self.measure_proxy(&PeerProcess::start(peer, &setup)?.proxy)
     }
 
+    fn get_protocol(&self) -> Protocol {
+        match self.arguments {
+            PeersArguments { quic: true, .. } => Protocol::Quic,
+            PeersArguments { plaintext_clients: true, .. } => Protocol::Tcp,
+            _ => Protocol::Tls,
+        }
+    }
+
     fn measure_proxy(&self, proxy: &RunningProxy) -> Result<Sample> {
-        let tls = (!self.arguments.plaintext_clients)
-            .then(|| build_client_config(&proxy.ca_file))
-            .transpose()?;
+        let ca_pem = std::fs::read_to_string(&proxy.ca_file)?;
         let endpoint =
-            Endpoint { addresses: proxy.addresses.clone(), tls, uses_quic: self.arguments.quic };
+            Endpoint { addresses: proxy.addresses.clone(), ca_pem, protocol: self.get_protocol() };
         let mut measurement = Measurement {
             generator: Generator::new(endpoint, self.population, self.cores, self.seed)?,
             pid: proxy.pid,

@@ -5,15 +5,18 @@ use std::{thread, time::Duration};
 use anyhow::Result;
 use serde::Serialize;
 
-use crate::peers::{
-    case::Case,
-    generator::{Generator, Load, Statistics},
-    usage::{read_cpu_time, read_memory_bytes},
+use crate::{
+    peers::{
+        case::Case,
+        generator::{Generator, Load, Statistics},
+        usage::{read_cpu_time, read_memory_bytes},
+    },
+    telemetry::Percentiles,
 };
 
-const P99_LIMIT: Duration = Duration::from_millis(10);
-/// Above this p99 send lag the generator, not the proxy, may have set the limit.
-const SEND_LAG_LIMIT: Duration = Duration::from_millis(5);
+const P99_LIMIT_MS: f64 = 10.0;
+/// Above this p99 scheduling lag the generator, not the proxy, may have set the limit.
+const LAG_LIMIT_MS: f64 = 5.0;
 /// Per core. Every proxy sustains it, so it also serves to compare latency and CPU time.
 const REFERENCE_RATE: f64 = 40_000.0;
 const MIN_RATE: f64 = 1000.0;
@@ -82,7 +85,12 @@ impl Measurement {
 
     /// Returns the number of clients.
     fn verify_clients(&mut self) -> Result<u64> {
-        Ok(self.generator.run_step(Load::Verify, Duration::ZERO)?.latency.count_samples())
+        Ok(self
+            .generator
+            .run_step(Load::Verify, Duration::ZERO)?
+            .latency
+            .get_percentiles()
+            .sample_count)
     }
 
     fn measure_loop(&mut self, load: Load, get_total: fn(&Statistics) -> f64) -> Result<Sample> {
@@ -99,8 +107,7 @@ impl Measurement {
         let reference_load = create_load(self.fixed_rate.unwrap_or(REFERENCE_RATE) * core_count);
         self.generator.run_step(reference_load, duration / 2)?;
         let (statistics, cpu_share) = self.run_timed_step(reference_load, duration)?;
-        let [p50_ms, p99_ms] = [0.5, 0.99]
-            .map(|quantile| 1e3 * statistics.latency.get_quantile(quantile).as_secs_f64());
+        let Percentiles { p50_ms, p99_ms, .. } = statistics.latency.get_percentiles();
         let mut sample = Sample {
             reference: Some(Reference { p50_ms, p99_ms, cpu_share }),
             ..Sample::default()
@@ -113,10 +120,13 @@ impl Measurement {
             for _ in 0..ATTEMPT_COUNT {
                 let statistics =
                     self.generator.run_step(create_load(rate * core_count), duration)?;
-                if !statistics.is_overloaded && statistics.latency.get_quantile(0.99) <= P99_LIMIT {
+                if !statistics.is_overloaded
+                    && statistics.latency.get_percentiles().p99_ms <= P99_LIMIT_MS
+                {
                     return Ok(true);
                 }
-                was_always_late &= statistics.send_lag.get_quantile(0.99) > SEND_LAG_LIMIT;
+                was_always_late &=
+                    statistics.scheduling_lag.get_percentiles().p99_ms > LAG_LIMIT_MS;
             }
             sample.is_generator_limited = was_always_late;
             Ok(false)

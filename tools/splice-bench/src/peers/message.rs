@@ -2,6 +2,8 @@
 
 use anyhow::{Context, Result, ensure};
 
+use crate::{random::Random, telemetry::read_monotonic_clock, time::Micros};
+
 const HEADER_LEN: usize = 24;
 const MIN_LEN: usize = HEADER_LEN + 8;
 const MAX_LEN: usize = 1 << 20;
@@ -31,8 +33,8 @@ pub struct Header {
     pub connection: u32,
     /// Counts a connection's messages in one direction, or a room's broadcasts.
     pub sequence: u32,
-    /// When the request was due, in nanoseconds since the start of its step.
-    pub scheduled_ns: u64,
+    /// When the request was due, on the clock of [`read_clock`].
+    pub due: Micros,
 }
 
 /// Splits a byte stream into verified messages.
@@ -67,7 +69,7 @@ impl Header {
             room: (words[0] >> 32) as u16,
             connection: words[1] as u32,
             sequence: (words[1] >> 32) as u32,
-            scheduled_ns: words[2],
+            due: words[2],
         })
     }
 
@@ -86,7 +88,7 @@ impl Header {
         [
             u64::from(self.len) | u64::from(self.room) << 32 | (self.kind as u64) << 48,
             u64::from(self.connection) | u64::from(self.sequence) << 32,
-            self.scheduled_ns,
+            self.due,
         ]
     }
 
@@ -129,6 +131,16 @@ impl Decoder {
     }
 }
 
+/// Returns the time of this machine, on which the generator and all backends run.
+pub fn read_clock() -> Micros {
+    read_monotonic_clock() as Micros
+}
+
+/// Draws a length from 64 to 256 bytes.
+pub fn draw_message_len(random: &mut Random) -> u32 {
+    64 + random.draw_below(256 - 64 + 1) as u32
+}
+
 /// Checks that `header` has the sequence number `next`, and advances that.
 pub fn check_sequence(header: &Header, next: &mut u32) -> Result<()> {
     let expected = take_sequence(next);
@@ -153,8 +165,7 @@ mod tests {
     use super::*;
 
     fn encode_messages(len: u32) -> (Vec<Header>, Vec<u8>) {
-        let header =
-            Header { kind: Kind::Tick, len, room: 1, connection: 2, sequence: 0, scheduled_ns: 3 };
+        let header = Header { kind: Kind::Tick, len, room: 1, connection: 2, sequence: 0, due: 3 };
         let (headers, mut bytes) = (vec![header, Header { sequence: 1, ..header }], Vec::new());
         headers.iter().for_each(|header| header.encode_message(&mut bytes));
         (headers, bytes)

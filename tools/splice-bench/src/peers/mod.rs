@@ -7,12 +7,10 @@
 mod backend;
 mod case;
 pub mod command;
-mod connection;
 mod cores;
 mod generator;
 mod measure;
 mod message;
-mod proxy;
 mod report;
-mod tls;
+mod testbed;
 mod usage;

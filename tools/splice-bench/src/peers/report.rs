@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, fmt};
 
 use serde::Serialize;
 
-use crate::peers::{case::Case, measure::Sample, proxy::Peer};
+use crate::{
+    peers::{case::Case, measure::Sample},
+    proxy::Peer,
+};
 
 /// A proxy with one kind of backend leg.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, Serialize)]

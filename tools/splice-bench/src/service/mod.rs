@@ -5,6 +5,7 @@ mod host;
 mod members;
 mod rooms;
 mod server;
+mod sockets;
 mod state;
 
 use std::{
@@ -16,6 +17,7 @@ use std::{
 
 pub use host::Host;
 pub use server::Server;
+pub use sockets::{SocketServer, StreamHandler};
 use splice_sdk::{
     Activation, CloseReason, ConnectionId, Context, Message, Options, Result, Runtime, Service,
     StreamId,

@@ -114,7 +114,7 @@ impl Session {
     }
 
     /// Opens a client's streams.
-    pub fn send_hellos(&self, script: &Script, output: &mut impl Output) {
+    pub fn send_hellos(&self, script: &Script, output: &mut dyn Output) {
         for index in 0..self.get_stream_count() {
             let hello = Hello { client: self.client, stream_index: index as u16 };
             let mut bytes = hello.encode(script.seed).to_vec();
@@ -128,7 +128,7 @@ impl Session {
         &mut self,
         script: &Script,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         self.start_flows(script, environment.now);
         let len = self.transmitter.random.draw_value(script.profile.join_bytes);
@@ -157,7 +157,7 @@ impl Session {
         &mut self,
         script: &Script,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         if self.is_sending() {
             self.send_flows(script, environment, output);
@@ -185,7 +185,7 @@ impl Session {
         channel: Channel,
         script: &Script,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         match self.resolve_channel(channel) {
             Channel::Stream(index) => {
@@ -243,7 +243,7 @@ impl Session {
         &mut self,
         script: &Script,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         let (service, limit) =
             (self.client.label.service, environment.now.min(self.get_flow_end()));
@@ -284,7 +284,7 @@ impl Session {
         &mut self,
         script: &Script,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         while let Phase::Tail { message_count, message_len, next_due, interval } =
             &mut self.transmitter.phase
@@ -304,7 +304,7 @@ impl Session {
         }
     }
 
-    fn send_end_messages(&mut self, environment: &mut Environment, output: &mut impl Output) {
+    fn send_end_messages(&mut self, environment: &mut Environment, output: &mut dyn Output) {
         self.transmitter.phase = Phase::Finishing;
         let totals = [
             (Kind::OwnStreamTotal, self.transmitter.own_stream_count),
@@ -339,7 +339,7 @@ impl Session {
         stream_index: usize,
         gap: Micros,
         environment: &mut Environment,
-        output: &mut impl Output,
+        output: &mut dyn Output,
     ) {
         let Transmitter { random, held_writes, streams, .. } = &mut self.transmitter;
         let (now, message) = (environment.now, &mut environment.scratch);

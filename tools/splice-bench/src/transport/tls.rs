@@ -13,20 +13,15 @@ use rustls::{
     pki_types::{CertificateDer, ServerName, UnixTime, pem::PemObject},
 };
 
+/// The name in every server certificate that a benchmark verifies.
+pub const SERVER_NAME: &str = "localhost";
+
 /// Returns a configuration for full TLS 1.3 handshakes with X25519 and AES-128-GCM.
 pub fn build_client_config(ca_pem: &str) -> Result<ClientConfig> {
-    let provider = Arc::new(CryptoProvider {
-        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
-        kx_groups: vec![aws_lc_rs::kx_group::X25519],
-        ..aws_lc_rs::default_provider()
-    });
-    let mut roots = RootCertStore::empty();
-    for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
-        roots.add(certificate?)?;
-    }
+    let (provider, roots) = (create_provider(), parse_roots(ca_pem)?);
     let inner = WebPkiServerVerifier::builder_with_provider(roots.into(), provider.clone())
         .build()
-        .context("the run specification has no usable CA certificate")?;
+        .context("ca_pem has no usable CA certificate")?;
     let mut config = ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .dangerous()
@@ -37,6 +32,23 @@ pub fn build_client_config(ca_pem: &str) -> Result<ClientConfig> {
         .with_no_client_auth();
     config.resumption = Resumption::disabled();
     Ok(config)
+}
+
+/// Returns the algorithms of every leg that a benchmark controls.
+pub fn create_provider() -> Arc<CryptoProvider> {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+}
+
+pub fn parse_roots(ca_pem: &str) -> Result<RootCertStore> {
+    let mut roots = RootCertStore::empty();
+    for certificate in CertificateDer::pem_slice_iter(ca_pem.as_bytes()) {
+        roots.add(certificate?)?;
+    }
+    Ok(roots)
 }
 
 /// Verifies the gateways' development certificate for `localhost`. The server name that a client
@@ -58,7 +70,7 @@ impl ServerCertVerifier for LocalhostVerifier {
         now: UnixTime,
     ) -> Result<ServerCertVerified, Error> {
         if self.verified.get() != Some(end_entity) {
-            let name = ServerName::try_from("localhost").expect("localhost is a DNS name");
+            let name = ServerName::try_from(SERVER_NAME).expect("SERVER_NAME is a DNS name");
             self.inner.verify_server_cert(end_entity, intermediates, &name, ocsp_response, now)?;
             self.verified.get_or_init(|| end_entity.clone().into_owned());
         }

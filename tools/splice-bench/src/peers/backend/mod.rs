@@ -7,18 +7,12 @@ use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 pub use service::run_service;
 pub use sockets::SocketBackends;
-use splice_sdk::StreamId;
+use splice_sdk::{CloseReason, StreamId};
 
-use crate::peers::message::{Decoder, Header, Kind, check_sequence, take_sequence};
-
-/// Where a [`Responder`] sends its messages.
-trait Output {
-    fn send_message(&mut self, stream: StreamId, message: &[u8]);
-
-    fn broadcast_message(&mut self, streams: &[StreamId], message: &[u8]) {
-        streams.iter().for_each(|&stream| self.send_message(stream, message));
-    }
-}
+use crate::{
+    peers::message::{Decoder, Header, Kind, check_sequence, take_sequence},
+    service::{Host, StreamHandler},
+};
 
 /// Verifies and answers the messages of one service. A client's first message joins its room.
 #[derive(Default)]
@@ -26,6 +20,8 @@ struct Responder {
     members: FxHashMap<StreamId, Member>,
     rooms: FxHashMap<u16, Room>,
     buffer: Vec<u8>,
+    /// Why a message was wrong. The driver then stops, and so fails every client.
+    failure: Option<anyhow::Error>,
 }
 
 #[derive(Default)]
@@ -45,11 +41,11 @@ struct Room {
 }
 
 impl Responder {
-    fn handle_data(
+    fn answer_messages(
         &mut self,
         stream: StreamId,
         data: &[u8],
-        output: &mut impl Output,
+        host: &mut dyn Host,
     ) -> Result<()> {
         let Member { decoder, identity, next_sequence } = self.members.entry(stream).or_default();
         decoder.decode_messages(data, |header, message| {
@@ -66,16 +62,28 @@ impl Responder {
             check_sequence(&header, next_sequence)?;
             match header.kind {
                 Kind::Input => {}
-                Kind::Echo => output.send_message(stream, message),
+                Kind::Echo => host.send_data(stream, message),
                 Kind::Tick | Kind::Broadcast => {
-                    room.send_to_members(header, &mut self.buffer, output)
+                    room.send_to_members(header, &mut self.buffer, host)
                 }
             }
             Ok(())
         })
     }
+}
 
-    fn handle_close(&mut self, stream: StreamId) {
+impl StreamHandler for Responder {
+    fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
+        if let Err(error) = self.answer_messages(stream, data, host) {
+            self.failure.get_or_insert(error);
+        }
+    }
+
+    fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
+        host.finish_stream(stream);
+    }
+
+    fn handle_close(&mut self, _: &mut dyn Host, stream: StreamId, _: CloseReason) {
         if let Some((_, room)) = self.members.remove(&stream).and_then(|member| member.identity)
             && let Some(room) = self.rooms.get_mut(&room)
             && let Some(index) = room.streams.iter().position(|&member| member == stream)
@@ -87,18 +95,18 @@ impl Responder {
 }
 
 impl Room {
-    fn send_to_members(&mut self, request: Header, buffer: &mut Vec<u8>, output: &mut impl Output) {
+    fn send_to_members(&mut self, request: Header, buffer: &mut Vec<u8>, host: &mut dyn Host) {
         let header =
             Header { connection: 0, sequence: take_sequence(&mut self.next_sequence), ..request };
         if header.kind == Kind::Broadcast {
             buffer.clear();
             header.encode_message(buffer);
-            return output.broadcast_message(&self.streams, buffer);
+            return host.broadcast_data(&self.streams, buffer);
         }
         for (&stream, &connection) in self.streams.iter().zip(&self.connections) {
             buffer.clear();
             Header { connection, ..header }.encode_message(buffer);
-            output.send_message(stream, buffer);
+            host.send_data(stream, buffer);
         }
     }
 }

@@ -2,7 +2,8 @@
 
 use splice_sdk::{CloseReason, Context, Result, Service, StreamId};
 
-use super::{Output, Responder};
+use super::Responder;
+use crate::service::StreamHandler;
 
 /// Runs one instance until its agent stops it.
 pub fn run_service() -> anyhow::Result<()> {
@@ -19,22 +20,13 @@ impl Service for Responder {
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
-        if let Err(error) = Responder::handle_data(self, stream, data, context) {
+        StreamHandler::handle_data(self, context, stream, data);
+        if let Some(error) = self.failure.take() {
             context.fail(error);
         }
     }
 
-    fn handle_close(&mut self, _: &mut Context, stream: StreamId, _: CloseReason) {
-        Responder::handle_close(self, stream);
-    }
-}
-
-impl Output for Context {
-    fn send_message(&mut self, stream: StreamId, message: &[u8]) {
-        self.send(stream, message);
-    }
-
-    fn broadcast_message(&mut self, streams: &[StreamId], message: &[u8]) {
-        self.broadcast(streams, message);
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        StreamHandler::handle_close(self, context, stream, reason);
     }
 }

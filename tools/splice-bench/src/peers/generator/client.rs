@@ -1,108 +1,132 @@
 //! One client: its connection and its checks.
 
-use std::time::Instant;
+use anyhow::{Context, Result, anyhow, ensure};
 
-use anyhow::{Context, Result, ensure};
-use mio::{Registry, event::Event};
-use splice_io::ReadBuffer;
-
-use super::{Endpoint, transport::Transport};
-use crate::peers::{
-    case::Membership,
-    message::{Decoder, Header, Kind, check_sequence, take_sequence},
+use super::Endpoint;
+use crate::{
+    peers::{
+        case::Membership,
+        message::{Decoder, Header, Kind, check_sequence, take_sequence},
+    },
+    random::Random,
+    time::{Micros, NEVER},
+    transport::{
+        AnyTransport, Closure, ConnectOptions, Deadlines, Input, Network, Transport,
+        tls::SERVER_NAME,
+    },
+    workload::Protocol,
 };
 
 pub(super) struct Client {
-    number: u32,
     pub membership: Membership,
     /// This client's share of Poisson traffic, relative to the others.
     pub weight: f64,
-    connection: Option<Transport>,
-    decoder: Decoder,
+    pub deadlines: Deadlines,
+    pub transport: Option<AnyTransport>,
     next_request: u32,
+    receiver: Receiver,
+}
+
+/// Verifies the responses of one client.
+#[derive(Default)]
+struct Receiver {
+    connection: u32,
+    room: u16,
+    decoder: Decoder,
     /// The lowest sequence number that the next echo may have. The totals show a lost one.
     min_echo: u32,
     next_room_message: u32,
+    responses: Vec<Header>,
 }
 
 impl Client {
     pub fn new(number: u32, membership: Membership, weight: f64) -> Self {
-        let decoder = Decoder::default();
-        Self {
-            number,
-            membership,
-            weight,
-            connection: None,
-            decoder,
-            next_request: 0,
-            min_echo: 0,
-            next_room_message: 0,
-        }
-    }
-
-    pub fn is_connected(&self) -> bool {
-        self.connection.is_some()
-    }
-
-    pub fn take_deadline(&mut self) -> Option<Instant> {
-        self.connection.as_mut()?.take_deadline()
+        let receiver =
+            Receiver { connection: number, room: membership.room, ..Receiver::default() };
+        let deadlines = Deadlines::default();
+        Self { membership, weight, deadlines, transport: None, next_request: 0, receiver }
     }
 
     /// Closes the previous connection cleanly, if there is one, and starts a new one.
     pub fn connect(
         &mut self,
         endpoint: &Endpoint,
-        registry: &Registry,
-        index: usize,
+        key: usize,
+        network: &mut Network,
+        random: &mut Random,
     ) -> Result<()> {
-        self.connection.take().map(Transport::close).transpose()?;
-        let address = endpoint.addresses[self.membership.service_index];
-        self.connection = Some(Transport::connect(endpoint, address, registry, index)?);
-        (self.next_request, self.min_echo) = (0, 0);
+        if self.transport.is_some() && endpoint.protocol != Protocol::Quic {
+            update_transport(&mut self.transport, |transport| {
+                transport.finish_stream(0);
+                transport.transmit(network, 0)
+            })?;
+        }
+        self.transport.take().map(|transport| transport.close(&Closure::Complete, network));
+        let options = ConnectOptions {
+            address: endpoint.addresses[self.membership.service_index],
+            server_name: SERVER_NAME,
+            protocol: endpoint.protocol,
+            receive_window: None,
+            quic_stream_count: 1,
+            has_own_streams: false,
+            path: None,
+            close_start: NEVER,
+        };
+        self.transport = Some(AnyTransport::connect(options, key, network, random)?);
+        (self.next_request, self.receiver.min_echo) = (0, 0);
         Ok(())
     }
 
-    pub fn send_requests(
-        &mut self,
-        kind: Kind,
-        len: u32,
-        count: usize,
-        scheduled_ns: u64,
-    ) -> Result<()> {
-        let connection = self.connection.as_mut().context("the client is not connected")?;
-        for _ in 0..count {
-            let (room, sequence) = (self.membership.room, take_sequence(&mut self.next_request));
-            Header { kind, len, room, connection: self.number, sequence, scheduled_ns }
-                .encode_message(connection.get_output());
-        }
-        connection.flush_output()
+    /// Returns the header of this client's next request.
+    pub fn create_header(&mut self, kind: Kind, len: u32, due: Micros) -> Header {
+        let Receiver { connection, room, .. } = self.receiver;
+        Header { kind, len, room, connection, sequence: take_sequence(&mut self.next_request), due }
     }
 
-    /// Verifies the responses that have arrived, and passes each to `record_response`.
-    pub fn handle_event(
-        &mut self,
-        event: Option<&Event>,
-        buffer: &mut ReadBuffer,
-        mut record_response: impl FnMut(&Header),
-    ) -> Result<()> {
-        let connection = self.connection.as_mut().context("the client is not connected")?;
-        connection.read_input(event, buffer, |data| {
-            self.decoder.decode_messages(data, |header, _| {
-                let number = if header.kind == Kind::Broadcast { 0 } else { self.number };
-                let is_own = (header.connection, header.room) == (number, self.membership.room);
-                ensure!(is_own, "connection {} received {header:?}", self.number);
-                if header.kind == Kind::Echo {
-                    ensure!(
-                        header.sequence >= self.min_echo,
-                        "{header:?} is repeated or reordered"
-                    );
-                    self.min_echo = header.sequence + 1;
-                } else {
-                    check_sequence(&header, &mut self.next_room_message)?;
-                }
-                record_response(&header);
-                Ok(())
-            })
+    /// Sends `data` and all queued output. Returns when to call [`Self::receive_responses`].
+    pub fn send_data(&mut self, data: &[u8], network: &mut Network, now: Micros) -> Result<Micros> {
+        update_transport(&mut self.transport, |transport| {
+            transport.write_stream(0, data);
+            transport.transmit(network, now)
         })
     }
+
+    /// Verifies and returns the responses that have arrived.
+    pub fn receive_responses(
+        &mut self,
+        now: Micros,
+    ) -> Result<impl ExactSizeIterator<Item = Header>> {
+        update_transport(&mut self.transport, |transport| {
+            transport.receive(&mut self.receiver, now)
+        })?;
+        Ok(self.receiver.responses.drain(..))
+    }
+}
+
+impl Input for Receiver {
+    fn handle_stream_data(&mut self, _index: usize, data: Option<&[u8]>) -> Result<(), Closure> {
+        let data = data.ok_or_else(|| Closure::from_error("the end of the stream"))?;
+        let verify_response = |header: Header, _: &[u8]| {
+            let connection = if header.kind == Kind::Broadcast { 0 } else { self.connection };
+            let is_own = (header.connection, header.room) == (connection, self.room);
+            ensure!(is_own, "connection {} received {header:?}", self.connection);
+            if header.kind == Kind::Echo {
+                ensure!(header.sequence >= self.min_echo, "{header:?} is repeated or reordered");
+                self.min_echo = header.sequence + 1;
+            } else {
+                check_sequence(&header, &mut self.next_room_message)?;
+            }
+            self.responses.push(header);
+            Ok(())
+        };
+        self.decoder.decode_messages(data, verify_response).map_err(Closure::from_error)
+    }
+}
+
+fn update_transport<T>(
+    transport: &mut Option<AnyTransport>,
+    function: impl FnOnce(&mut dyn Transport) -> Result<T, Closure>,
+) -> Result<T> {
+    let result = transport.as_mut().context("the client is not connected")?.update(function);
+    result.map_err(|closure| anyhow!("a connection closed: {closure:?}"))
 }

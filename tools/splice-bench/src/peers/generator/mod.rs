@@ -1,10 +1,7 @@
 //! The clients. They keep their connections across the steps of one measurement.
 
 mod client;
-mod quic;
 mod shard;
-mod statistics;
-mod transport;
 
 use std::{
     net::SocketAddr,
@@ -13,21 +10,25 @@ use std::{
         atomic::{AtomicBool, AtomicI64, AtomicUsize, Ordering::SeqCst},
     },
     thread,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::Result;
-use rustls::ClientConfig;
 use shard::Shard;
-pub use statistics::Statistics;
 
-use crate::peers::{
-    case::Population,
-    cores::{Cores, run_on_cores},
+use crate::{
+    peers::{
+        case::Population,
+        cores::{Cores, run_on_cores},
+        message::read_clock,
+    },
+    telemetry::Histogram,
+    time::{MILLISECOND, Micros},
+    workload::Protocol,
 };
 
 /// Gives every shard time to start its thread and draw its schedule.
-const START_DELAY: Duration = Duration::from_millis(10);
+const START_DELAY: Micros = 10 * MILLISECOND;
 
 /// What the clients do during one step. A rate counts the messages that cross the proxy, in
 /// either direction, per second.
@@ -51,8 +52,22 @@ pub enum Load {
 pub struct Endpoint {
     /// The public address of each service.
     pub addresses: Vec<SocketAddr>,
-    pub tls: Option<Arc<ClientConfig>>,
-    pub uses_quic: bool,
+    /// Verifies the proxy's certificate.
+    pub ca_pem: String,
+    pub protocol: Protocol,
+}
+
+/// The result of one step.
+#[derive(Debug, Default)]
+pub struct Statistics {
+    /// From the scheduled time of each request to the arrival of each of its responses.
+    pub latency: Histogram,
+    /// From the scheduled time of each request until the generator sent it.
+    pub scheduling_lag: Histogram,
+    /// Responses that arrived before the end of the step.
+    pub completed_count: u64,
+    pub completed_bytes: u64,
+    pub is_overloaded: bool,
 }
 
 /// All clients, in one shard for each client core.
@@ -63,8 +78,8 @@ pub struct Generator {
 /// What the shards of one step share.
 struct Step {
     load: Load,
-    start: Instant,
-    end: Instant,
+    start: Micros,
+    end: Micros,
     /// Requested deliveries that have not arrived. One shard receives what another requested.
     outstanding_count: AtomicI64,
     sending_shard_count: AtomicUsize,
@@ -97,11 +112,11 @@ impl Generator {
 
     /// Applies `load` for `duration`, and then waits for every outstanding message.
     pub fn run_step(&mut self, load: Load, duration: Duration) -> Result<Statistics> {
-        let start = Instant::now() + START_DELAY;
+        let start = read_clock() + START_DELAY;
         let step = &Step {
             load,
             start,
-            end: start + duration,
+            end: start + duration.as_micros() as Micros,
             outstanding_count: AtomicI64::new(0),
             sending_shard_count: AtomicUsize::new(self.shards.len()),
             is_overloaded: AtomicBool::new(false),
@@ -116,7 +131,11 @@ impl Generator {
                 self.shards.iter_mut().map(|shard| scope.spawn(move || run_shard(shard))).collect();
             let mut total = Statistics::default();
             for thread in threads {
-                total.merge(&thread.join().expect("a shard does not panic")?);
+                let statistics = thread.join().expect("a shard does not panic")?;
+                total.latency.merge(&statistics.latency);
+                total.scheduling_lag.merge(&statistics.scheduling_lag);
+                total.completed_count += statistics.completed_count;
+                total.completed_bytes += statistics.completed_bytes;
             }
             total.is_overloaded = step.is_overloaded.load(SeqCst);
             Ok(total)
@@ -128,6 +147,8 @@ impl Generator {
 mod tests {
     use std::net::Ipv4Addr;
 
+    use splice_identity::Authority;
+
     use super::*;
     use crate::peers::backend::SocketBackends;
 
@@ -136,8 +157,9 @@ mod tests {
         let cores = Cores::divide(1).unwrap();
         let cores = Cores { clients: cores.proxy.clone(), backends: cores.proxy.clone(), ..cores };
         let backends = SocketBackends::start(2, None, Ipv4Addr::LOCALHOST, &cores).unwrap();
+        let ca_pem = Authority::create_root("test").unwrap().certificate_pem().into();
         let endpoint =
-            Endpoint { addresses: backends.addresses.clone(), tls: None, uses_quic: false };
+            Endpoint { addresses: backends.addresses.clone(), ca_pem, protocol: Protocol::Tcp };
         let population =
             Population { service_count: 2, connection_count: 8, room_size: 4, zipf: 0.0 };
         let mut generator = Generator::new(endpoint, population, &cores, 1).unwrap();

@@ -3,31 +3,33 @@
 use std::{
     cmp::Reverse,
     collections::BinaryHeap,
-    f64::consts::TAU,
     mem,
-    ops::RangeInclusive,
     sync::{Arc, atomic::Ordering::SeqCst},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use anyhow::{Result, ensure};
-use mio::{Events, Poll, event::Event};
-use rand::{RngExt, SeedableRng, rngs::SmallRng};
-use splice_io::ReadBuffer;
+use quinn_proto::TransportConfig;
 
 use super::{Endpoint, Load, Statistics, Step, client::Client};
-use crate::peers::{case::Membership, message::Kind};
+use crate::{
+    peers::{
+        case::Membership,
+        message::{Kind, draw_message_len, read_clock},
+    },
+    random::{Domain, Random},
+    time::{MILLISECOND, Micros, SECOND},
+    transport::{BATCH_LEN, ConnectionTimers, Network, QuicLimits},
+};
 
-const MESSAGE_LENS: RangeInclusive<u32> = 64..=256;
 const BULK_MESSAGE_LEN: u32 = 32 << 10;
 const BULK_WINDOW_COUNT: usize = 32;
 /// Clients of one shard that connect or verify at the same time.
 const VERIFY_CONCURRENCY: usize = 16;
 /// Sigma of the log-normal weights of clients.
 const WEIGHT_SIGMA: f64 = 1.0;
-const OVERLOAD_LATENCY_NS: u64 = 200_000_000;
-const DRAIN_TIMEOUT: Duration = Duration::from_secs(120);
-const BATCH_SIZE: usize = 64;
+const OVERLOAD_LATENCY: Micros = 200 * MILLISECOND;
+const DRAIN_TIMEOUT_S: u64 = 120;
 
 pub(super) struct Settings {
     pub endpoint: Arc<Endpoint>,
@@ -38,14 +40,13 @@ pub(super) struct Settings {
 
 pub(super) struct Shard {
     settings: Settings,
-    poll: Poll,
+    network: Network,
     clients: Vec<Client>,
-    random: SmallRng,
-    buffer: ReadBuffer,
-    /// Each client's next request, in nanoseconds since the start of the step.
-    schedule: BinaryHeap<Reverse<(u64, usize)>>,
-    /// The QUIC timers of clients.
-    timers: BinaryHeap<Reverse<(Instant, usize)>>,
+    random: Random,
+    buffer: Vec<u8>,
+    /// The due time of each client's next request.
+    schedule: BinaryHeap<Reverse<(Micros, usize)>>,
+    timers: ConnectionTimers,
     /// Clients that have not begun the `Verify` step.
     unverified_count: usize,
     /// The change of `Step::outstanding_count` that is not published yet.
@@ -59,23 +60,22 @@ impl Shard {
         members: impl Iterator<Item = (u32, Membership)>,
         seed: u64,
     ) -> Result<Self> {
-        let mut random = SmallRng::seed_from_u64(seed);
+        let mut random = Random::new(seed, Domain::Peers, &[]);
         let create_client = |(number, membership)| {
-            let normal =
-                (2.0 * draw_exponential(&mut random)).sqrt() * (TAU * random.random::<f64>()).cos();
-            Client::new(number, membership, (WEIGHT_SIGMA * normal).exp())
+            Client::new(number, membership, (WEIGHT_SIGMA * random.draw_normal()).exp())
         };
         let mut clients: Vec<_> = members.map(create_client).collect();
         let total_weight: f64 = clients.iter().map(|client| client.weight).sum();
         clients.iter_mut().for_each(|client| client.weight /= total_weight);
+        let Endpoint { addresses, ca_pem, .. } = &*settings.endpoint;
         Ok(Self {
+            network: Network::new(ca_pem, addresses[0].ip(), None, build_transport_config)?,
             settings,
-            poll: Poll::new()?,
             clients,
             random,
-            buffer: ReadBuffer::new(),
+            buffer: Vec::new(),
             schedule: BinaryHeap::new(),
-            timers: BinaryHeap::new(),
+            timers: ConnectionTimers::default(),
             unverified_count: 0,
             outstanding_delta: 0,
             statistics: Statistics::default(),
@@ -83,15 +83,13 @@ impl Shard {
     }
 
     pub fn run_step(&mut self, step: &Step) -> Result<Statistics> {
-        let (mut events, mut is_sending) = (Events::with_capacity(BATCH_SIZE), true);
+        let mut is_sending = true;
         let timeout = Duration::from_millis(if self.settings.should_busy_poll { 0 } else { 1 });
         self.start_step(step)?;
         while !step.has_failed.load(SeqCst) {
             self.send_due_requests(step)?;
-            self.poll.poll(&mut events, Some(timeout))?;
-            events
-                .iter()
-                .try_for_each(|event| self.handle_event(event.token().0, Some(event), step))?;
+            self.network.poll_events(timeout)?;
+            self.handle_arrivals(step)?;
             self.run_timers(step)?;
             if self.outstanding_delta != 0 {
                 step.outstanding_count.fetch_add(mem::take(&mut self.outstanding_delta), SeqCst);
@@ -104,8 +102,11 @@ impl Shard {
                 if missing_count == 0 {
                     break;
                 }
-                let is_in_time = step.end.elapsed() < DRAIN_TIMEOUT;
-                ensure!(is_in_time, "{missing_count} messages are missing after {DRAIN_TIMEOUT:?}");
+                let is_in_time = read_clock() < step.end + DRAIN_TIMEOUT_S * SECOND;
+                ensure!(
+                    is_in_time,
+                    "{missing_count} messages are missing after {DRAIN_TIMEOUT_S} s"
+                );
             }
         }
         Ok(mem::take(&mut self.statistics))
@@ -116,42 +117,44 @@ impl Shard {
         match step.load {
             Load::Verify => {
                 self.unverified_count = client_count;
-                (0..VERIFY_CONCURRENCY).try_for_each(|_| self.verify_next_client(step))
+                (0..VERIFY_CONCURRENCY).try_for_each(|_| self.verify_next_client())
             }
             Load::Reconnect | Load::Bulk => {
-                std::thread::sleep(step.start.saturating_duration_since(Instant::now()));
+                std::thread::sleep(Duration::from_micros(step.start.saturating_sub(read_clock())));
                 (0..client_count)
                     .try_for_each(|index| self.continue_loop(index, BULK_WINDOW_COUNT, step))
             }
             Load::Echo(_) | Load::Broadcast(_) | Load::Ticks(_) => {
                 for index in 0..client_count {
                     let phase = if matches!(step.load, Load::Ticks(_)) {
-                        self.random.random()
+                        self.random.draw_fraction()
                     } else {
                         1.0
                     };
-                    let due_ns = (phase * self.draw_interval_ns(index, step.load)) as u64;
-                    self.schedule_request(index, due_ns, step);
+                    let delay_s = phase * self.draw_interval_s(index, step.load);
+                    self.schedule_request(index, step.start, delay_s, step);
                 }
                 Ok(())
             }
         }
     }
 
-    fn draw_interval_ns(&mut self, index: usize, load: Load) -> f64 {
-        let mut draw_poisson = || draw_exponential(&mut self.random) / self.clients[index].weight;
+    fn draw_interval_s(&mut self, index: usize, load: Load) -> f64 {
+        let mut draw_poisson =
+            || self.random.draw_standard_exponential() / self.clients[index].weight;
         let shard_interval_s = match load {
             Load::Echo(rate) => draw_poisson() * 2.0 / rate,
             Load::Broadcast(rate) => draw_poisson() * (self.settings.room_size + 1) as f64 / rate,
             Load::Ticks(rate) => self.clients.len() as f64 * 2.0 / rate,
             Load::Verify | Load::Reconnect | Load::Bulk => f64::INFINITY,
         };
-        shard_interval_s * self.settings.shard_count as f64 * 1e9
+        shard_interval_s * self.settings.shard_count as f64
     }
 
-    fn schedule_request(&mut self, index: usize, due_ns: u64, step: &Step) {
-        if Duration::from_nanos(due_ns) < step.end - step.start {
-            self.schedule.push(Reverse((due_ns, index)));
+    fn schedule_request(&mut self, index: usize, previous: Micros, delay_s: f64, step: &Step) {
+        let due = previous.saturating_add((delay_s * 1e6).round() as Micros);
+        if due < step.end {
+            self.schedule.push(Reverse((due, index)));
         }
     }
 
@@ -159,10 +162,9 @@ impl Shard {
         if step.is_overloaded.load(SeqCst) {
             self.schedule.clear();
         }
-        for _ in 0..BATCH_SIZE {
-            let now_ns = get_elapsed_ns(step);
-            let Some(&Reverse((due_ns, index))) =
-                self.schedule.peek().filter(|next| next.0.0 < now_ns)
+        for _ in 0..BATCH_LEN {
+            let now = read_clock();
+            let Some(&Reverse((due, index))) = self.schedule.peek().filter(|next| next.0.0 < now)
             else {
                 break;
             };
@@ -173,109 +175,113 @@ impl Shard {
                 Load::Ticks(_) => Kind::Input,
                 _ => Kind::Echo,
             };
-            self.statistics.send_lag.record_sample(now_ns - due_ns);
-            self.send_request(index, kind, due_ns)?;
-            let interval_ns = self.draw_interval_ns(index, step.load) as u64;
-            self.schedule_request(index, due_ns.saturating_add(interval_ns), step);
+            self.statistics.scheduling_lag.record(now - due);
+            self.send_request(index, kind, due)?;
+            let delay_s = self.draw_interval_s(index, step.load);
+            self.schedule_request(index, due, delay_s, step);
         }
         Ok(())
     }
 
-    fn send_request(&mut self, index: usize, kind: Kind, scheduled_ns: u64) -> Result<()> {
+    fn send_request(&mut self, index: usize, kind: Kind, due: Micros) -> Result<()> {
         self.outstanding_delta += match kind {
             Kind::Input => 0,
             Kind::Echo => 1,
             Kind::Tick | Kind::Broadcast => self.settings.room_size as i64,
         };
-        self.clients[index].send_requests(
-            kind,
-            self.random.random_range(MESSAGE_LENS),
-            1,
-            scheduled_ns,
-        )?;
-        self.set_timer(index);
+        let len = draw_message_len(&mut self.random);
+        self.clients[index].create_header(kind, len, due).encode_message(&mut self.buffer);
+        self.flush_client(index)
+    }
+
+    /// Sends the contents of `self.buffer` from the client `index`, and sets that client's timer.
+    fn flush_client(&mut self, index: usize) -> Result<()> {
+        let (client, now) = (&mut self.clients[index], read_clock());
+        let deadline = client.send_data(&self.buffer, &mut self.network, now)?;
+        self.buffer.clear();
+        self.timers.schedule_timer(index, &mut client.deadlines, deadline, now);
         Ok(())
     }
 
-    fn set_timer(&mut self, index: usize) {
-        self.timers
-            .extend(self.clients[index].take_deadline().map(|deadline| Reverse((deadline, index))));
-    }
-
     fn run_timers(&mut self, step: &Step) -> Result<()> {
-        for _ in 0..BATCH_SIZE {
-            let Some(&Reverse((_, index))) =
-                self.timers.peek().filter(|next| next.0.0 <= Instant::now())
-            else {
-                break;
-            };
-            self.timers.pop();
-            self.handle_event(index, None, step)?;
+        for _ in 0..BATCH_LEN {
+            let Some(index) = self.timers.find_expired(read_clock()) else { break };
+            self.advance_client(index, step)?;
         }
         Ok(())
     }
 
-    fn handle_event(&mut self, index: usize, event: Option<&Event>, step: &Step) -> Result<()> {
-        let mut response_count = 0;
-        self.clients[index].handle_event(event, &mut self.buffer, |header| {
-            let now_ns = get_elapsed_ns(step);
-            let latency_ns = now_ns.saturating_sub(header.scheduled_ns);
-            self.statistics.latency.record_sample(latency_ns);
-            if latency_ns > OVERLOAD_LATENCY_NS {
+    fn handle_arrivals(&mut self, step: &Step) -> Result<()> {
+        let mut arrivals = self.network.take_arrivals().into_iter().peekable();
+        while let Some((index, arrival)) = arrivals.next() {
+            let Some(transport) = &mut self.clients[index].transport else { continue };
+            transport.update(|transport| transport.handle_arrival(arrival, read_clock()));
+            if arrivals.peek().is_none_or(|(next_index, _)| *next_index != index) {
+                self.advance_client(index, step)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn advance_client(&mut self, index: usize, step: &Step) -> Result<()> {
+        let responses = self.clients[index].receive_responses(read_clock())?;
+        let (response_count, now) = (responses.len(), read_clock());
+        for header in responses {
+            let latency = now.saturating_sub(header.due);
+            self.statistics.latency.record(latency);
+            if latency > OVERLOAD_LATENCY {
                 step.is_overloaded.store(true, SeqCst);
             }
-            if Duration::from_nanos(now_ns) < step.end - step.start {
+            if now < step.end {
                 self.statistics.completed_count += 1;
                 self.statistics.completed_bytes += u64::from(header.len);
             }
-            response_count += 1;
-        })?;
-        self.set_timer(index);
+        }
+        self.flush_client(index)?;
         self.outstanding_delta -= response_count as i64;
         if response_count == 0 { Ok(()) } else { self.continue_loop(index, response_count, step) }
     }
 
     /// Sends what a closed loop sends after `response_count` responses.
     fn continue_loop(&mut self, index: usize, response_count: usize, step: &Step) -> Result<()> {
+        let now = read_clock();
         match step.load {
-            Load::Verify => self.verify_next_client(step),
-            Load::Reconnect if Instant::now() < step.end => {
-                self.clients[index].connect(
-                    &self.settings.endpoint,
-                    self.poll.registry(),
-                    index,
-                )?;
-                self.send_request(index, Kind::Echo, get_elapsed_ns(step))
+            Load::Verify => self.verify_next_client(),
+            Load::Reconnect if now < step.end => {
+                self.connect_client(index)?;
+                self.send_request(index, Kind::Echo, now)
             }
-            Load::Bulk if Instant::now() < step.end => {
+            Load::Bulk if now < step.end => {
                 self.outstanding_delta += response_count as i64;
-                self.clients[index].send_requests(
-                    Kind::Echo,
-                    BULK_MESSAGE_LEN,
-                    response_count,
-                    get_elapsed_ns(step),
-                )?;
-                self.set_timer(index);
-                Ok(())
+                for _ in 0..response_count {
+                    let header =
+                        self.clients[index].create_header(Kind::Echo, BULK_MESSAGE_LEN, now);
+                    header.encode_message(&mut self.buffer);
+                }
+                self.flush_client(index)
             }
             _ => Ok(()),
         }
     }
 
-    fn verify_next_client(&mut self, step: &Step) -> Result<()> {
+    fn verify_next_client(&mut self) -> Result<()> {
         let Some(index) = self.unverified_count.checked_sub(1) else { return Ok(()) };
         self.unverified_count = index;
-        if !self.clients[index].is_connected() {
-            self.clients[index].connect(&self.settings.endpoint, self.poll.registry(), index)?;
+        if self.clients[index].transport.is_none() {
+            self.connect_client(index)?;
         }
-        self.send_request(index, Kind::Echo, get_elapsed_ns(step))
+        self.send_request(index, Kind::Echo, read_clock())
+    }
+
+    fn connect_client(&mut self, index: usize) -> Result<()> {
+        let Self { settings, network, random, .. } = self;
+        self.clients[index].connect(&settings.endpoint, index, network, random)
     }
 }
 
-fn get_elapsed_ns(step: &Step) -> u64 {
-    step.start.elapsed().as_nanos() as u64
-}
-
-fn draw_exponential(random: &mut SmallRng) -> f64 {
-    -(1.0 - random.random::<f64>()).ln()
+/// Returns quinn's defaults without an idle timeout, since clients do not run between steps.
+fn build_transport_config(_: QuicLimits) -> TransportConfig {
+    let mut config = TransportConfig::default();
+    config.max_idle_timeout(None);
+    config
 }

@@ -9,15 +9,14 @@ use socket2::{Domain, SockFilter, SockRef, Socket, Type};
 use splice_io::{Read, Stream};
 
 use super::{
-    connection::{Client, Closure, Transport},
-    impairment::Transit,
-    network::Network,
-    population::Dial,
+    Arrival, Closure, ConnectOptions, Input, Network, Transport,
+    path::Transit,
+    websocket::{self, Decoder, Item},
 };
 use crate::{
-    session::{Environment, Output, Session},
+    random::Random,
+    session::Output,
     time::{Micros, NEVER},
-    transport::websocket::{self, Decoder, Item},
 };
 
 const READ_LEN: usize = 64 * 1024;
@@ -53,11 +52,16 @@ struct WebSocket {
 }
 
 impl TcpTransport {
-    pub fn connect(dial: &mut Dial, key: usize, network: &Network) -> anyhow::Result<Self> {
-        let protocol = dial.client.label.protocol;
-        let socket = mio::net::TcpStream::from_std(open_socket(dial)?.into());
+    pub fn connect(
+        options: ConnectOptions,
+        key: usize,
+        network: &Network,
+        random: &mut Random,
+    ) -> anyhow::Result<Self> {
+        let protocol = options.protocol;
+        let socket = mio::net::TcpStream::from_std(open_socket(&options)?.into());
         let mut stream = if protocol.is_encrypted() {
-            let server_name = ServerName::try_from(dial.server_name.to_owned())?;
+            let server_name = ServerName::try_from(options.server_name.to_owned())?;
             Stream::connect_tls(socket, network.tls_config.clone(), server_name)?
         } else {
             Stream::plain(socket)
@@ -66,25 +70,21 @@ impl TcpTransport {
         network.poll.registry().register(&mut stream, Token(key), interests)?;
         let mut unsent_output = BytesMut::new();
         let websocket = protocol.is_websocket().then(|| {
-            unsent_output.extend(websocket::encode_upgrade_request(dial.server_name).bytes());
-            let mask = (dial.random.draw_word() as u32).to_le_bytes();
+            unsent_output.extend(websocket::encode_upgrade_request(options.server_name).bytes());
+            let mask = (random.draw_word() as u32).to_le_bytes();
             WebSocket { decoder: Decoder::default(), mask, has_close_frame: false }
         });
         Ok(Self {
             stream,
             phase: Phase::Handshaking,
             websocket,
-            transit: Transit::from_dial(dial),
+            transit: options.path.map(|path| Transit::new(path, options.close_start)),
             new_output: BytesMut::new(),
             unsent_output,
             is_finish_requested: false,
             is_output_ended: false,
             is_input_ended: false,
         })
-    }
-
-    pub fn handle_event(&mut self, event: &mio::event::Event) {
-        self.stream.handle_event(event);
     }
 
     /// Closes the socket, which resets the connection unless its output has ended. A vanishing
@@ -102,39 +102,33 @@ impl TcpTransport {
     fn read_socket(
         &mut self,
         buffer: &mut [u8],
-        client: &mut Client,
-        environment: &mut Environment,
+        input: &mut dyn Input,
+        now: Micros,
     ) -> Result<(), Closure> {
         while !self.is_input_ended {
-            let limit = client.get_allowance(true).min(buffer.len());
+            let limit = input.get_allowance(true).min(buffer.len());
             let data = match self.stream.read_into(&mut buffer[..limit])? {
                 Read::Blocked => break,
                 Read::Data(data) => Some(data),
                 Read::End => None,
             };
             self.is_input_ended = data.is_none();
-            client.consume_allowance(data.map_or(0, <[u8]>::len));
+            input.consume_allowance(data.map_or(0, <[u8]>::len));
             if let Some(transit) = &mut self.transit {
-                let arrival = environment.now + transit.path.draw_stream_delay();
-                transit.close_delay.record_delay(environment.now, arrival);
+                let arrival = now + transit.path.draw_stream_delay();
+                transit.close_delay.record_delay(now, arrival);
                 transit.incoming.push_ordered(arrival, data.map(Vec::from));
             } else {
-                self.deliver_input(data, client, environment)?;
+                self.deliver_input(data, input)?;
             }
         }
         Ok(())
     }
 
     /// Handles `data`, or the end of the stream.
-    fn deliver_input(
-        &mut self,
-        data: Option<&[u8]>,
-        client: &mut Client,
-        environment: &mut Environment,
-    ) -> Result<(), Closure> {
+    fn deliver_input(&mut self, data: Option<&[u8]>, input: &mut dyn Input) -> Result<(), Closure> {
         match (&mut self.websocket, data) {
-            (None, Some(data)) => client.handle_stream_data(0, data, environment)?,
-            (None, None) => client.session.handle_stream_end(0)?,
+            (None, data) => input.handle_stream_data(0, data)?,
             (Some(websocket), None) if websocket.has_close_frame => {}
             (Some(_), None) => return Err(Closure::from_error("no WebSocket Close frame")),
             (Some(websocket), Some(mut data)) => {
@@ -143,12 +137,10 @@ impl TcpTransport {
                 {
                     match item {
                         Item::Upgraded => self.phase = Phase::Open,
-                        Item::Payload(payload) => {
-                            client.handle_stream_data(0, payload, environment)?
-                        }
+                        Item::Payload(payload) => input.handle_stream_data(0, Some(payload))?,
                         Item::Close => {
                             websocket.has_close_frame = true;
-                            client.session.handle_stream_end(0)?;
+                            input.handle_stream_data(0, None)?;
                         }
                     }
                 }
@@ -180,11 +172,13 @@ impl TcpTransport {
 }
 
 impl Transport for TcpTransport {
-    fn receive(
-        &mut self,
-        client: &mut Client,
-        environment: &mut Environment,
-    ) -> Result<(), Closure> {
+    fn handle_arrival(&mut self, arrival: Arrival, _now: Micros) {
+        if let Arrival::Readiness(event) = arrival {
+            self.stream.handle_event(&event);
+        }
+    }
+
+    fn receive(&mut self, input: &mut dyn Input, now: Micros) -> Result<(), Closure> {
         thread_local! {
             static READ_BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; READ_LEN].into();
         }
@@ -194,10 +188,9 @@ impl Transport for TcpTransport {
             }
             self.phase = if self.websocket.is_some() { Phase::Upgrading } else { Phase::Open };
         }
-        READ_BUFFER.with_borrow_mut(|buffer| self.read_socket(buffer, client, environment))?;
-        let now = environment.now;
+        READ_BUFFER.with_borrow_mut(|buffer| self.read_socket(buffer, input, now))?;
         while let Some(data) = self.transit.as_mut().and_then(|it| it.incoming.pop_available(now)) {
-            self.deliver_input(data.as_deref(), client, environment)?;
+            self.deliver_input(data.as_deref(), input)?;
         }
         Ok(())
     }
@@ -230,7 +223,7 @@ impl Transport for TcpTransport {
         self.unsent_output.len()
     }
 
-    fn may_close(&self, _session: &Session) -> bool {
+    fn may_close(&self, _is_initiator: bool) -> bool {
         self.is_input_ended && self.is_output_ended
     }
 }
@@ -262,15 +255,16 @@ impl Output for TcpTransport {
     }
 }
 
-fn open_socket(dial: &Dial) -> std::io::Result<Socket> {
-    let socket = Socket::new(Domain::for_address(dial.address), Type::STREAM.nonblocking(), None)?;
+fn open_socket(options: &ConnectOptions) -> std::io::Result<Socket> {
+    let socket =
+        Socket::new(Domain::for_address(options.address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
-    if let Some(len) = dial.script.profile.client_rcvbuf_bytes {
+    if let Some(len) = options.receive_window {
         socket.set_recv_buffer_size(len as usize)?;
     }
     let in_progress = rustix::io::Errno::INPROGRESS.raw_os_error();
-    match socket.connect(&dial.address.into()) {
+    match socket.connect(&options.address.into()) {
         Err(error)
             if error.raw_os_error() != Some(in_progress)
                 && error.kind() != ErrorKind::Interrupted =>

@@ -2,8 +2,8 @@
 
 use std::{net::SocketAddr, path::Path};
 
-use super::PeerSetup;
-use crate::peers::{case::Case, tls::SERVER_NAME};
+use super::{Certificates, PeerSettings};
+use crate::transport::tls::SERVER_NAME;
 
 /// Where distributions put the stream module if it is not built in.
 const STREAM_MODULE_FILES: [&str; 2] = [
@@ -11,27 +11,23 @@ const STREAM_MODULE_FILES: [&str; 2] = [
     "/usr/lib64/nginx/modules/ngx_stream_module.so",
 ];
 
-/// `routes` holds the public and the backend address of each service.
-pub(super) fn generate_config(setup: &PeerSetup, routes: &[(SocketAddr, SocketAddr)]) -> String {
+pub(super) fn generate_config(settings: &PeerSettings) -> String {
     let module_file = STREAM_MODULE_FILES.into_iter().find(|file| Path::new(file).exists());
     let load_module = module_file.map_or(String::new(), |file| format!("load_module {file};"));
-    let worker_count = setup.cores.proxy.len();
-    let max_connections = 2 * setup.population.connection_count + routes.len() + 2000;
-    let buffer_size = match setup.case {
-        Case::BulkThroughput => "256k",
-        _ => "4k",
-    };
-    let client_tls = if setup.has_client_tls { "ssl" } else { "" };
-    let backend_tls = if setup.has_backend_tls { "on" } else { "off" };
+    let worker_count = settings.worker_count;
+    let max_connections = 2 * settings.connection_count + settings.routes.len() + 2000;
+    let buffer_size = if settings.has_large_buffers { "256k" } else { "4k" };
+    let client_tls = if settings.has_client_tls { "ssl" } else { "" };
+    let backend_tls = if settings.has_backend_tls { "on" } else { "off" };
     let format_server = |(public, backend): &(SocketAddr, SocketAddr)| {
         format!(
             "  server {{ listen {public} {client_tls} reuseport backlog=4096; proxy_pass {backend}; }}\n"
         )
     };
-    let servers: String = routes.iter().map(format_server).collect();
-    let files = setup.certificates;
+    let servers: String = settings.routes.iter().map(format_server).collect();
+    let files = Certificates::from_directory(settings.directory);
     let [directory, ca_file, server_file, client_file] =
-        [setup.directory, &files.ca_file, &files.server_file, &files.client_file]
+        [settings.directory, &files.ca_file, &files.server_file, &files.client_file]
             .map(Path::display);
     format!(
         "{load_module}

@@ -1,9 +1,6 @@
 //! Starts each proxy with its backends.
 
-mod haproxy;
-mod nginx;
 mod peer;
-mod quinn;
 mod splice;
 
 use std::{
@@ -11,8 +8,7 @@ use std::{
     path::PathBuf,
 };
 
-pub use peer::{Peer, PeerProcess, PeerSetup};
-pub use quinn::run_relay;
+pub use peer::{PeerProcess, PeerSetup};
 pub use splice::SpliceCluster;
 
 const FIRST_PUBLIC_PORT: u16 = 10_000;

@@ -12,10 +12,6 @@ use quinn::{
     Endpoint, Incoming, ServerConfig, TokioRuntime, TransportConfig,
     crypto::rustls::QuicServerConfig,
 };
-use rustls::{
-    pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
-    version::TLS13,
-};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{copy_bidirectional_with_sizes, join},
@@ -24,11 +20,8 @@ use tokio::{
 };
 use tokio_rustls::TlsConnector;
 
-use super::PeerSetup;
-use crate::peers::{
-    case::Case,
-    tls::{SERVER_NAME, create_provider, load_roots},
-};
+use super::{Certificates, PeerSettings};
+use crate::transport::tls::SERVER_NAME;
 
 /// As large as the gateway's, as quinn's documentation advises.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;
@@ -39,9 +32,7 @@ struct RelayConfig {
     routes: Vec<(SocketAddr, SocketAddr)>,
     worker_count: usize,
     buffer_len: usize,
-    ca_file: PathBuf,
-    server_file: PathBuf,
-    client_file: PathBuf,
+    certificate_directory: PathBuf,
 }
 
 #[derive(Clone)]
@@ -51,14 +42,12 @@ struct Backend {
     buffer_len: usize,
 }
 
-pub(super) fn generate_config(setup: &PeerSetup, routes: &[(SocketAddr, SocketAddr)]) -> String {
+pub(super) fn generate_config(settings: &PeerSettings) -> String {
     let config = RelayConfig {
-        routes: routes.into(),
-        worker_count: setup.cores.proxy.len(),
-        buffer_len: if setup.case == Case::BulkThroughput { 256 << 10 } else { 4 << 10 },
-        ca_file: setup.certificates.ca_file.clone(),
-        server_file: setup.certificates.server_file.clone(),
-        client_file: setup.certificates.client_file.clone(),
+        routes: settings.routes.clone(),
+        worker_count: settings.worker_count,
+        buffer_len: if settings.has_large_buffers { 256 << 10 } else { 4 << 10 },
+        certificate_directory: settings.directory.into(),
     };
     serde_json::json!(config).to_string()
 }
@@ -72,8 +61,9 @@ pub fn run_relay(config_file: &Path) -> Result<()> {
         Builder::new_multi_thread()
     };
     let runtime = builder.worker_threads(config.worker_count).enable_all().build()?;
-    let (_guard, server_config, connector) =
-        (runtime.enter(), build_server_config(&config)?, build_connector(&config)?);
+    let certificates = Certificates::from_directory(&config.certificate_directory);
+    let (_guard, server_config) = (runtime.enter(), build_server_config(&certificates)?);
+    let connector = TlsConnector::from(Arc::new(certificates.build_relay_config()?));
     for &(public_address, address) in &config.routes {
         let socket = std::net::UdpSocket::bind(public_address)?;
         socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
@@ -119,29 +109,12 @@ async fn relay_connection(incoming: Incoming, backend: Backend) -> Result<()> {
     }
 }
 
-fn build_server_config(config: &RelayConfig) -> Result<ServerConfig> {
-    let (chain, key) = load_identity(&config.server_file)?;
-    let mut tls = rustls::ServerConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&TLS13])?
-        .with_no_client_auth()
-        .with_single_cert(chain, key)?;
+fn build_server_config(certificates: &Certificates) -> Result<ServerConfig> {
+    let mut tls = certificates.build_server_config(false)?;
     tls.send_tls13_tickets = 1;
     let mut transport = TransportConfig::default();
     transport.max_idle_timeout(None);
     let mut server_config = ServerConfig::with_crypto(Arc::new(QuicServerConfig::try_from(tls)?));
     server_config.transport_config(transport.into());
     Ok(server_config)
-}
-
-fn build_connector(config: &RelayConfig) -> Result<TlsConnector> {
-    let (chain, key) = load_identity(&config.client_file)?;
-    let tls = rustls::ClientConfig::builder_with_provider(create_provider())
-        .with_protocol_versions(&[&TLS13])?
-        .with_root_certificates(load_roots(&config.ca_file)?)
-        .with_client_auth_cert(chain, key)?;
-    Ok(Arc::new(tls).into())
-}
-
-fn load_identity(file: &Path) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>)> {
-    Ok((vec![CertificateDer::from_pem_file(file)?], PrivateKeyDer::from_pem_file(file)?))
 }
