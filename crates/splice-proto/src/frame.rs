@@ -118,6 +118,9 @@ pub struct Hello {
     /// The gateway's link timeout, which the instance applies to this link too.
     #[serde(deserialize_with = "version::deserialize_trailing")]
     pub link_timeout_ms: Option<u32>,
+    /// The gateway's tunnel timeout, which the instance applies to this tunnel too.
+    #[serde(deserialize_with = "version::deserialize_trailing")]
+    pub tunnel_timeout_ms: Option<u32>,
 }
 
 /// One process start of a gateway.

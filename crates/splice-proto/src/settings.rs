@@ -20,7 +20,7 @@ pub struct Settings {
     pub link_timeout: Duration,
     /// Limit on the TCP and TLS handshakes of a link, and on reaching the target of a move.
     pub dial_timeout: Duration,
-    /// An instance drops a tunnel that has had no link for this long.
+    /// Both ends drop a tunnel that has had no link for this long. The gateway's value applies.
     pub tunnel_timeout: Duration,
     /// A move does not wait for a gateway that is silent this long after `Prepare`.
     pub prepare_timeout: Duration,

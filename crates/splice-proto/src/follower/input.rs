@@ -93,6 +93,7 @@ impl<T> Follower<T> {
             }
             LinkMessage::Attach { tunnel: Some(id), received, start } => {
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
+                self.tunnel_deadline = None;
                 if let Some((holder, tunnel)) = self.holder.as_mut().zip(self.tunnel.as_mut()) {
                     let link_version = holder.link().map_or(0, |link| link.wire_version);
                     tunnel.wire_version = tunnel.wire_version.max(link_version);

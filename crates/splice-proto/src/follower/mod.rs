@@ -46,6 +46,8 @@ pub struct Follower<T> {
     prepare_deadline: Option<Instant>,
     /// `None` until an instance has confirmed its creation.
     tunnel: Option<Tunnel<T>>,
+    /// When the tunnel is dropped, unless a holder has attached it again.
+    tunnel_deadline: Option<Instant>,
     next_link_id: u64,
     actions: VecDeque<Action<T>>,
 }
@@ -87,6 +89,7 @@ impl<T> Follower<T> {
             lost_standby: None,
             prepare_deadline: None,
             tunnel: None,
+            tunnel_deadline: None,
             next_link_id: 0,
             actions: VecDeque::new(),
         };
@@ -166,6 +169,7 @@ impl<T> Follower<T> {
             tunnel: self.tunnel.as_ref().map(Tunnel::id),
             max_wire_version: MAX_WIRE_VERSION,
             link_timeout_ms: self.settings.link_timeout.as_millis().try_into().ok(),
+            tunnel_timeout_ms: self.settings.tunnel_timeout.as_millis().try_into().ok(),
         }));
         if is_holder {
             self.attach_holder();
@@ -179,6 +183,7 @@ impl<T> Follower<T> {
         dialer.handle_closed(now);
         let placement = dialer.placement;
         if is_holder {
+            self.tunnel_deadline.get_or_insert(now + self.settings.tunnel_timeout);
             // The source may release and exit before it is reached again.
             if let Some(target) = self.lost_standby.take() {
                 self.standby = Some(Dialer::new(target, now));
@@ -226,6 +231,7 @@ impl<T> Follower<T> {
         dialers
             .map(|dialer| dialer.next_timeout(&self.settings))
             .chain(self.prepare_deadline)
+            .chain(self.tunnel_deadline)
             .chain(self.tunnel.as_ref().and_then(Tunnel::next_timeout))
             .min()
     }
@@ -235,10 +241,21 @@ impl<T> Follower<T> {
         if self.prepare_deadline.is_some_and(|deadline| deadline <= now) {
             self.answer_prepare(false);
         }
+        self.expire_tunnel(now);
         if let Some(tunnel) = &mut self.tunnel {
             tunnel.handle_timeout(now);
         }
         self.run_dialers(now);
+    }
+
+    fn expire_tunnel(&mut self, now: Instant) {
+        let Some(deadline) = self.tunnel_deadline.take_if(|time| *time <= now) else { return };
+        if now > deadline + self.settings.dial_timeout {
+            // This process was paused, which says nothing about the holder.
+            self.tunnel_deadline = Some(now + 2 * self.settings.dial_timeout);
+        } else if self.tunnel.is_some() {
+            self.reset_tunnel(AbortReason::GatewayLost, CloseReason::Obsolete, now);
+        }
     }
 
     fn run_dialers(&mut self, now: Instant) {

@@ -171,6 +171,7 @@ impl<T> Holder<T> {
                 link.link.send_message(LinkMessage::PauseDatagrams(true));
             }
             owned.owner.process = hello.gateway;
+            owned.owner.tunnel_timeout_ms = hello.tunnel_timeout_ms;
             owned.owner.detached_duration = Duration::ZERO;
             for other in self.select_links(|link| link.attached_tunnel_id() == Some(tunnel_id)) {
                 if other != id {
@@ -193,7 +194,8 @@ impl<T> Holder<T> {
         let id = TunnelId(self.next_tunnel_id);
         self.next_tunnel_id += 1;
         let tunnel = Tunnel::new(id, Side::Instance, Arc::clone(&self.settings), self.now);
-        let owner = Owner { name, process, detached_duration: Duration::ZERO };
+        let owner =
+            Owner { name, process, detached_duration: Duration::ZERO, tunnel_timeout_ms: None };
         self.tunnels.insert(id, OwnedTunnel { tunnel, owner });
         id
     }

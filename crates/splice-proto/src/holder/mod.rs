@@ -116,6 +116,9 @@ struct Owner {
     process: GatewayProcess,
     /// How long the tunnel has had no link, summed over instances.
     detached_duration: Duration,
+    /// The limit on `detached_duration`, if the gateway has sent one.
+    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
+    tunnel_timeout_ms: Option<u32>,
 }
 
 impl<T> Holder<T> {

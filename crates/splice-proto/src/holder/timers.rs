@@ -51,8 +51,8 @@ impl<T> Holder<T> {
         let elapsed = now - std::mem::replace(&mut self.last_expiry_check, now);
         let default_timeout = self.settings.link_timeout;
         self.close_links(CloseReason::Timeout, |link| {
-            let timeout_ms = link.hello.and_then(|hello| hello.link_timeout_ms).map(u64::from);
-            link.link.last_input + timeout_ms.map_or(default_timeout, Duration::from_millis) <= now
+            let timeout_ms = link.hello.and_then(|hello| hello.link_timeout_ms);
+            link.link.last_input + select_timeout(timeout_ms, default_timeout) <= now
         });
         if !self.is_running() {
             return;
@@ -60,10 +60,16 @@ impl<T> Holder<T> {
         let attached: Vec<_> =
             self.links.values().filter_map(GatewayLink::attached_tunnel_id).collect();
         // Counting after the check gives a tunnel at least the whole timeout.
-        let tunnel_timeout = self.settings.tunnel_timeout;
-        self.drop_lost_tunnels(|owner| owner.detached_duration >= tunnel_timeout);
+        let default_timeout = self.settings.tunnel_timeout;
+        self.drop_lost_tunnels(|owner| {
+            owner.detached_duration >= select_timeout(owner.tunnel_timeout_ms, default_timeout)
+        });
         for (_, owned) in self.tunnels.iter_mut().filter(|(id, _)| !attached.contains(id)) {
             owned.owner.detached_duration += elapsed;
         }
     }
+}
+
+fn select_timeout(gateway_timeout_ms: Option<u32>, default_timeout: Duration) -> Duration {
+    gateway_timeout_ms.map(u64::from).map_or(default_timeout, Duration::from_millis)
 }

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use proptest::prelude::*;
-use splice_proto::{frame::AbortReason, holder::MoveFailure, id::Epoch};
+use splice_proto::{
+    frame::AbortReason,
+    holder::MoveFailure,
+    id::{Epoch, StreamId},
+};
 
 use crate::fixture::{Fixture, create_payload};
 
@@ -71,16 +75,43 @@ proptest! {
     }
 }
 
-#[test]
-fn expired_tunnel_resets_its_streams_and_is_replaced() {
-    let mut fixture = Fixture::new();
+/// Returns a fixture with one stream, a tunnel timeout of 100 s, and no link.
+fn create_detached_fixture() -> (Fixture, StreamId) {
+    let mut fixture = Fixture::with_gateway_settings(16 << 20, |settings| {
+        settings.tunnel_timeout = Duration::from_secs(100);
+    });
+    fixture.run_until_idle();
     let stream = fixture.open_stream();
-    let expired_id = fixture.gateway_tunnel().id();
     fixture.unreachable_epochs = vec![0];
     fixture.cut_links(|_| true);
-    fixture.advance_time(Duration::from_secs(65));
+    (fixture, stream)
+}
+
+#[test]
+fn both_ends_drop_a_detached_tunnel_at_the_timeout_of_the_gateway() {
+    let (mut fixture, stream) = create_detached_fixture();
+    let expired_id = fixture.gateway_tunnel().id();
+    fixture.advance_time(Duration::from_secs(99));
+    assert_eq!(fixture.at_gateway.aborted, []);
+    assert!(fixture.instances[0].tunnel(expired_id).is_some());
+    fixture.advance_time(Duration::from_secs(1));
+    assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::GatewayLost)]);
     fixture.unreachable_epochs.clear();
     fixture.advance_time(Duration::from_secs(4));
+    assert!(fixture.instances[0].tunnel(expired_id).is_none());
+    assert_ne!(fixture.gateway_tunnel().id(), expired_id);
+}
+
+#[test]
+fn paused_gateway_asks_the_holder_before_it_drops_its_tunnel() {
+    let (mut fixture, stream) = create_detached_fixture();
+    let expired_id = fixture.gateway_tunnel().id();
+    for _ in 0..110 {
+        fixture.now += Duration::from_secs(1);
+        fixture.instances[0].handle_time(fixture.now);
+    }
+    fixture.unreachable_epochs.clear();
+    fixture.advance_time(Duration::from_secs(1));
     assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::UnknownTunnel)]);
     assert_ne!(fixture.gateway_tunnel().id(), expired_id);
 }
