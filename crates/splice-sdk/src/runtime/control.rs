@@ -52,12 +52,7 @@ impl Control {
         let handle = runtime.handle().clone();
         let _guard = handle.enter();
         let mut terminate = signal(SignalKind::terminate())?;
-        let admission = runtime.block_on(async {
-            tokio::select! {
-                admission = obtain_admission() => admission,
-                _ = terminate.recv() => Err(RunError::Join("SIGTERM arrived first".into())),
-            }
-        })?;
+        let admission = runtime.block_on(obtain_admission(&mut terminate))?;
         let file = &admission.file;
         let credentials = Credentials::from_pem(
             &file.ca_certificate_pem,

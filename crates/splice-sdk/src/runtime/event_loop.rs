@@ -53,6 +53,8 @@ impl<S: Service> EventLoop<S> {
             &control.credentials,
             registry,
         )?;
+        let mut lifecycle = Lifecycle::new(launch.roster.version, admission.has_agent);
+        lifecycle.exit_reason = admission.is_terminated.then_some(StopReason::Terminated);
         Ok(Self {
             service,
             context: Context::new(launch, options, registry.try_clone()?),
@@ -65,7 +67,7 @@ impl<S: Service> EventLoop<S> {
                 Transfer::None
             },
             channel: None,
-            lifecycle: Lifecycle::new(launch.roster.version, admission.has_agent),
+            lifecycle,
             tasks: Some(tasks),
             read_buffer: ReadBuffer::new(),
             poll,
@@ -118,6 +120,9 @@ impl<S: Service> EventLoop<S> {
     }
 
     fn run_until_exit(&mut self) -> Result<StopReason, RunError> {
+        if let Some(reason) = self.lifecycle.exit_reason {
+            return Ok(reason);
+        }
         self.service.handle_start(&mut self.context).map_err(RunError::Service)?;
         if let Some(reason) = self.context.options.move_refusal.clone() {
             self.control.queue_report(InstanceReport::RefusesMoves { reason });

@@ -3,9 +3,10 @@
 use std::{
     env,
     fmt::Display,
-    fs,
+    fs, io,
     net::{SocketAddr, ToSocketAddrs},
     path::Path,
+    pin::pin,
     time::Duration,
 };
 
@@ -16,29 +17,37 @@ use splice_api::{
 };
 use splice_client::ControlClient;
 use splice_identity::SigningRequest;
+use tokio::{
+    signal::unix::Signal,
+    time::{sleep, timeout},
+};
 
 use super::{RunError, acceptor::bind_listener};
 
 const JOIN_TOKEN_VARIABLE: &str = "SPLICE_JOIN_TOKEN";
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// How long a standby waits after SIGTERM for the answer to a join that control may have committed.
+const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A committed launch, with the listener on its private address.
 pub(super) struct Admission {
     pub(super) file: LaunchFile,
     pub(super) listener: TcpListener,
     pub(super) has_agent: bool,
+    /// SIGTERM arrived during the join. The instance only reports its stop, which frees the move.
+    pub(super) is_terminated: bool,
 }
 
-pub(super) async fn obtain_admission() -> Result<Admission, RunError> {
+pub(super) async fn obtain_admission(terminate: &mut Signal) -> Result<Admission, RunError> {
     if let Some(path) = env::var_os(LAUNCH_FILE_VARIABLE) {
         let path = Path::new(&path);
         let file = read_launch_file(path).map_err(|error| {
             RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
-        Ok(Admission { file, listener, has_agent: true })
+        Ok(Admission { file, listener, has_agent: true, is_terminated: false })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
-        join_cluster(token.trim().to_owned()).await
+        join_cluster(token.trim().to_owned(), terminate).await
     } else {
         Err(RunError::Launch(format!(
             "neither {LAUNCH_FILE_VARIABLE} nor {JOIN_TOKEN_VARIABLE} is set; start this program \
@@ -57,7 +66,7 @@ fn read_launch_file(path: &Path) -> crate::Result<LaunchFile> {
     }
 }
 
-async fn join_cluster(token: String) -> Result<Admission, RunError> {
+async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Admission, RunError> {
     let control_addresses = parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
     let ca_certificate_pem =
         parse_variable("SPLICE_CA_FILE", None, |path| fs::read_to_string(path))?;
@@ -74,10 +83,10 @@ async fn join_cluster(token: String) -> Result<Admission, RunError> {
         host: host.unwrap_or_else(|_| "unnamed".to_owned()),
         replace_holder: parse_variable("SPLICE_REPLACE_HOLDER", Some("false"), str::parse)?,
     };
-    let LaunchResponse { launch, certificate_chain_pem } =
-        wait_for_vacancy(&control_addresses, &ca_certificate_pem, &request)
-            .await
-            .map_err(|error| RunError::Join(error.into()))?;
+    let client = ControlClient::new_anonymous(control_addresses.clone(), &ca_certificate_pem)
+        .map_err(|error| RunError::Join(error.into()))?;
+    let (LaunchResponse { launch, certificate_chain_pem }, is_terminated) =
+        repeat_join(&client, &request, terminate).await.map_err(RunError::Join)?;
     let file = LaunchFile {
         format_version: LAUNCH_FILE_VERSION,
         launch,
@@ -86,24 +95,34 @@ async fn join_cluster(token: String) -> Result<Admission, RunError> {
         certificate_chain_pem,
         private_key_pem,
     };
-    Ok(Admission { file, listener, has_agent: false })
+    Ok(Admission { file, listener, has_agent: false, is_terminated })
 }
 
-/// Repeats `request` until the service needs an instance.
-async fn wait_for_vacancy(
-    control_addresses: &[SocketAddr],
-    ca_certificate_pem: &str,
+/// Repeats `request` until the service needs an instance. Also returns whether SIGTERM has arrived.
+async fn repeat_join(
+    client: &ControlClient,
     request: &JoinRequest,
-) -> Result<LaunchResponse, splice_client::Error> {
-    let client = ControlClient::new_anonymous(control_addresses.to_vec(), ca_certificate_pem)?;
+    terminate: &mut Signal,
+) -> crate::Result<(LaunchResponse, bool)> {
     loop {
-        match client.post(path::JOIN).json(request).send_until_served().await {
-            Err(error) if error.code() == Some(ErrorCode::NoVacancy) => {
-                tokio::time::sleep(JOIN_RETRY_INTERVAL).await;
-            }
-            result => return result,
+        let call = client.post(path::JOIN).json(request);
+        let mut answer = pin!(call.send_until_served());
+        tokio::select! {
+            result = &mut answer => match result {
+                Err(error) if error.code() == Some(ErrorCode::NoVacancy) => {}
+                result => return Ok((result?, false)),
+            },
+            _ = terminate.recv() => match timeout(JOIN_ANSWER_TIMEOUT, answer).await {
+                Ok(Ok(response)) => return Ok((response, true)),
+                _ => break,
+            },
+        }
+        tokio::select! {
+            () = sleep(JOIN_RETRY_INTERVAL) => {}
+            _ = terminate.recv() => break,
         }
     }
+    Err("SIGTERM arrived first".into())
 }
 
 fn parse_variable<T, E: Display>(
@@ -125,12 +144,31 @@ fn parse_private_address(text: &str) -> crate::Result<SocketAddr> {
     Ok(address)
 }
 
-fn resolve_addresses(list: &str) -> std::io::Result<Vec<SocketAddr>> {
+/// Skips a name that does not resolve, like a control node that is down, unless no other is left.
+fn resolve_addresses(list: &str) -> io::Result<Vec<SocketAddr>> {
     let mut addresses = Vec::new();
-    for address in list.split(',') {
-        addresses.extend(address.trim().to_socket_addrs()?);
+    let mut last_error = io::Error::other("the list is empty");
+    for address in list.split(',').map(str::trim).filter(|address| !address.is_empty()) {
+        match address.to_socket_addrs() {
+            Ok(resolved) => addresses.extend(resolved),
+            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Err(error),
+            Err(error) => {
+                tracing::warn!(address, %error, "cannot resolve a control address");
+                last_error = error;
+            }
+        }
     }
-    Ok(addresses)
+    if addresses.is_empty() { Err(last_error) } else { Ok(addresses) }
+}
+
+#[test]
+fn control_address_that_does_not_resolve_is_skipped() {
+    // The resolver rejects an empty label without sending a query.
+    let addresses = resolve_addresses("empty..label:1, 127.0.0.1:2,").unwrap();
+    assert_eq!(addresses, ["127.0.0.1:2".parse().unwrap()]);
+    for list in ["empty..label:1", "127.0.0.1:2,missing-port", " "] {
+        assert!(resolve_addresses(list).is_err(), "{list:?}");
+    }
 }
 
 #[test]
