@@ -6,7 +6,7 @@ import signal
 import socket
 import subprocess
 import tomllib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -52,12 +52,15 @@ def run_store(cluster: Cluster, name: str, *arguments: str) -> Iterator[StoreCli
 
 
 @contextlib.contextmanager
-def run_joined_store(cluster: Cluster, token: str) -> Iterator[subprocess.Popen[bytes]]:
+def run_joined_store(
+    cluster: Cluster, token: str, map_address: Callable[[str], str] = str
+) -> Iterator[subprocess.Popen[bytes]]:
+    """Run the store with a join token. `map_address` replaces each control node's address."""
     config_file = Path(cluster.operator_config)
     config = tomllib.loads(config_file.read_text())
     environment = {
         "SPLICE_JOIN_TOKEN": token,
-        "SPLICE_CONTROL_ADDRESSES": ",".join(config["control_addresses"]),
+        "SPLICE_CONTROL_ADDRESSES": ",".join(map(map_address, config["control_addresses"])),
         "SPLICE_CA_FILE": str(config_file.parent / config["credentials"]["ca_file"]),
         "SPLICE_PRIVATE_ADDRESS": "127.0.0.1:0",
     }

@@ -38,6 +38,8 @@ pub(crate) struct Launcher {
     directory: DataDirectory,
     control_addresses: Vec<SocketAddr>,
     ca_certificate_pem: String,
+    /// A sidecar gives its child the same time to exit as the agent gives the sidecar.
+    timeout_variables: [(&'static str, u64); 2],
     request_permits: Semaphore,
 }
 
@@ -49,6 +51,10 @@ impl Launcher {
             directory,
             control_addresses: config.control_addresses.clone(),
             ca_certificate_pem: ca_file_text.trim_start_matches('\u{feff}').to_owned(),
+            timeout_variables: [
+                ("SPLICE_STOP_TIMEOUT_MS", config.stop_timeout_ms),
+                ("SPLICE_RETIRE_TIMEOUT_MS", config.retire_timeout_ms),
+            ],
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
         })
     }
@@ -74,10 +80,13 @@ impl Launcher {
     /// Starts the instance's command with the agent's environment and working directory.
     pub async fn start_process(
         &self,
-        assignment: AgentInstance,
+        mut assignment: AgentInstance,
         launch_file: LaunchFile,
         log: InstanceLog,
     ) -> Result<Process> {
+        let variables =
+            self.timeout_variables.map(|(name, value)| (name.into(), value.to_string()));
+        assignment.environment.extend(variables);
         let directory = self.directory.instance_path(assignment.instance_id);
         spawn_blocking(move || spawn_command(&assignment, &launch_file, &directory, &log)).await?
     }

@@ -9,7 +9,7 @@ use anyhow::{Context, Result};
 use splice_node::LogFormat;
 use splice_sdk::{Options, Runtime};
 
-use crate::{bridge::Bridge, forward::Forwarder};
+use crate::{bridge::Bridge, child::ChildArguments, forward::Forwarder};
 
 const FORWARD_REFUSAL: &str = "an unmodified server cannot hand over its connections; \
                                readdress it, or force the move, which resets them";
@@ -27,9 +27,9 @@ pub struct SidecarArguments {
     /// A WebSocket subprotocol to accept. Repeat it in order of preference.
     #[arg(long = "subprotocol", value_name = "NAME", conflicts_with = "forward")]
     subprotocols: Vec<String>,
-    /// How long COMMAND may take to connect or listen.
-    #[arg(long, value_name = "MS", default_value_t = 30_000)]
-    start_timeout_ms: u32,
+    /// How long a holder waits for its move after SIGTERM.
+    #[arg(long, value_name = "MS", default_value_t = Options::default().termination_timeout.as_millis() as u32)]
+    termination_timeout_ms: u32,
     /// Abort a move whose pause lasts this long.
     #[arg(long, value_name = "MS", default_value_t = Options::default().freeze_timeout.as_millis() as u32)]
     freeze_timeout_ms: u32,
@@ -45,18 +45,17 @@ pub struct SidecarArguments {
     /// The format of log lines on stderr.
     #[arg(long, value_enum, default_value_t, env = "SPLICE_LOG_FORMAT")]
     log_format: LogFormat,
-    /// The service's program and arguments.
-    #[arg(last = true, required = true)]
-    command: Vec<String>,
+    #[command(flatten)]
+    child: ChildArguments,
 }
 
 /// Starts the child and serves through it until the instance has moved away or is stopped.
 pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
     splice_node::init_logging(arguments.log_format);
     splice_node::raise_descriptor_limit();
-    let start_timeout = Duration::from_millis(arguments.start_timeout_ms.into());
     let options = Options {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),
+        termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
         message_limit_bytes: arguments.message_limit_bytes,
         backlog_limit_bytes: arguments.backlog_limit_bytes,
         memory_budget_bytes: arguments.memory_budget_bytes,
@@ -67,12 +66,10 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         ..Options::default()
     };
     if let Some(address) = arguments.forward {
-        let forwarder =
-            Forwarder::start(&arguments.command, address, arguments.proxy_protocol, start_timeout)?;
+        let forwarder = Forwarder::start(arguments.child, address, arguments.proxy_protocol)?;
         Ok(Runtime::new(options)?.run(forwarder)?)
     } else {
-        let bridge =
-            Bridge::start(&arguments.command, arguments.subprotocols, start_timeout, &options)?;
+        let bridge = Bridge::start(arguments.child, arguments.subprotocols, &options)?;
         Ok(Runtime::new(options)?.run(bridge)?)
     }
 }

@@ -10,7 +10,6 @@ use std::{
             net::{UnixListener, UnixStream},
         },
     },
-    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -18,7 +17,7 @@ use bytes::{Buf, BytesMut};
 use rustix::{buffer::spare_capacity, io::Errno};
 
 use super::frame::{Event, Frame, PROTOCOL_VERSION, Reply};
-use crate::child::Child;
+use crate::child::{Child, ChildArguments};
 
 const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 /// With this much unwritten output, the service is behind and its input should pause.
@@ -34,8 +33,8 @@ pub(super) struct Channel {
 }
 
 impl Channel {
-    /// Starts `command`, and waits until it has connected and sent its hello.
-    pub fn open(command: &[String], timeout: Duration) -> Result<(Self, Child)> {
+    /// Starts the child, and waits until it has connected and sent its hello.
+    pub fn open(arguments: ChildArguments) -> Result<(Self, Child)> {
         let directory = tempfile::Builder::new()
             .prefix("splice-sidecar-")
             .permissions(Permissions::from_mode(0o700))
@@ -44,12 +43,12 @@ impl Channel {
         let listener =
             UnixListener::bind(&path).with_context(|| format!("cannot bind {}", path.display()))?;
         listener.set_nonblocking(true)?;
-        let mut child = Child::spawn(command, SOCKET_VARIABLE, &path.to_string_lossy())?;
-        let (socket, _) = child
-            .wait_for_start("connect to the sidecar", timeout, || Ok(listener.accept().ok()))?;
+        let mut child = Child::spawn(arguments, SOCKET_VARIABLE, &path.to_string_lossy())?;
+        let (socket, _) =
+            child.wait_for_start("connect to the sidecar", || Ok(listener.accept().ok()))?;
         socket.set_nonblocking(true)?;
         let mut channel = Self { socket, input: Vec::new(), output: BytesMut::new() };
-        child.wait_for_start("send its hello", timeout, || channel.read_hello())?;
+        child.wait_for_start("send its hello", || channel.read_hello())?;
         Ok((channel, child))
     }
 

@@ -22,7 +22,7 @@ use self::{
     handover::Handover,
     input_quota::InputQuotas,
 };
-use crate::child::{Child, EXIT_KEY};
+use crate::child::{Child, ChildArguments, EXIT_KEY};
 
 const CHANNEL_KEY: u32 = 0;
 /// No more parts are requested while this much waits to be written to the target.
@@ -44,12 +44,11 @@ pub(crate) struct Bridge {
 
 impl Bridge {
     pub fn start(
-        command: &[String],
+        arguments: ChildArguments,
         subprotocols: Vec<String>,
-        timeout: std::time::Duration,
         options: &Options,
     ) -> anyhow::Result<Self> {
-        let (channel, child) = Channel::open(command, timeout)?;
+        let (channel, child) = Channel::open(arguments)?;
         let (handover, answers) = Default::default();
         let quotas = InputQuotas::new(options);
         Ok(Self { channel, child, handover, answers, quotas, subprotocols, upgrade_request: None })
@@ -151,6 +150,7 @@ impl Service for Bridge {
 
     fn handle_turn_end(&mut self, context: &mut Context) {
         self.flush_events(context);
+        self.child.reap_orphans(context.now());
     }
 
     fn handle_activate(&mut self, context: &mut Context, activation: Activation) {

@@ -1,8 +1,14 @@
 //! The sidecar's child process.
 
+mod descendants;
+
 use std::{
-    os::fd::{AsFd, OwnedFd},
-    process::{self, Command},
+    env,
+    os::{
+        fd::{AsFd, OwnedFd},
+        unix::process::ExitStatusExt,
+    },
+    process::{ChildStdin, Command, ExitStatus},
     time::{Duration, Instant},
 };
 
@@ -10,68 +16,111 @@ use anyhow::{Context as _, Result, bail, ensure};
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
-    process::{Pid, PidfdFlags, Signal, pidfd_open, pidfd_send_signal},
+    process::{
+        Pid, PidfdFlags, Signal, WaitOptions, kill_process_group, pidfd_open,
+        test_kill_process_group, wait,
+    },
 };
 use splice_sdk::{Context, StopReason};
 
 /// The key of `handle_io` that reports the child's exit.
 pub(crate) const EXIT_KEY: u32 = u32::MAX;
 
+const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
 /// The child gets no access to the instance's identity.
-const PRIVATE_VARIABLES: [&str; 2] = ["SPLICE_LAUNCH_FILE", "SPLICE_JOIN_TOKEN"];
-const EXIT_TIMEOUT: Duration = Duration::from_secs(5);
+const PRIVATE_VARIABLES: [&str; 2] = [LAUNCH_FILE_VARIABLE, "SPLICE_JOIN_TOKEN"];
+const DEFAULT_START_TIMEOUT_MS: u64 = 30_000;
+const DEFAULT_EXIT_TIMEOUT_MS: u64 = 5_000;
 /// A takeover waits for a fenced instance to stop, so its child gets less time.
-const RETIRED_EXIT_TIMEOUT: Duration = Duration::from_millis(500);
-const START_POLL_INTERVAL: Duration = Duration::from_millis(2);
+const DEFAULT_FENCED_EXIT_TIMEOUT_MS: u64 = 500;
+const POLL_INTERVAL: Duration = Duration::from_millis(2);
+const REAP_INTERVAL: Duration = Duration::from_secs(1);
 
-/// A child process that is killed when this is dropped, at the end of its time to exit.
+/// The child's command and timeouts. The defaults apply only without an agent, so that they never
+/// shorten a timeout of the cluster's configuration.
+#[derive(Debug, Clone, clap::Args)]
+pub(crate) struct ChildArguments {
+    /// How long COMMAND may take to connect or listen [default: the scheduler's start_timeout_ms,
+    /// or 30000 without an agent]
+    #[arg(long, value_name = "MS")]
+    start_timeout_ms: Option<u64>,
+    /// How long COMMAND may take to exit when the instance is stopped [default: the agent's
+    /// stop_timeout_ms; without an agent 5000, or 500 after a takeover or deletion]
+    #[arg(long, value_name = "MS", env = "SPLICE_STOP_TIMEOUT_MS")]
+    stop_timeout_ms: Option<u64>,
+    /// How long COMMAND may take to exit after a move [default: the agent's retire_timeout_ms, or
+    /// 5000 without an agent]
+    #[arg(long, value_name = "MS", env = "SPLICE_RETIRE_TIMEOUT_MS")]
+    retire_timeout_ms: Option<u64>,
+    /// The service's program and arguments.
+    #[arg(last = true, required = true)]
+    pub command: Vec<String>,
+}
+
+/// A child process. Dropping it kills the child and its descendants, after the child's exit timeout.
 pub(crate) struct Child {
-    program: String,
-    process: process::Child,
+    arguments: ChildArguments,
+    /// Also the id of the child's process group.
+    pid: Pid,
     pidfd: OwnedFd,
-    exit_deadline: Instant,
+    _watchdog_input: Option<ChildStdin>,
+    /// Set once the child is reaped, after which `pid` may belong to another process.
+    exit_status: Option<ExitStatus>,
+    start_time: Instant,
+    last_reap_time: Instant,
+    /// When the child was asked to exit, and how long it may take.
+    exit_request: Option<(Instant, Duration)>,
+    is_group_terminated: bool,
 }
 
 impl Child {
-    /// Starts `command` with one more environment variable.
-    pub fn spawn(command: &[String], name: &str, value: &str) -> Result<Self> {
-        let (program, arguments) = command.split_first().context("COMMAND is empty")?;
+    /// Starts the command with one more environment variable.
+    pub fn spawn(arguments: ChildArguments, name: &str, value: &str) -> Result<Self> {
+        let (program, rest) = arguments.command.split_first().context("COMMAND is empty")?;
         let mut command = Command::new(program);
         for variable in PRIVATE_VARIABLES {
             command.env_remove(variable);
         }
-        let process = command
-            .args(arguments)
-            .env(name, value)
-            .spawn()
+        let pid = descendants::spawn_group_leader(command.args(rest).env(name, value))
             .with_context(|| format!("cannot run {program:?}"))?;
-        let pidfd = pidfd_open(Pid::from_child(&process), PidfdFlags::empty())?;
-        Ok(Self { program: program.clone(), process, pidfd, exit_deadline: Instant::now() })
+        Ok(Self {
+            arguments,
+            pid,
+            _watchdog_input: descendants::spawn_watchdog(pid),
+            pidfd: pidfd_open(pid, PidfdFlags::empty())?,
+            exit_status: None,
+            start_time: Instant::now(),
+            last_reap_time: Instant::now(),
+            exit_request: None,
+            is_group_terminated: false,
+        })
     }
 
     pub fn pid(&self) -> i32 {
-        self.process.id().cast_signed()
+        self.pid.as_raw_nonzero().get()
     }
 
     /// Repeats `attempt` until it gives a value. `action` says what the child is expected to do.
+    /// All calls share one start timeout.
     pub fn wait_for_start<T>(
         &mut self,
         action: &str,
-        timeout: Duration,
         mut attempt: impl FnMut() -> Result<Option<T>>,
     ) -> Result<T> {
-        let deadline = Instant::now() + timeout;
+        let has_agent = env::var_os(LAUNCH_FILE_VARIABLE).is_some();
+        let default_ms = if has_agent { u64::MAX } else { DEFAULT_START_TIMEOUT_MS };
+        let timeout = Duration::from_millis(self.arguments.start_timeout_ms.unwrap_or(default_ms));
         loop {
             if let Some(value) = attempt()? {
                 return Ok(value);
             }
             self.ensure_running()?;
             ensure!(
-                Instant::now() < deadline,
+                self.start_time.elapsed() < timeout,
                 "{:?} did not {action} within {timeout:?}",
-                self.program
+                self.arguments.command[0]
             );
-            self.wait_for_exit(START_POLL_INTERVAL);
+            self.wait_for_exit(POLL_INTERVAL);
         }
     }
 
@@ -81,30 +130,62 @@ impl Child {
     }
 
     pub fn ensure_running(&mut self) -> Result<()> {
-        match self.process.try_wait()? {
-            Some(status) => bail!("{:?} ended with {status}", self.program),
+        self.reap_children();
+        match self.exit_status {
+            Some(status) => bail!("{:?} ended with {status}", self.arguments.command[0]),
             None => Ok(()),
         }
     }
 
-    pub fn terminate(&self) {
-        let _ = pidfd_send_signal(&self.pidfd, Signal::TERM);
+    /// Reaps the orphaned descendants that have exited, unless that was done recently.
+    pub fn reap_orphans(&mut self, now: Instant) {
+        if now >= self.last_reap_time + REAP_INTERVAL {
+            self.last_reap_time = now;
+            self.reap_children();
+        }
+    }
+
+    /// Sends SIGTERM to the child's process group, which reaches a server behind a wrapper script.
+    pub fn terminate_group(&mut self) {
+        self.is_group_terminated =
+            self.exit_status.is_none() && kill_process_group(self.pid, Signal::TERM).is_ok();
     }
 
     /// Gives a child that was asked to exit the time to do so. Unless the service has moved, this
     /// blocks until the child is gone, because the instance then reports that no service code runs.
     pub fn finish_stop(&mut self, reason: StopReason) {
-        let timeout =
-            if reason == StopReason::Retired { RETIRED_EXIT_TIMEOUT } else { EXIT_TIMEOUT };
-        self.exit_deadline = Instant::now() + timeout;
+        let ChildArguments { stop_timeout_ms, retire_timeout_ms, .. } = self.arguments;
+        let timeout_ms = match reason {
+            StopReason::Moved => retire_timeout_ms.unwrap_or(DEFAULT_EXIT_TIMEOUT_MS),
+            StopReason::Retired => stop_timeout_ms.unwrap_or(DEFAULT_FENCED_EXIT_TIMEOUT_MS),
+            _ => stop_timeout_ms.unwrap_or(DEFAULT_EXIT_TIMEOUT_MS),
+        };
+        self.exit_request = Some((Instant::now(), Duration::from_millis(timeout_ms)));
         if reason != StopReason::Moved {
-            self.kill_at_deadline();
+            self.kill_after_timeout();
         }
     }
 
-    fn kill_at_deadline(&mut self) {
-        self.wait_for_exit(self.exit_deadline.saturating_duration_since(Instant::now()));
-        let _ = self.process.kill().and_then(|()| self.process.wait());
+    fn kill_after_timeout(&mut self) {
+        if let Some((request_time, timeout)) = self.exit_request.take() {
+            self.wait_for_exit(timeout.saturating_sub(request_time.elapsed()));
+            while self.is_group_terminated
+                && request_time.elapsed() < timeout
+                && test_kill_process_group(self.pid).is_ok()
+            {
+                std::thread::sleep(POLL_INTERVAL);
+                self.reap_children();
+            }
+        }
+        descendants::kill_descendants();
+    }
+
+    fn reap_children(&mut self) {
+        while let Ok(Some((pid, status))) = wait(WaitOptions::NOHANG) {
+            if pid == self.pid {
+                self.exit_status = Some(ExitStatus::from_raw(status.as_raw()));
+            }
+        }
     }
 
     fn wait_for_exit(&self, timeout: Duration) {
@@ -116,6 +197,6 @@ impl Child {
 
 impl Drop for Child {
     fn drop(&mut self) {
-        self.kill_at_deadline();
+        self.kill_after_timeout();
     }
 }

@@ -8,7 +8,6 @@ use std::{
     io,
     net::{SocketAddr, TcpListener},
     os::fd::AsFd,
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -17,7 +16,7 @@ use slab::Slab;
 use splice_sdk::{CloseReason, Context, Service, StopReason, StreamId};
 
 use self::{listener::ListenerCheck, relay::Relay};
-use crate::child::{Child, EXIT_KEY};
+use crate::child::{Child, ChildArguments, EXIT_KEY};
 
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
@@ -34,12 +33,11 @@ pub(crate) struct Forwarder {
 }
 
 impl Forwarder {
-    /// Starts `command`, and waits until it listens on `address`.
+    /// Starts the child, and waits until it listens on `address`.
     pub fn start(
-        command: &[String],
+        mut arguments: ChildArguments,
         mut address: SocketAddr,
         has_proxy_header: bool,
-        timeout: Duration,
     ) -> Result<Self> {
         anyhow::ensure!(
             address.ip().is_loopback(),
@@ -49,11 +47,12 @@ impl Forwarder {
             address = TcpListener::bind(address)?.local_addr()?;
         }
         let port = address.port().to_string();
-        let command: Vec<_> =
-            command.iter().map(|argument| argument.replace("{port}", &port)).collect();
-        let mut child = Child::spawn(&command, "PORT", &port)?;
+        for argument in &mut arguments.command {
+            *argument = argument.replace("{port}", &port);
+        }
+        let mut child = Child::spawn(arguments, "PORT", &port)?;
         let mut listener = ListenerCheck::new(address, child.pid());
-        child.wait_for_start(&format!("listen on {address}"), timeout, || {
+        child.wait_for_start(&format!("listen on {address}"), || {
             Ok(listener.refresh()?.then_some(()))
         })?;
         Ok(Self {
@@ -110,7 +109,7 @@ impl Service for Forwarder {
 
     fn handle_stop(&mut self, reason: StopReason) {
         self.relays.clear();
-        self.child.terminate();
+        self.child.terminate_group();
         self.child.finish_stop(reason);
     }
 
@@ -158,6 +157,7 @@ impl Service for Forwarder {
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
+        self.child.reap_orphans(context.now());
         // A key may have passed to a newer relay that is not connected yet.
         self.unchecked_keys
             .retain(|&key| self.relays.get(key).is_some_and(Relay::is_awaiting_check));

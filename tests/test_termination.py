@@ -1,0 +1,98 @@
+"""What signals and exit timeouts do to instances, standbys and the sidecar's child."""
+
+import asyncio
+import os
+import signal
+import socket
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from sidecar_commands import build_example_command, wrap_in_sidecar
+from test_control_delay import DelayRelay, loop
+from test_sdk import connect_store, run_joined_store
+
+__all__ = ["loop"]
+
+TIMEOUT_S = 30
+# After SIGTERM, it needs longer to save than the sidecar's default for a deleted service.
+SLOW_SERVER = """
+import os, pathlib, signal, socket, sys, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+listener = socket.create_server(("127.0.0.1", int(os.environ["PORT"])))
+signal.sigwait([signal.SIGTERM])
+time.sleep(1.5)
+pathlib.Path(sys.argv[1]).touch()
+"""
+
+
+def test_sigterm_to_the_process_group_moves_a_sidecar_service(cluster: Cluster) -> None:
+    name, command = "group-sigterm", wrap_in_sidecar(build_example_command("python", "ledger"))
+    port = cluster.create_service(name, "tcp", command=command)["tcp"]
+    address = (cluster.gateways[0].public_ip, port)
+    with socket.create_connection(address, TIMEOUT_S) as client, client.makefile("rb") as reader:
+        client.sendall(b"first\n")
+        assert reader.readline().startswith(b"1 ")
+        holder = cluster.get_holder(name)
+        os.killpg(holder["pid"], signal.SIGTERM)
+        cluster.wait_for_new_holder(name, holder)
+        client.sendall(b"second\n")
+        assert reader.readline().startswith(b"2 ")
+
+
+@pytest.mark.parametrize(("killed_process", "prefix"), [("sidecar", ""), ("child", "setsid")])
+def test_no_descendant_outlives_the_sidecar(killed_process: str, prefix: str) -> None:
+    script = f"{prefix} sh -c 'echo $PPID $$; exec sleep 60' & wait"
+    command = wrap_in_sidecar(["sh", "-c", script])
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as sidecar:
+        assert sidecar.stdout is not None
+        child_pid, grandchild_pid = map(int, sidecar.stdout.readline().split())
+        children_file = Path(f"/proc/{sidecar.pid}/task/{sidecar.pid}/children")
+        wait_until(lambda: len(children_file.read_text().split()) == 2, "the watchdog")
+        os.kill(sidecar.pid if killed_process == "sidecar" else child_pid, signal.SIGKILL)
+    pids = (child_pid, grandchild_pid)
+    wait_until(lambda: not any(map(is_process_running, pids)), "the descendants to exit")
+
+
+def test_child_gets_the_stop_timeout_of_the_agent(tmp_path: Path) -> None:
+    saved_file = tmp_path / "saved"
+    server = [sys.executable, "-c", SLOW_SERVER, str(saved_file)]
+    with run_dev_cluster(tmp_path / "cluster", "--set=agent.stop_timeout_ms=30000") as cluster:
+        command = wrap_in_sidecar(server, "--forward=localhost:0")
+        cluster.create_service("slow-exit", "tcp", command=command)
+        cluster.run_command("service", "delete", "slow-exit")
+        wait_until(saved_file.exists, "the server to save its file")
+
+
+def test_standby_that_is_terminated_during_its_join_frees_the_move(
+    cluster: Cluster, loop: asyncio.AbstractEventLoop
+) -> None:
+    name, port = "terminated-standby", cluster.allocate_port()
+    cluster.run_command("service", "create", name, "--external", f"--listen=ws://0.0.0.0:{port}")
+    token = cluster.run_json("service", "token", name)["token"]
+    relay = DelayRelay(loop)
+    relay.delay_s = 0.3
+
+    def add_relay(address: str) -> str:
+        host, _, control_port = address.rpartition(":")
+        return relay.add_destination(host, int(control_port))
+
+    def is_move_admitted() -> bool:
+        moves = cluster.run_json("moves", "list")
+        return any(move["service"] == name and move["target"] for move in moves)
+
+    with run_joined_store(cluster, token) as holder:
+        wait_until(lambda: cluster.get_holder(name), "the first holder")
+        with connect_store(cluster, port) as client:
+            with run_joined_store(cluster, token, add_relay) as old_standby:
+                holder.terminate()
+                wait_until(is_move_admitted, "control to commit the join")
+                old_standby.terminate()
+                old_standby.wait(TIMEOUT_S)
+            with run_joined_store(cluster, token) as new_standby:
+                assert holder.wait(TIMEOUT_S) == 0
+                assert client.call("verify") == "ok"
+                assert client.pid == new_standby.pid
