@@ -70,15 +70,15 @@ def test_takeover_waits_for_a_silent_gateway_until_it_restarts(cluster: Cluster)
         gateway.kill()
         cluster.get_node(holder["host"]).kill()
         os.kill(holder["pid"], signal.SIGSTOP)
+        wait_until(
+            lambda: f"or gateway {gateway.name}" in cluster.run_command("status").stdout, "status"
+        )
+        service = cluster.run_json("service", "get", "ledger")
+        assert (service["holder"], service["target"], service["generation"]) == (None, None, 1)
+
+        cluster.restart_node(gateway)
         with pytest.raises(ConnectionResetError):
             request_total(client)
-    wait_until(
-        lambda: f"or gateway {gateway.name}" in cluster.run_command("status").stdout, "status"
-    )
-    assert cluster.run_json("service", "get", "ledger")["target"] is None
-    assert cluster.get_holder("ledger") is None
-
-    cluster.restart_node(gateway)
     cluster.wait_for_new_holder("ledger", holder)
     os.kill(holder["pid"], signal.SIGCONT)
     wait_until(lambda: not is_process_running(holder["pid"]), "the fenced holder to exit")

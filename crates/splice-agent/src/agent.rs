@@ -2,13 +2,15 @@
 
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
+    os::unix::fs::MetadataExt,
     sync::Arc,
     time::Duration,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, AgentReport, AgentView, Committed, ErrorCode, HostRegistration, WatchEvent, path,
+    AgentInstance, AgentOrigin, AgentReport, AgentView, Committed, ErrorCode, HostRegistration,
+    WatchEvent, path,
 };
 use splice_client::{ControlClient, Reporter};
 use splice_identity::Credentials;
@@ -31,11 +33,11 @@ use crate::{
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 /// Descriptors kept for control connections and launches. Each instance takes one more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
-const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 
 /// What the supervisors of all instances share.
 pub(crate) struct Host {
     pub config: Config,
+    pub origin: AgentOrigin,
     pub directory: DataDirectory,
     pub addresses: Arc<AddressManager>,
     pub launcher: Launcher,
@@ -50,6 +52,7 @@ pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> 
     let directory = DataDirectory::create(&config.data_directory)?;
     let _lock = directory.lock().await?;
     let host = Arc::new(Host {
+        origin: read_origin(&config).context("cannot identify the machine and data_directory")?,
         addresses: AddressManager::open(config.interface.as_deref())?,
         launcher: Launcher::new(&config, client.clone(), directory.clone())?,
         logs: Logs::new(&config, &directory),
@@ -63,18 +66,28 @@ pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> 
     splice_node::spawn_monitoring_server(address, registry, readiness.clone(), &credentials)
         .await?;
 
-    register_host(&client, &host.config).await?;
+    register_host(&client, &host).await?;
     tokio::spawn(client.clone().renew_certificate_periodically(credentials));
     tokio::spawn(heartbeat::send_heartbeats(client.clone()));
     follow_view(&client, host, &readiness).await
 }
 
-async fn register_host(client: &ControlClient, config: &Config) -> Result<()> {
+fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
+    let pid_namespace = std::fs::metadata("/proc/self/ns/pid")?.ino();
+    let directory = config.data_directory.metadata()?;
+    Ok(AgentOrigin {
+        machine_id: splice_node::read_machine_id().unwrap_or_default() ^ pid_namespace,
+        lock_id: directory.dev().rotate_left(32) ^ directory.ino(),
+    })
+}
+
+async fn register_host(client: &ControlClient, host: &Host) -> Result<()> {
+    let Host { ref config, origin, .. } = *host;
     let capacity = splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
     let max_instances = config.max_instances.or(capacity.try_into().ok());
-    let read_boot_id = || Some(std::fs::read_to_string(BOOT_ID_FILE).ok()?.trim().to_owned());
-    let failure_domain = config.failure_domain.clone().or_else(read_boot_id);
-    let registration = HostRegistration { pool: config.pool, max_instances, failure_domain };
+    let failure_domain = config.failure_domain.clone().or_else(|| splice_node::read_boot_id().ok());
+    let registration =
+        HostRegistration { pool: config.pool, max_instances, failure_domain, origin: Some(origin) };
     let request = client.post(path::AGENT_REGISTER).json(&registration);
     request.send_until_served::<Committed>().await.context("cannot register the host")?;
     tracing::info!(pool = %config.pool, max_instances, "registered the host");
@@ -89,6 +102,12 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
         match timeout(STALE_VIEW_TIMEOUT, watch.next_event()).await {
             Ok(Ok(event)) => {
                 host.metrics.map_version.set(event.version().0 as i64);
+                if let WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. } = &event {
+                    ensure!(
+                        view.origin.is_none_or(|origin| origin == host.origin),
+                        "another agent registered as this host while this one was silent"
+                    );
+                }
                 match event {
                     WatchEvent::Snapshot { view, .. } => {
                         if !std::mem::replace(&mut has_adopted, true) {
@@ -102,7 +121,7 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                 readiness.set_ready();
             }
             Ok(Err(error)) if error.code() == Some(ErrorCode::NotFound) => {
-                register_host(client, &host.config).await?;
+                register_host(client, &host).await?;
             }
             Ok(Err(error)) => {
                 readiness.set_not_ready(format!("control refused the watch: {error}"))

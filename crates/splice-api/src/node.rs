@@ -20,6 +20,18 @@ pub struct HostRegistration {
     pub max_instances: Option<u32>,
     /// Hosts with equal values fail together. A move prefers a target with another value.
     pub failure_domain: Option<String>,
+    #[serde(default)]
+    pub origin: Option<AgentOrigin>,
+}
+
+/// Tells an agent's restart from a second agent with its identity.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct AgentOrigin {
+    /// Equal for agents that see the same processes.
+    pub machine_id: u64,
+    /// Identifies a lock on that machine that at most one running agent holds.
+    pub lock_id: u64,
 }
 
 /// An agent's liveness and load.
@@ -41,6 +53,8 @@ pub struct Host {
     pub is_live: bool,
     /// A cordoned host gets no new instances.
     pub is_cordoned: bool,
+    /// Why the scheduler avoids the host for now.
+    pub quarantine_reason: Option<String>,
     pub service_count: u32,
     /// Includes instances that are starting or retired.
     pub instance_count: u32,
@@ -64,6 +78,15 @@ pub struct GatewayRegistration {
     /// The private UDP socket for QUIC packets that reached another gateway.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub forwarding_address: Option<SocketAddr>,
+    /// Identifies the running kernel, which tells a restart from the clone of a disk.
+    pub machine_id: Option<u64>,
+}
+
+/// States that a gateway process has closed every link and exits, so no fence needs to wait for it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct GatewayStop {
+    pub incarnation: Incarnation,
 }
 
 /// A gateway's liveness, progress and load.
@@ -92,6 +115,8 @@ pub struct GatewayHeartbeat {
     /// It was sent with a long timeout, and may be seconds old. It confirms fences and keeps the
     /// gateway on the roster, but does not make it live, so no move waits for a delayed gateway.
     pub is_delayed: bool,
+    /// The services that have clients or `is_holder_suspected`, and whose holder does not answer.
+    pub silent_services: Vec<ServiceId>,
 }
 
 /// Why a gateway cannot accept a service's clients.
@@ -118,11 +143,13 @@ pub struct Gateway {
 
 /// An instance's liveness, sent while `InstanceView::should_send_heartbeats` is set.
 ///
-/// An instance may also send one when `state_bytes` has changed much, to inform admission.
-#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// An instance sends one for each new roster too, and may when `state_bytes` has changed much.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
 pub struct InstanceHeartbeat {
     /// An estimate of the bytes that a move transfers.
     pub state_bytes: Option<u64>,
+    /// Answers a new roster. Control keeps these gateways on it, even if it cannot hear them.
+    pub linked_gateways: Vec<Incarnation>,
 }

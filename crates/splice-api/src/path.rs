@@ -75,6 +75,8 @@ pub const GATEWAY_REGISTER: &str = "/v1/gateway/register";
 pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 /// Gateway role. POST `GatewayHeartbeat`: `null`.
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
+/// Gateway role. POST `GatewayStop`: `Committed`.
+pub const GATEWAY_STOP: &str = "/v1/gateway/stop";
 
 /// Agent role. POST `HostRegistration`: `Committed`.
 pub const AGENT_REGISTER: &str = "/v1/agent/register";

@@ -9,7 +9,7 @@ use splice_proto::{
     route::{GatewayRoster, Route},
 };
 
-use crate::ListenUrl;
+use crate::{AgentOrigin, ListenUrl};
 
 /// The longest time between two events of a healthy stream.
 pub const WATCH_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
@@ -100,7 +100,7 @@ pub struct GatewayService {
     pub name: String,
     pub listen: Vec<ListenUrl>,
     pub route: Route,
-    /// No agent vouches for the holder. `GatewayHeartbeat::reachable_suspects` averts a takeover.
+    /// Control doubts that the holder serves. `GatewayHeartbeat::reachable_suspects` averts a takeover.
     pub is_holder_suspected: bool,
 }
 
@@ -113,6 +113,8 @@ pub struct AgentView {
     pub instances: Vec<AgentInstance>,
     /// May list unknown instances.
     pub removed_instances: Vec<InstanceId>,
+    /// The registered agent. Any other must exit without acting on the view.
+    pub origin: Option<AgentOrigin>,
 }
 
 /// One instance, as its agent sees it. It stays in the view until `AgentReport::Exited`.

@@ -14,7 +14,8 @@ use splice_map::{Command, FormatVersion, RouteMap};
 use crate::{
     Config, Peer,
     certificates::Certificates,
-    leader::{encode_proposal, get_unix_time_ms},
+    clock::get_unix_time_ms,
+    leader::encode_proposal,
     raft::{Entry, LogId, MemberId, Vote, generate_member_id},
     storage::{Change, Database, MarkFile, SnapshotFile, record::decode_versioned_record},
 };
@@ -99,7 +100,8 @@ fn build_first_changes(
     command: Command,
 ) -> [Change; 2] {
     let vote = Vote::new(0, 0);
-    let proposal = encode_proposal(FormatVersion::CURRENT, actor.into(), None, command);
+    let proposal =
+        encode_proposal(FormatVersion::CURRENT, get_unix_time_ms(), actor.into(), None, command);
     let entries = vec![
         Entry::new_membership(LogId::new(vote.leader_id, 0), peers.into()),
         Entry::new_normal(LogId::new(vote.leader_id, 1), proposal),

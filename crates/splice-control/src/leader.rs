@@ -1,30 +1,24 @@
-//! What only the leader does: it appends proposals, confirms reads, and runs the scheduler.
+//! What only the leader does: it appends proposals, confirms reads, and records heartbeats.
 
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures_util::{StreamExt, future::join};
 use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat, Status};
-use splice_map::{Command, FormatVersion, Proposal, RouteMap, Scheduler, SchedulerConfig, Stored};
-use splice_proto::id::InstanceId;
-use tokio::{
-    sync::{MappedMutexGuard, Mutex, MutexGuard, Notify},
-    time::sleep,
-};
+use splice_map::{Command, FormatVersion, Proposal, RouteMap, Scheduler, Stored};
+use splice_proto::id::{InstanceId, ServiceId};
+use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 
 use crate::{
     Peer,
     api::encode_json,
+    clock::ClusterClock,
     consensus::{Consensus, build_internal_error, build_unavailable_error},
     raft::{EncodedProposal, MemberId, Types},
     storage::record::encode_versioned_record,
 };
-
-const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
-const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
 
 /// A request that any node passes to the leader. Each is safe to repeat.
 #[derive(Clone, Serialize, Deserialize)]
@@ -59,6 +53,8 @@ pub(crate) enum Heartbeat {
     Gateway(String, #[serde(with = "As::<Stored>")] GatewayHeartbeat),
     Agent(String, #[serde(with = "As::<Stored>")] AgentHeartbeat),
     Instance(InstanceId, #[serde(with = "As::<Stored>")] InstanceHeartbeat),
+    /// A process is waiting to join the service.
+    Standby(ServiceId),
 }
 
 impl LeaderRequest {
@@ -87,14 +83,11 @@ impl LeaderRequest {
 #[derive(Default)]
 pub(crate) struct LeaderState {
     /// Present while this node leads. Lock it before the map.
-    scheduler: Mutex<Option<Scheduler>>,
-    gateway_heartbeat: Notify,
+    pub scheduler: Mutex<Option<Scheduler>>,
+    pub gateway_heartbeat: Notify,
+    pub clock: ClusterClock,
     /// Serializes membership changes.
     pub membership_lock: Mutex<()>,
-}
-
-pub(crate) fn get_unix_time_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>) -> ApiError {
@@ -108,17 +101,12 @@ pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>
 
 pub(crate) fn encode_proposal(
     version: FormatVersion,
+    time_ms: u64,
     actor: String,
     idempotency_key: Option<String>,
     command: Command,
 ) -> EncodedProposal {
-    let proposal = Proposal {
-        time_ms: get_unix_time_ms(),
-        seed: rand::random(),
-        actor,
-        idempotency_key,
-        command,
-    };
+    let proposal = Proposal { time_ms, seed: rand::random(), actor, idempotency_key, command };
     EncodedProposal(encode_versioned_record(version, &proposal).into())
 }
 
@@ -182,7 +170,14 @@ impl Consensus {
     ) -> Result<Vec<u8>, ApiError> {
         let version = self.get_format_version().await?;
         let command = command.restrict_to_version(version)?;
-        self.commit_proposal(encode_proposal(version, actor, idempotency_key, command)).await
+        if matches!(command, Command::RegisterGateway { .. } | Command::RegisterHost { .. }) {
+            self.confirm_leadership().await?;
+            let mut scheduler = self.lock_scheduler().await?;
+            let now_ms = self.leader_state.clock.get_time_ms();
+            scheduler.check_registration(&*self.replica.map.read().await, &command, now_ms)?;
+        }
+        let _step_guard = self.leader_state.clock.step_lock.read().await;
+        self.commit_proposal(version, actor, idempotency_key, command).await
     }
 
     /// Returns the version in which this leader must encode proposals.
@@ -195,57 +190,30 @@ impl Consensus {
         Ok(FormatVersion::CURRENT)
     }
 
-    pub async fn commit_proposal(&self, proposal: EncodedProposal) -> Result<Vec<u8>, ApiError> {
+    /// Commits `command` unchecked. In version 2, the caller must hold `ClusterClock::step_lock`.
+    pub async fn commit_proposal(
+        &self,
+        version: FormatVersion,
+        actor: String,
+        idempotency_key: Option<String>,
+        command: Command,
+    ) -> Result<Vec<u8>, ApiError> {
+        let time_ms = self.leader_state.clock.get_time_ms();
+        let proposal = encode_proposal(version, time_ms, actor, idempotency_key, command);
         let response = self.raft.client_write(proposal).await.map_err(convert_raft_error)?;
         Ok(response.data.expect("the state machine answers each proposal")?.to_json())
     }
 
-    /// Runs a new scheduler in each term that this node leads. It knows no heartbeats, and counts
-    /// silence from its own start, which gives every node a grace period.
-    pub async fn run_scheduler(&self, config: &SchedulerConfig) {
-        let mut metrics = self.raft.server_metrics();
-        while let Ok(elected) = metrics.wait_until(|metrics| metrics.state.is_leader()).await {
-            tracing::info!(term = elected.vote.leader_id.term, "became the leader");
-            let scheduler = Scheduler::new(config.clone(), get_unix_time_ms(), rand::random());
-            *self.leader_state.scheduler.lock().await = Some(scheduler);
-            tokio::select! {
-                _ = join(self.plan_continuously(), self.upgrade_format()) => {}
-                _ = metrics.wait_until(|metrics| metrics.vote != elected.vote || !metrics.state.is_leader()) => {}
-            }
-            *self.leader_state.scheduler.lock().await = None;
-            tracing::info!("is no longer the leader");
-        }
-    }
-
-    async fn plan_continuously(&self) {
-        // This applies the entries of earlier terms, and completes an interrupted member change.
-        while self.lock_membership().await.is_err() {
-            sleep(MAX_PLANNING_INTERVAL).await;
-        }
-        let mut applied = self.replica.applied.subscribe();
-        loop {
-            let pause = sleep(MIN_PLANNING_INTERVAL);
-            if let Err(error) = self.commit_plan().await {
-                tracing::debug!(%error, "cannot commit the scheduler's decisions");
-            }
-            pause.await;
-            tokio::select! {
-                _ = applied.changed() => {}
-                () = self.leader_state.gateway_heartbeat.notified() => {}
-                () = sleep(MAX_PLANNING_INTERVAL) => {}
-            }
-        }
-    }
-
     async fn record_heartbeats(&self, heartbeats: Vec<Heartbeat>) -> Result<(), ApiError> {
         let mut scheduler = self.lock_scheduler().await?;
-        let now_ms = get_unix_time_ms();
+        let now_ms = self.leader_state.clock.get_time_ms();
         for heartbeat in heartbeats {
             match heartbeat {
                 Heartbeat::Gateway(name, load) => {
                     scheduler.record_gateway_heartbeat(&name, load, now_ms);
                     self.leader_state.gateway_heartbeat.notify_one();
                 }
+                Heartbeat::Standby(service_id) => scheduler.record_standby(service_id, now_ms),
                 Heartbeat::Agent(host, load) => {
                     scheduler.record_agent_heartbeat(&host, load, now_ms)
                 }
@@ -257,26 +225,9 @@ impl Consensus {
         Ok(())
     }
 
-    async fn commit_plan(&self) -> Result<(), ApiError> {
-        let commands = {
-            let mut scheduler = self.lock_scheduler().await?;
-            scheduler.plan(&*self.replica.map.read().await, get_unix_time_ms())
-        };
-        if !commands.is_empty() {
-            let version = self.get_format_version().await?;
-            let proposals: Vec<_> = (commands.into_iter())
-                .filter_map(|command| command.restrict_to_version(version).ok())
-                .map(|command| encode_proposal(version, "scheduler".into(), None, command))
-                .collect();
-            let results = self.raft.client_write_many(proposals, Default::default()).await;
-            results.map_err(build_internal_error)?.count().await;
-        }
-        Ok(())
-    }
-
     /// Fails on a leader that is cut off from its quorum. Otherwise that leader would absorb the
     /// heartbeats that its successor needs, and count the other nodes as silent.
-    async fn lock_scheduler(&self) -> Result<MappedMutexGuard<'_, Scheduler>, ApiError> {
+    pub async fn lock_scheduler(&self) -> Result<MappedMutexGuard<'_, Scheduler>, ApiError> {
         let acknowledged_at = self.raft.data_metrics().borrow_watched().last_quorum_acked;
         let is_stale =
             acknowledged_at.is_none_or(|instant| instant.elapsed() > self.election_timeout);
@@ -298,6 +249,6 @@ impl Consensus {
     ) -> Result<T, ApiError> {
         self.confirm_leadership().await?;
         let scheduler = self.lock_scheduler().await?;
-        Ok(read(&scheduler, &*self.replica.map.read().await, get_unix_time_ms()))
+        Ok(read(&scheduler, &*self.replica.map.read().await, self.leader_state.clock.get_time_ms()))
     }
 }

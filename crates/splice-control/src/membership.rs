@@ -16,7 +16,7 @@ use tokio::{sync::MutexGuard, time::sleep};
 use crate::{
     Peer,
     consensus::{Consensus, build_unavailable_error},
-    leader::{convert_raft_error, encode_proposal},
+    leader::convert_raft_error,
     raft::{MemberId, Types},
     startup::probe_node,
 };
@@ -174,9 +174,9 @@ impl Consensus {
             self.check_format_support(member.address, version).await?;
         }
         let action = format!("upgrade the map to format version {}", version as u8);
-        let proposal =
-            encode_proposal(version, self.name.clone(), None, Command::RecordAudit { action });
-        self.commit_proposal(proposal).await.map(drop)
+        self.commit_proposal(version, self.name.clone(), None, Command::RecordAudit { action })
+            .await
+            .map(drop)
     }
 
     async fn check_format_support(

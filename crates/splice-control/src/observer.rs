@@ -27,17 +27,23 @@ pub(crate) async fn observe_raft(node: &Node, consensus: &Consensus) {
 }
 
 pub(crate) async fn observe_map(node: &Node, consensus: &Consensus) {
-    let started_at_ms = crate::leader::get_unix_time_ms();
+    let started_at_ms = crate::clock::get_unix_time_ms();
     let mut query = AuditQuery::default();
+    // From then on every entry is new, even if a clock step gives it an earlier time.
+    let mut has_caught_up = false;
     loop {
+        let has_quorum = consensus.check_quorum().is_ok();
         let (version, entries) = {
             let map = consensus.replica.map.read().await;
             (map.version(), map.list_audit(&query))
         };
         query.since = Some(version);
-        for entry in entries.iter().filter(|entry| entry.committed_at_ms >= started_at_ms) {
+        for entry in
+            entries.iter().filter(|it| has_caught_up || it.committed_at_ms >= started_at_ms)
+        {
             tracing::info!(target: "splice_audit", version = entry.version.0, actor = entry.actor, action = entry.action, "committed a change");
         }
+        has_caught_up |= has_quorum;
         node.metrics.map_version.set(version.0 as i64);
         node.metrics.record_status(consensus.get_status().await.ok().as_ref());
         sleep(MAP_INTERVAL).await;

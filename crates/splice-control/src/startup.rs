@@ -10,6 +10,7 @@
 
 use std::{collections::BTreeSet, io, net::SocketAddr, time::Duration};
 
+use anyhow::ensure;
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
 use openraft::entry::RaftEntry;
@@ -97,13 +98,14 @@ pub(crate) async fn accept_disk(
     node: &Node,
     mut database: Option<Database>,
 ) -> anyhow::Result<AcceptedDisk> {
+    let own = node.get_report();
+    check_unique_identity(node, &own).await?;
     let mark = Mark::read(&node.certificates.mark_file);
     if let Some(mark) = &mark
         && let Some(database) = database.take_if(|database| mark.is_reached_by(&database.header))
     {
         return Ok(AcceptedDisk { database, election_floor: mark.election_floor });
     }
-    let own = node.get_report();
 
     let mut addresses = list_addresses(node, &own.position.membership);
     let mut retry_interval = MIN_RETRY_INTERVAL;
@@ -147,6 +149,30 @@ pub(crate) async fn accept_disk(
         sleep(retry_interval).await;
         retry_interval = MAX_RETRY_INTERVAL.min(retry_interval * 2);
     }
+}
+
+/// Fails if this process would be a second one with a member's identity. Two voters with one
+/// member id could elect two leaders in one term.
+async fn check_unique_identity(node: &Node, own: &NodeReport) -> anyhow::Result<()> {
+    let Peer { name, address } = &own.peer;
+    if let Some(member) = own.position.membership.get_node(&own.position.member_id) {
+        ensure!(
+            member.address == *address,
+            "data_directory belongs to control node {:?} at {}, not at {address}: to move a \
+             member, start it with an empty data_directory and run `splice member add`",
+            member.name,
+            member.address
+        );
+    }
+    // Otherwise binding the listener has shown that no other process has the address.
+    if *address != node.config.listen_address {
+        let report = probe_node(&node.connector, *address).await;
+        ensure!(
+            !report.is_ok_and(|report| report.member_id != own.member_id),
+            "control node {name:?} is running at advertised_address {address} in another process"
+        );
+    }
+    Ok(())
 }
 
 /// Returns once the leader has made this node the only voter with its name, or has refused.

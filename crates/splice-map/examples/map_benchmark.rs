@@ -51,7 +51,8 @@ impl Benchmark {
         let mut benchmark = Self { map, scheduler, now_ms, apply_time, plan_times };
         for index in 0..(service_count * 3 / 20).max(2) {
             let pool = format!("10.{}.{}.0/24:7000", index / 256, index % 256).parse().unwrap();
-            let registration = HostRegistration { pool, max_instances: None, failure_domain: None };
+            let registration =
+                HostRegistration { pool, max_instances: None, failure_domain: None, origin: None };
             benchmark.apply(Command::RegisterHost { name: format!("host-{index}"), registration });
         }
         for index in 0..service_count.div_ceil(SERVICES_PER_GROUP) * GATEWAYS_PER_GROUP {

@@ -14,7 +14,7 @@ use splice_api::{
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::Stored;
+use crate::{RecoveryStep, Stored};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -122,33 +122,75 @@ pub enum Command {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     /// Starts the first instance of a generation.
-    Launch { service_id: ServiceId, host: String },
+    Launch {
+        service_id: ServiceId,
+        host: String,
+    },
     /// Starts an attempt of a queued move.
-    Admit { move_id: MoveId, host: String },
+    Admit {
+        move_id: MoveId,
+        host: String,
+    },
     /// Records what a queued move waits for.
-    Defer { move_id: MoveId, waiting_for: String },
+    Defer {
+        move_id: MoveId,
+        waiting_for: String,
+    },
     /// Ends a queued move.
-    Refuse { move_id: MoveId, reason: String },
+    Refuse {
+        move_id: MoveId,
+        reason: String,
+    },
     /// Gives up on the instance or address that is being started for `epoch`.
-    AbandonTarget { service_id: ServiceId, epoch: Epoch, reason: String },
+    AbandonTarget {
+        service_id: ServiceId,
+        epoch: Epoch,
+        reason: String,
+    },
     /// Every live gateway knows the holder of `epoch`, so its source may stop redirecting.
-    ConfirmPropagation { service_id: ServiceId, epoch: Epoch },
+    ConfirmPropagation {
+        service_id: ServiceId,
+        epoch: Epoch,
+    },
     /// Finishes a completed move whose source has not been confirmed gone.
-    FinishRetirement { move_id: MoveId },
+    FinishRetirement {
+        move_id: MoveId,
+    },
     /// Begins a takeover from the holder of `epoch`.
-    DeclareHolderLost { service_id: ServiceId, epoch: Epoch, reason: String },
+    DeclareHolderLost {
+        service_id: ServiceId,
+        epoch: Epoch,
+        reason: String,
+    },
     /// Treats an unanswered activity query as answered with `Inactive`.
-    ExpireQuery { service_id: ServiceId, query: MapVersion },
+    ExpireQuery {
+        service_id: ServiceId,
+        query: MapVersion,
+    },
     /// Every gateway that could reach the old generation has applied `fence_version`.
-    ConfirmFence { service_id: ServiceId, fence_version: MapVersion },
+    ConfirmFence {
+        service_id: ServiceId,
+        fence_version: MapVersion,
+    },
     /// Removes a silent instance that has no agent and can no longer be active.
-    ForgetInstance { instance_id: InstanceId },
+    ForgetInstance {
+        instance_id: InstanceId,
+    },
     /// Records that a host's heartbeats stopped or resumed.
-    SetHostSilent { host: String, is_silent: bool },
+    SetHostSilent {
+        host: String,
+        is_silent: bool,
+    },
     /// Takes a silent gateway off the roster.
-    ExpireGateway { name: String, incarnation: Incarnation },
+    ExpireGateway {
+        name: String,
+        incarnation: Incarnation,
+    },
     /// Queues the round of the reshuffle policy that was due at `due_at_ms`.
-    StartPolicyRound { due_at_ms: u64 },
+    StartPolicyRound {
+        due_at_ms: u64,
+    },
+    Recover(RecoveryStep),
 }
 
 /// The result of one proposal.

@@ -166,8 +166,7 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
         .moves
         .iter()
         .any(|record| record.status.phase != MovePhase::Queued || !service.has_agent());
-    let is_recovering = service.route.holder.is_none() || service.recovery.query.is_some();
-    !service.is_deleted && (is_recovering || has_unindexed_move)
+    !service.is_deleted && (service.is_unavailable() || has_unindexed_move)
 }
 
 fn get_port(url: &ListenUrl) -> Port {

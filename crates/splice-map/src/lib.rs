@@ -17,8 +17,10 @@ mod snapshot;
 mod state;
 mod watch;
 
+pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep};
 pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
+pub use service::HolderFault;
 pub use snapshot::SnapshotError;

@@ -57,6 +57,11 @@ impl RouteMap {
         self.cluster.version
     }
 
+    /// Returns the time of the last proposal.
+    pub fn time_ms(&self) -> u64 {
+        self.cluster.time_ms
+    }
+
     pub(crate) fn from_parts(cluster: Cluster, services: Services) -> Self {
         let mut index = Index::default();
         for service in services.values() {
@@ -103,6 +108,15 @@ impl RouteMap {
         self.index.in_transition.iter().map(|service_id| &*self.services[service_id])
     }
 
+    /// Iterates over the instances that the agent of `host` supervises.
+    pub(crate) fn iter_host_instances<'a>(
+        &'a self,
+        host: &str,
+    ) -> impl Iterator<Item = (&'a ServiceRecord, &'a InstanceRecord)> + use<'a> {
+        let ids = self.index.host_instances.get(host).into_iter().flatten();
+        ids.filter_map(|&instance_id| self.find_instance(instance_id))
+    }
+
     pub(crate) fn insert_service(&mut self, service: Box<ServiceRecord>) {
         let service_id = service.id();
         self.index.edit_definition(Edit::Insert, &service);
@@ -138,6 +152,8 @@ impl RouteMap {
         self.index.edit_definition(Edit::Remove, &self.services[&service_id]);
         self.update_service(service_id, |service, cluster| {
             service.version = cluster.version;
+            // A start with another definition says nothing about the hosts on which this failed.
+            service.recovery.start_failure_hosts.clear();
             update(service, cluster);
         });
         if let Some(service) = self.services.get(&service_id) {

@@ -10,7 +10,7 @@ use splice_proto::id::{InstanceId, MoveId, ServiceId};
 
 use crate::{
     RouteMap,
-    service::{MoveRecord, ServiceRecord},
+    service::{HolderFault, MoveRecord, ServiceRecord},
     state::not_found_error,
 };
 
@@ -150,7 +150,9 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
     let target = active_move
         .and_then(MoveRecord::target)
         .or_else(|| service.get_successor().map(|instance| instance.first_placement));
-    let holder = service.route.holder.filter(|_| !service.recovery.is_unverified);
+    let recovery = &service.recovery;
+    let holder =
+        service.route.holder.filter(|_| !recovery.is_unverified && !recovery.is_holder_missing());
     Service {
         name: service.spec.name.clone(),
         service_id: service.id(),
@@ -180,8 +182,13 @@ pub(crate) fn describe_queue_wait(service: &ServiceRecord) -> String {
     }
 }
 
-/// Returns `None` if the service has a holder.
+/// Returns `None` if the service has a holder that serves.
 pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
+    if let Some(HolderFault::Unreachable { waiting_for } | HolderFault::Missing { waiting_for }) =
+        &service.recovery.holder_fault
+    {
+        return Some(waiting_for.clone());
+    }
     if let Some(query) = service.recovery.query {
         let host = &service.get_instance(query.instance_id)?.host;
         return Some(format!("the instance on host {host} to answer whether it is active"));

@@ -5,8 +5,8 @@
 
 use ipnet::IpNet;
 use splice_api::{
-    AddressPool, AgentInstance, AgentView, ApiError, Directive, ErrorCode, GatewayGroup,
-    GatewayService, GatewayView, InstanceView, WatchEvent,
+    AddressPool, AgentInstance, AgentOrigin, AgentView, ApiError, Directive, ErrorCode,
+    GatewayGroup, GatewayService, GatewayView, InstanceView, WatchEvent,
 };
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
@@ -58,12 +58,15 @@ impl RouteMap {
         since: Option<MapVersion>,
     ) -> Result<WatchEvent<AgentView>, ApiError> {
         let version = self.check_not_behind(since)?;
-        self.cluster.get_host(host)?;
+        let origin = self.cluster.get_host(host)?.registration.origin;
         Ok(match since.and_then(|since| self.host_changes.get_changes(host, since)) {
-            Some(changes) => build_delta(version, self.build_agent_view(&changes)),
+            Some(changes) if changes.is_empty() => WatchEvent::Keepalive { version },
+            Some(changes) => {
+                WatchEvent::Delta { version, view: self.build_agent_view(&changes, origin) }
+            }
             None => {
                 let instances = self.index.host_instances.get(host).into_iter().flatten();
-                WatchEvent::Snapshot { version, view: self.build_agent_view(instances) }
+                WatchEvent::Snapshot { version, view: self.build_agent_view(instances, origin) }
             }
         })
     }
@@ -95,7 +98,11 @@ impl RouteMap {
         let query = service.recovery.query.filter(|query| query.instance_id == instance_id);
         let view = InstanceView {
             route: Some(service.route.clone()),
-            roster: group.to_roster(),
+            // The holder's answer to the higher version shows that its event loop runs.
+            roster: GatewayRoster {
+                version: group.roster_version.max(service.recovery.fault_version),
+                ..group.to_roster()
+            },
             directive: instance.directive,
             activity_query: query.map(|query| query.version),
             propagated_epoch: service.propagated_epoch,
@@ -127,8 +134,12 @@ impl RouteMap {
         }
     }
 
-    fn build_agent_view<'a>(&self, ids: impl IntoIterator<Item = &'a InstanceId>) -> AgentView {
-        let mut view = AgentView::default();
+    fn build_agent_view<'a>(
+        &self,
+        ids: impl IntoIterator<Item = &'a InstanceId>,
+        origin: Option<AgentOrigin>,
+    ) -> AgentView {
+        let mut view = AgentView { origin, ..AgentView::default() };
         for &instance_id in ids {
             match self.find_instance(instance_id) {
                 Some((service, instance)) => view.instances.push(AgentInstance {

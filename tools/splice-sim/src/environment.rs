@@ -9,7 +9,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use splice_api::ApiError;
-use splice_map::{Command, Reply};
+use splice_map::{Command, Decision, RecoveryStep, Reply};
 use splice_proto::{budget::Budget, settings::Settings};
 
 use crate::{checker::Checker, control::Control, fault::Health, network::Network};
@@ -91,6 +91,14 @@ impl Environment {
 
     pub fn commit_command(&mut self, command: Command) -> Result<Reply, ApiError> {
         self.print_trace("control", &command);
+        if let Command::Schedule(Decision::Recover(RecoveryStep::ReclaimAddresses {
+            instance_id,
+        })) = command
+        {
+            // The address's next host announces it, which takes its traffic from the silent one.
+            self.network.retain(|_, listener| listener.instance_id != instance_id);
+            self.count_event("reclaimed addresses");
+        }
         self.control.apply_command(command, self.now_ms, self.random.random())
     }
 }

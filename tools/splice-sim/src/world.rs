@@ -68,7 +68,12 @@ impl World {
         let pool = format!("127.0.0.1:7000-{last_port}").parse().expect("valid pool");
         let hosts = agents.iter().map(|agent| Command::RegisterHost {
             name: agent.host.clone(),
-            registration: HostRegistration { pool, max_instances: None, failure_domain: None },
+            registration: HostRegistration {
+                pool,
+                max_instances: None,
+                failure_domain: None,
+                origin: None,
+            },
         });
         let services = (0..SERVICE_COUNT).map(|index| {
             Command::CreateService(ServiceSpec {

@@ -81,9 +81,11 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
 pub fn format_hosts(hosts: Vec<Host>) -> String {
     let header = ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL"];
     let rows = hosts.into_iter().map(|host| {
+        let quarantine = host.quarantine_reason.map(|_| "quarantined");
+        let restriction = host.is_cordoned.then_some("cordoned").or(quarantine);
         [
             host.name,
-            format_node_state(host.is_live, host.is_cordoned.then_some("cordoned")),
+            format_node_state(host.is_live, restriction),
             host.service_count.to_string(),
             host.move_count.to_string(),
             format_optional(host.load.map(|load| format!("{}%", load.cpu_percent))),

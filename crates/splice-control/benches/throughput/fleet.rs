@@ -47,7 +47,8 @@ pub async fn run_gateway(client: ControlClient, group: String, applied: watch::S
 
 pub async fn run_agent(client: ControlClient, index: usize, ca_pem: Arc<str>) {
     let pool = format!("127.1.{}.{}:7000-7999", index / 256, index % 256).parse().unwrap();
-    let registration = HostRegistration { pool, max_instances: None, failure_domain: None };
+    let registration =
+        HostRegistration { pool, max_instances: None, failure_domain: None, origin: None };
     client.post(path::AGENT_REGISTER).json(&registration).send_for_bytes().await.unwrap();
     let mut events = client.watch::<AgentView>(path::AGENT_WATCH);
     tokio::spawn(send_agent_heartbeats(client.clone()));

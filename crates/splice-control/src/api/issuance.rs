@@ -6,13 +6,14 @@ use splice_api::{
     LaunchRequest, LaunchResponse, RenewalRequest, RenewalResponse,
 };
 use splice_identity::Identity;
-use splice_map::Command;
+use splice_map::{Command, FormatVersion, TokenHash};
 use splice_proto::id::{InstanceId, ServiceId};
 
 use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
+use crate::leader::Heartbeat;
 
 pub(super) async fn launch_instance(
     call: Call,
@@ -52,13 +53,31 @@ pub(super) async fn join_service(
     call.idempotency_key = call.idempotency_key.map(|key| key + &csr_hash);
     let JoinRequest { token, csr_pem, private_address, host, replace_holder } = request;
     let token_hash = hash_text(&token);
-    let now_ms = crate::leader::get_unix_time_ms();
-    call.consensus.read_map().await?.check_join(&token_hash, replace_holder, now_ms)?;
+    check_join(&call, &token_hash, replace_holder).await?;
     // A request that cannot be signed must not take the vacancy.
     let placeholder = Identity::Instance { service_id: ServiceId(0), instance_id: InstanceId(0) };
     call.node.certificates.sign_request(&csr_pem, &placeholder)?;
     let command = Command::Join { token_hash, private_address, host, replace_holder };
     sign_launch(&call, call.write::<Launch>(command).await?.decode()?, &csr_pem)
+}
+
+/// Tells the leader of a process that must wait, because a takeover needs a replacement.
+async fn check_join(
+    call: &Call,
+    token_hash: &TokenHash,
+    replace_holder: bool,
+) -> Result<(), ApiError> {
+    let map = call.consensus.read_map().await?;
+    let now_ms = call.consensus.leader_state.clock.get_time_ms();
+    let result = map.check_join(token_hash, replace_holder, now_ms);
+    if result.as_ref().is_err_and(|error| error.code == ErrorCode::NoVacancy)
+        && map.format_version() > FormatVersion::V1
+        && let Some(service_id) = map.get_token_service(token_hash)
+    {
+        drop(map);
+        call.forward_heartbeat(Heartbeat::Standby(service_id)).await?;
+    }
+    result
 }
 
 pub(super) async fn renew_certificate(

@@ -126,6 +126,7 @@ fn register_endpoints() -> Registry {
             Post GATEWAY_REGISTER nodes::register_gateway, "Register a new incarnation";
             Get GATEWAY_WATCH watch::watch_gateway, "Watch the routes of the gateway's group";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
+            Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
         }
         Access::Role(Role::Agent) => {
             Post AGENT_REGISTER nodes::register_host, "Register the host";

@@ -2,9 +2,9 @@
 
 use splice_api::{
     AgentHeartbeat, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
-    GatewayRegistration, Host, HostRegistration, InstanceHeartbeat, InstanceReport,
+    GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat, InstanceReport,
 };
-use splice_map::Command;
+use splice_map::{Command, RecoveryStep};
 
 use super::{
     body::NoBody,
@@ -49,6 +49,11 @@ pub(super) async fn register_gateway(
     registration: GatewayRegistration,
 ) -> JsonResult<Committed> {
     call.write(Command::RegisterGateway { name: call.caller.get_name()?, registration }).await
+}
+
+pub(super) async fn confirm_gateway_stop(call: Call, stop: GatewayStop) -> JsonResult<Committed> {
+    let (name, incarnation) = (call.caller.get_name()?, stop.incarnation);
+    call.write(RecoveryStep::ConfirmGatewayStop { name, incarnation }.into()).await
 }
 
 pub(super) async fn register_host(

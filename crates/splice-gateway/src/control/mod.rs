@@ -80,6 +80,7 @@ pub(crate) async fn run_control_thread(
     for worker in workers {
         worker.join().expect("a worker that panics ends the process");
     }
+    session.confirm_stop().await;
     result
 }
 

@@ -8,8 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayView,
-    HEARTBEAT_INTERVAL, WatchEvent, path,
+    Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayStop,
+    GatewayView, HEARTBEAT_INTERVAL, WatchEvent, path,
 };
 use splice_client::ControlClient;
 use splice_identity::Identity;
@@ -24,6 +24,8 @@ use super::routes::Routes;
 use crate::{quic, shared::Shared};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
+/// Long enough for an election.
+const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How far the process is from its exit.
@@ -43,6 +45,8 @@ pub(super) struct Session {
     routes: RefCell<Routes>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
+    /// The latest registration.
+    registered_incarnation: Cell<Option<Incarnation>>,
     is_drain_requested: Cell<bool>,
     lifecycle: Cell<Lifecycle>,
     pub(super) last_event_time: Cell<Instant>,
@@ -56,6 +60,7 @@ impl Session {
             client,
             readiness,
             incarnation: Cell::new(None),
+            registered_incarnation: Cell::new(None),
             is_drain_requested: Cell::new(false),
             lifecycle: Cell::new(Lifecycle::Running),
             last_event_time: Cell::new(Instant::now()),
@@ -74,14 +79,25 @@ impl Session {
                 group: Some(self.shared.config.group.clone()),
                 lock_id: Some(lock_id),
                 forwarding_address: self.shared.quic_sockets.get_forwarding_address(),
+                machine_id: splice_node::read_machine_id(),
             };
             let request = self.client.post(path::GATEWAY_REGISTER).json(&registration);
             let committed: Committed =
                 request.send_until_served().await.context("cannot register the gateway")?;
             let incarnation = Incarnation(committed.version.0);
+            self.registered_incarnation.set(Some(incarnation));
             tracing::info!(%incarnation, "registered the gateway");
             self.watch_until_removed(incarnation).await?;
             tracing::warn!(%incarnation, "the control plane removed the gateway's registration");
+        }
+    }
+
+    /// Exempts the incarnation from every fence. No process may have a link under it afterwards.
+    pub(super) async fn confirm_stop(&self) {
+        let Some(incarnation) = self.registered_incarnation.get() else { return };
+        let request = self.client.post(path::GATEWAY_STOP).json(&GatewayStop { incarnation });
+        if let Err(error) = request.timeout(STOP_TIMEOUT).send::<Committed>().await {
+            tracing::warn!(%error, "cannot confirm the stop: control treats it as a crash");
         }
     }
 
@@ -201,7 +217,7 @@ impl Session {
             pressure_percent: compute_pressure_percent(&shared.settings.budget),
             listen_errors: routes.listeners.list_errors(),
             reachable_suspects: routes.list_reachable_suspects(),
-            is_delayed: false,
+            ..GatewayHeartbeat::default()
         })
     }
 }

@@ -68,6 +68,7 @@ impl RouteMap {
                 }
             }
             Decision::StartPolicyRound { due_at_ms } => self.start_policy_round(due_at_ms),
+            Decision::Recover(step) => self.apply_recovery_step(step),
         }
     }
 
@@ -90,7 +91,7 @@ impl RouteMap {
         }
     }
 
-    fn accepts_instance(&self, name: &str) -> bool {
+    pub(crate) fn accepts_instance(&self, name: &str) -> bool {
         self.cluster.hosts.get(name).is_some_and(|host| {
             let max_instances = host.registration.max_instances.unwrap_or(u32::MAX);
             !host.is_cordoned && self.index.count_instances(name) < max_instances

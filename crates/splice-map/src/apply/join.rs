@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use splice_api::{AddressPolicy, ApiError, ErrorCode};
+use splice_proto::id::ServiceId;
 
 use super::check_range;
 use crate::{
@@ -23,6 +24,11 @@ impl RouteMap {
         now_ms: u64,
     ) -> Result<(), ApiError> {
         self.find_vacancy(token_hash, replace_holder, now_ms).map(drop)
+    }
+
+    /// Returns the service of a join token.
+    pub fn get_token_service(&self, token_hash: &TokenHash) -> Option<ServiceId> {
+        self.index.join_tokens.get(token_hash).copied()
     }
 
     pub(super) fn add_join_token(
@@ -91,7 +97,9 @@ impl RouteMap {
                 ApiError::new(ErrorCode::Unauthenticated, "the join token is unknown or expired")
             })?;
         let is_due = |record: &MoveRecord| record.due_at_ms <= now_ms;
-        let has_vacancy = service.needs_first_instance()
+        let is_launch_due =
+            service.recovery.launch_due_at_ms <= now_ms || self.cluster.is_version_1();
+        let has_vacancy = (service.needs_first_instance() && is_launch_due)
             || service.get_admissible_move().is_some_and(is_due)
             || (replace_holder && service.is_idle());
         has_vacancy.then_some(service).ok_or_else(|| {

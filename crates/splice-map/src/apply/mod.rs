@@ -1,16 +1,19 @@
 //! Applies proposals. Each command validates first, so one that fails changes nothing.
 
 mod audit;
+mod clock;
 mod decisions;
 mod join;
 mod nodes;
 mod operations;
+mod recovery;
 mod restore;
 mod services;
 
 use splice_api::{ApiError, Committed, ErrorCode, OperationPlan};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
+pub use self::{clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep};
 use crate::{
     Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,
     service::ServiceRecord,
@@ -54,9 +57,9 @@ impl RouteMap {
     fn execute_proposal(&mut self, proposal: Proposal) -> Result<Reply, ApiError> {
         let Proposal { time_ms, seed, actor, command, .. } = proposal;
         let previous_version = self.version();
+        self.cluster.version.0 += 1;
+        self.set_time(time_ms, &command);
         let cluster = &mut self.cluster;
-        cluster.version.0 += 1;
-        cluster.time_ms = time_ms;
         cluster.random = Random::from_seed(seed);
         cluster.quic_secret.get_or_insert_with(|| LinkSecret(cluster.random.draw_id()));
 
@@ -91,7 +94,10 @@ impl RouteMap {
             Command::RegisterHost { name, registration } => {
                 self.register_host(name, registration)?
             }
-            Command::CordonHost { name, is_cordoned } => self.cordon_host(&name, is_cordoned)?,
+            Command::CordonHost { name, is_cordoned } => {
+                self.cordon_host(&name, is_cordoned)?;
+                self.cluster.end_quarantine(&name);
+            }
             Command::RemoveHost { name, force } => self.remove_host(&name, force)?,
             Command::RegisterGateway { name, registration } => {
                 self.register_gateway(name, registration)?;

@@ -30,7 +30,12 @@ impl RouteMap {
                 self.remove_pool_if_unused(&previous);
             }
             None => {
-                let host = HostRecord { registration, is_cordoned: false, is_silent: false };
+                let host = HostRecord {
+                    registration,
+                    is_cordoned: false,
+                    is_silent: false,
+                    health: Default::default(),
+                };
                 self.cluster.hosts.insert(name, host);
             }
         }
@@ -80,7 +85,7 @@ impl RouteMap {
         name: String,
         registration: GatewayRegistration,
     ) -> Result<(), ApiError> {
-        let GatewayRegistration { group, lock_id, forwarding_address } = registration;
+        let GatewayRegistration { group, lock_id, forwarding_address, machine_id } = registration;
         let group_name = group.unwrap_or_else(|| DEFAULT_GROUP.to_owned());
         validate_name("gateway", &name)?;
         validate_name("group", &group_name)?;
@@ -103,7 +108,14 @@ impl RouteMap {
         let incarnation = Incarnation(version.0);
         let peer = GatewayPeer { name, incarnation, forwarding_address, is_draining };
         let group = self.cluster.groups.entry(group_name).or_insert_with(Group::new);
-        let record = GatewayRecord { peer, lock_id, registered_version, removed_version: None };
+        let record = GatewayRecord {
+            peer,
+            lock_id,
+            registered_version,
+            removed_version: None,
+            machine_id,
+            is_stopped: false,
+        };
         group.gateways.push(record);
         group.roster_version = version;
         self.update_groups(|group| group.roster_version == version);

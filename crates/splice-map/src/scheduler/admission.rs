@@ -72,7 +72,9 @@ impl<'a> Admission<'a, '_> {
             Some(result @ (Ok(_) | Err(Blocker::HostBudget(_) | Blocker::TransferBudget(_)))) => {
                 result
             }
-            _ => self.capacity.select_target(None, service.recovery.failed_host.as_slice(), 0),
+            _ => {
+                self.capacity.select_target(service, None, &service.recovery.start_failure_hosts, 0)
+            }
         };
         if let Ok(host) = selection {
             self.capacity.reserve_launch(host);
@@ -142,7 +144,7 @@ impl<'a> Admission<'a, '_> {
         {
             return Ok(host);
         }
-        self.capacity.select_target(Some(source_host), &record.failed_hosts, state_bytes)
+        self.capacity.select_target(service, Some(source_host), &record.failed_hosts, state_bytes)
     }
 
     fn check_pacing(&self, record: &MoveRecord) -> Result<(), Blocker<'a>> {

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use rand::Rng;
 use rustc_hash::FxHashMap;
 use splice_api::{AddressPool, MoveMode, MovePhase, OperationId};
+use splice_proto::id::MapVersion;
 
 use super::Observation;
 use crate::service::{MoveRecord, ServiceRecord};
@@ -81,6 +82,8 @@ struct HostUsage<'a> {
     pool: AddressPool,
     is_live: bool,
     is_cordoned: bool,
+    is_quarantined: bool,
+    last_start_version: MapVersion,
     /// Services that it will hold once the work in progress is done.
     service_count: u32,
     free_instance_count: u32,
@@ -172,22 +175,33 @@ impl<'a> Capacity<'a> {
         self.check_arrival(self.get_host(host)?, state_bytes).map(|()| host)
     }
 
-    /// Returns the least loaded host with room, other than `source_host`. A host in
-    /// `failed_hosts` is chosen only if no other has room.
+    /// Returns the least loaded host with room for `service`, other than `source_host`. A host in
+    /// `failed_hosts` is chosen only if no other has room, and a quarantined one only if no other
+    /// will have once the moves in flight are done.
     pub fn select_target(
         &self,
+        service: &ServiceRecord,
         source_host: Option<&str>,
         failed_hosts: &[String],
         state_bytes: u64,
     ) -> Result<&'a str, Blocker<'a>> {
         let is_other = |host: &&HostUsage| Some(host.name) != source_host;
+        let mut others = self.schedulable.iter().map(|&index| &self.hosts[index]).filter(is_other);
+        let healthy = (others.clone())
+            .find(|host| !host.is_quarantined && self.check_resources(host, state_bytes).is_ok());
         let eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
+            .filter(|host| !host.is_quarantined || healthy.is_none())
             .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok());
         let untried = eligible.clone().filter(|host| failed_hosts.iter().all(|it| it != host.name));
         let domain = source_host.and_then(|name| self.get_host(name).ok()?.failure_domain);
-        let target = self.select_by_domain(untried, domain);
+        let target = if service.recovery.start_failure_hosts.is_empty() {
+            self.select_by_domain(untried, domain)
+        } else {
+            // Hosts on which nothing starts are the least loaded ones.
+            untried.max_by_key(|host| host.last_start_version).map(|host| host.name)
+        };
         target.or_else(|| self.select_by_domain(eligible, domain)).ok_or_else(|| {
-            let example = self.schedulable.iter().map(|&index| &self.hosts[index]).find(is_other);
+            let example = healthy.or_else(|| others.next());
             let blocker = example.and_then(|host| self.check_arrival(host, state_bytes).err());
             blocker.unwrap_or(Blocker::NoHost)
         })
@@ -219,6 +233,11 @@ impl<'a> Capacity<'a> {
                 pool,
                 is_live,
                 is_cordoned: host.is_cordoned,
+                is_quarantined: host
+                    .health
+                    .get_quarantine_reason(self.observation.now_ms)
+                    .is_some(),
+                last_start_version: host.health.last_start_version,
                 service_count: map.index.count_services(name),
                 free_instance_count: max_instances
                     .map_or(u32::MAX, |max| max.saturating_sub(map.index.count_instances(name))),
@@ -277,11 +296,16 @@ impl<'a> Capacity<'a> {
 
     fn check_arrival(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
         let max_moves = self.observation.config.max_moves_per_host.get();
+        self.check_resources(host, state_bytes)?;
+        require(host.incoming_count < max_moves, Blocker::HostBudget(host.name))?;
+        self.check_transfer(host, state_bytes)
+    }
+
+    /// Checks the limits of `host` other than its budgets for moves in flight.
+    fn check_resources(&self, host: &HostUsage<'a>, state_bytes: u64) -> Result<(), Blocker<'a>> {
         require(!host.is_cordoned, Blocker::Cordon(host.name))?;
         self.check_address(host)?;
         require(host.free_instance_count > 0, Blocker::InstanceLimit(host.name))?;
-        require(host.incoming_count < max_moves, Blocker::HostBudget(host.name))?;
-        self.check_transfer(host, state_bytes)?;
         require(state_bytes <= host.available_memory_bytes, Blocker::Memory(host.name))
     }
 

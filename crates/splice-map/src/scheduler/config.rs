@@ -43,13 +43,25 @@ pub struct SchedulerConfig {
     pub node_timeout_ms: u64,
     /// An unsupervised holder that neither control nor a gateway hears for this time is lost.
     pub holder_timeout_ms: u64,
-    /// Replaces `holder_timeout_ms` while most hosts are silent, which suggests a control network
-    /// fault, and limits the wait for a holder from a backup.
+    /// Replaces `holder_timeout_ms` in an outage, and for a holder from a backup.
     pub outage_timeout_ms: u64,
+    /// This many nodes of one role that fall silent together are an outage of the network.
+    pub outage_node_count: NonZeroU32,
+    /// A running holder that a gateway cannot reach for this time is moved.
+    pub unreachable_timeout_ms: u64,
     /// The time for a pending target to answer whether it is active.
     pub activity_query_timeout_ms: u64,
-    /// A gateway without a heartbeat for this time is taken off the roster.
+    /// A gateway that neither control nor an instance hears for this time is taken off the roster.
     pub gateway_removal_timeout_ms: u64,
+    /// Powers off the host whose name is appended, if its takeover waits for a silent gateway.
+    /// That replaces the operator when a host and a gateway die together. It is empty by default,
+    /// because it depends on the site: set it wherever power can be switched remotely. See
+    /// `journal/fence-command.md`.
+    pub fence_command: Vec<String>,
+    /// The time limit of `fence_command`, and the interval of its retries.
+    pub fence_command_timeout_ms: u64,
+    /// The number of different hosts for which `fence_command` may run within an hour.
+    pub max_fenced_hosts_per_hour: NonZeroU32,
 }
 
 impl Default for SchedulerConfig {
@@ -72,8 +84,13 @@ impl Default for SchedulerConfig {
             node_timeout_ms: 3_000,
             holder_timeout_ms: 3_000,
             outage_timeout_ms: 15_000,
+            outage_node_count: const { NonZeroU32::new(2).unwrap() },
+            unreachable_timeout_ms: 15_000,
             activity_query_timeout_ms: 1_000,
             gateway_removal_timeout_ms: 300_000,
+            fence_command: Vec::new(),
+            fence_command_timeout_ms: 30_000,
+            max_fenced_hosts_per_hour: const { NonZeroU32::new(3).unwrap() },
         }
     }
 }

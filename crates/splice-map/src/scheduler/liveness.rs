@@ -2,12 +2,12 @@
 
 use rustc_hash::FxHashMap;
 use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
-use splice_proto::id::{Incarnation, InstanceId, MapVersion};
+use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
 
 use super::SchedulerConfig;
 use crate::{
     RouteMap,
-    service::ServiceRecord,
+    service::{InstanceRecord, ServiceRecord},
     state::{GatewayRecord, HostRecord},
 };
 
@@ -19,8 +19,8 @@ pub(super) struct Received<T> {
 /// What the heartbeats of one gateway incarnation have told.
 #[derive(Default)]
 pub(super) struct GatewayContact {
-    heartbeat: GatewayHeartbeat,
-    heard_at_ms: u64,
+    pub heartbeat: GatewayHeartbeat,
+    pub heard_at_ms: u64,
     /// The arrival of the last heartbeat without `is_delayed`.
     heard_timely_at_ms: Option<u64>,
 }
@@ -31,6 +31,10 @@ pub(super) struct Heartbeats {
     /// By incarnation too, so that a replaced process cannot speak for its successor.
     pub gateways: FxHashMap<String, FxHashMap<Incarnation, GatewayContact>>,
     pub instances: FxHashMap<InstanceId, Received<InstanceHeartbeat>>,
+    /// When an instance last reported a link from each gateway.
+    pub linked_gateways: FxHashMap<Incarnation, u64>,
+    /// When an instance last asked to join each service.
+    pub standbys: FxHashMap<ServiceId, u64>,
     /// When the map first listed each node that has sent no heartbeat.
     hosts_listed_at_ms: FxHashMap<String, u64>,
     gateways_listed_at_ms: FxHashMap<Incarnation, u64>,
@@ -70,6 +74,8 @@ impl Heartbeats {
         self.observing_since_ms = now_ms;
         self.hosts_listed_at_ms.clear();
         self.gateways_listed_at_ms.clear();
+        self.standbys.clear();
+        self.linked_gateways.clear();
         self.agents.retain(|_, received| received.at_ms <= now_ms);
         self.instances.retain(|_, received| received.at_ms <= now_ms);
         for incarnations in self.gateways.values_mut() {
@@ -93,6 +99,8 @@ impl Heartbeats {
             let listed_at_ms = previous.get(&gateway.peer.incarnation).copied().unwrap_or(now_ms);
             self.gateways_listed_at_ms.insert(gateway.peer.incarnation, listed_at_ms);
         }
+        self.standbys.retain(|service_id, _| map.services.contains_key(service_id));
+        self.linked_gateways.retain(|key, _| self.gateways_listed_at_ms.contains_key(key));
         self.gateways.retain(|_, incarnations| {
             incarnations
                 .retain(|incarnation, _| self.gateways_listed_at_ms.contains_key(incarnation));
@@ -110,6 +118,15 @@ impl<'a> Observation<'a> {
             && observed_ms >= timeout_ms.min(self.config.outage_timeout_ms)
     }
 
+    pub fn is_recent(&self, time_ms: u64, max_age_ms: u64) -> bool {
+        self.now_ms.saturating_sub(time_ms) < max_age_ms
+    }
+
+    pub fn is_instance_silent_for(&self, instance: &InstanceRecord, timeout_ms: u64) -> bool {
+        let received = self.heartbeats.instances.get(&instance.id());
+        self.has_elapsed(received.map_or(instance.launched_at_ms, |it| it.at_ms), timeout_ms)
+    }
+
     pub fn get_host_load(&self, name: &str) -> Option<AgentHeartbeat> {
         self.heartbeats.agents.get(name).map(|received| received.heartbeat)
     }
@@ -119,7 +136,7 @@ impl<'a> Observation<'a> {
         let timeout_ms = self.config.node_timeout_ms;
         if host.is_silent {
             let heard_at_ms = self.heartbeats.agents.get(name).map(|received| received.at_ms);
-            return heard_at_ms.is_some_and(|at_ms| self.now_ms.saturating_sub(at_ms) < timeout_ms);
+            return heard_at_ms.is_some_and(|at_ms| self.is_recent(at_ms, timeout_ms));
         }
         !self.is_agent_silent_for(name, timeout_ms)
     }
@@ -136,13 +153,35 @@ impl<'a> Observation<'a> {
 
     pub fn is_gateway_live(&self, gateway: &GatewayRecord) -> bool {
         let heard_at_ms = self.get_gateway_contact(gateway).and_then(|it| it.heard_timely_at_ms);
-        !self.is_gateway_silent_for(gateway, heard_at_ms, self.config.node_timeout_ms)
+        !gateway.is_stopped
+            && !self.is_gateway_silent_for(gateway, heard_at_ms, self.config.node_timeout_ms)
     }
 
-    /// Returns whether not even a delayed heartbeat has arrived within the removal timeout.
-    pub fn is_gateway_expired(&self, gateway: &GatewayRecord) -> bool {
-        let heard_at_ms = self.get_gateway_contact(gateway).map(|contact| contact.heard_at_ms);
-        self.is_gateway_silent_for(gateway, heard_at_ms, self.config.gateway_removal_timeout_ms)
+    /// Returns whether `gateway` is live, or reaches control over a delayed path.
+    pub fn is_gateway_reporting(&self, gateway: &GatewayRecord) -> bool {
+        let contact = self.get_gateway_contact(gateway).filter(|it| it.heartbeat.is_delayed);
+        self.is_gateway_live(gateway)
+            || contact
+                .is_some_and(|it| self.is_recent(it.heard_at_ms, self.config.outage_timeout_ms))
+    }
+
+    /// Returns when control or an instance last heard `gateway`.
+    pub fn get_gateway_heard_at_ms(&self, gateway: &GatewayRecord) -> Option<u64> {
+        let linked_at_ms = self.heartbeats.linked_gateways.get(&gateway.peer.incarnation).copied();
+        self.get_gateway_contact(gateway).map(|contact| contact.heard_at_ms).max(linked_at_ms)
+    }
+
+    pub fn is_gateway_unheard_for(&self, gateway: &GatewayRecord, timeout_ms: u64) -> bool {
+        self.is_gateway_silent_for(gateway, self.get_gateway_heard_at_ms(gateway), timeout_ms)
+    }
+
+    /// Returns whether a reporting gateway hears the suspected holder of `service`.
+    pub fn is_heard_by_gateway(&self, service: &ServiceRecord) -> bool {
+        self.map.cluster.get_group(service.spec.group_name()).gateways.iter().any(|gateway| {
+            let load = self.get_gateway_load(gateway);
+            load.is_some_and(|load| load.reachable_suspects.binary_search(&service.id()).is_ok())
+                && self.is_gateway_reporting(gateway)
+        })
     }
 
     /// Iterates over the names and latest heartbeats of a group's live gateways.
@@ -186,7 +225,7 @@ impl<'a> Observation<'a> {
             .is_some_and(|at_ms| self.has_elapsed(at_ms, timeout_ms))
     }
 
-    fn get_gateway_contact(&self, gateway: &GatewayRecord) -> Option<&'a GatewayContact> {
+    pub fn get_gateway_contact(&self, gateway: &GatewayRecord) -> Option<&'a GatewayContact> {
         self.heartbeats.gateways.get(&gateway.peer.name)?.get(&gateway.peer.incarnation)
     }
 }

@@ -3,18 +3,30 @@
 mod admission;
 mod capacity;
 mod config;
+mod gateway_expiry;
 mod liveness;
+mod loss;
+mod power_off;
+mod reachability;
+mod registration;
+mod replacement;
+mod silence;
 mod status;
 mod supervision;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use rustc_hash::FxHashMap;
 use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
-use splice_proto::id::InstanceId;
+use splice_proto::id::{InstanceId, ServiceId};
 
 pub use self::config::SchedulerConfig;
-use self::liveness::{Heartbeats, Observation, Received};
-use crate::{Command, RouteMap};
+use self::{
+    gateway_expiry::GatewayExpiry,
+    liveness::{Heartbeats, Observation, Received},
+    loss::LossDetector,
+    reachability::ReachabilityMonitor,
+    registration::PendingRegistrations,
+};
+use crate::{Command, Decision, RouteMap};
 
 /// A longer gap between two plans means that this node was paused or had no quorum. Silence
 /// during it says nothing about other nodes.
@@ -35,13 +47,34 @@ const SCANNED_MOVES_PER_MS: u64 = 10;
 pub struct Scheduler {
     config: SchedulerConfig,
     heartbeats: Heartbeats,
-    /// For each unsupervised holder that the gateways cannot reach, the time since when.
-    unreachable_since_ms: FxHashMap<InstanceId, u64>,
+    monitors: Monitors,
     random: ChaCha12Rng,
     planned_at_ms: u64,
     liveness_checked_at_ms: u64,
     admitted_at_ms: u64,
     queue_scanned_at_ms: u64,
+}
+
+/// The checks that remember what this leader has observed without interruption.
+#[derive(Default)]
+struct Monitors {
+    losses: LossDetector,
+    reachability: ReachabilityMonitor,
+    gateway_expiry: GatewayExpiry,
+    registrations: PendingRegistrations,
+}
+
+impl Monitors {
+    fn run_checks(&mut self, observation: Observation, decisions: &mut Vec<Decision>) {
+        observation.check_hosts(decisions);
+        observation.check_unsupervised(decisions);
+        observation.reclaim_addresses(decisions);
+        self.reachability.check_holders(observation, decisions);
+        self.losses.check_holders(observation, decisions);
+        power_off::plan_power_offs(observation, &self.losses, decisions);
+        self.gateway_expiry.check_gateways(observation, decisions);
+        self.registrations.query_links(observation, decisions);
+    }
 }
 
 impl Scheduler {
@@ -50,7 +83,7 @@ impl Scheduler {
         Self {
             config,
             heartbeats: Heartbeats::new(now_ms),
-            unreachable_since_ms: FxHashMap::default(),
+            monitors: Monitors::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
             planned_at_ms: now_ms,
             liveness_checked_at_ms: now_ms,
@@ -82,7 +115,15 @@ impl Scheduler {
         heartbeat: InstanceHeartbeat,
         now_ms: u64,
     ) {
+        self.heartbeats
+            .linked_gateways
+            .extend(heartbeat.linked_gateways.iter().map(|&it| (it, now_ms)));
         self.heartbeats.instances.insert(instance_id, Received { heartbeat, at_ms: now_ms });
+    }
+
+    /// Records that a process without an agent is waiting to join the service.
+    pub fn record_standby(&mut self, service_id: ServiceId, now_ms: u64) {
+        self.heartbeats.standbys.insert(service_id, now_ms);
     }
 
     /// Returns the commands to propose next.
@@ -92,7 +133,7 @@ impl Scheduler {
     pub fn plan(&mut self, map: &RouteMap, now_ms: u64) -> Vec<Command> {
         if now_ms.abs_diff(self.planned_at_ms) > MAX_PLAN_GAP_MS {
             self.heartbeats.restart_observation(now_ms);
-            self.unreachable_since_ms.clear();
+            self.monitors = Monitors::default();
         }
         self.planned_at_ms = now_ms;
         let should_check_liveness =
@@ -108,8 +149,7 @@ impl Scheduler {
             Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms };
         let mut decisions = Vec::new();
         if should_check_liveness {
-            observation.check_nodes(&mut decisions);
-            observation.check_unsupervised(&mut self.unreachable_since_ms, &mut decisions);
+            self.monitors.run_checks(observation, &mut decisions);
         }
         observation.check_transitions(&mut decisions);
         let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;

@@ -8,6 +8,7 @@ use crate::{
     RouteMap,
     query::{describe_fence_wait, describe_service},
     service::ServiceRecord,
+    state::GatewayRecord,
 };
 
 const MAX_LISTED_SERVICES: usize = 100;
@@ -28,6 +29,7 @@ impl Scheduler {
             pool: host.registration.pool,
             is_live: observation.is_host_live(name, host),
             is_cordoned: host.is_cordoned,
+            quarantine_reason: host.health.get_quarantine_reason(now_ms).map(str::to_owned),
             service_count: map.index.count_services(name),
             instance_count: map.index.count_instances(name),
             move_count: move_counts.get(name.as_str()).copied().unwrap_or(0),
@@ -72,9 +74,8 @@ impl Scheduler {
         members: Vec<Member>,
     ) -> Status {
         let observation = self.observe(map, now_ms);
-        let unavailable: Vec<_> = (map.iter_in_transition())
-            .filter(|service| service.route.holder.is_none() || service.recovery.query.is_some())
-            .collect();
+        let unavailable: Vec<_> =
+            (map.iter_in_transition()).filter(|service| service.is_unavailable()).collect();
         let moves = map.iter_in_transition().flat_map(|service| &service.moves);
         let mut admitted: Vec<_> = moves.filter(|record| record.attempt.is_some()).collect();
         admitted.sort_by_key(|record| record.id());
@@ -108,16 +109,23 @@ impl Scheduler {
 /// Names the gateways that a fence waits for, which only the leader knows.
 fn describe_unavailable_service(observation: Observation, service: &ServiceRecord) -> Service {
     let mut description = describe_service(service);
-    if let Some(fence_version) = service.recovery.fence_version {
-        let gateways: Vec<_> = observation
-            .iter_unconfirmed_gateways(service, fence_version)
-            .map(|found| {
-                format!("gateway {} (incarnation {})", found.peer.name, found.peer.incarnation)
-            })
-            .collect();
-        if !gateways.is_empty() {
-            description.waiting_for = Some(describe_fence_wait(service, &gateways.join(" and ")));
-        }
+    if let Some(fence_version) = service.recovery.fence_version
+        && let Some(gateways) =
+            describe_gateways(observation.iter_unconfirmed_gateways(service, fence_version))
+    {
+        description.waiting_for = Some(describe_fence_wait(service, &gateways));
     }
     description
+}
+
+/// Returns `None` if `gateways` is empty.
+pub(super) fn describe_gateways<'a>(
+    gateways: impl IntoIterator<Item = &'a GatewayRecord>,
+) -> Option<String> {
+    let names: Vec<_> = (gateways.into_iter())
+        .map(|found| {
+            format!("gateway {} (incarnation {})", found.peer.name, found.peer.incarnation)
+        })
+        .collect();
+    (!names.is_empty()).then(|| names.join(" and "))
 }

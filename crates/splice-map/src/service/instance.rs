@@ -51,6 +51,11 @@ impl InstanceRecord {
         self.addresses.iter().find(|assigned| assigned.epoch == epoch)
     }
 
+    /// Returns whether it occupies an address at which it will never serve again.
+    pub fn is_reclaimable(&self) -> bool {
+        self.directive != Directive::Run && !self.may_be_active && !self.addresses.is_empty()
+    }
+
     /// Returns whether its agent would see no difference from `other`.
     pub fn has_equal_view(&self, other: &Self) -> bool {
         (self.id(), self.directive, self.pid) == (other.id(), other.directive, other.pid)

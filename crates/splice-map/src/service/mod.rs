@@ -15,6 +15,7 @@ use splice_proto::{
     route::Route,
 };
 
+pub use self::takeover::HolderFault;
 pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
@@ -101,6 +102,16 @@ impl ServiceRecord {
         self.route.holder.is_some_and(|holder| holder.instance_id == instance_id)
     }
 
+    pub fn has_holder_epoch(&self, epoch: Epoch) -> bool {
+        self.route.holder.is_some_and(|holder| holder.epoch == epoch)
+    }
+
+    /// Returns whether no holder is known to serve every gateway.
+    pub fn is_unavailable(&self) -> bool {
+        let Recovery { query, holder_fault, .. } = &self.recovery;
+        self.route.holder.is_none() || query.is_some() || holder_fault.is_some()
+    }
+
     /// Returns `None` also for a holder that has exited but is not yet fenced.
     pub fn get_holder(&self) -> Option<&InstanceRecord> {
         self.get_instance(self.route.holder?.instance_id)
@@ -151,7 +162,9 @@ impl ServiceRecord {
         self.advance_takeover(cluster);
         self.finish_settled_moves(cluster);
         let is_suspected =
-            self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster));
+            self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
+                || self.recovery.holder_fault.is_some()
+                || (self.recovery.query.is_some() && !cluster.is_version_1());
         self.suspected_version =
             is_suspected.then_some(self.suspected_version.unwrap_or(cluster.version));
     }

@@ -225,6 +225,7 @@ impl ServiceRecord {
         }
         self.route.holder = Some(grant.target);
         self.holder_epoch = epoch;
+        self.recovery.holder_fault = None;
         let record = self.find_move_by_epoch(epoch)?;
         record.status.phase = MovePhase::Retiring;
         record.status.outcome = Some(MoveOutcome::Completed);
@@ -290,6 +291,9 @@ impl ServiceRecord {
         let index = self.moves.iter().position(|record| record.id() == move_id)?;
         let status = self.moves.remove(index).status;
         self.moves.shrink_to_fit();
+        if status.attempt_count > 0 && outcome != MoveOutcome::Completed {
+            self.recovery.start_failure_hosts.clear();
+        }
         let reason = reason.or(status.reason);
         cluster.archive_move(Move { outcome: Some(outcome), reason, ..status });
         Some(())

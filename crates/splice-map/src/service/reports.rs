@@ -110,7 +110,7 @@ impl ServiceRecord {
         self.deactivate_instance(instance_id, Directive::Stop);
     }
 
-    fn handle_ready(&mut self, instance_id: InstanceId, pid: u32, cluster: &Cluster) {
+    fn handle_ready(&mut self, instance_id: InstanceId, pid: u32, cluster: &mut Cluster) {
         let instance = self.get_instance_mut(instance_id);
         let Some(instance) = instance.filter(|instance| instance.pid.is_none()) else { return };
         instance.pid = Some(pid);
@@ -118,7 +118,11 @@ impl ServiceRecord {
             return;
         }
         instance.may_be_active = true;
-        let placement = instance.first_placement;
+        let (placement, host) = (instance.first_placement, instance.host.clone());
+        if self.has_agent() {
+            let failed_hosts = std::mem::take(&mut self.recovery.start_failure_hosts);
+            cluster.record_start(&self.spec.name, &host, &failed_hosts);
+        }
         if self.route.holder.is_some() {
             self.grant_move(placement.epoch, cluster);
         } else {

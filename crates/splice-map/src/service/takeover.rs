@@ -1,14 +1,19 @@
 //! Takeover: ask a pending target, fence the generation, collect confirmations, start the next.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{Directive, MoveOutcome};
 use splice_proto::id::{Epoch, InstanceId, MapVersion};
 
 use super::{InstanceRecord, MoveRecord, ServiceRecord};
-use crate::state::{Cluster, GatewayRecord};
+use crate::{
+    Since2,
+    state::{Cluster, GatewayRecord},
+};
 
 /// A generation that lasts this long resets the failure count.
-const STABLE_UPTIME_MS: u64 = 2_000;
+const STABLE_UPTIME_MS: u64 = 60_000;
+const VERSION_1_STABLE_UPTIME_MS: u64 = 2_000;
 /// Consecutive failures that are retried without a delay.
 const UNDELAYED_FAILURE_COUNT: u32 = 3;
 const INITIAL_BACKOFF_MS: u64 = 50;
@@ -27,11 +32,28 @@ pub(crate) struct Recovery {
     pub is_unverified: bool,
     pub failure_count: u32,
     pub last_failure: Option<String>,
-    /// The host on which the last instance failed to start.
+    /// The host of the last failed start, for a leader of release 0.1.0.
     pub failed_host: Option<String>,
     /// No first instance starts before this time.
     pub launch_due_at_ms: u64,
     pub generation_started_at_ms: u64,
+    /// The hosts on which instances of the current restart or move have failed to start.
+    #[serde(with = "As::<Since2>")]
+    pub start_failure_hosts: Vec<String>,
+    #[serde(with = "As::<Since2>")]
+    pub holder_fault: Option<HolderFault>,
+    /// The version that last changed `holder_fault`.
+    #[serde(with = "As::<Since2>")]
+    pub fault_version: MapVersion,
+}
+
+/// Why a holder that is not fenced does not serve.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HolderFault {
+    /// Some gateway gets no answer from it.
+    Unreachable { waiting_for: String },
+    /// Nothing hears it, but a takeover could not finish. It keeps the service if it returns first.
+    Missing { waiting_for: String },
 }
 
 /// An open question to one instance: does it hold the service?
@@ -49,6 +71,10 @@ impl ActivityQuery {
 }
 
 impl Recovery {
+    pub fn is_holder_missing(&self) -> bool {
+        matches!(self.holder_fault, Some(HolderFault::Missing { .. }))
+    }
+
     /// Forgets any doubt about the source.
     pub(super) fn reset_after_move(&mut self) {
         self.holder_loss = None;
@@ -71,6 +97,14 @@ impl Recovery {
 impl ServiceRecord {
     /// Gives up on the instance or address that is being started for `epoch`.
     pub fn abandon_target(&mut self, epoch: Epoch, reason: String, cluster: &mut Cluster) {
+        if let Some(instance) = self.get_successor()
+            && instance.first_placement.epoch == epoch
+            && instance.pid.is_none()
+            && self.has_agent()
+            && !self.recovery.start_failure_hosts.contains(&instance.host)
+        {
+            self.recovery.start_failure_hosts.push(instance.host.clone());
+        }
         if self.route.holder.is_some() {
             self.abandon_attempt(epoch, reason, cluster);
         } else if let Some(instance) = self.get_successor()
@@ -94,6 +128,13 @@ impl ServiceRecord {
         }
     }
 
+    /// Ends the takeover from the holder of `epoch`, unless that holder has stopped.
+    pub fn retract_holder_loss(&mut self, epoch: Epoch) {
+        if self.has_holder_epoch(epoch) && self.get_holder().is_some_and(|it| it.may_be_active) {
+            (self.recovery.holder_loss, self.recovery.query) = (None, None);
+        }
+    }
+
     /// Fences the current generation, holder and pending target alike.
     pub fn take_over(&mut self, reason: String, cluster: &mut Cluster) {
         let (name, generation) = (&self.spec.name, self.route.generation);
@@ -108,7 +149,9 @@ impl ServiceRecord {
         }
         let recovery = &mut self.recovery;
         recovery.fence_version = Some(cluster.version);
-        if cluster.time_ms.saturating_sub(recovery.generation_started_at_ms) >= STABLE_UPTIME_MS {
+        let stable_uptime_ms =
+            if cluster.is_version_1() { VERSION_1_STABLE_UPTIME_MS } else { STABLE_UPTIME_MS };
+        if cluster.time_ms.saturating_sub(recovery.generation_started_at_ms) >= stable_uptime_ms {
             recovery.failure_count = 0;
         }
         recovery.record_failure(reason, cluster.time_ms);
@@ -120,13 +163,13 @@ impl ServiceRecord {
         self.route.generation = self.last_generation;
         (self.route.holder, self.route.pending) = (None, None);
         (self.recovery.holder_loss, self.recovery.query) = (None, None);
-        self.recovery.is_unverified = false;
+        (self.recovery.is_unverified, self.recovery.holder_fault) = (false, None);
         for instance in &mut self.instances {
             instance.directive = Directive::Stop;
         }
     }
 
-    /// Iterates over the gateways that could still reach the generation that is being fenced.
+    /// Iterates over the gateways that could reach the generation being fenced, or else the current.
     ///
     /// A gateway that first registered after the fence has never seen that generation. A removed
     /// one counts until every instance that may be active has acknowledged its removal.
@@ -134,7 +177,7 @@ impl ServiceRecord {
         &self,
         cluster: &'a Cluster,
     ) -> impl Iterator<Item = &'a GatewayRecord> + use<'a> {
-        let fence_version = self.recovery.fence_version.unwrap_or_default();
+        let fence_version = self.recovery.fence_version.unwrap_or(MapVersion(u64::MAX));
         let active_instances = self.instances.iter().filter(|instance| instance.may_be_active);
         let roster_version = active_instances
             .map(|instance| instance.roster_version)
@@ -142,7 +185,9 @@ impl ServiceRecord {
             .filter(|_| !self.recovery.has_unknown_instances)
             .unwrap_or_default();
         cluster.get_group(self.spec.group_name()).gateways.iter().filter(move |gateway| {
-            gateway.registered_version < fence_version && gateway.is_accepted_at(roster_version)
+            !gateway.is_stopped
+                && gateway.registered_version < fence_version
+                && gateway.is_accepted_at(roster_version)
         })
     }
 

@@ -5,7 +5,7 @@ use serde_with::As;
 use splice_api::GatewayPeer;
 use splice_proto::{id::MapVersion, route::GatewayRoster};
 
-use crate::Stored;
+use crate::{Since2, Stored};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -28,6 +28,11 @@ pub(crate) struct GatewayRecord {
     pub registered_version: MapVersion,
     /// The version that took it off the roster.
     pub removed_version: Option<MapVersion>,
+    #[serde(with = "As::<Since2>")]
+    pub machine_id: Option<u64>,
+    /// The process of the latest incarnation has confirmed its exit.
+    #[serde(with = "As::<Since2>")]
+    pub is_stopped: bool,
 }
 
 impl Group {

@@ -3,6 +3,7 @@
 mod allocator;
 mod group;
 mod history;
+mod host_health;
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
@@ -22,8 +23,9 @@ pub(crate) use self::{
     allocator::Allocator,
     group::{GatewayRecord, Group},
     history::{CommandDigest, History},
+    host_health::HostHealth,
 };
-use crate::{FormatVersion, Stored, Topic};
+use crate::{FormatVersion, Since2, Stored, Topic};
 
 const MAX_LISTED_FAILURES: usize = 100;
 
@@ -63,6 +65,8 @@ pub(crate) struct HostRecord {
     pub is_cordoned: bool,
     /// The agent's heartbeats stopped, so the host's instances must send their own.
     pub is_silent: bool,
+    #[serde(with = "As::<Since2>")]
+    pub health: HostHealth,
 }
 
 impl Cluster {

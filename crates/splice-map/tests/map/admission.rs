@@ -91,6 +91,7 @@ fn create_fleet_with_domains(domains: &[&str], config: SchedulerConfig) -> Fleet
     let mut fleet = Fleet::with_hosts(0, config);
     for (index, &domain) in domains.iter().enumerate() {
         let registration = HostRegistration {
+            origin: None,
             pool: format!("10.{index}.0.0/16:7000").parse().unwrap(),
             max_instances: None,
             failure_domain: Some(domain.to_owned()),

@@ -82,6 +82,7 @@ impl Fleet {
             pool: pool.parse().unwrap(),
             max_instances: None,
             failure_domain: None,
+            origin: None,
         };
         self.apply(Command::RegisterHost { name: name.to_owned(), registration })
     }

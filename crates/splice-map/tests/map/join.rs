@@ -49,10 +49,15 @@ fn standby_becomes_the_target_when_the_holder_asks_to_be_moved() {
 }
 
 #[test]
-fn silent_holder_is_fenced_and_later_forgotten() {
+fn silent_holder_is_fenced_once_a_standby_asks_and_later_forgotten() {
     let (mut fleet, holder) = create_external_service();
     assert!(fleet.get_instance_view(holder).should_send_heartbeats);
     fleet.tick_for(4_000);
+    let service = fleet.get_service("s0");
+    assert_eq!(service.generation.0, 1);
+    assert_contains(service.waiting_for, "to return, or an instance to join");
+    fleet.scheduler.record_standby(service.service_id, fleet.now_ms);
+    fleet.tick_for(200);
     let launch = join_service(&mut fleet, false).unwrap();
     assert_eq!((launch.generation.0, launch.is_move_target), (2, false));
     fleet.tick_for(30_000);

@@ -2,16 +2,25 @@
 
 use splice_api::*;
 use splice_map::{Command, SchedulerConfig};
-use splice_proto::id::Generation;
+use splice_proto::id::{Generation, MapVersion};
 
 use crate::fleet::*;
 
 /// Returns a fleet whose takeover of `s0` waits for the silent host `h0` and gateway `g1`.
 fn create_blocked_takeover() -> Fleet {
     let mut fleet = Fleet::with_service();
+    commit_fence(&mut fleet);
     fleet.silence_nodes(&["h0", "g1"]);
     assert_fence_waits(&mut fleet);
     fleet
+}
+
+/// Silences `h0` until the fence of `s0` has committed, but no gateway has confirmed it.
+fn commit_fence(fleet: &mut Fleet) {
+    fleet.silence_nodes(&["h0"]);
+    while fleet.get_service("s0").generation == Generation(1) {
+        fleet.step();
+    }
 }
 
 #[track_caller]
@@ -158,9 +167,10 @@ fn delayed_heartbeats_confirm_a_fence_and_keep_a_gateway_that_is_not_live() {
 #[test]
 fn fence_ignores_a_confirmation_from_before_it() {
     let mut fleet = Fleet::with_service();
-    let load = GatewayHeartbeat { applied_version: fleet.map.version(), ..Default::default() };
+    commit_fence(&mut fleet);
+    let applied_version = MapVersion(fleet.get_service("s0").version.0 - 1);
+    let load = GatewayHeartbeat { applied_version, ..Default::default() };
     fleet.gateway_loads.insert("g1".to_owned(), load);
-    fleet.silence_nodes(&["h0"]);
     assert_fence_waits(&mut fleet);
 }
 
@@ -199,6 +209,7 @@ fn expired_gateway_counts_until_holder_and_target_have_acknowledged_its_removal(
             fleet.report(instance_id, InstanceReport::RosterApplied { version: roster.version });
         }
         fleet.silence_nodes(&["g1", "h0", &target_host]);
+        fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
         match acknowledgement_count {
             2 => assert_recovers(&mut fleet, 20_000),
             _ => assert_fence_waits(&mut fleet),

@@ -25,10 +25,7 @@ use super::{
     body::{Json, NoBody, build_error_response},
     call::{Call, JsonResult},
 };
-use crate::{
-    leader::{LeaderRequest, get_unix_time_ms},
-    node::Node,
-};
+use crate::{clock::get_unix_time_ms, leader::LeaderRequest, node::Node};
 
 const PAGE_PATH: &str = "/dashboard";
 const COOKIE_PREFIX: &str = "__Host-splice-session=";

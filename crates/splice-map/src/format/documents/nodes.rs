@@ -8,6 +8,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, register_layout};
+use crate::Since2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "HostRegistration")]
@@ -15,8 +16,18 @@ struct StoredHostRegistration {
     pool: AddressPool,
     max_instances: Option<u32>,
     failure_domain: Option<String>,
+    #[serde(with = "As::<Since2<Option<Stored>>>")]
+    origin: Option<AgentOrigin>,
 }
 register_layout!(HostRegistration, StoredHostRegistration);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AgentOrigin")]
+struct StoredAgentOrigin {
+    machine_id: u64,
+    lock_id: u64,
+}
+register_layout!(AgentOrigin, StoredAgentOrigin);
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "GatewayRegistration")]
@@ -24,6 +35,8 @@ struct StoredGatewayRegistration {
     group: Option<String>,
     lock_id: Option<u64>,
     forwarding_address: Option<SocketAddr>,
+    #[serde(with = "As::<Since2>")]
+    machine_id: Option<u64>,
 }
 register_layout!(GatewayRegistration, StoredGatewayRegistration);
 
@@ -108,6 +121,8 @@ struct StoredGatewayHeartbeat {
     listen_errors: Vec<ListenError>,
     reachable_suspects: Vec<ServiceId>,
     is_delayed: bool,
+    #[serde(with = "As::<Since2>")]
+    silent_services: Vec<ServiceId>,
 }
 register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
 
@@ -123,5 +138,7 @@ register_layout!(ListenError, StoredListenError);
 #[serde(remote = "InstanceHeartbeat")]
 struct StoredInstanceHeartbeat {
     state_bytes: Option<u64>,
+    #[serde(with = "As::<Since2>")]
+    linked_gateways: Vec<Incarnation>,
 }
 register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

@@ -1,0 +1,189 @@
+//! Runs the scheduler on the leader, and commits its decisions.
+
+use std::time::Duration;
+
+use futures_util::{StreamExt, future::join3, stream::FuturesUnordered};
+use openraft::async_runtime::WatchReceiver;
+use splice_api::ApiError;
+use splice_map::{
+    Command, Decision, FormatVersion, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig,
+};
+use splice_proto::id::InstanceId;
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::{
+    clock::get_unix_time_ms,
+    consensus::{Consensus, build_internal_error},
+    fence_command::run_fence_command,
+    leader::encode_proposal,
+};
+
+const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);
+const MIN_PLANNING_INTERVAL: Duration = Duration::from_millis(1);
+const ACTOR: &str = "scheduler";
+
+/// A host for the fence command, with the instances whose exit its power-off proves.
+type PowerOff = (String, Vec<InstanceId>);
+
+impl Consensus {
+    /// Runs a new scheduler in each term that this node leads. It knows no heartbeats, and counts
+    /// silence from its own start, which gives every node a grace period.
+    pub async fn run_scheduler(&self, config: &SchedulerConfig) {
+        let mut metrics = self.raft.server_metrics();
+        loop {
+            let elected = tokio::select! {
+                elected = metrics.wait_until(|metrics| metrics.state.is_leader()) => elected,
+                () = self.follow_leader_time() => continue,
+            };
+            let Ok(elected) = elected else { return };
+            tracing::info!(term = elected.vote.leader_id.term, "became the leader");
+            self.replace_scheduler(config).await;
+            let (sender, receiver) = mpsc::unbounded_channel();
+            let power_offs = self.power_off_hosts(config, receiver);
+            tokio::select! {
+                _ = join3(self.plan_continuously(config, sender), power_offs, self.upgrade_format()) => {}
+                _ = metrics.wait_until(|metrics| metrics.vote != elected.vote || !metrics.state.is_leader()) => {}
+            }
+            *self.leader_state.scheduler.lock().await = None;
+            tracing::info!("is no longer the leader");
+        }
+    }
+
+    async fn replace_scheduler(&self, config: &SchedulerConfig) {
+        let now_ms = self.leader_state.clock.get_time_ms();
+        let scheduler = Scheduler::new(config.clone(), now_ms, rand::random());
+        *self.leader_state.scheduler.lock().await = Some(scheduler);
+    }
+
+    /// Sets the clock by each new proposal. One that is applied without a quorum may be old.
+    async fn follow_leader_time(&self) {
+        let clock = &self.leader_state.clock;
+        let mut previous_ms = None;
+        loop {
+            let has_quorum = self.check_quorum().is_ok();
+            let time_ms = self.replica.map.read().await.time_ms();
+            if has_quorum
+                && previous_ms.is_some_and(|previous_ms| previous_ms != time_ms)
+                && clock.get_time_ms().abs_diff(time_ms) >= MIN_CLOCK_STEP_MS
+            {
+                clock.set_time_ms(time_ms);
+            }
+            previous_ms = has_quorum.then_some(time_ms);
+            sleep(MAX_PLANNING_INTERVAL).await;
+        }
+    }
+
+    async fn follow_wall_clock(&self, config: &SchedulerConfig) -> Result<(), ApiError> {
+        let clock = &self.leader_state.clock;
+        // The map is ahead after a restart if its last leader's clock was.
+        let map_time_ms = self.replica.map.read().await.time_ms();
+        if clock.get_time_ms().max(map_time_ms).abs_diff(get_unix_time_ms()) < MIN_CLOCK_STEP_MS {
+            return Ok(());
+        }
+        let version = self.get_format_version().await?;
+        let _step_guard = clock.step_lock.write().await;
+        let step = RecoveryStep::StepClock { previous_time_ms: clock.get_time_ms() };
+        clock.set_time_ms(get_unix_time_ms());
+        self.replace_scheduler(config).await;
+        let command = match version {
+            FormatVersion::V1 => Command::RecordAudit { action: "follow a clock step".into() },
+            _ => step.into(),
+        };
+        self.commit_proposal(version, ACTOR.into(), None, command).await.map(drop)
+    }
+
+    async fn plan_continuously(
+        &self,
+        config: &SchedulerConfig,
+        power_offs: mpsc::UnboundedSender<PowerOff>,
+    ) {
+        // This applies the entries of earlier terms, and completes an interrupted member change.
+        while self.lock_membership().await.is_err() {
+            sleep(MAX_PLANNING_INTERVAL).await;
+        }
+        let mut applied = self.replica.applied.subscribe();
+        loop {
+            let pause = sleep(MIN_PLANNING_INTERVAL);
+            let result = async {
+                self.follow_wall_clock(config).await?;
+                self.commit_plan(&power_offs).await
+            };
+            if let Err(error) = result.await {
+                tracing::debug!(%error, "cannot commit the scheduler's decisions");
+            }
+            pause.await;
+            tokio::select! {
+                _ = applied.changed() => {}
+                () = self.leader_state.gateway_heartbeat.notified() => {}
+                () = sleep(MAX_PLANNING_INTERVAL) => {}
+            }
+        }
+    }
+
+    async fn commit_plan(
+        &self,
+        power_offs: &mpsc::UnboundedSender<PowerOff>,
+    ) -> Result<(), ApiError> {
+        let clock = &self.leader_state.clock;
+        let (now_ms, commands) = {
+            let mut scheduler = self.lock_scheduler().await?;
+            let map = self.replica.map.read().await;
+            let now_ms = clock.get_time_ms();
+            (now_ms, scheduler.plan(&map, now_ms))
+        };
+        if commands.is_empty() {
+            return Ok(());
+        }
+        let hosts: Vec<_> = commands.iter().filter_map(get_power_off_host).collect();
+        let version = self.get_format_version().await?;
+        let proposals: Vec<_> = (commands.into_iter())
+            .filter_map(|command| command.restrict_to_version(version).ok())
+            .map(|command| {
+                encode_proposal(version, clock.get_time_ms(), ACTOR.into(), None, command)
+            })
+            .collect();
+        let results = self.raft.client_write_many(proposals, Default::default()).await;
+        results.map_err(build_internal_error)?.count().await;
+        for host in hosts {
+            if let Some(instance_ids) = self.replica.map.read().await.get_power_off(&host, now_ms) {
+                power_offs.send((host, instance_ids)).map_err(build_internal_error)?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn power_off_hosts(
+        &self,
+        config: &SchedulerConfig,
+        mut requests: mpsc::UnboundedReceiver<PowerOff>,
+    ) {
+        let mut running = FuturesUnordered::new();
+        loop {
+            tokio::select! {
+                Some(request) = requests.recv() => running.push(self.power_off_host(config, request)),
+                Some(()) = running.next() => {}
+                else => return,
+            }
+        }
+    }
+
+    async fn power_off_host(&self, config: &SchedulerConfig, (host, instance_ids): PowerOff) {
+        tracing::warn!(host, "running fence_command");
+        if let Err(error) = run_fence_command(config, &host).await {
+            return tracing::error!(host, "fence_command confirmed no power-off: {error:#}");
+        }
+        let step = RecoveryStep::ConfirmPowerOff { host, instance_ids };
+        if let Err(error) = self.commit_command(ACTOR.into(), None, step.into()).await {
+            tracing::warn!(%error, "cannot commit a confirmed power-off");
+        }
+    }
+}
+
+fn get_power_off_host(command: &Command) -> Option<String> {
+    match command {
+        Command::Schedule(Decision::Recover(RecoveryStep::BeginPowerOff { host })) => {
+            Some(host.clone())
+        }
+        _ => None,
+    }
+}

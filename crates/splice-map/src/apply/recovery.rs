@@ -1,0 +1,137 @@
+//! The steps of unattended recovery. Version 1 has none of them.
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
+
+use crate::{Command, Decision, HolderFault, RouteMap};
+
+/// A decision that concerns a failed node or holder. The log stores the variants by position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RecoveryStep {
+    /// Records why the holder of `epoch` does not serve, or that it does again.
+    SetHolderFault { service_id: ServiceId, epoch: Epoch, fault: Option<HolderFault> },
+    /// Ends a takeover that is still querying its target, because the holder has returned.
+    RetractHolderLoss { service_id: ServiceId, epoch: Epoch },
+    /// Quarantines the host of a holder that gateways cannot reach, and queues a move.
+    MoveUnreachableHolder { service_id: ServiceId, epoch: Epoch },
+    /// Frees the addresses of a fenced instance without its silent agent's confirmation.
+    ReclaimAddresses { instance_id: InstanceId },
+    /// Publishes the roster of `group` again. Each instance answers with its linked gateways.
+    QueryLinks { group: String },
+    /// The gateway process of `incarnation` has closed every link, and exits.
+    ConfirmGatewayStop { name: String, incarnation: Incarnation },
+    /// The leader runs the fence command for `host` once this has committed.
+    BeginPowerOff { host: String },
+    /// The fence command found `host` powered off. `instance_ids` had started before it ran.
+    ConfirmPowerOff { host: String, instance_ids: Vec<InstanceId> },
+    /// The leader's clock stepped from `previous_time_ms` to the time of this proposal.
+    StepClock { previous_time_ms: u64 },
+}
+
+impl From<RecoveryStep> for Decision {
+    fn from(step: RecoveryStep) -> Self {
+        Self::Recover(step)
+    }
+}
+
+impl From<RecoveryStep> for Command {
+    fn from(step: RecoveryStep) -> Self {
+        Self::Schedule(step.into())
+    }
+}
+
+impl RecoveryStep {
+    /// Returns the text of the step's audit entry, if it needs one of its own.
+    pub(super) fn describe_action(&self) -> Option<String> {
+        Some(match self {
+            Self::ReclaimAddresses { instance_id } => {
+                format!("reclaim the addresses of fenced instance {instance_id}")
+            }
+            Self::ConfirmGatewayStop { name, .. } => format!("stop gateway {name}"),
+            Self::BeginPowerOff { host } => format!("run the fence command for host {host}"),
+            Self::ConfirmPowerOff { host, .. } => format!("confirm the power-off of host {host}"),
+            _ => return None,
+        })
+    }
+}
+
+impl RouteMap {
+    /// Returns the instances whose exit a power-off of `host` from now on would prove, if a
+    /// [`RecoveryStep::BeginPowerOff`] for it has committed since `planned_at_ms`.
+    pub fn get_power_off(&self, host: &str, planned_at_ms: u64) -> Option<Vec<InstanceId>> {
+        self.cluster
+            .hosts
+            .get(host)?
+            .health
+            .power_off_at_ms
+            .filter(|&at_ms| at_ms >= planned_at_ms)?;
+        let instances = self.iter_host_instances(host);
+        Some(instances.filter_map(|(_, instance)| instance.pid.map(|_| instance.id())).collect())
+    }
+
+    pub(super) fn apply_recovery_step(&mut self, step: RecoveryStep) {
+        match step {
+            RecoveryStep::SetHolderFault { service_id, epoch, fault } => {
+                self.update_service(service_id, |service, cluster| {
+                    if service.has_holder_epoch(epoch) {
+                        service.recovery.holder_fault = fault;
+                        (service.recovery.fault_version, service.view_version) =
+                            (cluster.version, cluster.version);
+                    }
+                });
+            }
+            RecoveryStep::RetractHolderLoss { service_id, epoch } => {
+                self.update_service(service_id, |service, _| service.retract_holder_loss(epoch));
+            }
+            RecoveryStep::MoveUnreachableHolder { service_id, epoch } => {
+                self.update_service(service_id, |service, cluster| {
+                    if let Some(holder) = service.get_holder()
+                        && service.has_holder_epoch(epoch)
+                    {
+                        let reason =
+                            format!("gateways cannot reach service {} on it", service.spec.name);
+                        cluster.quarantine_host(&holder.host, reason);
+                        service.ensure_move_requested(cluster);
+                    }
+                });
+            }
+            RecoveryStep::ReclaimAddresses { instance_id } => {
+                self.update_by_instance(instance_id, |service, cluster| {
+                    if service.get_instance(instance_id).is_some_and(|found| found.is_reclaimable())
+                    {
+                        service.free_addresses(instance_id, cluster, |_| true);
+                    }
+                });
+            }
+            RecoveryStep::QueryLinks { group } => {
+                if let Some(group) = self.cluster.groups.get_mut(&group) {
+                    group.roster_version = self.cluster.version;
+                    self.cluster.topics.push(crate::Topic::Roster);
+                }
+            }
+            RecoveryStep::ConfirmGatewayStop { name, incarnation } => {
+                for gateway in
+                    self.cluster.groups.values_mut().flat_map(|group| &mut group.gateways)
+                {
+                    gateway.is_stopped |=
+                        gateway.peer.name == name && gateway.peer.incarnation == incarnation;
+                }
+            }
+            RecoveryStep::BeginPowerOff { host } => {
+                if let Some(host) = self.cluster.hosts.get_mut(&host) {
+                    host.health.power_off_at_ms = Some(self.cluster.time_ms);
+                }
+            }
+            RecoveryStep::ConfirmPowerOff { instance_ids, .. } => {
+                for instance_id in instance_ids {
+                    self.update_by_instance(instance_id, |service, cluster| {
+                        let reason = "the fence command powered off the host".to_owned();
+                        service.handle_exit(instance_id, reason, cluster);
+                    });
+                }
+            }
+            // `Self::set_time` has applied it.
+            RecoveryStep::StepClock { .. } => {}
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! The one policy by which silence leads to a takeover.
+//!
+//! A takeover destroys state, so it needs evidence, and it must restore service:
+//!
+//! 1. For the whole timeout, neither control nor any reporting gateway has heard the holder.
+//! 2. The timeout is longer if many nodes fell silent together, and restarts when nodes return.
+//! 3. Every gateway can confirm the fence, and a replacement can start.
+//!
+//! While only the third is missing, the service shows what it waits for, and its holder may return.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use splice_api::{Directive, HEARTBEAT_INTERVAL};
+use splice_proto::id::{Epoch, ServiceId};
+
+use super::{
+    Observation,
+    replacement::ReplacementCapacity,
+    silence::{Node, SilenceTracker},
+    status::describe_gateways,
+};
+use crate::{
+    Decision, RecoveryStep,
+    query::describe_fence_wait,
+    service::{HolderFault, InstanceRecord, ServiceRecord},
+    state::GatewayRecord,
+};
+
+/// An instance's heartbeat shows that it runs for this time.
+const HEARTBEAT_VALIDITY_MS: u64 = 2 * HEARTBEAT_INTERVAL.as_millis() as u64;
+
+#[derive(Default)]
+pub(super) struct LossDetector {
+    pub silences: SilenceTracker,
+    /// The services whose holder has been silent for its whole timeout.
+    pub timed_out: BTreeSet<ServiceId>,
+    timers: BTreeMap<(ServiceId, Epoch), LossTimer>,
+}
+
+/// Runs while enough gateways report, and nothing hears the holder.
+#[derive(Clone, Copy)]
+struct LossTimer {
+    created_at_ms: u64,
+    started_at_ms: u64,
+    is_outage: bool,
+}
+
+impl LossDetector {
+    pub fn check_holders(&mut self, observation: Observation, decisions: &mut Vec<Decision>) {
+        let map = observation.map;
+        self.silences.update_nodes(observation);
+        let previous_timers = std::mem::take(&mut self.timers);
+        let previously_timed_out = std::mem::take(&mut self.timed_out);
+        let mut capacity = None;
+        let queried = map.iter_in_transition().filter(|service| {
+            service.recovery.query.is_some() && !map.index.unsupervised.contains(&service.id())
+        });
+        for service in map.index.unsupervised.iter().map(|id| &*map.services[id]).chain(queried) {
+            let Some(suspect) = get_suspect(service) else { continue };
+            if is_heard(observation, service) {
+                decisions.extend(retract_loss(observation, service));
+                continue;
+            }
+            let Some(reported_at_ms) = get_report_time_ms(observation, service) else { continue };
+            let key = (service.id(), service.holder_epoch);
+            let was_timed_out = previously_timed_out.contains(&service.id());
+            let mut timer =
+                self.advance_timer(observation, previous_timers.get(&key), was_timed_out);
+            let silence = self.silences.get_silence(&get_node(service, suspect));
+            timer.is_outage |=
+                service.recovery.is_unverified || silence.is_some_and(|silence| silence.is_outage);
+            self.timers.insert(key, timer);
+            let timeout_ms = match timer.is_outage {
+                true => {
+                    observation.config.outage_timeout_ms.max(observation.config.holder_timeout_ms)
+                }
+                false => observation.config.holder_timeout_ms,
+            };
+            if reported_at_ms.saturating_sub(timer.started_at_ms) < timeout_ms {
+                continue;
+            }
+            self.timed_out.insert(service.id());
+            let capacity = capacity.get_or_insert_with(|| ReplacementCapacity::new(observation));
+            decisions.extend(match find_blocker(observation, service, suspect, capacity) {
+                Some(waiting_for) => set_fault(service, Some(HolderFault::Missing { waiting_for })),
+                None => declare_loss(observation, service, suspect, timeout_ms),
+            });
+        }
+    }
+
+    /// Restarts the timer if the network may just have returned. A node that fell silent well
+    /// after the holder does not count, so that a flapping node cannot defer a takeover forever.
+    fn advance_timer(
+        &self,
+        Observation { config, now_ms, .. }: Observation,
+        timer: Option<&LossTimer>,
+        was_timed_out: bool,
+    ) -> LossTimer {
+        let mut timer = timer.copied().unwrap_or_else(|| LossTimer {
+            created_at_ms: now_ms,
+            started_at_ms: now_ms,
+            is_outage: (self.silences.outage_ended_at_ms)
+                .is_some_and(|at_ms| now_ms.saturating_sub(at_ms) < config.outage_timeout_ms),
+        });
+        for silence in &self.silences.ended {
+            let delay_ms = silence.since_ms.saturating_sub(timer.created_at_ms);
+            if was_timed_out || delay_ms <= config.node_timeout_ms {
+                timer.started_at_ms = now_ms;
+                timer.is_outage |= silence.is_outage;
+            }
+        }
+        timer
+    }
+}
+
+/// Returns the decision that records `fault`, unless the map has it.
+pub(super) fn set_fault(service: &ServiceRecord, fault: Option<HolderFault>) -> Option<Decision> {
+    let (service_id, epoch) = (service.id(), service.holder_epoch);
+    (service.recovery.holder_fault != fault)
+        .then(|| RecoveryStep::SetHolderFault { service_id, epoch, fault }.into())
+}
+
+/// Iterates over the gateways that a fence of `service` needs, and that would not confirm it.
+pub(super) fn iter_blocking_gateways<'a>(
+    observation: Observation<'a>,
+    service: &'a ServiceRecord,
+) -> impl Iterator<Item = &'a GatewayRecord> {
+    (service.iter_fence_gateways(&observation.map.cluster))
+        .filter(move |gateway| get_witness_time_ms(observation, service, gateway).is_none())
+}
+
+/// Returns the instance whose silence would end the generation: a queried one, or the holder.
+fn get_suspect(service: &ServiceRecord) -> Option<&InstanceRecord> {
+    let queried = service.recovery.query.and_then(|query| service.get_instance(query.instance_id));
+    queried.or_else(|| service.get_holder())
+}
+
+fn get_node(service: &ServiceRecord, instance: &InstanceRecord) -> Node {
+    match service.has_agent() {
+        true => Node::Host(instance.host.clone()),
+        false => Node::Instance(instance.id()),
+    }
+}
+
+/// A live agent shows that an instance runs, but not that it will answer a query.
+fn is_heard(observation: Observation, service: &ServiceRecord) -> bool {
+    let is_running = |instance| is_running(observation, service, instance);
+    observation.is_heard_by_gateway(service)
+        || get_suspect(service).is_some_and(|suspect| has_recent_heartbeat(observation, suspect))
+        || (!service.recovery.is_unverified && service.get_holder().is_some_and(is_running))
+}
+
+fn is_running(
+    observation: Observation,
+    service: &ServiceRecord,
+    instance: &InstanceRecord,
+) -> bool {
+    let host = observation.map.cluster.hosts.get(&instance.host).filter(|_| service.has_agent());
+    instance.directive == Directive::Run
+        && (has_recent_heartbeat(observation, instance)
+            || host.is_some_and(|host| observation.is_host_live(&instance.host, host)))
+}
+
+fn has_recent_heartbeat(observation: Observation, instance: &InstanceRecord) -> bool {
+    let received = observation.heartbeats.instances.get(&instance.id());
+    received.is_some_and(|received| observation.is_recent(received.at_ms, HEARTBEAT_VALIDITY_MS))
+}
+
+/// Returns when `gateway` last reported, if it is reporting and knows that it must dial the holder.
+fn get_witness_time_ms(
+    observation: Observation,
+    service: &ServiceRecord,
+    gateway: &GatewayRecord,
+) -> Option<u64> {
+    let contact = observation.get_gateway_contact(gateway)?;
+    let is_informed = Some(contact.heartbeat.applied_version) >= service.suspected_version;
+    (is_informed && observation.is_gateway_reporting(gateway)).then_some(contact.heard_at_ms)
+}
+
+/// Returns the time up to which every witness has reported, or `None` if the witnesses are fewer
+/// than half of the group's running gateways.
+fn get_report_time_ms(observation: Observation, service: &ServiceRecord) -> Option<u64> {
+    let group = observation.map.cluster.get_group(service.spec.group_name());
+    let times_ms: Vec<_> = (group.iter_registered().filter(|gateway| !gateway.is_stopped))
+        .map(|gateway| get_witness_time_ms(observation, service, gateway))
+        .collect();
+    let witness_times_ms = times_ms.iter().copied().flatten();
+    let has_majority = 2 * witness_times_ms.clone().count() >= times_ms.len();
+    witness_times_ms.min().filter(|_| has_majority)
+}
+
+/// Describes why a takeover would not restore service now.
+fn find_blocker<'a>(
+    observation: Observation<'a>,
+    service: &'a ServiceRecord,
+    suspect: &InstanceRecord,
+    capacity: &mut ReplacementCapacity<'a>,
+) -> Option<String> {
+    if let Some(gateways) = describe_gateways(iter_blocking_gateways(observation, service)) {
+        return Some(describe_fence_wait(service, &gateways));
+    }
+    let replacement = match service.has_agent() {
+        true => "a live, uncordoned host with capacity and no quarantine",
+        false => "an instance to join",
+    };
+    (!capacity.reserve_replacement(service)).then(|| {
+        format!("the silent instance on host {} to return, or {replacement}", suspect.host)
+    })
+}
+
+fn declare_loss(
+    observation: Observation,
+    service: &ServiceRecord,
+    suspect: &InstanceRecord,
+    timeout_ms: u64,
+) -> Option<Decision> {
+    let service_id = service.id();
+    if let Some(query) = service.recovery.query {
+        return observation
+            .has_elapsed(query.asked_at_ms, observation.config.activity_query_timeout_ms)
+            .then_some(Decision::ExpireQuery { service_id, query: query.version });
+    }
+    let reason = format!("the holder on host {} was silent for {timeout_ms} ms", suspect.host);
+    Some(Decision::DeclareHolderLost { service_id, epoch: service.holder_epoch, reason })
+}
+
+/// Ends a takeover that has not yet committed its fence.
+fn retract_loss(observation: Observation, service: &ServiceRecord) -> Option<Decision> {
+    let recovery = &service.recovery;
+    if recovery.holder_loss.is_some()
+        && !recovery.is_unverified
+        && service.get_holder().is_some_and(|holder| is_running(observation, service, holder))
+    {
+        let (service_id, epoch) = (service.id(), service.holder_epoch);
+        return Some(RecoveryStep::RetractHolderLoss { service_id, epoch }.into());
+    }
+    set_fault(service, None).filter(|_| recovery.is_holder_missing())
+}

@@ -1,0 +1,110 @@
+//! What the silence of all nodes together says about the network.
+
+use std::{collections::BTreeMap, mem::discriminant};
+
+use splice_proto::id::InstanceId;
+
+use super::Observation;
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Node {
+    Host(String),
+    Gateway(String),
+    /// A holder without an agent.
+    Instance(InstanceId),
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Silence {
+    pub since_ms: u64,
+    /// Many nodes fell silent together with this one. It stays set when those return.
+    pub is_outage: bool,
+    /// An earlier leader already found the host silent, and replaced its holders.
+    is_inherited: bool,
+}
+
+#[derive(Default)]
+pub(super) struct SilenceTracker {
+    silent_nodes: BTreeMap<Node, Silence>,
+    /// The silences that ended between the last two updates.
+    pub ended: Vec<Silence>,
+    /// When a node last returned from an outage.
+    pub outage_ended_at_ms: Option<u64>,
+}
+
+impl SilenceTracker {
+    pub fn update_nodes(&mut self, observation: Observation) {
+        let now_ms = observation.now_ms;
+        let mut previous = std::mem::take(&mut self.silent_nodes);
+        let mut has_new_silence = false;
+        for (node, is_inherited) in iter_silent_nodes(observation) {
+            let silence = previous.remove(&node).unwrap_or_else(|| {
+                has_new_silence = true;
+                Silence { since_ms: now_ms, is_outage: false, is_inherited }
+            });
+            self.silent_nodes.insert(node, silence);
+        }
+        if has_new_silence && self.is_outage_at(observation, now_ms) {
+            for silence in self.silent_nodes.values_mut() {
+                silence.is_outage |= silence.began_near(observation, now_ms);
+            }
+        }
+        previous.retain(|node, _| is_listed(observation, node));
+        self.ended = previous.into_values().collect();
+        if self.ended.iter().any(|silence| silence.is_outage) {
+            self.outage_ended_at_ms = Some(now_ms);
+        }
+    }
+
+    pub fn get_silence(&self, node: &Node) -> Option<Silence> {
+        self.silent_nodes.get(node).copied()
+    }
+
+    /// Returns whether `outage_node_count` nodes of one role that fell silent near `time_ms` are
+    /// still silent.
+    pub fn is_outage_at(&self, observation: Observation, time_ms: u64) -> bool {
+        let roles: Vec<_> = (self.silent_nodes.iter())
+            .filter(|(_, silence)| silence.began_near(observation, time_ms))
+            .map(|(node, _)| discriminant(node))
+            .collect();
+        let min_count = observation.config.outage_node_count.get() as usize;
+        roles.chunk_by(PartialEq::eq).any(|nodes| nodes.len() >= min_count)
+    }
+}
+
+impl Silence {
+    fn began_near(&self, observation: Observation, time_ms: u64) -> bool {
+        !self.is_inherited && self.since_ms.abs_diff(time_ms) <= observation.config.node_timeout_ms
+    }
+}
+
+/// Iterates over the silent nodes, each with its value of [`Silence::is_inherited`].
+fn iter_silent_nodes(observation: Observation) -> impl Iterator<Item = (Node, bool)> {
+    let Observation { map, config, .. } = observation;
+    let hosts = (map.cluster.hosts.iter())
+        .filter(move |(name, host)| !observation.is_host_live(name, host))
+        .map(|(name, host)| {
+            (Node::Host(name.clone()), host.is_silent && map.index.count_services(name) == 0)
+        });
+    let gateways = (map.cluster.iter_gateways())
+        .filter(move |(_, gateway)| {
+            !gateway.is_stopped && !observation.is_gateway_reporting(gateway)
+        })
+        .map(|(_, gateway)| (Node::Gateway(gateway.peer.name.clone()), false));
+    let holders = (map.index.unsupervised.iter().map(|service_id| &map.services[service_id]))
+        .filter_map(|service| service.get_holder().filter(|_| !service.has_agent()))
+        .filter(move |holder| observation.is_instance_silent_for(holder, config.node_timeout_ms))
+        .map(|holder| (Node::Instance(holder.id()), false));
+    hosts.chain(gateways).chain(holders)
+}
+
+/// Tells a node that has returned from one that was removed or replaced.
+fn is_listed(Observation { map, .. }: Observation, node: &Node) -> bool {
+    match node {
+        Node::Host(name) => map.cluster.hosts.contains_key(name),
+        Node::Gateway(name) => map.cluster.get_gateway(name).is_ok(),
+        Node::Instance(id) => {
+            map.find_instance(*id).is_some_and(|(service, _)| service.is_holder(*id))
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! What recent starts, moves and power-offs have shown about a host.
+
+use serde::{Deserialize, Serialize};
+use splice_proto::id::MapVersion;
+
+use super::Cluster;
+
+const MIN_QUARANTINE_MS: u64 = 30_000;
+const MAX_QUARANTINE_MS: u64 = 600_000;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct HostHealth {
+    /// The version at which an instance last became ready on the host.
+    pub last_start_version: MapVersion,
+    /// It stays after its end, until a start succeeds, so that the next one lasts longer.
+    pub quarantine: Option<Quarantine>,
+    /// When the fence command was last started for the host.
+    pub power_off_at_ms: Option<u64>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Quarantine {
+    pub ends_at_ms: u64,
+    duration_ms: u64,
+    reason: String,
+}
+
+impl HostHealth {
+    /// Returns `None` unless the host is in quarantine at `now_ms`.
+    pub fn get_quarantine_reason(&self, now_ms: u64) -> Option<&str> {
+        let quarantine = self.quarantine.as_ref()?;
+        (now_ms < quarantine.ends_at_ms).then_some(&quarantine.reason)
+    }
+}
+
+impl Cluster {
+    pub fn quarantine_host(&mut self, name: &str, reason: String) {
+        let (now_ms, is_version_1) = (self.time_ms, self.is_version_1());
+        let Some(health) = self.hosts.get_mut(name).map(|host| &mut host.health) else { return };
+        if is_version_1 || health.get_quarantine_reason(now_ms).is_some() {
+            return;
+        }
+        let previous_ms = health.quarantine.as_ref().map_or(0, |previous| previous.duration_ms);
+        let duration_ms = (2 * previous_ms).clamp(MIN_QUARANTINE_MS, MAX_QUARANTINE_MS);
+        let action = format!("quarantine host {name} for {duration_ms} ms: {reason}");
+        health.quarantine =
+            Some(Quarantine { ends_at_ms: now_ms + duration_ms, duration_ms, reason });
+        self.record_audit("scheduler", action);
+    }
+
+    /// An operator's cordon or uncordon replaces the quarantine.
+    pub fn end_quarantine(&mut self, name: &str) {
+        if let Some(host) = self.hosts.get_mut(name) {
+            host.health.quarantine = None;
+        }
+    }
+
+    /// Records that an instance of `service_name` is ready on `host`. Only that shows its earlier
+    /// failures on `failed_hosts` to be faults of those hosts, and not of its command.
+    pub fn record_start(&mut self, service_name: &str, host: &str, failed_hosts: &[String]) {
+        if let Some(record) = self.hosts.get_mut(host) {
+            (record.health.last_start_version, record.health.quarantine) = (self.version, None);
+        }
+        if failed_hosts.iter().any(|failed_host| failed_host == host) {
+            return;
+        }
+        for failed_host in failed_hosts {
+            let reason = format!("service {service_name} failed to start on it, but not on {host}");
+            self.quarantine_host(failed_host, reason);
+        }
+    }
+}
