@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 
 pub use crate::protocol::Protocol;
 use crate::{
-    id::{Epoch, Generation, Incarnation, StreamId, TunnelId},
+    id::{Epoch, Generation, Incarnation, MapVersion, StreamId, TunnelId},
+    listen::Refusals,
     route::Placement,
     version::{self, INITIAL_WIRE_VERSION},
 };
@@ -101,6 +102,10 @@ pub enum LinkMessage {
     Released { target: Box<Placement>, freeze_micros: u64 },
     /// Whether the gateway must keep datagrams out of its log. An instance's `Attach` clears it.
     PauseDatagrams(bool),
+    /// Control's refusals, which a gateway relays on a link of their own, in place of `Hello`.
+    Refusals { gateway: Incarnation, refusals: Box<Refusals> },
+    /// Answers `Refusals` with their version.
+    RefusalsApplied(MapVersion),
 }
 
 /// Says who dials a link, and for what.
@@ -179,6 +184,8 @@ pub enum AbortReason {
     /// The instance was lost, and a new generation replaces it.
     Takeover,
     ServiceDeleted,
+    /// A stale map routed the client to a service that does not own what it dialled.
+    WrongService,
 }
 
 impl AbortReason {
@@ -198,6 +205,7 @@ impl AbortReason {
             Self::GatewayShutdown => "gateway_shutdown",
             Self::Takeover => "takeover",
             Self::ServiceDeleted => "service_deleted",
+            Self::WrongService => "wrong_service",
         }
     }
 }

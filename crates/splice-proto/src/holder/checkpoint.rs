@@ -5,7 +5,8 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use super::{Holder, OwnedTunnel, Phase, handover::HandoverStep};
 use crate::{
     frame::append_encoded,
-    id::{Epoch, Generation, InstanceId},
+    id::{Epoch, Generation, InstanceId, ServiceId},
+    listen::Refusals,
     route::GatewayRoster,
     tunnel::{CheckpointError, Tunnel, take_decoded},
     version::{CHECKPOINT_VERSION, CheckpointVersion},
@@ -17,6 +18,10 @@ struct Header {
     roster: GatewayRoster,
     next_tunnel_id: u64,
     tunnel_count: usize,
+    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
+    service_id: Option<ServiceId>,
+    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
+    refusals: Refusals,
 }
 
 impl<T: Serialize + DeserializeOwned> Holder<T> {
@@ -65,6 +70,8 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
             roster: self.roster.clone(),
             next_tunnel_id: self.next_tunnel_id,
             tunnel_count: self.tunnels.len(),
+            service_id: self.service_id,
+            refusals: self.refusals.clone(),
         };
         append_encoded(&(CHECKPOINT_VERSION, header), output);
         for owned in self.tunnels.values() {
@@ -85,6 +92,8 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         let header = header.inspect_err(|_| self.tunnels.clear())?;
         self.next_tunnel_id = header.next_tunnel_id;
         self.handle_roster(&header.roster);
+        self.service_id = self.service_id.or(header.service_id);
+        self.handle_refusals(&header.refusals);
         self.phase = Phase::Staged;
         Ok(())
     }

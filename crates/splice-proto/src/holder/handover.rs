@@ -58,6 +58,7 @@ impl Handover {
 impl<T> Holder<T> {
     /// Applies the service's route from control. Repeated and stale routes are harmless.
     pub fn handle_route(&mut self, route: &Route) {
+        self.service_id = Some(route.service_id);
         if route.generation > self.generation {
             return self.fence();
         }

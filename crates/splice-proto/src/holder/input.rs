@@ -60,8 +60,10 @@ impl<T> Holder<T> {
                     let tunnel_id = link.tunnel_id.filter(|_| is_running);
                     let tunnel = find_tunnel(&mut self.tunnels, tunnel_id);
                     let event = link.link.receive_frame(tunnel, (frame, payload, size), input)?;
-                    if event.is_some() {
-                        return Ok(tunnel_id.zip(event));
+                    if let Some((tunnel_id, event)) = tunnel_id.zip(event)
+                        && self.admit_event(tunnel_id, &event, payload)
+                    {
+                        return Ok(Some((tunnel_id, event)));
                     }
                 }
                 Message::Link(message) => {
@@ -99,6 +101,9 @@ impl<T> Holder<T> {
             }
             (LinkMessage::Prepared { epoch, is_reachable }, Some(_)) => {
                 self.handle_prepared(id, epoch, is_reachable);
+            }
+            (LinkMessage::Refusals { gateway, refusals }, None) if link.has_version => {
+                self.handle_relay(id, gateway, &refusals);
             }
             _ => return Err(ProtocolError::UnexpectedMessage),
         }

@@ -4,6 +4,7 @@ mod action;
 mod checkpoint;
 mod handover;
 mod input;
+mod refusals;
 mod timers;
 
 use std::{
@@ -20,8 +21,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
-    id::{Epoch, Generation, LinkId, TunnelId},
+    id::{Epoch, Generation, LinkId, ServiceId, TunnelId},
     link::{CloseReason, Link},
+    listen::Refusals,
     route::{GatewayRoster, Placement},
     settings::Settings,
     tunnel::{Event, ReceivedBuffers, Tunnel},
@@ -45,6 +47,9 @@ pub struct Holder<T> {
     /// Placements that were released and still redirect gateways.
     old_placements: Vec<OldPlacement>,
     roster: GatewayRoster,
+    /// Known from the first route or from the checkpoint.
+    service_id: Option<ServiceId>,
+    refusals: Refusals,
     links: BTreeMap<LinkId, GatewayLink>,
     tunnels: FxHashMap<TunnelId, OwnedTunnel<T>>,
     received_buffers: ReceivedBuffers,
@@ -94,6 +99,8 @@ struct GatewayLink {
     pending_attach: Option<(u64, u64)>,
     /// `Released` or `UnknownTunnel` was sent, after which the gateway closes the link.
     is_finished: bool,
+    /// The instance exits once the gateway has closed this link, and so has read the answer.
+    has_relayed_deletion: bool,
 }
 
 impl GatewayLink {
@@ -140,6 +147,8 @@ impl<T> Holder<T> {
             last_grant_epoch: placement.epoch,
             old_placements: Vec::new(),
             roster: GatewayRoster::default(),
+            service_id: None,
+            refusals: Refusals::default(),
             links: BTreeMap::new(),
             tunnels: FxHashMap::default(),
             received_buffers: ReceivedBuffers::default(),
@@ -194,6 +203,7 @@ impl<T> Holder<T> {
             tunnel_id: None,
             pending_attach: None,
             is_finished: false,
+            has_relayed_deletion: false,
         };
         self.links.insert(id, link);
         id
@@ -204,7 +214,9 @@ impl<T> Holder<T> {
         if self.links.get(&link).is_some_and(|it| it.tunnel_id.is_some() && !it.is_finished) {
             self.last_link_loss = Some(self.now);
         }
-        self.links.remove(&link);
+        if self.links.remove(&link).is_some_and(|link| link.has_relayed_deletion) {
+            self.actions.push_back(Action::Exit(ExitReason::Fenced));
+        }
         self.stop_waiting_for(link);
     }
 

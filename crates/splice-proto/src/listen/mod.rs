@@ -5,6 +5,7 @@
 
 mod name;
 mod path;
+mod refusal;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -12,5 +13,6 @@ mod url;
 
 pub use name::{HostName, format_gateway_host_name};
 pub use path::RoutePath;
+pub use refusal::{Refusals, RouteStamp};
 pub use table::{Dial, ListenTable, Negotiation};
 pub use url::{ListenUrl, ParseListenUrlError, Preamble, to_wildcard};

@@ -2,6 +2,8 @@
 
 use std::iter;
 
+use serde::{Deserialize, Serialize};
+
 pub(super) const MAX_NAME_LEN: usize = 253;
 const MAX_LABEL_LEN: usize = 63;
 /// Starts the label that names one gateway. Hyphens in positions 3 and 4 would make it a reserved
@@ -9,7 +11,7 @@ const MAX_LABEL_LEN: usize = 63;
 const GATEWAY_LABEL_PREFIX: &str = "via--";
 
 /// The name that a client dialled, in the one spelling that routes. Empty if it sent none.
-#[derive(Debug, Default, Clone, PartialEq, Eq)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct HostName(String);
 
 impl HostName {

@@ -3,6 +3,7 @@
 use std::iter;
 
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_encode};
+use serde::{Deserialize, Serialize};
 
 /// The longest path of a listen URL, and so the longest prefix of a request's path that can match.
 const MAX_PATH_LEN: usize = 255;
@@ -12,7 +13,7 @@ const ENCODED_BYTES: &AsciiSet =
 
 /// A sequence of `/SEGMENT` with canonical percent-encoding, and without empty or dot segments.
 /// The root is empty.
-#[derive(Debug, Default, Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+#[derive(Debug, Default, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RoutePath(String);
 
 impl RoutePath {
@@ -42,6 +43,11 @@ impl RoutePath {
         } else {
             Ok(Self(path))
         }
+    }
+
+    pub(super) fn find_common_prefix(&self, other: &Self) -> Self {
+        let mut prefixes = list_prefixes(&self.0).map(|prefix| Self(prefix.to_owned()));
+        prefixes.find(|prefix| prefix.is_prefix_of(other)).unwrap_or_default()
     }
 
     /// Returns whether the segments of `self` are the first segments of `path`.

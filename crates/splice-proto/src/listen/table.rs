@@ -100,12 +100,14 @@ impl<V: Ord> ListenTable<V> {
         Some(Negotiation { scheme, alpn })
     }
 
-    /// Returns the value of the most specific URL that matches, if that URL has `scheme`.
+    /// Returns the value of the most specific URL that matches, if that URL has `scheme` and
+    /// suits the identifier that [`Self::negotiate`] selects.
     pub fn find(&self, dial: &Dial, scheme: Protocol, path: &RoutePath) -> Option<&V> {
         let entries = (self.list_candidates(dial).flat_map(|(_, schemes)| schemes.values()))
             .find_map(|paths| list_prefixes(path.as_str()).find_map(|prefix| paths.get(prefix)))?;
         let (url, value) = entries.first()?;
-        (url.scheme == scheme).then_some(value)
+        let alpn = self.negotiate(dial)?.alpn.unwrap_or_default();
+        (url.scheme == scheme && url.accepts_alpn(alpn)).then_some(value)
     }
 
     /// Returns whether the `server_name` of any URL of the dialled address matches the dialled name.

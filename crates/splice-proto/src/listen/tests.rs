@@ -5,7 +5,13 @@ use std::{cmp::Reverse, collections::BTreeSet, net::SocketAddr};
 use proptest::{collection::vec, prelude::*, sample::select};
 
 use super::*;
-use crate::protocol::Protocol;
+use crate::{
+    frame::ConnectionInfo,
+    id::{MapVersion, ServiceId},
+    protocol::Protocol,
+};
+
+const SERVICE_COUNT: usize = 3;
 
 /// What a client dials, in canonical form.
 #[derive(Debug, Clone)]
@@ -107,9 +113,33 @@ impl Client {
             alpn: &alpn,
         };
         let Negotiation { scheme, alpn } = table.negotiate(&dial)?;
-        let dial = Dial { alpn: alpn.as_slice(), ..dial };
         let found = table.find(&dial, scheme, &RoutePath::new(&self.spell_path()))?;
         Some((*found, scheme, alpn.map(|alpn| String::from_utf8_lossy(alpn).into())))
+    }
+
+    /// Returns the service that `table`, of `map_version`, selects, and what its instance learns.
+    fn open_stream(
+        &self,
+        table: &ListenTable<usize>,
+        map_version: usize,
+    ) -> Option<(usize, ConnectionInfo, RouteStamp)> {
+        let (service, protocol, alpn) = self.route(table)?;
+        let info = ConnectionInfo {
+            protocol,
+            client_address: self.address,
+            public_address: self.spell_address(),
+            server_name: protocol.is_encrypted().then(|| self.spell_name()),
+            alpn,
+            path: None,
+            origin: None,
+        };
+        let stamp = RouteStamp {
+            service_id: ServiceId(service as u128),
+            map_version: MapVersion(map_version as u64),
+            name: HostName::new(self.name),
+            path: protocol.has_requests().then(|| RoutePath::new(&self.spell_path())),
+        };
+        Some((service, info, stamp))
     }
 
     /// Returns how specifically `url` matches the client, or `None` if it does not.
@@ -136,7 +166,7 @@ impl Client {
     }
 
     /// Returns the indexes of the URLs with the best score. The handshake, which precedes the path,
-    /// fixes the scheme and leaves one ALPN identifier.
+    /// fixes the scheme and the ALPN identifier.
     fn list_best_urls(&self, urls: &[ListenUrl]) -> Vec<usize> {
         let roots = urls.iter().map(|url| ListenUrl { path: RoutePath::default(), ..url.clone() });
         let Some((_, root)) = roots.filter_map(|url| Some((self.score_url(&url)?, url))).max()
@@ -144,16 +174,90 @@ impl Client {
             return Vec::new();
         };
         let default_alpn = if root.scheme == Protocol::Wss { "http/1.1" } else { "h3" };
-        let mut client = self.clone();
-        client.alpn.retain(|&alpn| alpn == root.alpn.as_deref().unwrap_or(default_alpn));
-        let best_score = urls.iter().filter_map(|url| client.score_url(url)).max();
-        let is_best =
-            |url: &ListenUrl| client.score_url(url) == best_score && url.scheme == root.scheme;
+        let negotiated_alpn = root.alpn.as_deref().unwrap_or(default_alpn);
+        let best_score = urls.iter().filter_map(|url| self.score_url(url)).max();
+        let is_best = |url: &ListenUrl| {
+            self.score_url(url) == best_score
+                && url.scheme == root.scheme
+                && url.alpn.as_ref().is_none_or(|alpn| alpn == negotiated_alpn)
+        };
         (0..urls.len()).filter(|&index| best_score.is_some() && is_best(&urls[index])).collect()
     }
 }
 
+#[test]
+fn stale_gateway_keeps_the_lobby_however_many_matches_it_has_missed() {
+    let parse_url = |path: &str| format!("wss://0.0.0.0:1{path}").parse::<ListenUrl>().unwrap();
+    let (mut table, mut refusals) = (ListenTable::default(), Refusals::default());
+    table.insert(&parse_url("/"), 0);
+    for number in 1..=1000 {
+        let url = parse_url(&format!("/m/{number}"));
+        refusals.add_loss(MapVersion(number), Some(&url), &[parse_url("/")]);
+    }
+    assert!(postcard::to_vec(&refusals).unwrap().len() < 4096);
+    let address = "192.0.2.1:1".parse().unwrap();
+    for (segments, map_version, is_refused) in [
+        (vec!["lobby"], 0, false),
+        (vec!["m", "1"], 0, true),
+        (vec!["m", "1000"], 999, true),
+        (vec!["m", "1001"], 999, false),
+        (vec!["m", "1000"], 1000, false),
+    ] {
+        let (name, alpn) = ("", Vec::new());
+        let client = Client {
+            is_udp: false,
+            address,
+            is_public_ip: true,
+            name,
+            alpn,
+            segments,
+            spelling: 0,
+        };
+        let (_, info, stamp) = client.open_stream(&table, map_version).unwrap();
+        assert_eq!(refusals.is_refused(&info, Some(&stamp)), is_refused, "{client:?}");
+    }
+}
+
 proptest! {
+    /// Each step adds a URL to its service, or removes it.
+    #[test]
+    fn stream_from_any_earlier_map_is_refused_unless_its_service_still_owns_it(
+        (urls, _) in generate_table().prop_filter("no URL", |(urls, _)| !urls.is_empty()),
+        steps in vec(any::<prop::sample::Index>(), 1..200),
+        clients in vec(generate_client(), 20),
+    ) {
+        let mut tables = vec![ListenTable::default()];
+        let mut services: [(Vec<ListenUrl>, Refusals); SERVICE_COUNT] = Default::default();
+        for step in steps {
+            let (url, service) = (step.get(&urls), step.index(urls.len()) % SERVICE_COUNT);
+            let (mut table, own_urls) = (tables.last().unwrap().clone(), &mut services[service].0);
+            let losers = if own_urls.contains(url) {
+                own_urls.retain(|own| own != url);
+                table.remove(url, &service);
+                vec![service]
+            } else {
+                own_urls.push(url.clone());
+                table.insert(url, service);
+                table.list_shadowed(url).into_iter().copied().filter(|&it| it != service).collect()
+            };
+            for loser in losers {
+                let (own_urls, refusals) = &mut services[loser];
+                refusals.add_loss(MapVersion(tables.len() as u64), Some(url), own_urls);
+            }
+            tables.push(table);
+        }
+        for client in clients {
+            let Some((owner, ..)) = client.route(tables.last().unwrap()) else { continue };
+            for (map_version, table) in tables.iter().enumerate() {
+                if let Some((service, info, stamp)) = client.open_stream(table, map_version) {
+                    let is_refused = |stamp| services[service].1.is_refused(&info, stamp);
+                    let is_fenced = is_refused(Some(&stamp)) && is_refused(None);
+                    prop_assert!(service == owner || is_fenced, "{client:?} {stamp:?}");
+                }
+            }
+        }
+    }
+
     /// The equality also shows that URLs without conflicts never tie.
     #[test]
     fn table_agrees_with_the_model(

@@ -95,6 +95,11 @@ impl ListenUrl {
         self.overlaps(other) && (self.get_rank(), wins_tie) > (other.get_rank(), false)
     }
 
+    /// Returns whether the URL has a path or a wildcard name, which release 0.1.0 cannot parse.
+    pub fn has_extended_syntax(&self) -> bool {
+        !self.path.is_root() || self.server_name.as_ref().is_some_and(|name| name.starts_with('*'))
+    }
+
     /// Returns the address, with an IPv4-mapped IP as IPv4.
     pub fn get_address(&self) -> SocketAddr {
         let mut address = self.address;
@@ -123,6 +128,10 @@ impl ListenUrl {
     pub(super) fn get_required_alpn(&self) -> &[u8] {
         let implied_alpn = if self.scheme == Scheme::WebTransport { "h3" } else { "" };
         self.alpn.as_deref().unwrap_or(implied_alpn).as_bytes()
+    }
+
+    pub(super) fn accepts_alpn(&self, negotiated_alpn: &[u8]) -> bool {
+        [b"", negotiated_alpn].contains(&self.get_required_alpn())
     }
 
     /// Orders the URLs that match one client by what precedes the path. The greatest wins.

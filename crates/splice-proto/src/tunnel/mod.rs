@@ -33,9 +33,10 @@ use crate::{
     budget::MIN_BASE_WINDOW,
     frame::{
         AbortReason, Frame, INITIAL_CREDIT, MAX_CONNECTION_TEXT_SIZE, Message, ProtocolError,
-        StreamFrame, StreamKind,
+        StreamFrame, StreamKind, append_encoded,
     },
     id::{StreamId, TunnelId},
+    listen::RouteStamp,
     settings::Settings,
     version::INITIAL_WIRE_VERSION,
 };
@@ -142,6 +143,16 @@ impl<T> Tunnel<T> {
 
     /// Opens a stream or connection.
     pub fn open_stream(&mut self, kind: StreamKind, context: T) -> Result<StreamId, OpenError> {
+        self.open_stamped_stream(kind, None, context)
+    }
+
+    /// Like [`Self::open_stream`]. With `stamp`, the instance checks how a connection was routed.
+    pub fn open_stamped_stream(
+        &mut self,
+        kind: StreamKind,
+        stamp: Option<&RouteStamp>,
+        context: T,
+    ) -> Result<StreamId, OpenError> {
         if !self.can_open_stream() {
             return Err(OpenError::LogFull);
         }
@@ -161,9 +172,12 @@ impl<T> Tunnel<T> {
         let directions = Directions::new(&kind, true);
         let mut window = self.create_window(id, directions, 0).ok_or(OpenError::BudgetExhausted)?;
         self.next_local_stream += 2;
-        let mut encoded = Vec::with_capacity(128);
+        let (mut encoded, mut payload) = (Vec::with_capacity(128), Vec::new());
+        if let Some(stamp) = stamp {
+            append_encoded(stamp, &mut payload);
+        }
         Message::Logged(Frame::Open { stream: id, credit: window.take_credit(), kind })
-            .encode(&[], &mut encoded);
+            .encode(&payload, &mut encoded);
         self.writer.send_encoded(&encoded);
         let mut stream = Stream::new(directions, get_initial_credit(id, directions), window);
         stream.context = Some(context);

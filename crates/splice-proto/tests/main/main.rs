@@ -4,5 +4,6 @@ mod codec;
 mod fixture;
 mod flow_control;
 mod handover;
+mod refusals;
 mod resume;
 mod versions;

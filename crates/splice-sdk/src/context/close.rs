@@ -183,9 +183,10 @@ impl From<AbortReason> for CloseReason {
         match reason {
             AbortReason::Client(code) => Self::ClientReset(code),
             AbortReason::ClientTimeout => Self::ClientReset(0),
-            AbortReason::Service(_) | AbortReason::Takeover | AbortReason::ServiceDeleted => {
-                Self::ServiceReset
-            }
+            AbortReason::Service(_)
+            | AbortReason::Takeover
+            | AbortReason::ServiceDeleted
+            | AbortReason::WrongService => Self::ServiceReset,
             AbortReason::ClientProtocol => Self::ProtocolError,
             AbortReason::BacklogOverflow | AbortReason::BudgetExhausted => Self::BacklogOverflow,
             AbortReason::OffsetMismatch => Self::OffsetMismatch,
