@@ -201,6 +201,23 @@ def test_deferred_messages_survive_moves(service: Service) -> None:
         assert service.read_value(client, "state.count") == sent_count
 
 
+def test_long_queue_moves_with_the_service(service: Service) -> None:
+    template = service.select_value(
+        "asyncio.sleep(0.01, context.send(stream, '{}'))",
+        "sleep(10, context.send(stream, '{}'))",
+    )
+    message_count = 600  # Their handlers take six freeze timeouts.
+    with service.connect_client() as client, ThreadPoolExecutor(1) as executor:
+        # The padding makes the messages exceed an input quota.
+        executor.map(
+            client.send, (template.format(index).ljust(2000) for index in range(message_count))
+        )
+        for _ in range(3):
+            service.cluster.run_command("move", service.name, "--max-attempts=1")
+        for index in range(message_count):
+            assert client.recv(TIMEOUT_S) == str(index)
+
+
 def test_freeze_timeout_aborts_the_move_until_the_hold_is_released(service: Service) -> None:
     holds = service.select_value("close_reasons", "closeReasons")
     with service.connect_client() as client:

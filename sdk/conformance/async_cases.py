@@ -1,6 +1,7 @@
 """Cases for asynchronous handlers and snapshots, and for background tasks."""
 
 import json
+import struct
 import time
 
 from fake_sidecar import TIMEOUT_S, FakeSidecar, Frame, build_instruction
@@ -135,6 +136,49 @@ def check_snapshot_waits_for_handlers_callbacks_and_holds(sidecar: FakeSidecar) 
         )
         sidecar.expect_frames(Frame("Snapshot", 0, mode.encode()))
         sidecar.send_frames(Frame("Resume"))
+
+
+def check_queued_events_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
+    assert sidecar.offered_version >= 2, "the service does not offer version 2"
+    sidecar.send_frames(Frame("Version", 2))
+    activate_service(sidecar)
+    copy_ahead(sidecar, {})
+    queued = [Frame("BinaryMessage", 5, b"queued"), build_json_event("Close", 5, CLOSE_REASON)]
+    sidecar.send_frames(
+        build_instruction("defer", "handler", DELAY_S, ["unknown"], stream=7),
+        Frame("BinaryMessage", 7, b"discarded"),
+        build_instruction("defer", "handler", DELAY_S, ["set_state", "state"], stream=5),
+        queued[0],
+        Frame("Ping", 5),
+        queued[1],
+        Frame("Freeze"),
+    )
+    events = b"".join(frame.encode() for frame in queued)
+    sidecar.expect_frames(
+        Frame("Reset", 7, bytes(8)),
+        Frame("Pong", 5),
+        Frame("Snapshot", 0, b"state" + events + struct.pack("<Q", len(events))),
+    )
+    sidecar.expect_silence()
+    sidecar.send_frames(Frame("Resume"))
+    sidecar.expect_frames(Frame("SendBinary", 5, b"queued"))
+    sidecar.expect_report("close", 5, CLOSE_REASON)
+
+
+def check_connection_close_finishes_its_streams_in_a_freeze(sidecar: FakeSidecar) -> None:
+    sidecar.send_frames(Frame("Version", 2))
+    activate_service(sidecar)
+    copy_ahead(sidecar, {})
+    sidecar.send_frames(
+        build_delayed_send(5, DELAY_S),
+        build_json_event("Close", 5, CLOSE_REASON),
+        build_json_event("ConnectionClose", 6, CLOSE_REASON),
+        Frame("Freeze"),
+    )
+    sidecar.expect_frames(Frame("SendText", 5, b"delayed"))
+    sidecar.expect_report("close", 5, CLOSE_REASON)
+    sidecar.expect_report("connection_close", 6, CLOSE_REASON)
+    sidecar.expect_frames(Frame("Snapshot", 0, bytes(8)))
 
 
 def check_resume_ends_a_freeze_that_cannot_finish(sidecar: FakeSidecar) -> None:

@@ -29,7 +29,10 @@ def read_golden_frames(sender: str) -> dict[str, bytes]:
 
 GOLDEN_EVENTS = read_golden_frames("sidecar")
 GOLDEN_SERVICE_FRAMES = read_golden_frames("service")
-EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {"Unassigned": 63}
+EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {
+    "Version": 17,
+    "Unassigned": 63,
+}
 SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()}
 
 
@@ -50,6 +53,7 @@ class FakeSidecar:
     def __init__(self, connection: socket.socket, process: subprocess.Popen[bytes]) -> None:
         self.connection = connection
         self.process = process
+        self.offered_version = 1
         self.received_frames: set[bytes] = set()
 
     def send_frames(self, *frames: Frame) -> None:
@@ -114,7 +118,9 @@ def start_service(command: list[str]) -> Iterator[FakeSidecar]:
             connection = stack.enter_context(listener.accept()[0])
             connection.settimeout(TIMEOUT_S)
             sidecar = FakeSidecar(connection, process)
-            sidecar.expect_frames(Frame("Hello", 1))
+            hello = sidecar.read_frame()
+            assert hello[:2] == ("Hello", 1), hello
+            sidecar.offered_version = struct.unpack("<Q", hello.payload)[0] if hello.payload else 1
             yield sidecar
         except Exception as error:
             output.seek(0)

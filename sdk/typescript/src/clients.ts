@@ -17,7 +17,7 @@ const FIRST_TIMER_KEY = -2;
 
 /** Also keeps the handlers of a QUIC connection's streams between its open and its close. */
 export class ClientEvents {
-  #scheduler: Scheduler;
+  readonly scheduler: Scheduler;
   #streamConnections = new Map<number, number>();
   /** The unfinished open handler of each connection. */
   #openingHandlers = new Map<number, Promise<unknown>>();
@@ -29,7 +29,7 @@ export class ClientEvents {
     private readonly context: Context,
     state: InstanceState,
   ) {
-    this.#scheduler = new Scheduler(state, context, {
+    this.scheduler = new Scheduler(state, context, {
       [Event.Open]: (stream, info) => this.#handleOpen(stream, parseJson(info)),
       [Event.Data]: (stream, data) => service.handleData?.(stream, data),
       [Event.BinaryMessage]: (stream, data) => service.handleMessage?.(stream, data),
@@ -54,7 +54,7 @@ export class ClientEvents {
     let key = id;
     if (type === Event.Timer) key = FIRST_TIMER_KEY - id;
     else if (type === Event.StreamOpened && id === 0) key = FAILED_OPEN_KEY;
-    this.#scheduler.scheduleEvent(key, type, id, payload);
+    this.scheduler.scheduleEvent(key, type, id, payload);
     if (type === Event.Close) this.#trackClosingStream(id);
   }
 
@@ -76,7 +76,7 @@ export class ClientEvents {
   #trackClosingStream(stream: number): void {
     const connection = this.#streamConnections.get(stream) ?? UNKNOWN_CONNECTION;
     this.#streamConnections.delete(stream);
-    const completion = this.#scheduler.getCompletion(stream);
+    const completion = this.scheduler.getCompletion(stream);
     if (!completion) return;
     const handlers = this.#closingHandlers.get(connection) ?? new Set();
     this.#closingHandlers.set(connection, handlers.add(completion));
@@ -96,6 +96,8 @@ export class ClientEvents {
       ...(this.#closingHandlers.get(id) ?? []),
     ]);
     this.#closingHandlers.delete(connection);
-    return handlers.length > 0 ? Promise.all(handlers).then(callHandler) : callHandler();
+    return handlers.length > 0
+      ? this.scheduler.waitForCompletions(handlers).then(callHandler)
+      : callHandler();
   }
 }

@@ -35,6 +35,9 @@ export class Dispatcher {
       return;
     }
     switch (type) {
+      case Event.Version:
+        this.state.protocolVersion = id;
+        return;
       case Event.Part:
         return this.#target.restorePart(id, payload);
       case Event.PartRemoved:
@@ -48,7 +51,7 @@ export class Dispatcher {
       case Event.Prepare:
       case Event.Copy:
       case Event.Freeze:
-        this.#source ??= new Source(this.service, this.state);
+        this.#source ??= new Source(this.service, this.state, this.#clients.scheduler);
         this.#source.scheduleStep(type);
         return;
       case Event.Resume:

@@ -1,6 +1,7 @@
 /** The frame types of the sidecar protocol. */
 
-export const PROTOCOL_VERSION = 1;
+export const MIN_PROTOCOL_VERSION = 1;
+export const MAX_PROTOCOL_VERSION = 2;
 
 /** The type of a frame from the sidecar to the service. */
 export enum Event {
@@ -20,6 +21,7 @@ export enum Event {
   StreamOpened = 14,
   Timer = 15,
   Ping = 16,
+  Version = 17,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,

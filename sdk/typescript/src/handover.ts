@@ -3,8 +3,9 @@
 import { inspect } from "node:util";
 
 import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
-import { copyUnpooled } from "./codec.js";
+import { copyUnpooled, encodeUint64s } from "./codec.js";
 import { Event, Reply } from "./frames.js";
+import type { Scheduler } from "./scheduler.js";
 import type { Service } from "./service.js";
 import type { InstanceState } from "./state.js";
 import { checkWellFormed, normalizePayload } from "./values.js";
@@ -25,6 +26,7 @@ export class Source {
   constructor(
     private readonly service: Service,
     private readonly state: InstanceState,
+    private readonly scheduler: Scheduler,
   ) {}
 
   scheduleStep(type: Event): void {
@@ -50,6 +52,7 @@ export class Source {
     }
     while (this.#unansweredCount > 0) this.#sendAnswer(Reply.Failed, 0, "the move was aborted");
     this.cancelSteps();
+    this.scheduler.resumeQueues();
   }
 
   cancelSteps(): void {
@@ -59,7 +62,10 @@ export class Source {
   async #runStep(type: Event): Promise<void> {
     const { signal } = this.#controller;
     if (type === Event.Prepare) return this.#markAllPartsDirty();
-    if (type === Event.Freeze) return callWhenIdle(this.state, () => this.#sendSnapshot(), signal);
+    if (type === Event.Freeze) {
+      if (this.state.protocolVersion >= 2) this.scheduler.suspendQueues();
+      return callWhenIdle(this.state, () => this.#sendSnapshot(), signal);
+    }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);
     this.#sendAnswer(Reply.Copied, this.state.dirtyParts?.size ?? 0);
   }
@@ -99,7 +105,7 @@ export class Source {
       const result = this.#serializeState(() => this.service.snapshot());
       const snapshot = isPending(result) ? await result : result;
       if (this.state.inactiveOperationCount === operationCount) {
-        return this.#sendAnswer(Reply.Snapshot, 0, normalizeState(snapshot));
+        return this.#sendAnswer(Reply.Snapshot, 0, this.#appendEvents(normalizeState(snapshot)));
       }
       // A task ran during an await. This snapshot may lack its change, but the next has it.
       this.state.flushDeferredCommands();
@@ -108,6 +114,12 @@ export class Source {
       `a task used the context during each of ${MAX_SNAPSHOT_ATTEMPTS} asynchronous snapshots; ` +
         "use context.call in background tasks",
     );
+  }
+
+  #appendEvents(snapshot: Uint8Array): Uint8Array {
+    if (this.state.protocolVersion < 2) return snapshot;
+    const events = this.scheduler.exportEvents();
+    return Buffer.concat([snapshot, events, encodeUint64s([events.length])]);
   }
 
   /** Returns the result of `method`. A promise rejects if the move was aborted meanwhile. */
@@ -184,9 +196,12 @@ export class Target {
   }
 }
 
-function normalizeState(state: unknown): string | Uint8Array {
+function normalizeState(state: unknown): Uint8Array {
   checkWellFormed(state);
-  return normalizePayload(state);
+  const payload = normalizePayload(state);
+  if (typeof payload === "string") return Buffer.from(payload);
+  payload.at(0); // Throws if the buffer is detached.
+  return payload;
 }
 
 /** Logs `error`, and returns the payload of its `Failed` frame. */

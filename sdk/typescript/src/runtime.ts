@@ -2,10 +2,10 @@
 
 import { Socket } from "node:net";
 
-import { FrameReader, FrameWriter } from "./codec.js";
+import { encodeUint64s, FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
-import { PROTOCOL_VERSION, Reply } from "./frames.js";
+import { MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION, Reply } from "./frames.js";
 import type { Awaitable, Service } from "./service.js";
 import { InstanceState } from "./state.js";
 import { describeValue } from "./values.js";
@@ -27,7 +27,7 @@ export async function serve(
   await warmUpLibrary();
   const dispatcher = new Dispatcher(service, context, state);
   socket.connect(path);
-  state.writer.writeFrame(Reply.Hello, PROTOCOL_VERSION);
+  state.writer.writeFrame(Reply.Hello, MIN_PROTOCOL_VERSION, encodeUint64s([MAX_PROTOCOL_VERSION]));
   try {
     await dispatchUntilStopped(socket, dispatcher, state);
   } finally {

@@ -1,7 +1,7 @@
 /** Runs the handlers of each stream, connection and timer one at a time, in order. */
 
 import { isPending, resolveResult } from "./awaiting.js";
-import { copyUnpooled } from "./codec.js";
+import { copyUnpooled, FrameWriter } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event } from "./frames.js";
 import type { InstanceState } from "./state.js";
@@ -24,10 +24,13 @@ export type Handlers = Record<number, (id: number, payload: Buffer) => unknown>;
 
 /** The events that wait for an asynchronous handler. */
 class EventQueue {
-  events: { type: Event; payload: Buffer }[] = [];
+  /** Oldest first. */
+  events = new Set<{ type: Event; payload: Buffer }>();
   sizeBytes = 0;
   hasOverflowed = false;
   completion?: Promise<void>;
+
+  constructor(readonly id: number) {}
 }
 
 /** A queue's key is the id of its stream or connection. All other keys are negative. */
@@ -35,6 +38,9 @@ export class Scheduler {
   #queues = new Map<number, EventQueue>();
   /** Streams and connections that were reset for an error. Their input is discarded. */
   #failedKeys = new Set<number>();
+  #awaitedCompletions = new WeakSet<Promise<void>>();
+  /** Defined while the queues are suspended. */
+  #resumeCallbacks?: (() => void)[];
 
   constructor(
     private readonly state: InstanceState,
@@ -49,7 +55,7 @@ export class Scheduler {
       if (result) this.#startQueue(key, id, result);
     } else if (type !== Event.Datagram || queue.sizeBytes < MAX_QUEUED_DATAGRAM_BYTES) {
       // A copy, because a view would retain all input that was read with it.
-      queue.events.push({ type, payload: copyUnpooled(payload) });
+      queue.events.add({ type, payload: copyUnpooled(payload) });
       queue.sizeBytes += EVENT_OVERHEAD_BYTES + payload.length;
     } else if (!queue.hasOverflowed) {
       queue.hasOverflowed = true;
@@ -62,21 +68,63 @@ export class Scheduler {
     return this.#queues.get(key)?.completion;
   }
 
+  /** Waits for results of `getCompletion`, and exempts their queues from suspension. */
+  waitForCompletions(completions: Promise<void>[]): Promise<unknown> {
+    for (const completion of completions) this.#awaitedCompletions.add(completion);
+    return Promise.all(completions);
+  }
+
+  /** Starts no further queued event, so that a long queue does not delay the snapshot. */
+  suspendQueues(): void {
+    this.#resumeCallbacks ??= [];
+  }
+
+  resumeQueues(): void {
+    for (const resume of this.#resumeCallbacks ?? []) resume();
+    this.#resumeCallbacks = undefined;
+  }
+
+  /** Encodes the queued events. Each `Ping` is answered instead, which unpauses its stream. */
+  exportEvents(): Buffer {
+    const chunks: Buffer[] = [];
+    const writer = new FrameWriter((bytes) => chunks.push(bytes));
+    // A connection's close must follow the events of its streams.
+    const closes: [number, Buffer][] = [];
+    for (const queue of this.#queues.values()) {
+      for (const event of queue.events) {
+        if (event.type === Event.Ping) {
+          queue.events.delete(event);
+          this.handlers[Event.Ping](queue.id, event.payload);
+        } else if (event.type === Event.ConnectionClose) closes.push([queue.id, event.payload]);
+        else writer.writeFrame(event.type, queue.id, event.payload);
+      }
+    }
+    for (const [id, reason] of closes) writer.writeFrame(Event.ConnectionClose, id, reason);
+    writer.flushFrames();
+    return Buffer.concat(chunks);
+  }
+
   #startQueue(key: number, id: number, result: Promise<unknown>): void {
-    const queue = new EventQueue();
-    const releaseHold = this.state.acquireHold();
+    const queue = new EventQueue(id);
+    let releaseHold = this.state.acquireHold();
     this.#queues.set(key, queue);
-    queue.completion = result.then(async () => {
-      while (queue.events.length > 0) {
-        for (const { type, payload } of queue.events.splice(0)) {
-          if (this.state.phase === "stopped") return;
-          queue.sizeBytes -= EVENT_OVERHEAD_BYTES + payload.length;
-          await this.#callHandler(key, type, id, payload);
+    const completion: Promise<void> = result.then(async () => {
+      // The target would not know to discard the input of a failed stream.
+      const isExempt = () => this.#failedKeys.has(key) || this.#awaitedCompletions.has(completion);
+      for (const event of queue.events) {
+        while (this.#resumeCallbacks && !isExempt()) {
+          releaseHold();
+          await new Promise<void>((resolve) => this.#resumeCallbacks?.push(resolve));
+          releaseHold = this.state.acquireHold();
         }
+        if (this.state.phase === "stopped") return;
+        queue.sizeBytes -= EVENT_OVERHEAD_BYTES + event.payload.length;
+        if (queue.events.delete(event)) await this.#callHandler(key, event.type, id, event.payload);
       }
       this.#queues.delete(key);
       releaseHold();
     });
+    queue.completion = completion;
   }
 
   /** Returns a promise, which never rejects, if the handler is asynchronous. */

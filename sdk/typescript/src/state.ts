@@ -11,6 +11,7 @@ type Phase = "waiting" | "active" | "stopped";
 
 /** What the runtime shares with the context. */
 export class InstanceState {
+  protocolVersion = 1;
   phase: Phase = "waiting";
   /** Whether an inactive service's commands throw instead of being deferred. */
   rejectsCommands = false;

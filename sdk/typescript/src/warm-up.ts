@@ -9,7 +9,7 @@ import { setImmediate } from "node:timers/promises";
 import { FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Event } from "./frames.js";
+import { Event, MAX_PROTOCOL_VERSION } from "./frames.js";
 import type { Service } from "./service.js";
 import { InstanceState } from "./state.js";
 
@@ -30,6 +30,7 @@ const EVENTS = [
 
 export async function warmUpLibrary(): Promise<void> {
   const state = new InstanceState(new FrameWriter(() => {}));
+  state.protocolVersion = MAX_PROTOCOL_VERSION;
   const context = new Context(state);
   const reader = new FrameReader(new Dispatcher(createWarmUpService(context), context, state));
   const writer = new FrameWriter((bytes) => reader.appendChunk(bytes));

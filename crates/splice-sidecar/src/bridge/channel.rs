@@ -30,6 +30,8 @@ pub(super) struct Channel {
     /// Holds at most one incomplete frame between reads.
     input: Vec<u8>,
     output: BytesMut,
+    /// The negotiated protocol version.
+    pub version: u64,
 }
 
 impl Channel {
@@ -47,9 +49,13 @@ impl Channel {
         let (socket, _) =
             child.wait_for_start("connect to the sidecar", || Ok(listener.accept().ok()))?;
         socket.set_nonblocking(true)?;
-        let mut channel = Self { socket, input: Vec::new(), output: BytesMut::new() };
+        let mut channel = Self::new(socket);
         child.wait_for_start("send its hello", || channel.read_hello())?;
         Ok((channel, child))
+    }
+
+    fn new(socket: UnixStream) -> Self {
+        Self { socket, input: Vec::new(), output: BytesMut::new(), version: 1 }
     }
 
     pub fn push_event(&mut self, event: Event, id: u64, payload: &[u8]) {
@@ -109,20 +115,25 @@ impl Channel {
     /// The id is the lowest version that the service speaks, and the payload may offer a higher
     /// one. Version 1 is chosen by sending no answer.
     fn read_hello(&mut self) -> Result<Option<()>> {
-        let mut hello = None;
-        self.read_frames(|Frame { frame_type, id, .. }| {
+        let mut version = None;
+        self.read_frames(|Frame { frame_type, id, mut payload }| {
             ensure!(
                 frame_type == Reply::Hello as u8,
                 "expected a hello, got frame type {frame_type}"
             );
             ensure!(
-                id == PROTOCOL_VERSION,
-                "protocol version {id} is not supported; expected {PROTOCOL_VERSION}"
+                (1..=PROTOCOL_VERSION).contains(&id),
+                "protocol version {id} is not supported; expected 1 to {PROTOCOL_VERSION}"
             );
-            hello = Some(());
+            version = Some(payload.try_get_u64_le().unwrap_or(id).clamp(id, PROTOCOL_VERSION));
             Ok(())
         })?;
-        Ok(hello)
+        let Some(version) = version else { return Ok(None) };
+        self.version = version;
+        if version > 1 {
+            self.push_event(Event::Version, version, &[]);
+        }
+        Ok(Some(()))
     }
 }
 
@@ -136,18 +147,23 @@ impl AsFd for Channel {
 mod tests {
     use super::*;
 
-    fn send_hello(lowest_version: u64, payload: &[u8]) -> Result<Option<()>> {
+    /// Returns the sidecar's answer.
+    fn send_hello(lowest_version: u64, payload: &[u8]) -> Result<Vec<u8>> {
         let (socket, mut service) = UnixStream::pair()?;
         let length = (payload.len() as u32).to_le_bytes();
         let version = lowest_version.to_le_bytes();
         service.write_all(&[&length[..], &[Reply::Hello as u8], &version, payload].concat())?;
-        Channel { socket, input: Vec::new(), output: BytesMut::new() }.read_hello()
+        let mut channel = Channel::new(socket);
+        channel.read_hello()?.context("the hello was not read")?;
+        Ok(channel.output.to_vec())
     }
 
     #[test]
-    fn hello_is_accepted_only_if_its_range_has_version_1() {
-        assert!(send_hello(1, &[]).unwrap().is_some());
-        assert!(send_hello(1, &99u64.to_le_bytes()).unwrap().is_some());
+    fn highest_common_version_is_chosen() {
+        assert!(send_hello(1, &[]).unwrap().is_empty());
+        let version_2_event = [0, 0, 0, 0, 17, 2, 0, 0, 0, 0, 0, 0, 0];
+        assert_eq!(send_hello(1, &99u64.to_le_bytes()).unwrap(), version_2_event);
+        assert_eq!(send_hello(2, &[]).unwrap(), version_2_event);
         for version in [0, 99] {
             let error = send_hello(version, &[]).unwrap_err().to_string();
             assert!(error.contains(&format!("version {version} is not supported")), "{error}");

@@ -9,13 +9,13 @@ use serde_json::json;
 use splice_sdk::{ConnectionId, Context, Direction, Message, StreamId};
 
 use super::{
-    frame::{Command, Event},
+    frame::{Command, Event, Frame},
     input_quota::InputQuotas,
 };
 
 /// The answers that the sidecar owes to the service. They travel with its snapshot, because the
 /// service may ask between the sidecar's `Freeze` and its own `Snapshot`.
-#[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(super) struct PendingAnswers {
     /// Encoded events that are not yet in the channel.
     pub events: Vec<u8>,
@@ -27,8 +27,12 @@ const TRAILER_VERSION: u8 = 1;
 
 impl PendingAnswers {
     /// Appends the answers to the service's `snapshot`, then their length and the format version.
-    pub fn append_trailer(&self, snapshot: &mut Vec<u8>) -> Result<()> {
-        let trailer = serde_json::to_vec(self)?;
+    /// The events that the service has returned with `snapshot` come first among them.
+    pub fn append_trailer(&self, snapshot: &mut Vec<u8>, protocol_version: u64) -> Result<()> {
+        let mut events =
+            if protocol_version >= 2 { take_unhandled_events(snapshot)? } else { Vec::new() };
+        events.extend(&self.events);
+        let trailer = serde_json::to_vec(&Self { events, ..self.clone() })?;
         snapshot.extend(
             [&trailer[..], &(trailer.len() as u64).to_le_bytes(), &[TRAILER_VERSION]].concat(),
         );
@@ -45,6 +49,22 @@ impl PendingAnswers {
             .with_context(|| format!("the snapshot is not in sidecar format {TRAILER_VERSION}"))?;
         Ok((snapshot, serde_json::from_slice(trailer)?))
     }
+}
+
+/// Removes the events and their length from the end of a version 2 `Snapshot` payload.
+fn take_unhandled_events(payload: &mut Vec<u8>) -> Result<Vec<u8>> {
+    let (rest, length) = payload.split_last_chunk().context("Snapshot has no event length")?;
+    let length = u64::from_le_bytes(*length) as usize;
+    let start = rest
+        .len()
+        .checked_sub(length)
+        .with_context(|| format!("event length {length} exceeds the Snapshot payload"))?;
+    let events = rest[start..].to_vec();
+    let mut unchecked = &events[..];
+    while Frame::decode(&mut unchecked)?.is_some() {}
+    ensure!(unchecked.is_empty(), "Snapshot ends with an incomplete event");
+    payload.truncate(start);
+    Ok(events)
 }
 
 /// Applies one command. An error means that its payload is malformed.
@@ -141,12 +161,29 @@ mod tests {
         assert_eq!(answers.writable_requests, [StreamId(5)].into());
     }
 
+    #[test]
+    fn unhandled_events_precede_the_answers() {
+        let (mut unhandled, mut answers) = (Vec::new(), PendingAnswers::default());
+        Event::Data.encode(5, b"a", &mut unhandled);
+        Event::Writable.encode(5, &[], &mut answers.events);
+        let build_payload =
+            |length: u64| [b"state", &unhandled[..], &length.to_le_bytes()].concat();
+        let mut checkpoint = build_payload(14);
+        answers.append_trailer(&mut checkpoint, 2).unwrap();
+        let (snapshot, moved) = PendingAnswers::split_trailer(&checkpoint).unwrap();
+        assert_eq!(snapshot, b"state");
+        assert_eq!(moved.events, [&unhandled[..], &answers.events].concat());
+        for invalid_length in [3, 20, u64::MAX] {
+            assert!(answers.append_trailer(&mut build_payload(invalid_length), 2).is_err());
+        }
+    }
+
     proptest! {
         #[test]
         fn trailer_round_trips(snapshot: Vec<u8>, events: Vec<u8>, stream: u64) {
             let answers = PendingAnswers { events, writable_requests: [StreamId(stream)].into() };
             let mut checkpoint = snapshot.clone();
-            answers.append_trailer(&mut checkpoint).unwrap();
+            answers.append_trailer(&mut checkpoint, 1).unwrap();
             prop_assert_eq!(PendingAnswers::split_trailer(&checkpoint).unwrap(), (&snapshot[..], answers));
         }
 

@@ -3,7 +3,8 @@
 use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut};
 
-pub(super) const PROTOCOL_VERSION: u64 = 1;
+/// The highest version. Every version from 1 is supported.
+pub(super) const PROTOCOL_VERSION: u64 = 2;
 /// Payload length (u32), type (u8) and id (u64), little-endian.
 const HEADER_BYTES: usize = 13;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 256 << 20;
@@ -29,6 +30,7 @@ pub(super) enum Event {
     StreamOpened = 14,
     Timer = 15,
     Ping = 16,
+    Version = 17,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,

@@ -268,7 +268,7 @@ impl Service for Bridge {
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
         let mut snapshot = self.handover.take_snapshot()?;
-        self.answers.append_trailer(&mut snapshot)?;
+        self.answers.append_trailer(&mut snapshot, self.channel.version)?;
         Ok(snapshot)
     }
 

@@ -108,7 +108,9 @@ class ClientEvents:
             *self._closing_tasks.pop(connection, ()),
             *self._closing_tasks.get(UNKNOWN_CONNECTION, ()),
         ]
-        return call_after(asyncio.wait(tasks), call_handler) if tasks else call_handler()
+        if not tasks:
+            return call_handler()
+        return call_after(self.scheduler.wait_for_tasks(tasks), call_handler)
 
 
 async def call_after(prerequisite: Awaitable[Any], function: Callable[[], object]) -> object:

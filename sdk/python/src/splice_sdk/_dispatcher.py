@@ -23,7 +23,7 @@ class Dispatcher:
         self._service = service
         self._state = state
         self._clients = ClientEvents(service, context, state)
-        self._source = Source(service, state)
+        self._source = Source(service, state, self._clients.scheduler)
         self._target = Target(service, state)
 
     def dispatch_frames(self, data: bytes) -> tuple[int, Awaitable[object] | None]:
@@ -51,6 +51,8 @@ class Dispatcher:
         self, event: int, frame_id: int, payload: bytes
     ) -> Awaitable[object] | None:
         match event:
+            case Event.VERSION:
+                self._state.protocol_version = frame_id
             case Event.PART:
                 return self._target.restore_part(frame_id, payload)
             case Event.PART_REMOVED:

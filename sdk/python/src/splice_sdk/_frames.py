@@ -3,7 +3,8 @@
 from enum import IntEnum
 from struct import Struct
 
-PROTOCOL_VERSION = 1
+MIN_PROTOCOL_VERSION = 1
+MAX_PROTOCOL_VERSION = 2
 MAX_PAYLOAD_BYTES = 256 << 20
 HEADER = Struct("<IBQ")  # Payload length, type and id.
 
@@ -27,6 +28,7 @@ class Event(IntEnum):
     STREAM_OPENED = 14
     TIMER = 15
     PING = 16
+    VERSION = 17
     PREPARE = 32
     COPY = 33
     FREEZE = 34

@@ -15,8 +15,9 @@ from ._awaiting import (
     resolve_result,
     wait_until_idle,
 )
-from ._encoding import encode_frame
+from ._encoding import encode_frame, encode_ids, encode_payload
 from ._frames import Event, Reply
+from ._scheduler import Scheduler
 from ._service import Service
 from ._state import InstanceState, logger
 
@@ -29,7 +30,8 @@ MAX_SNAPSHOT_ATTEMPTS = 5
 class Source:
     """Runs `Prepare`, `Copy` and `Freeze` in a task, so that other events are still read."""
 
-    def __init__(self, service: Service, state: InstanceState) -> None:
+    def __init__(self, service: Service, state: InstanceState, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
         self._service = service
         self._state = state
         # The steps that are not finished. `_task` runs the first.
@@ -51,6 +53,7 @@ class Source:
             if event != Event.PREPARE:
                 self._state.write_frame(encode_frame(Reply.FAILED, 0, "the move was aborted"))
         self.cancel_steps()
+        self._scheduler.resume_queues()
 
     def cancel_steps(self) -> None:
         if self._task:
@@ -106,6 +109,8 @@ class Source:
 
     async def _take_snapshot(self) -> bytes:
         state = self._state
+        if state.protocol_version >= 2:
+            self._scheduler.suspend_queues()
         await wait_until_idle(state)
         state.freeze_service()
         for _ in range(MAX_SNAPSHOT_ATTEMPTS):
@@ -113,13 +118,19 @@ class Source:
             await self._copy_parts(float("inf"), float("inf"))
             snapshot = await self._serialize_state(self._service.snapshot)
             if state.inactive_operation_count == operation_count:
-                return encode_frame(Reply.SNAPSHOT, 0, snapshot)
+                return self._encode_snapshot(encode_payload(snapshot))
             # A task ran during an await. This snapshot may lack its change, but the next has it.
             state.flush_deferred_commands()
         raise RuntimeError(
             f"a task used the context during each of {MAX_SNAPSHOT_ATTEMPTS} asynchronous "
             "snapshots; use context.call in background tasks"
         )
+
+    def _encode_snapshot(self, snapshot: bytes) -> bytes:
+        if self._state.protocol_version >= 2:
+            events = self._scheduler.export_events()
+            snapshot += events + encode_ids([len(events)])
+        return encode_frame(Reply.SNAPSHOT, 0, snapshot)
 
     async def _serialize_state(self, method: Callable[[], object]) -> Any:
         self._state.rejects_commands = True

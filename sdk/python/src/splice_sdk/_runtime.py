@@ -8,8 +8,8 @@ from typing import cast
 from ._awaiting import SERVICE_ERRORS, resolve_result
 from ._context import Context
 from ._dispatcher import Dispatcher
-from ._encoding import encode_frame
-from ._frames import HEADER, PROTOCOL_VERSION, Reply
+from ._encoding import encode_frame, encode_ids
+from ._frames import HEADER, MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION, Reply
 from ._service import Service
 from ._state import InstanceState
 
@@ -64,7 +64,9 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._write_frame(encode_frame(Reply.HELLO, PROTOCOL_VERSION))
+        self._write_frame(
+            encode_frame(Reply.HELLO, MIN_PROTOCOL_VERSION, encode_ids([MAX_PROTOCOL_VERSION]))
+        )
 
     def connection_lost(self, error: Exception | None) -> None:
         if not self._state.has_stopped:

@@ -4,10 +4,11 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
+from weakref import WeakSet
 
 from ._awaiting import SERVICE_ERRORS, get_awaitable, resolve_result
 from ._encoding import encode_error_code, encode_frame
-from ._frames import Command, Event
+from ._frames import HEADER, Command, Event
 from ._state import Hold, InstanceState, logger
 
 # The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
@@ -25,6 +26,7 @@ Handler = Callable[[int, bytes], object]
 class EventQueue:
     """The events that wait for an asynchronous handler."""
 
+    frame_id: int
     task: asyncio.Task[None]
     events: deque[tuple[int, bytes]] = field(default_factory=deque)
     size_bytes: int = 0
@@ -40,17 +42,45 @@ class Scheduler:
         self._queues: dict[int, EventQueue] = {}
         # Streams and connections that were reset for an error. Their input is discarded.
         self._failed_keys: set[int] = set()
+        self._awaited_tasks: WeakSet[asyncio.Task[None]] = WeakSet()
+        self._resumed = asyncio.Event()
+        self._resumed.set()
 
     def schedule_event(self, key: int, event: int, frame_id: int, payload: bytes) -> None:
         if key in self._queues:
             self._enqueue_event(key, event, payload)
         elif (awaitable := self._call_handler(key, event, frame_id, payload)) is not None:
             coroutine = self._drain_queue(key, event, frame_id, awaitable, Hold(self._state))
-            self._queues[key] = EventQueue(asyncio.Task(coroutine))  # Never starts eagerly.
+            # Unlike `create_task`, this never starts eagerly.
+            self._queues[key] = EventQueue(frame_id, asyncio.Task(coroutine))
 
     def get_task(self, key: int) -> asyncio.Task[None] | None:
         """Return the task that runs the handlers of `key`, if one is unfinished."""
         return queue.task if (queue := self._queues.get(key)) else None
+
+    def wait_for_tasks(self, tasks: list[asyncio.Task[None]]) -> Awaitable[object]:
+        """Wait for results of `get_task`, and exempt their queues from suspension."""
+        self._awaited_tasks.update(tasks)
+        return asyncio.wait(tasks)
+
+    def suspend_queues(self) -> None:
+        """Start no further queued event, so that a long queue does not delay the snapshot."""
+        self._resumed.clear()
+
+    def resume_queues(self) -> None:
+        self._resumed.set()
+
+    def export_events(self) -> bytes:
+        """Encode the queued events. Each `Ping` is answered instead, which unpauses its stream."""
+        frames: list[bytes] = []
+        for queue in self._queues.values():
+            while (Event.PING, b"") in queue.events:
+                queue.events.remove((Event.PING, b""))
+                self._handlers[Event.PING](queue.frame_id, b"")
+            frames += (encode_frame(event, queue.frame_id, data) for event, data in queue.events)
+        # A connection's close must follow the events of its streams.
+        frames.sort(key=lambda frame: HEADER.unpack_from(frame)[1] == Event.CONNECTION_CLOSE)
+        return b"".join(frames)
 
     def cancel_handlers(self) -> None:
         for queue in self._queues.values():
@@ -85,18 +115,28 @@ class Scheduler:
         self, key: int, event: int, frame_id: int, awaitable: Awaitable[object] | None, hold: Hold
     ) -> None:
         queue = self._queues[key]
-        with hold:
-            while True:
-                try:
-                    await resolve_result(awaitable, f"a handler with id {frame_id}")
-                except SERVICE_ERRORS:
-                    self._handle_error(key, event, frame_id)
-                if not queue.events:
-                    break
-                event, payload = queue.events.popleft()
-                queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
-                awaitable = self._call_handler(key, event, frame_id, payload)
-            del self._queues[key]
+        while True:
+            try:
+                await resolve_result(awaitable, f"a handler with id {frame_id}")
+            except SERVICE_ERRORS:
+                self._handle_error(key, event, frame_id)
+            while queue.events and self._is_suspended(key, queue):
+                hold.release()
+                await self._resumed.wait()
+                hold = Hold(self._state)
+            if not queue.events:
+                break
+            event, payload = queue.events.popleft()
+            queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
+            awaitable = self._call_handler(key, event, frame_id, payload)
+        del self._queues[key]
+        hold.release()
+
+    def _is_suspended(self, key: int, queue: EventQueue) -> bool:
+        # The target would not know to discard the input of a failed stream.
+        if self._resumed.is_set() or key in self._failed_keys:
+            return False
+        return queue.task not in self._awaited_tasks
 
     def _handle_error(self, key: int, event: int, frame_id: int) -> None:
         logger.exception("the service failed on %s with id %d", Event(event).name, frame_id)

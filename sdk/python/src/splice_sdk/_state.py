@@ -20,6 +20,7 @@ class InstanceState:
 
     def __init__(self, write_frame: Callable[[bytes], None]) -> None:
         self.write_frame = write_frame
+        self.protocol_version = 1
         self.is_active = False
         self.has_stopped = False
         # Whether an inactive service's commands raise an error instead of being deferred.
