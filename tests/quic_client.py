@@ -13,20 +13,47 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
-from aioquic.h3.connection import H3Connection
+from aioquic.h3.connection import FrameType, H3Connection, encode_frame
 from aioquic.h3.events import DatagramReceived, DataReceived, HeadersReceived
 from aioquic.h3.events import WebTransportStreamDataReceived as SessionData
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
 from aioquic.quic.connection import QuicConnection
+from aioquic.tls import Epoch
 from cryptography.hazmat.primitives.serialization import Encoding
 
 from cluster import Cluster
 
 GATEWAY_ERROR_CODE = 0x5350
+CLOSE_SESSION_CAPSULE = 0x2843
 TIMEOUT_S = 30
 
 Address = tuple[str, int]
+Headers = list[tuple[bytes, bytes]]
+
+
+def build_request(*extra_headers: tuple[bytes, bytes], **pseudo_headers: bytes) -> Headers:
+    """Return a WebTransport request. The names of `pseudo_headers` have no colon."""
+    defaults = {
+        "method": b"CONNECT",
+        "scheme": b"https",
+        "authority": b"localhost",
+        "path": b"/",
+        "protocol": b"webtransport",
+    }
+    headers = [(f":{name}".encode(), value) for name, value in (defaults | pseudo_headers).items()]
+    return [*headers, *extra_headers]
+
+
+def encode_literal(flags: int, prefix_mask: int, text: bytes) -> bytes:
+    """Return `text` after its length, which is a prefixed integer of RFC 7541."""
+    if len(text) < prefix_mask:
+        return bytes([flags | len(text)]) + text
+    prefix, remainder = [flags | prefix_mask], len(text) - prefix_mask
+    while remainder >= 128:
+        prefix.append(128 | remainder % 128)
+        remainder //= 128
+    return bytes([*prefix, remainder]) + text
 
 
 @dataclass
@@ -117,6 +144,27 @@ class QuicClient:
         self.quic.close(error_code)
         self.send_packets()
 
+    def close_session(self, code: int, reason: str) -> None:
+        self.quic.close(code, reason_phrase=reason)
+        self.send_packets()
+
+    def flush_packets(self) -> None:
+        """Run until all stream data and resets are sent and acknowledged."""
+
+        def is_flushed() -> bool:
+            senders = [stream.sender for stream in self.quic._streams.values()]
+            is_sent = all(sender.buffer_is_empty and not sender.reset_pending for sender in senders)
+            return is_sent and not self.quic._loss.bytes_in_flight
+
+        self.run_until(lambda: is_flushed() or self.close_event)
+
+    def send_frames(self, frames: bytes) -> None:
+        """Send encoded `frames` in one packet, outside congestion control and loss recovery."""
+        number = self.quic._packet_number
+        self.quic._packet_number += 1
+        header = b"\x41" + self.quic._peer_cid.cid + (number % 65536).to_bytes(2)
+        self.socket.send(self.quic._cryptos[Epoch.ONE_RTT].encrypt_packet(header, frames, number))
+
     def upload_and_close(self, stream_id: int, data: bytes, has_fin: bool = True) -> None:
         """Send `data`, and close the connection cleanly once the gateway has acknowledged it."""
         self.quic.send_stream_data(stream_id, data, end_stream=has_fin)
@@ -189,18 +237,30 @@ class WebTransportClient(QuicClient):
 
     SESSION_ID = 0
 
-    def __init__(self, cluster: Cluster, address: Address, **options: Any) -> None:
+    def __init__(
+        self, cluster: Cluster, address: Address, request: Headers | None = None, **options: Any
+    ) -> None:
+        """Connect and send `request`. An empty one leaves that to `send_request`."""
         super().__init__(cluster, address, alpn_protocols=["h3"], **options)
         self._http = H3Connection(self.quic, enable_webtransport=True)
         self._own_stream_ids: set[int] = set()
-        request = [
-            (b":method", b"CONNECT"),
-            (b":scheme", b"https"),
-            (b":authority", b"localhost"),
-            (b":path", b"/"),
-            (b":protocol", b"webtransport"),
+        self.status: int | None = None
+        if request != []:
+            self.send_request(request or build_request())
+
+    def send_request(self, request: Headers, stream_id: int = SESSION_ID) -> None:
+        """Send `request` as QPACK literals, because aioquic's encoder refuses large headers."""
+        fields = [
+            encode_literal(0x20, 7, name) + encode_literal(0, 127, value) for name, value in request
         ]
-        self._http.send_headers(self.SESSION_ID, request)
+        payload = b"".join([bytes(2), *fields])
+        self.quic.send_stream_data(stream_id, encode_frame(FrameType.HEADERS, payload))
+
+    def close_session(self, code: int, reason: str) -> None:
+        body = code.to_bytes(4) + reason.encode()
+        capsule = encode_frame(CLOSE_SESSION_CAPSULE, body)
+        self.quic.send_stream_data(self.SESSION_ID, encode_frame(FrameType.DATA, capsule), True)
+        self.flush_packets()
 
     def open_stream(self, is_unidirectional: bool = False) -> int:
         self.run_until(lambda: self.is_connected)
@@ -227,7 +287,8 @@ class WebTransportClient(QuicClient):
     def _handle_http_event(self, event: object) -> None:
         match event:
             case HeadersReceived():
-                self.is_connected = (b":status", b"200") in event.headers
+                self.status = int(dict(event.headers)[b":status"])
+                self.is_connected = self.status == 200
             case DataReceived(stream_ended=True):
                 self.quic.send_stream_data(self.SESSION_ID, b"", end_stream=True)
             case SessionData():
@@ -270,7 +331,8 @@ def run_clients_until(clients: Sequence[QuicClient], predicate: Callable[[], obj
             client.send_packets()
         if predicate():
             return
-        assert not [client.close_event for client in clients if client.close_event]
+        close_events = [client.close_event for client in clients if client.close_event]
+        assert not close_events, close_events
         assert time.monotonic() < deadline, f"timed out after {TIMEOUT_S} s"
         for client in select.select(clients, [], [], 0.002)[0]:
             client.receive_packets()

@@ -99,6 +99,8 @@ class ScriptedQuicService(Service):
 
     def handle_connection_close(self, connection: int, reason: CloseReason) -> None:
         self.report_event(f"connection {reason['name']} {reason['code']}")
+        if text := reason.get("reason"):
+            self.report_event(f"reason {text}")
 
     def report_event(self, event: str) -> None:
         self.context.send(self.state.observer, f"{event}\n")

@@ -14,7 +14,7 @@ from quic_client import QuicClient, WebTransportClient
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 SERVICE = "scripted"
-H3_NO_ERROR, H3_INTERNAL_ERROR = 0x100, 0x102
+H3_NO_ERROR, H3_INTERNAL_ERROR, H3_REQUEST_CANCELLED = 0x100, 0x102, 0x10C
 FIRST_WEBTRANSPORT_ERROR = 0x52E4A40FA8DB
 
 Connect = Callable[[], QuicClient]
@@ -172,6 +172,66 @@ def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
     send_commands(observer, "resume")
     wait_for_event(observer, observer_id, "unfinished input 100")
     wait_for_event(observer, observer_id, "connection finished 0")
+
+
+def start_paused_upload(observer: QuicClient, client: QuicClient, has_fin: bool) -> tuple[int, int]:
+    """Send 20,000 bytes that the service does not read. Return the event and upload streams."""
+    observer_id = send_commands(observer, "observe 1")
+    wait_for_event(observer, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    client.quic.send_stream_data(upload_id, bytes(20_000), end_stream=has_fin)
+    client.flush_packets()
+    return observer_id, upload_id
+
+
+@pytest.mark.parametrize("code", [0, 7])
+def test_input_precedes_the_code_and_reason_of_a_close(connect: Connect, code: int) -> None:
+    observer, client = connect(), connect()
+    observer_id, _ = start_paused_upload(observer, client, has_fin=True)
+    client.close_session(code, "adiós")
+    send_commands(observer, "resume")
+    wait_for_event(observer, observer_id, "input 20000")
+    wait_for_event(
+        observer, observer_id, f"connection {'client_reset' if code else 'finished'} {code}"
+    )
+    wait_for_event(observer, observer_id, "reason adiós")
+
+
+def test_input_precedes_the_reset_of_its_stream(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    observer_id, upload_id = start_paused_upload(observer, client, has_fin=False)
+    is_webtransport = isinstance(client, WebTransportClient)
+    client.quic.reset_stream(upload_id, H3_REQUEST_CANCELLED if is_webtransport else 0)
+    client.flush_packets()
+    client.close_session(0, "")
+    send_commands(observer, "resume")
+    wait_for_event(observer, observer_id, "unfinished input 20000")
+
+
+def test_reset_streams_with_gaps_return_their_credit(
+    cluster: Cluster, ports: dict[str, int]
+) -> None:
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, ports["quic"]))
+    observer_id = send_commands(client, "observe")
+    wait_for_event(client, observer_id, "observing")
+    for _ in range(100):
+        stream_id = client.open_stream(is_unidirectional=True)
+        client.run_until(lambda: not client.quic._streams_blocked_uni)
+        client.quic._streams[stream_id].sender.highest_offset = 1000
+        client.quic.reset_stream(stream_id, 8)
+        wait_for_event(client, observer_id, "stream client_reset 8")
+
+
+def test_input_precedes_the_timeout_of_a_vanished_client(
+    cluster: Cluster, ports: dict[str, int]
+) -> None:
+    address = (cluster.gateways[0].public_ip, ports["quic"])
+    observer, client = QuicClient(cluster, address), QuicClient(cluster, address, idle_timeout=2)
+    observer_id, _ = start_paused_upload(observer, client, has_fin=True)
+    observer.run_for(2.5)
+    send_commands(observer, "resume")
+    wait_for_event(observer, observer_id, "input 20000")
+    wait_for_event(observer, observer_id, "connection client_timeout 0")
 
 
 def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:

@@ -2,7 +2,6 @@
 
 use std::{sync::Arc, time::Instant};
 
-use prometheus_client::metrics::gauge::Gauge;
 use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
 use splice_io::prefetch::PrefetchBox;
@@ -11,6 +10,8 @@ use splice_proto::frame::ConnectionInfo;
 use super::{
     Frontend, Message,
     client::Client,
+    connection::Connection,
+    handshake_limit::HandshakePermit,
     hello::Hello,
     ingress::{Datagram, Hop},
     listener::{Listener, Path},
@@ -42,15 +43,6 @@ pub(crate) struct Admission {
     pub(super) permit: HandshakePermit,
 }
 
-/// Counts one unfinished handshake until it is dropped.
-pub(super) struct HandshakePermit(Gauge);
-
-impl Drop for HandshakePermit {
-    fn drop(&mut self) {
-        self.0.dec();
-    }
-}
-
 impl Admission {
     /// Returns `None` if no listen URL matches.
     fn new(
@@ -77,7 +69,8 @@ impl Admission {
             path: None,
             origin: None,
         });
-        shared.metrics.quic_handshakes.inc();
+        let permit = (shared.quic_sockets.handshake_counts)
+            .acquire_permit(client_address.ip(), &shared.metrics.quic_handshakes);
         Some(Self {
             listener: datagram.listener.clone(),
             path: datagram.path,
@@ -86,7 +79,7 @@ impl Admission {
             info,
             scheme: found.scheme,
             lease: shared.balancer.assign_worker(&found.service),
-            permit: HandshakePermit(shared.metrics.quic_handshakes.clone()),
+            permit,
         })
     }
 }
@@ -157,6 +150,8 @@ impl Frontend {
         let limit = shared.config.limits.max_handshakes;
         let handshake_count = shared.metrics.quic_handshakes.get() as usize;
         let attempt_count = handshake_count + self.router.count_incomplete_hellos();
+        let address_count =
+            shared.quic_sockets.handshake_counts.get_count(datagram.path.client_address.ip());
         if !shared.is_accepting() {
             let can_forward = shared.config.reuse_port && datagram.hop == Hop::FromClient;
             match self.roster.find_successor().filter(|_| can_forward) {
@@ -176,6 +171,9 @@ impl Frontend {
                 shared,
             );
             shared.metrics.quic_retries.inc();
+        } else if address_count + handshake_count >= limit {
+            // An address never holds more handshakes than it leaves free. Its clients retransmit.
+            self.endpoint.ignore(incoming);
         } else {
             return Some(incoming);
         }
@@ -193,7 +191,7 @@ impl Frontend {
         let mut attempt = None;
         for packet in &admission.packets {
             // The endpoint buffers the later packets with the first.
-            if let Some(DatagramEvent::NewConnection(incoming)) =
+            if let (Some(DatagramEvent::NewConnection(incoming)), _) =
                 self.decode_packet(&admission.path, packet, now)
             {
                 attempt = Some(incoming);
@@ -209,8 +207,11 @@ impl Frontend {
                 self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config))?;
             index = handle.0;
             let flow_control = FlowControl::new(&context.shared.settings.budget.driver, now);
-            let session =
-                Session::new(quic, flow_control, admission.scheme == Scheme::WebTransport);
+            let session = Session::new(
+                Connection::new(quic, now),
+                flow_control,
+                admission.scheme == Scheme::WebTransport,
+            );
             Ok(Entry::new(Client::new(index, session, admission, context), listener.clone()))
         };
         match PrefetchBox::try_new(create_entry) {

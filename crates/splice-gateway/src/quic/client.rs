@@ -10,11 +10,14 @@ use splice_proto::{
     id::StreamId,
     tunnel::{Event as TunnelEvent, OpenError},
 };
+use web_transport_proto::http::StatusCode;
 
 use super::{
     Leg, Tunnel,
-    admission::{Admission, HandshakePermit},
-    session::{Event, Session},
+    admission::Admission,
+    connect_request::Rejection,
+    handshake_limit::HandshakePermit,
+    session::{Event, Session, SessionEnd},
     substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
 };
 use crate::{
@@ -55,8 +58,8 @@ pub(super) struct Client {
     deadline: Option<Instant>,
     /// A datagram that the tunnel's log did not accept. Later ones wait in QUIC's queue.
     held_datagram: Option<Bytes>,
-    /// The client closed cleanly. What it sent before is still relayed.
-    is_client_closed: bool,
+    /// How the client ended the session. What it sent before is still relayed.
+    client_end: Option<Box<SessionEnd>>,
     /// The service closed cleanly. What it sent before is still relayed.
     is_service_closed: bool,
     /// A close that is not logged yet.
@@ -81,7 +84,7 @@ impl Client {
             streams: Substreams::default(),
             deadline: Some(compute_deadline(context, |timeouts| timeouts.handshake_ms)),
             held_datagram: None,
-            is_client_closed: false,
+            client_end: None,
             is_service_closed: false,
             close_record: None,
             lease: admission.lease,
@@ -115,6 +118,7 @@ impl Client {
             Phase::Waiting(_) => false,
             Phase::Handshaking(..) | Phase::Closed | Phase::Discarded => true,
         };
+        self.enforce_memory_limit(is_complete, context);
         if self.deadline.is_some_and(|deadline| deadline <= context.now) {
             self.handle_deadline(context);
         }
@@ -194,31 +198,65 @@ impl Client {
     }
 
     fn handle_client_event(&mut self, event: Event, context: &mut Context) {
-        let is_handshaking = matches!(self.phase, Phase::Handshaking(..));
-        let (reason, detail) = match event {
-            Event::Connected => return self.finish_handshake(context),
+        match event {
+            Event::Connected => self.finish_handshake(context),
             Event::Opened(id) => {
                 self.session.raise_stream_limit(id.dir(), &context.shared.config.quic);
-                return self.streams.queue_client_stream(id);
+                self.streams.queue_client_stream(id);
             }
-            Event::DatagramReceived => return,
-            Event::Closed(0) if matches!(self.phase, Phase::Waiting(_) | Phase::Open(_)) => {
-                self.is_client_closed = true;
-                return;
+            Event::DatagramReceived => {}
+            Event::Rejected(rejection) => {
+                self.reject_request(CloseReason::HandshakeFailed, rejection, context.now)
             }
-            Event::Closed(code) => (AbortReason::Client(code), None),
-            Event::TimedOut => (AbortReason::ClientTimeout, None),
-            Event::Failed(detail) => (AbortReason::ClientProtocol, Some(detail)),
+            Event::Ended(end) => self.handle_client_end(end, context),
             stream_event => {
                 if let Some(tunnel) = context.backend.get_tunnel(self.service) {
                     let legs = &mut Legs { session: &mut self.session, tunnel };
                     self.streams.handle_client_event(&stream_event, legs);
                 }
-                return;
             }
-        };
-        let reason = if is_handshaking { CloseReason::HandshakeFailed } else { reason.into() };
-        self.fail(reason, detail, context);
+        }
+    }
+
+    fn handle_client_end(&mut self, end: SessionEnd, context: &mut Context) {
+        if !matches!(self.phase, Phase::Waiting(_) | Phase::Open(_)) {
+            return self.fail(CloseReason::HandshakeFailed, end.into_detail(), context);
+        }
+        if let SessionEnd::Failed(_) = end {
+            self.session.close(
+                context.now,
+                GATEWAY_ERROR_CODE,
+                AbortReason::ClientProtocol.as_str(),
+            );
+        }
+        // A browser closes the QUIC connection after its session, with another code.
+        self.client_end.get_or_insert_with(|| end.into());
+    }
+
+    fn reject_request(
+        &mut self,
+        reason: CloseReason,
+        Rejection(status, cause): Rejection,
+        now: Instant,
+    ) {
+        if matches!(self.phase, Phase::Handshaking(..) | Phase::Waiting(_)) {
+            self.session.send_response(status);
+            self.session.finish();
+            self.enter_closed_phase(reason, Some(format!("{status}: {cause}")), now);
+            self.deadline = Some(now + SESSION_CLOSE_TIMEOUT);
+        }
+    }
+
+    /// At the limit, the client's data is dropped until the service reads. If nothing waits for
+    /// the service, the memory holds fragments behind gaps, which only a close frees.
+    fn enforce_memory_limit(&mut self, is_relay_complete: bool, context: &mut Context) {
+        let window_size = self.session.flow_control.get_receive_window();
+        let limits = &mut self.session.quic.limits;
+        limits.reserve_memory(window_size, &context.shared.settings.budget.driver);
+        if limits.is_memory_full && is_relay_complete && self.streams.blocked_count == 0 {
+            let detail = "out-of-order stream fragments exceed the connection's memory limit";
+            self.fail(AbortReason::BudgetExhausted.into(), Some(detail.into()), context);
+        }
     }
 
     fn finish_handshake(&mut self, context: &Context) {
@@ -249,7 +287,7 @@ impl Client {
         {
             Ok(connection) => {
                 (self.phase, self.deadline) = (Phase::Open(connection), None);
-                self.session.confirm();
+                self.session.send_response(StatusCode::OK);
                 context
                     .shared
                     .metrics
@@ -258,22 +296,26 @@ impl Client {
                     .inc();
             }
             Err(OpenError::LogFull | OpenError::BudgetExhausted) => {}
-            Err(error @ OpenError::TextTooLong) => {
-                self.fail(CloseReason::HandshakeFailed, Some(error.to_string()), context);
+            Err(OpenError::TextTooLong) => {
+                self.reject_request(
+                    CloseReason::HandshakeFailed,
+                    Rejection::HEADERS_TOO_LARGE,
+                    context.now,
+                );
             }
         }
     }
 
-    /// Relays new streams and datagrams, and completes a clean close. Returns whether the tunnel
+    /// Relays new streams and datagrams, and completes a close. Returns whether the tunnel
     /// accepted everything.
     fn relay_queues(&mut self, connection: StreamId, context: &mut Context) -> bool {
         let now = context.now;
-        let is_closing = self.is_client_closed || self.is_service_closed;
+        let is_closing = self.client_end.is_some() || self.is_service_closed;
         let has_progressed = self.session.adjust_windows(self.streams.blocked_count, now);
         if is_closing && (has_progressed || self.deadline.is_none()) {
             self.deadline = Some(compute_deadline(context, |timeouts| timeouts.linger_ms));
         }
-        if self.is_client_closed && self.deadline.is_some_and(|deadline| deadline <= now) {
+        if self.client_end.is_some() && self.deadline.is_some_and(|deadline| deadline <= now) {
             // Waiting longer for datagrams would fail the connection, and its complete streams too.
             self.held_datagram = None;
             while self.session.receive_datagram().is_some() {}
@@ -296,9 +338,11 @@ impl Client {
             self.streams.open_client_streams(self.index, legs, connection)
                 && self.held_datagram.is_none()
         };
-        let has_ended = match self.is_client_closed {
-            true => self.streams.end_drained_streams(legs) && is_complete,
-            false => self.is_service_closed && self.streams.end_if_delivered(legs),
+        let has_ended = match &self.client_end {
+            Some(end) => {
+                self.streams.end_drained_streams(legs, end.get_abort_reason()) && is_complete
+            }
+            None => self.is_service_closed && self.streams.end_if_delivered(legs),
         };
         if has_ended {
             self.finish(connection, tunnel, now);
@@ -307,11 +351,19 @@ impl Client {
     }
 
     fn finish(&mut self, connection: StreamId, tunnel: &mut Tunnel, now: Instant) {
-        tunnel.finish_stream(connection);
-        tunnel.stop_receiving(connection, 0);
-        tunnel.remove_stream(connection, AbortReason::Client(0));
-        self.enter_closed_phase(CloseReason::Finished, None, now);
-        if self.is_client_closed {
+        let client_end = self.client_end.take();
+        let is_closed_by_client = client_end.is_some();
+        let end = client_end.map_or(SessionEnd::CLEAN, |end| *end);
+        let abort_reason = end.get_abort_reason();
+        let removal_reason = abort_reason.unwrap_or(AbortReason::Client(0));
+        std::mem::take(&mut self.streams).abort_streams(tunnel, removal_reason);
+        if let SessionEnd::Closed { code, reason } = &end {
+            tunnel.close_connection(connection, *code, reason);
+        }
+        tunnel.remove_stream(connection, removal_reason);
+        let close_reason = abort_reason.map_or(CloseReason::Finished, CloseReason::from);
+        self.enter_closed_phase(close_reason, end.into_detail(), now);
+        if is_closed_by_client {
             self.session.close(now, 0, "");
         } else {
             self.session.finish();
@@ -321,6 +373,13 @@ impl Client {
 
     fn handle_deadline(&mut self, context: &mut Context) {
         self.deadline = Some(context.now + CLOSE_CHECK_INTERVAL);
+        // Input is lost, so the end must not look clean. Any other end keeps its code and reason.
+        if let (&Phase::Open(connection), Some(end)) = (&self.phase, &self.client_end)
+            && end.get_abort_reason().is_some()
+            && let Some(tunnel) = context.backend.get_tunnel(self.service)
+        {
+            return self.finish(connection, tunnel, context.now);
+        }
         let reason = match self.phase {
             Phase::Handshaking(..) => CloseReason::HandshakeTimeout,
             Phase::Waiting(_) => CloseReason::ConnectTimeout,

@@ -16,6 +16,7 @@ use super::{
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
     forwarding::{Envelope, Owner},
     listener::{Listener, Path},
+    packet_pool::PacketHandle,
 };
 use crate::{shared::Shared, token::Source, worker::Context};
 
@@ -92,17 +93,28 @@ impl Frontend {
         path: &Path,
         packet: &[u8],
         now: Instant,
-    ) -> Option<DatagramEvent> {
+    ) -> (Option<DatagramEvent>, PacketHandle) {
         self.send_buffer.clear();
         let (public_ip, ecn) = (Some(path.public_address.ip()), path.get_ecn());
-        self.endpoint.handle(
-            now,
-            path.client_address,
-            public_ip,
-            ecn,
-            self.packet_pool.copy_packet(packet),
-            &mut self.send_buffer,
-        )
+        let (packet, handle) = self.packet_pool.copy_packet(packet);
+        let response = &mut self.send_buffer;
+        (self.endpoint.handle(now, path.client_address, public_ip, ecn, packet, response), handle)
+    }
+
+    /// Recycles the packets that are relayed, and charges the others to their connections.
+    pub(super) fn release_packets(&mut self, shared: &Shared) {
+        for (index, packet) in self.recent_packets.drain(..) {
+            if let Some(packet) = self.packet_pool.recycle_packet(packet)
+                && let Some(entry) = self.clients.get_entry(index)
+            {
+                entry
+                    .client
+                    .session
+                    .quic
+                    .limits
+                    .retain_packet(packet, &shared.settings.budget.driver);
+            }
+        }
     }
 
     pub(super) fn forward_to_gateway(
@@ -149,6 +161,7 @@ impl Frontend {
                     && let Some(index) = self.clients.get_last_due_index()
                 {
                     self.clients.update_entry(index, |entry| entry.client.relay_input(context));
+                    self.release_packets(&context.shared);
                     unrelayed_len = 0;
                 }
             }
@@ -218,13 +231,17 @@ impl Frontend {
             }
         }
         match self.decode_packet(&datagram.path, packet, context.now) {
-            Some(DatagramEvent::ConnectionEvent(handle, event)) => {
+            (Some(DatagramEvent::ConnectionEvent(handle, event)), packet_handle) => {
                 self.clients.update_client(handle.0, |client| {
-                    client.session.flow_control.unread_len += packet.len();
-                    client.session.quic.handle_event(event);
+                    if client.session.quic.handle_packet(event, context.now) {
+                        client.session.flow_control.unread_len += packet.len();
+                    } else {
+                        context.shared.metrics.quic_dropped_packets.inc();
+                    }
                 });
+                self.recent_packets.push((handle.0, packet_handle));
             }
-            event => self.handle_unknown_id(ConnectionId::new(id), event, &datagram, context),
+            (event, _) => self.handle_unknown_id(ConnectionId::new(id), event, &datagram, context),
         }
     }
 

@@ -6,10 +6,15 @@
 
 mod admission;
 mod client;
+mod connect_request;
+mod connection;
 mod connection_id;
 mod forwarding;
+mod frame_scan;
+mod handshake_limit;
 mod hello;
 mod ingress;
+mod input_limits;
 mod listener;
 mod packet_key;
 mod packet_pool;
@@ -17,6 +22,7 @@ mod pause_recovery;
 mod router;
 mod send_queue;
 mod session;
+mod session_parser;
 mod settings;
 mod sockets;
 mod substreams;
@@ -39,7 +45,7 @@ use forwarding::{Roster, to_gateway_id};
 use ingress::Transfer;
 pub(crate) use listener::Listener;
 use mio::{Interest, Registry, unix::SourceFd};
-use packet_pool::PacketPool;
+use packet_pool::{PacketHandle, PacketPool};
 use pause_recovery::PauseRecovery;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 use router::Router;
@@ -64,6 +70,8 @@ const QUIC_VERSION: u32 = 1;
 const MAX_TIMER_COUNT: usize = 128;
 /// Unread packets may acknowledge what a loss timer would send again, which would add to the load.
 const MAX_TIMER_COUNT_WITH_BACKLOG: usize = 8;
+/// Failed retries per service and turn, so that the clients of a frozen service cost little.
+const MAX_REFUSAL_COUNT: usize = 8;
 
 type Tunnel = tunnel::Tunnel<worker::Leg>;
 
@@ -124,6 +132,8 @@ pub(crate) struct Frontend {
     /// Allocated by the first read.
     batch: Option<Box<ReceiveBatch>>,
     packet_pool: PacketPool,
+    /// Packets whose clients are not served yet, with the indexes of those.
+    recent_packets: Vec<(usize, PacketHandle)>,
     send_buffer: Vec<u8>,
     send_queue: SendQueue,
 }
@@ -159,6 +169,7 @@ impl Frontend {
             pause_recovery: PauseRecovery::default(),
             batch: None,
             packet_pool: PacketPool::default(),
+            recent_packets: Vec::new(),
             send_buffer: Vec::new(),
             send_queue: SendQueue::default(),
         })
@@ -271,6 +282,7 @@ impl Frontend {
         while let Some(index) = self.clients.pop_due() {
             self.serve_client(index, context);
         }
+        self.release_packets(&context.shared);
         self.send_queued_packets(&context.shared);
     }
 
@@ -278,14 +290,18 @@ impl Frontend {
         self.send_queue.send_packets(&mut self.clients, self.worker_index, &shared.metrics);
     }
 
-    /// Serves each service's waiting clients in order, until one has to wait again.
+    /// Serves each service's waiting clients in rotation. A tunnel may refuse one connection only,
+    /// so one refusal does not end the service's turn.
     fn serve_waiting_clients(&mut self, context: &mut Context) {
-        for service in self.clients.list_awaited_services() {
-            while self
-                .clients
-                .pop_waiting(service)
-                .is_some_and(|index| self.serve_client(index, context))
-            {}
+        for (service, waiting_count) in self.clients.count_waiting_clients() {
+            let mut refusal_count = 0;
+            for _ in 0..waiting_count {
+                let Some(index) = self.clients.pop_waiting(service) else { break };
+                refusal_count += usize::from(!self.serve_client(index, context));
+                if refusal_count == MAX_REFUSAL_COUNT {
+                    break;
+                }
+            }
         }
     }
 

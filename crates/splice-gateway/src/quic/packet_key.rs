@@ -1,17 +1,49 @@
-//! Packet protection that also removes the padding of a client's MTU probes. quinn would parse each
-//! padding byte as a frame, which is a tenth of a new connection's cost.
+//! Packet protection that also runs the [`FrameScan`]. It is quinn's only hook between decrypting a
+//! packet and handling its frames.
+
+use std::cell::RefCell;
 
 use bytes::BytesMut;
 use quinn_proto::crypto::{CryptoError, PacketKey};
 
+use super::{connection_id::has_long_header, frame_scan::FrameScan};
+
 /// Of every cipher suite that QUIC version 1 allows (RFC 9001 section 5.3).
 const TAG_LEN: usize = 16;
-/// The types of PING and IMMEDIATE_ACK, which have no fields.
-const PROBE_FRAME_TYPES: [u8; 2] = [0x01, 0x1f];
 
-pub(super) struct TrimmingPacketKey(pub(super) Box<dyn rustls::quic::PacketKey>);
+thread_local! {
+    /// quinn passes a key nothing that identifies the connection.
+    static CURRENT_PACKET: RefCell<PacketState> = RefCell::default();
+}
 
-impl PacketKey for TrimmingPacketKey {
+#[derive(Default)]
+struct PacketState {
+    should_drop_data: bool,
+    scan: FrameScan,
+}
+
+impl PacketState {
+    fn is_accepted(&self) -> bool {
+        !self.should_drop_data || (self.scan.data_len == 0 && !self.scan.has_datagram)
+    }
+}
+
+/// Returns the scan of the 1-RTT packet that `handle_datagram` decrypts, and whether quinn got it.
+/// With `should_drop_data`, a packet with stream data or datagrams is dropped unacknowledged.
+pub(super) fn scan_decrypted_packets(
+    should_drop_data: bool,
+    handle_datagram: impl FnOnce(),
+) -> (FrameScan, bool) {
+    CURRENT_PACKET.set(PacketState { should_drop_data, scan: FrameScan::default() });
+    handle_datagram();
+    let state = CURRENT_PACKET.take();
+    let is_accepted = state.is_accepted();
+    (state.scan, is_accepted)
+}
+
+pub(super) struct ScanningPacketKey(pub(super) Box<dyn rustls::quic::PacketKey>);
+
+impl PacketKey for ScanningPacketKey {
     fn encrypt(&self, packet_number: u64, buffer: &mut [u8], header_len: usize) {
         self.0.encrypt(packet_number, buffer, header_len);
     }
@@ -23,8 +55,14 @@ impl PacketKey for TrimmingPacketKey {
         payload: &mut BytesMut,
     ) -> Result<(), CryptoError> {
         self.0.decrypt(packet_number, header, payload)?;
-        payload.truncate(get_trimmed_len(payload));
-        Ok(())
+        if has_long_header(header) {
+            return Ok(());
+        }
+        CURRENT_PACKET.with_borrow_mut(|state| {
+            let trimmed_len = state.scan.scan_payload(payload);
+            payload.truncate(trimmed_len);
+            state.is_accepted().then_some(()).ok_or(CryptoError)
+        })
     }
 
     fn tag_len(&self) -> usize {
@@ -37,26 +75,5 @@ impl PacketKey for TrimmingPacketKey {
 
     fn integrity_limit(&self) -> u64 {
         PacketKey::integrity_limit(&self.0)
-    }
-}
-
-/// Returns the length of a probe without its padding, or the whole length of any other `payload`.
-fn get_trimmed_len(payload: &[u8]) -> usize {
-    let frame_count = payload.iter().take_while(|byte| PROBE_FRAME_TYPES.contains(byte)).count();
-    let is_probe = frame_count > 0 && payload[frame_count..].iter().all(|&byte| byte == 0);
-    if is_probe { frame_count } else { payload.len() }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_padding_of_a_probe_is_removed() {
-        assert_eq!(get_trimmed_len(&[0x01, 0x1f, 0, 0, 0]), 2);
-        let ping_and_stream_of_zeros = [0x01, 0x08, 0, 0, 0];
-        for payload in [&ping_and_stream_of_zeros[..], &[0x01, 0, 0x08, 0, 0], &[0, 0], &[]] {
-            assert_eq!(get_trimmed_len(payload), payload.len());
-        }
     }
 }

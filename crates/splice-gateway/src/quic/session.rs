@@ -4,14 +4,17 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use quinn_proto::{
-    Connection, ConnectionError, Dir, ReadError, StreamEvent, StreamId, Transmit,
-    TransportErrorCode, VarInt,
+    ConnectionError, Dir, StreamEvent, StreamId, Transmit, TransportErrorCode, VarInt,
 };
-use web_transport_proto::{error_from_http3, error_to_http3};
+use splice_proto::frame::AbortReason;
+use web_transport_proto::{error_from_http3, error_to_http3, http::StatusCode};
 
 use super::{
+    connect_request::{Rejection, Request},
+    connection::Connection,
+    frame_scan::InputEnd,
     settings::DATAGRAM_QUEUE_LEN,
-    webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, Request, WebTransport},
+    webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
     window::FlowControl,
 };
 use crate::QuicOptions;
@@ -34,17 +37,39 @@ pub(super) enum Event {
     /// The client allows more streams.
     StreamsAvailable,
     DatagramReceived,
-    /// The client closed the session with this application code. Zero is a clean close.
-    Closed(u64),
+    /// The WebTransport request cannot be served.
+    Rejected(Rejection),
+    Ended(SessionEnd),
+}
+
+/// How the client ended its session.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(super) enum SessionEnd {
+    /// A `code` of zero is a clean close.
+    Closed {
+        code: u64,
+        reason: Bytes,
+    },
     TimedOut,
     Failed(String),
 }
 
-/// How the client ended a stream.
-#[derive(Debug, Clone, Copy)]
-pub(super) enum InputEnd {
-    Finished,
-    Reset(u64),
+impl SessionEnd {
+    pub(super) const CLEAN: Self = Self::Closed { code: 0, reason: Bytes::new() };
+
+    /// Returns `None` for a clean close.
+    pub(super) fn get_abort_reason(&self) -> Option<AbortReason> {
+        match *self {
+            Self::Closed { code: 0, .. } => None,
+            Self::Closed { code, .. } => Some(AbortReason::Client(code)),
+            Self::TimedOut => Some(AbortReason::ClientTimeout),
+            Self::Failed(_) => Some(AbortReason::ClientProtocol),
+        }
+    }
+
+    pub(super) fn into_detail(self) -> Option<String> {
+        if let Self::Failed(detail) = self { Some(detail) } else { None }
+    }
 }
 
 pub(super) struct Session {
@@ -67,6 +92,11 @@ impl Session {
 
     pub(super) fn poll_event(&mut self) -> Option<Event> {
         loop {
+            if let Some(event) =
+                self.webtransport.as_mut().and_then(|session| session.events.pop_front())
+            {
+                return Some(event);
+            }
             let event = match self.quic.poll() {
                 Some(event) => self.convert_event(event),
                 None => {
@@ -88,10 +118,10 @@ impl Session {
         self.webtransport.as_mut()?.take_request()
     }
 
-    /// Tells a WebTransport client that the service has its session.
-    pub(super) fn confirm(&mut self) {
+    /// Answers a WebTransport client's request.
+    pub(super) fn send_response(&mut self, status: StatusCode) {
         if let Some(webtransport) = &mut self.webtransport {
-            webtransport.confirm(&mut self.quic);
+            webtransport.send_response(&mut self.quic, status);
         }
     }
 
@@ -147,8 +177,7 @@ impl Session {
         Some(id)
     }
 
-    /// Passes up to `limit` bytes to `handle_data`. Returns the stream's end if it came before
-    /// the limit, or if it is next and `limit` is zero.
+    /// Like [`Connection::read_stream`], but a reset has the application's code.
     pub(super) fn read(
         &mut self,
         id: StreamId,
@@ -159,7 +188,7 @@ impl Session {
             self.flow_control.read_len += data.len();
             handle_data(data);
         };
-        Some(match read_stream(&mut self.quic, id, limit, handle_data)? {
+        Some(match self.quic.read_stream(id, limit, handle_data)? {
             InputEnd::Reset(code) => InputEnd::Reset(self.decode_error(code)),
             end => end,
         })
@@ -197,7 +226,7 @@ impl Session {
     /// Sends `STOP_SENDING`, unless the stream's input has already ended.
     pub(super) fn stop_stream(&mut self, id: StreamId, code: u64) {
         let code = self.encode_error(code);
-        let _ = self.quic.recv_stream(id).stop(code);
+        self.quic.stop_stream(id, code);
     }
 
     /// Returns the code of the client's `STOP_SENDING`.
@@ -245,10 +274,14 @@ impl Session {
             quinn_proto::Event::Connected if self.uses_webtransport => {
                 self.webtransport = WebTransport::start(&mut self.quic).map(Box::new);
                 let message = "HTTP/3 client allows no control stream";
-                self.webtransport.is_none().then(|| Event::Failed(message.into()))
+                self.webtransport
+                    .is_none()
+                    .then(|| Event::Ended(SessionEnd::Failed(message.into())))
             }
             quinn_proto::Event::Connected => Some(Event::Connected),
-            quinn_proto::Event::ConnectionLost { reason } => Some(self.convert_close(reason)),
+            quinn_proto::Event::ConnectionLost { reason } => {
+                Some(Event::Ended(self.convert_close(reason)))
+            }
             quinn_proto::Event::Stream(event) => self.convert_stream_event(event),
             quinn_proto::Event::DatagramReceived => Some(Event::DatagramReceived),
             quinn_proto::Event::HandshakeDataReady | quinn_proto::Event::DatagramsUnblocked => None,
@@ -269,21 +302,20 @@ impl Session {
         }
     }
 
-    fn convert_close(&self, reason: ConnectionError) -> Event {
+    fn convert_close(&self, reason: ConnectionError) -> SessionEnd {
         match reason {
-            ConnectionError::ApplicationClosed(close)
-                if self.uses_webtransport && close.error_code == H3_NO_ERROR.into() =>
-            {
-                Event::Closed(0)
+            ConnectionError::ApplicationClosed(close) => {
+                let is_clean = self.uses_webtransport && close.error_code == H3_NO_ERROR.into();
+                let code = if is_clean { 0 } else { close.error_code.into() };
+                SessionEnd::Closed { code, reason: close.reason }
             }
-            ConnectionError::ApplicationClosed(close) => Event::Closed(close.error_code.into()),
             ConnectionError::ConnectionClosed(close)
                 if close.error_code == TransportErrorCode::NO_ERROR =>
             {
-                Event::Closed(0)
+                SessionEnd::Closed { code: 0, reason: close.reason }
             }
-            ConnectionError::TimedOut => Event::TimedOut,
-            error => Event::Failed(error.to_string()),
+            ConnectionError::TimedOut | ConnectionError::Reset => SessionEnd::TimedOut,
+            error => SessionEnd::Failed(error.to_string()),
         }
     }
 
@@ -300,33 +332,8 @@ impl Session {
         VarInt::from_u64(code).unwrap_or(VarInt::MAX)
     }
 
+    /// HTTP/3's own codes, with which a browser resets the streams of a closed session, become 0.
     fn decode_error(&self, code: u64) -> u64 {
-        error_from_http3(code).filter(|_| self.uses_webtransport).map_or(code, u64::from)
-    }
-}
-
-/// Reads like [`Session::read`], but leaves the code of a reset as it is on the wire.
-pub(super) fn read_stream(
-    quic: &mut Connection,
-    id: StreamId,
-    mut limit: usize,
-    mut handle_data: impl FnMut(&[u8]),
-) -> Option<InputEnd> {
-    let mut stream = quic.recv_stream(id);
-    // Dropping `chunks` queues the window updates.
-    let mut chunks = stream.read(true).ok()?;
-    loop {
-        match chunks.next(limit) {
-            Ok(Some(chunk)) if !chunk.bytes.is_empty() => {
-                handle_data(&chunk.bytes);
-                limit -= chunk.bytes.len();
-                if limit == 0 {
-                    return None;
-                }
-            }
-            Ok(Some(_)) | Err(ReadError::Blocked) => return None,
-            Ok(None) => return Some(InputEnd::Finished),
-            Err(ReadError::Reset(code)) => return Some(InputEnd::Reset(code.into())),
-        }
+        if self.uses_webtransport { error_from_http3(code).map_or(0, u64::from) } else { code }
     }
 }

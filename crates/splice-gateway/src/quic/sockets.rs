@@ -13,7 +13,7 @@ use splice_api::GatewayGroup;
 use splice_io::udp::create_udp_socket;
 use splice_proto::{budget::Pool, id::Incarnation};
 
-use super::{Message, forwarding::Roster, listener::Listener};
+use super::{Message, forwarding::Roster, handshake_limit::HandshakeCounts, listener::Listener};
 use crate::{Config, directory::to_wildcard, shared::Shared};
 
 /// Further addresses get one socket instead of one for each worker, to save descriptors.
@@ -26,6 +26,7 @@ pub(crate) struct Sockets {
     /// Exchanges packets with other gateways. Worker 0 reads it.
     pub(super) forwarding_socket: UdpSocket,
     pub(super) transfer_pool: Pool,
+    pub(super) handshake_counts: HandshakeCounts,
 }
 
 impl Sockets {
@@ -35,6 +36,7 @@ impl Sockets {
             forwarding_socket: bind_forwarding_socket(config)
                 .context("cannot bind quic.forwarding_address")?,
             transfer_pool: Pool::new(TRANSFER_LIMIT),
+            handshake_counts: HandshakeCounts::default(),
         })
     }
 

@@ -13,7 +13,8 @@ use splice_proto::{
 
 use super::{
     Leg, Tunnel,
-    session::{Event, InputEnd, Session},
+    frame_scan::InputEnd,
+    session::{Event, Session},
 };
 
 /// The application error code of a failure that has no code from the service.
@@ -146,10 +147,25 @@ impl Substreams {
         self.update_stream(key, legs, |stream, legs| stream.handle_tunnel_event(event, legs));
     }
 
-    /// Ends every direction that a closed connection cannot continue. Input that has arrived is
-    /// still relayed. Returns whether none remains.
-    pub(super) fn end_drained_streams(&mut self, legs: &mut Legs) -> bool {
-        self.end_streams(legs, |input| input != Input::Blocked);
+    /// Ends the streams of a closed connection once their input is relayed, with `abort_reason`
+    /// unless the close was clean. Returns whether none remains.
+    pub(super) fn end_drained_streams(
+        &mut self,
+        legs: &mut Legs,
+        abort_reason: Option<AbortReason>,
+    ) -> bool {
+        match abort_reason {
+            None => self.end_streams(legs, |input| input != Input::Blocked),
+            Some(reason) => self.update_streams(legs, |stream, legs| {
+                // A service may read no further until its output is consumed.
+                legs.tunnel
+                    .consume_input(stream.tunnel_id, std::mem::take(&mut stream.backlog).len());
+                if stream.input != Input::Blocked {
+                    legs.tunnel.remove_stream(stream.tunnel_id, reason);
+                    (stream.input, stream.output) = (Input::Ended, Output::Ended);
+                }
+            }),
+        }
         self.streams.is_empty()
     }
 
@@ -170,14 +186,18 @@ impl Substreams {
     }
 
     fn end_streams(&mut self, legs: &mut Legs, should_end_input: fn(Input) -> bool) {
+        self.update_streams(legs, |stream, legs| {
+            stream.discard_output(legs.tunnel, 0);
+            if should_end_input(stream.input) {
+                legs.tunnel.reset_stream(stream.tunnel_id, 0);
+                stream.input = Input::Ended;
+            }
+        });
+    }
+
+    fn update_streams(&mut self, legs: &mut Legs, operation: impl Fn(&mut Substream, &mut Legs)) {
         for key in self.streams.iter().map(|(key, _)| key).collect::<Vec<_>>() {
-            self.update_stream(key, legs, |stream, legs| {
-                stream.discard_output(legs.tunnel, 0);
-                if should_end_input(stream.input) {
-                    legs.tunnel.reset_stream(stream.tunnel_id, 0);
-                    stream.input = Input::Ended;
-                }
-            });
+            self.update_stream(key, legs, &operation);
         }
     }
 

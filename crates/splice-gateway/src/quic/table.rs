@@ -96,8 +96,8 @@ impl ClientTable {
         }
     }
 
-    pub(super) fn list_awaited_services(&self) -> Vec<ServiceKey> {
-        self.waiting_indexes.keys().copied().collect()
+    pub(super) fn count_waiting_clients(&self) -> Vec<(ServiceKey, usize)> {
+        self.waiting_indexes.iter().map(|(&service, indexes)| (service, indexes.len())).collect()
     }
 
     pub(super) fn pop_waiting(&mut self, service: ServiceKey) -> Option<usize> {

@@ -17,7 +17,7 @@ use rustls::{
     quic::{KeyChange, Secrets, ServerConnection, Space, Version},
 };
 
-use super::packet_key::TrimmingPacketKey;
+use super::packet_key::ScanningPacketKey;
 
 /// The transport parameter `max_ack_delay` at 30 ms. quinn omits it, which means 25 ms, and also sets
 /// its timer to 25 ms. Without an allowance for a late timer (RFC 9000 section 18.2), the other side
@@ -121,8 +121,8 @@ impl crypto::Session for TlsSession {
     fn next_1rtt_keys(&mut self) -> Option<KeyPair<Box<dyn PacketKey>>> {
         let keys = self.next_secrets.as_mut()?.next_packet_keys();
         Some(KeyPair {
-            local: Box::new(TrimmingPacketKey(keys.local)),
-            remote: Box::new(TrimmingPacketKey(keys.remote)),
+            local: Box::new(ScanningPacketKey(keys.local)),
+            remote: Box::new(ScanningPacketKey(keys.remote)),
         })
     }
 
@@ -174,8 +174,8 @@ fn convert_keys(keys: rustls::quic::Keys) -> Keys {
             remote: Box::new(keys.remote.header),
         },
         packet: KeyPair {
-            local: Box::new(TrimmingPacketKey(keys.local.packet)),
-            remote: Box::new(TrimmingPacketKey(keys.remote.packet)),
+            local: Box::new(ScanningPacketKey(keys.local.packet)),
+            remote: Box::new(ScanningPacketKey(keys.remote.packet)),
         },
     }
 }

@@ -3,34 +3,27 @@
 //! It consumes HTTP/3's own streams and the headers of WebTransport streams and datagrams. What
 //! remains is what a raw QUIC connection offers, so services do not tell the two apart.
 
-use bytes::{Buf, Bytes};
-use quinn_proto::{Connection, Dir, StreamId, WriteError};
-use web_transport_proto::{
-    Capsule, CapsuleError, ConnectError, ConnectRequest, ConnectResponse, Frame, Settings,
-    StreamUni, VarInt,
-    http::{StatusCode, header::ORIGIN},
-};
+use std::collections::VecDeque;
 
-use super::session::{Event, InputEnd, read_stream};
+use bytes::Bytes;
+use quinn_proto::{Dir, StreamId, WriteError};
+use web_transport_proto::{ConnectResponse, Frame, Settings, StreamUni, VarInt, http::StatusCode};
+
+use super::{
+    connect_request::Request, connection::Connection, session::Event, session_parser::SessionParser,
+};
 
 // HTTP/3 error codes (RFC 9114 section 8.1).
 pub(super) const H3_NO_ERROR: u32 = 0x100;
 pub(super) const H3_INTERNAL_ERROR: u32 = 0x102;
 const H3_REQUEST_REJECTED: u32 = 0x10b;
 
-/// Limit on the request's headers, and on an incomplete capsule.
-const MAX_UNPARSED_LEN: usize = 16 * 1024;
-
-/// The CONNECT request that opened a session.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) struct Request {
-    /// The path and the query.
-    pub(super) path: String,
-    pub(super) origin: Option<String>,
-}
-
 #[derive(Default)]
 pub(super) struct WebTransport {
+    /// Events that follow the one that was returned last.
+    pub(super) events: VecDeque<Event>,
+    /// Streams that overtook the request, with the session id that each names.
+    early_streams: Vec<(StreamId, u64)>,
     /// Client streams whose header is incomplete, with its bytes so far.
     unclassified: Vec<(StreamId, Vec<u8>)>,
     /// The client's control and QPACK streams. They must stay open, and nothing in them matters
@@ -61,11 +54,10 @@ impl WebTransport {
         self.parser.request.take()
     }
 
-    /// Accepts the request.
-    pub(super) fn confirm(&mut self, quic: &mut Connection) {
+    pub(super) fn send_response(&mut self, quic: &mut Connection, status: StatusCode) {
         let Some(id) = self.session_stream else { return };
         let mut response = Vec::new();
-        ConnectResponse::new(StatusCode::OK).encode(&mut response).expect("the response is valid");
+        ConnectResponse::new(status).encode(&mut response).expect("the response is valid");
         self.queue_output(quic, id, response);
     }
 
@@ -87,7 +79,7 @@ impl WebTransport {
         if self.session_stream == Some(id) {
             self.read_session_stream(quic, id)
         } else if self.discarded.contains(&id) {
-            if read_stream(quic, id, usize::MAX, |_| {}).is_some() {
+            if quic.read_stream(id, usize::MAX, |_| {}).is_some() {
                 self.discarded.retain(|&other| other != id);
             }
             None
@@ -149,7 +141,7 @@ impl WebTransport {
         let (id, mut header) = self.unclassified.swap_remove(index);
         let kind = loop {
             let header_len = header.len();
-            let end = read_stream(quic, id, 1, |byte| header.extend_from_slice(byte));
+            let end = quic.read_stream(id, 1, |byte| header.extend_from_slice(byte));
             match classify_stream(id.dir(), &header) {
                 Some(kind) => break kind,
                 None if end.is_some() => break StreamKind::Truncated,
@@ -161,11 +153,7 @@ impl WebTransport {
             }
         };
         match kind {
-            StreamKind::Payload { session_id }
-                if self.session_stream.is_none_or(|own_id| u64::from(own_id) == session_id) =>
-            {
-                Some(Event::Opened(id))
-            }
+            StreamKind::Payload { session_id } => self.admit_stream(quic, id, session_id),
             StreamKind::Control => {
                 self.discarded.push(id);
                 self.handle_readable(quic, id)
@@ -173,28 +161,47 @@ impl WebTransport {
             StreamKind::Request if self.session_stream.is_none() => {
                 self.session_stream = Some(id);
                 self.parser.frames = header;
+                for (early_id, session_id) in std::mem::take(&mut self.early_streams) {
+                    let event = self.admit_stream(quic, early_id, session_id);
+                    self.events.extend(event);
+                }
                 self.read_session_stream(quic, id)
             }
             _ => {
-                let _ = quic.recv_stream(id).stop(H3_REQUEST_REJECTED.into());
-                if id.dir() == Dir::Bi {
-                    let _ = quic.send_stream(id).reset(H3_REQUEST_REJECTED.into());
-                }
+                reject_stream(quic, id);
                 None
             }
         }
     }
 
-    fn read_session_stream(&mut self, quic: &mut Connection, id: StreamId) -> Option<Event> {
-        let frames = &mut self.parser.frames;
-        let end = read_stream(quic, id, usize::MAX, |data| frames.extend_from_slice(data));
-        match (self.parser.parse_input(), end) {
-            (Some(Event::Connected) | None, Some(InputEnd::Finished)) => Some(Event::Closed(0)),
-            (Some(Event::Connected) | None, Some(InputEnd::Reset(_))) => {
-                Some(Event::Failed("client reset the WebTransport session stream".into()))
-            }
-            (event, _) => event,
+    /// Opens stream `id` once `session_id` is known to be this session's. Another session's request
+    /// may name another service.
+    fn admit_stream(
+        &mut self,
+        quic: &mut Connection,
+        id: StreamId,
+        session_id: u64,
+    ) -> Option<Event> {
+        match self.session_stream {
+            Some(own_id) if u64::from(own_id) == session_id => return Some(Event::Opened(id)),
+            Some(_) => reject_stream(quic, id),
+            None => self.early_streams.push((id, session_id)),
         }
+        None
+    }
+
+    fn read_session_stream(&mut self, quic: &mut Connection, id: StreamId) -> Option<Event> {
+        let end =
+            quic.read_stream(id, usize::MAX, |data| self.parser.frames.extend_from_slice(data));
+        self.parser.parse_input(end, &mut self.events);
+        self.events.pop_front()
+    }
+}
+
+fn reject_stream(quic: &mut Connection, id: StreamId) {
+    quic.stop_stream(id, H3_REQUEST_REJECTED.into());
+    if id.dir() == Dir::Bi {
+        let _ = quic.send_stream(id).reset(H3_REQUEST_REJECTED.into());
     }
 }
 
@@ -228,120 +235,4 @@ fn get_stream_signal(direction: Dir) -> VarInt {
 
 fn encode_varint(stream_id: u64, output: &mut Vec<u8>) {
     VarInt::from_u64(stream_id).expect("a stream id fits a varint").encode(output);
-}
-
-/// Parses the session stream: one request, then DATA frames that carry capsules.
-#[derive(Default)]
-struct SessionParser {
-    frames: Vec<u8>,
-    capsules: Vec<u8>,
-    has_parsed_request: bool,
-    request: Option<Request>,
-}
-
-impl SessionParser {
-    fn parse_input(&mut self) -> Option<Event> {
-        let mut event = if self.has_parsed_request { None } else { self.parse_request() };
-        if self.has_parsed_request {
-            event = self.parse_capsules().or(event);
-        }
-        if self.frames.len() + self.capsules.len() > MAX_UNPARSED_LEN {
-            return Some(Event::Failed(format!("HTTP/3 frame exceeds {MAX_UNPARSED_LEN} bytes")));
-        }
-        event
-    }
-
-    fn parse_request(&mut self) -> Option<Event> {
-        let mut unparsed = &self.frames[..];
-        let request = match ConnectRequest::decode(&mut unparsed) {
-            Ok(request) => request,
-            Err(ConnectError::UnexpectedEnd) => return None,
-            Err(error) => return Some(Event::Failed(format!("invalid CONNECT request: {error}"))),
-        };
-        self.frames = unparsed.to_vec();
-        self.has_parsed_request = true;
-        self.request = Some(Request {
-            path: request.url[url::Position::BeforePath..].to_owned(),
-            origin: request.headers.get(ORIGIN).and_then(|value| Some(value.to_str().ok()?.into())),
-        });
-        Some(Event::Connected)
-    }
-
-    fn parse_capsules(&mut self) -> Option<Event> {
-        let (mut cursor, mut unparsed) = (&self.frames[..], &self.frames[..]);
-        while let Ok((frame_type, mut payload)) = Frame::read(&mut cursor) {
-            if frame_type == Frame::DATA {
-                self.capsules.extend_from_slice(payload.chunk());
-            }
-            payload.advance(payload.remaining());
-            unparsed = cursor;
-        }
-        self.frames = unparsed.to_vec();
-        let mut cursor = &self.capsules[..];
-        loop {
-            let unparsed = cursor;
-            match Capsule::decode(&mut cursor) {
-                Ok(Capsule::CloseWebTransportSession { code, .. }) => {
-                    return Some(Event::Closed(code.into()));
-                }
-                Ok(_) => {}
-                Err(CapsuleError::UnexpectedEnd | CapsuleError::VarInt(_)) => {
-                    self.capsules = unparsed.to_vec();
-                    return None;
-                }
-                Err(error) => return Some(Event::Failed(format!("invalid capsule: {error}"))),
-            }
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    fn encode_request() -> Vec<u8> {
-        let url = url::Url::parse("https://localhost/room?token=1").unwrap();
-        let mut bytes = Vec::new();
-        ConnectRequest::new(url).encode(&mut bytes).unwrap();
-        bytes
-    }
-
-    fn parse_chunks(parser: &mut SessionParser, input: &[u8], chunk_len: usize) -> Vec<Event> {
-        let parse_chunk = |chunk| {
-            parser.frames.extend_from_slice(chunk);
-            parser.parse_input()
-        };
-        input.chunks(chunk_len).filter_map(parse_chunk).collect()
-    }
-
-    #[test]
-    fn request_and_split_close_capsule_parse_byte_by_byte() {
-        let data_frames = [0, 3, 0x68, 0x43, 4, 0, 4, 0, 0, 0, 7];
-        let mut parser = SessionParser::default();
-        let events = parse_chunks(&mut parser, &[&encode_request(), &data_frames[..]].concat(), 1);
-        assert_eq!(events, [Event::Connected, Event::Closed(7)]);
-        assert_eq!(parser.request, Some(Request { path: "/room?token=1".into(), origin: None }));
-    }
-
-    #[test]
-    fn oversized_request_fails() {
-        let input = [&[1, 0x7f, 0xff][..], &[0; MAX_UNPARSED_LEN - 2]].concat();
-        let events = parse_chunks(&mut SessionParser::default(), &input, input.len());
-        assert!(matches!(events[..], [Event::Failed(_)]));
-    }
-
-    proptest! {
-        #[test]
-        fn corrupt_session_stream_does_not_panic(
-            index: prop::sample::Index,
-            mask in prop_oneof![Just(0), any::<u8>()],
-            suffix in prop::collection::vec(prop_oneof![0..8_u8, any::<u8>()], 0..64),
-        ) {
-            let mut input = [encode_request(), suffix].concat();
-            *index.get_mut(&mut input) ^= mask;
-            parse_chunks(&mut SessionParser::default(), &input, 7);
-        }
-    }
 }

@@ -37,6 +37,10 @@ impl FlowControl {
         Self { receive_window, send_window, read_len: 0, written_len: 0, unread_len: 0 }
     }
 
+    pub(super) fn get_receive_window(&self) -> usize {
+        BASE_WINDOW + self.receive_window.reservation.size()
+    }
+
     /// Resizes the windows, given that `blocked_count` streams wait for tunnel credit. Returns
     /// whether any byte was read or written since the last call.
     pub(super) fn adjust_windows(

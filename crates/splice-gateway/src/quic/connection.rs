@@ -1,0 +1,100 @@
+//! A quinn connection whose streams yield their input before their reset, and whose input is
+//! limited in rate and memory.
+
+use std::{
+    ops::{Deref, DerefMut},
+    time::Instant,
+};
+
+use quinn_proto::{ConnectionEvent, Dir, ReadError, Side, StreamId, VarInt};
+use rustc_hash::FxHashMap;
+
+use super::{frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_decrypted_packets};
+
+/// Input must go through the methods of this type, not those of the inner connection.
+pub(super) struct Connection {
+    inner: quinn_proto::Connection,
+    pub(super) limits: InputLimits,
+    /// The first end that the client sent on each stream that is still being read. quinn sees
+    /// every end as a FIN.
+    stream_ends: FxHashMap<StreamId, InputEnd>,
+}
+
+impl Connection {
+    pub(super) fn new(inner: quinn_proto::Connection, now: Instant) -> Self {
+        Self { inner, limits: InputLimits::new(now), stream_ends: FxHashMap::default() }
+    }
+
+    /// Handles a datagram from the client. Returns `false` if a limit dropped it.
+    pub(super) fn handle_packet(&mut self, event: ConnectionEvent, now: Instant) -> bool {
+        if self.limits.is_rate_exceeded(now) {
+            return false;
+        }
+        let handle_event = || self.inner.handle_event(event);
+        let (scan, is_accepted) = scan_decrypted_packets(self.limits.is_memory_full, handle_event);
+        self.limits.record_packet(&scan, is_accepted, now);
+        for (id, end) in scan.stream_ends {
+            let has_input = id.dir() == Dir::Bi || id.initiator() == Side::Client;
+            if is_accepted && has_input && self.inner.recv_stream(id).received_reset().is_ok() {
+                self.stream_ends.entry(id).or_insert(end);
+            }
+        }
+        is_accepted
+    }
+
+    /// Passes up to `limit` bytes to `handle_data`. Returns the stream's end if it came before
+    /// the limit, or if it is next and `limit` is zero.
+    pub(super) fn read_stream(
+        &mut self,
+        id: StreamId,
+        mut limit: usize,
+        mut handle_data: impl FnMut(&[u8]),
+    ) -> Option<InputEnd> {
+        let mut stream = self.inner.recv_stream(id);
+        // Dropping `chunks` queues the window updates.
+        let mut chunks = stream.read(true).ok()?;
+        let end = loop {
+            match chunks.next(limit) {
+                Ok(Some(chunk)) if chunk.bytes.is_empty() => return None,
+                Ok(Some(chunk)) => {
+                    handle_data(&chunk.bytes);
+                    self.limits.record_read(chunk.bytes.len());
+                    limit -= chunk.bytes.len();
+                    if limit == 0 {
+                        return None;
+                    }
+                }
+                Ok(None) => break *self.stream_ends.get(&id).unwrap_or(&InputEnd::Finished),
+                // A client does not fill the gaps of a stream that it has reset.
+                Err(ReadError::Blocked) => {
+                    break *self.stream_ends.get(&id).filter(|&&end| end != InputEnd::Finished)?;
+                }
+                Err(ReadError::Reset(code)) => break InputEnd::Reset(code.into()),
+            }
+        };
+        drop(chunks);
+        let code = if let InputEnd::Reset(code) = end { code } else { 0 };
+        self.stop_stream(id, VarInt::from_u64(code).expect("the code was decoded from a varint"));
+        Some(end)
+    }
+
+    /// Sends `STOP_SENDING`, unless the stream's input has already ended.
+    pub(super) fn stop_stream(&mut self, id: StreamId, code: VarInt) {
+        self.stream_ends.remove(&id);
+        let _ = self.inner.recv_stream(id).stop(code);
+    }
+}
+
+impl Deref for Connection {
+    type Target = quinn_proto::Connection;
+
+    fn deref(&self) -> &Self::Target {
+        &self.inner
+    }
+}
+
+impl DerefMut for Connection {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.inner
+    }
+}
