@@ -162,6 +162,7 @@ class QuicClient:
         """Send encoded `frames` in one packet, outside congestion control and loss recovery."""
         number = self.quic._packet_number
         self.quic._packet_number += 1
+        self.quic._spaces[Epoch.ONE_RTT].largest_sent_packet = number
         header = b"\x41" + self.quic._peer_cid.cid + (number % 65536).to_bytes(2)
         self.socket.send(self.quic._cryptos[Epoch.ONE_RTT].encrypt_packet(header, frames, number))
 
@@ -269,7 +270,7 @@ class WebTransportClient(QuicClient):
         return stream_id
 
     def send_datagram(self, payload: bytes) -> None:
-        self._http.send_datagram(self.SESSION_ID, payload)
+        self.quic.send_datagram_frame(bytes([self.SESSION_ID // 4]) + payload)
 
     def _handle_event(self, event: object) -> None:
         # aioquic would parse the replies on the client's own streams as HTTP/3 frames.

@@ -49,18 +49,6 @@ pub(crate) struct Match {
     pub(crate) service: Arc<Service>,
 }
 
-/// The transport of [`Directory::find_service`].
-pub(crate) enum Transport {
-    Quic,
-}
-
-/// The result of [`Directory::find_service`].
-pub(crate) struct QuicMatch {
-    pub(crate) service: Arc<Service>,
-    pub(crate) scheme: Scheme,
-    pub(crate) alpn: Option<Vec<u8>>,
-}
-
 /// Why a lookup found no service.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Miss {
@@ -109,18 +97,6 @@ impl Directory {
         let destination = Destination { scheme, address, name, alpn, path: None };
         let found = self.find_in_entries(&entries, &destination);
         scheme.is_encrypted().then_some((destination, found))
-    }
-
-    pub(crate) fn find_service(
-        &self,
-        _: Transport,
-        address: SocketAddr,
-        server_name: Option<&str>,
-        offered_alpn: &[&[u8]],
-    ) -> Option<QuicMatch> {
-        let (Destination { scheme, alpn, .. }, found) =
-            self.route_hello(true, address, server_name, offered_alpn)?;
-        Some(QuicMatch { service: found.ok()?.service, scheme, alpn })
     }
 
     pub(crate) fn route_destination(&self, destination: &Destination) -> Result<Match, Miss> {

@@ -105,8 +105,7 @@ impl Balancer {
     /// Selects the least loaded of the workers that `service` may use.
     pub(crate) fn assign_worker(&self, service: &Arc<Service>) -> Lease {
         let get_load = |index: &usize| self.connection_counts[*index].load(Relaxed);
-        let tunnel_limit =
-            1 + service.connection_count.fetch_add(1, Relaxed) / CONNECTIONS_PER_TUNNEL;
+        let tunnel_limit = 1 + service.connection_count.load(Relaxed) / CONNECTIONS_PER_TUNNEL;
         let mut indexes = service.worker_indexes.lock();
         if indexes.len() < tunnel_limit {
             let unused = (0..self.connection_counts.len()).filter(|index| !indexes.contains(index));
@@ -115,6 +114,12 @@ impl Balancer {
         }
         let candidates = indexes.iter().copied().take(tunnel_limit);
         let worker_index = candidates.min_by_key(get_load).expect("worker_count is at least 1");
+        self.create_lease(service, worker_index)
+    }
+
+    /// Counts a connection that is bound to `worker_index`.
+    pub(crate) fn create_lease(&self, service: &Arc<Service>, worker_index: usize) -> Lease {
+        service.connection_count.fetch_add(1, Relaxed);
         let worker_connection_count = self.connection_counts[worker_index].clone();
         worker_connection_count.fetch_add(1, Relaxed);
         Lease { service: service.clone(), worker_index, worker_connection_count }

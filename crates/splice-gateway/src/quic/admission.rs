@@ -5,7 +5,6 @@ use std::{sync::Arc, time::Instant};
 use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
 use splice_io::prefetch::PrefetchBox;
-use splice_proto::frame::ConnectionInfo;
 
 use super::{
     Frontend, Message,
@@ -21,7 +20,7 @@ use super::{
 };
 use crate::{
     close_log::{CloseReason, CloseRecord},
-    directory::Transport,
+    directory::Destination,
     service::Lease,
     shared::Shared,
     worker::Context,
@@ -36,10 +35,9 @@ pub(crate) struct Admission {
     path: Path,
     /// The datagrams of the ClientHello.
     packets: Vec<Vec<u8>>,
-    alpn: Option<Vec<u8>>,
-    pub(super) info: Box<ConnectionInfo>,
-    pub(super) scheme: Scheme,
-    pub(super) lease: Lease,
+    pub(super) destination: Box<Destination>,
+    /// `None` if only the path of a WebTransport request can select a service.
+    pub(super) lease: Option<Lease>,
     pub(super) permit: HandshakePermit,
 }
 
@@ -53,32 +51,23 @@ impl Admission {
     ) -> Option<Self> {
         let Path { client_address, public_address, .. } = datagram.path;
         let protocols: Vec<_> = hello.protocols.iter().map(Vec::as_slice).collect();
-        let server_name = hello.server_name;
-        let found = shared.directory.find_service(
-            Transport::Quic,
+        let (destination, found) = shared.directory.route_hello(
+            true,
             public_address,
-            server_name.as_deref(),
+            hello.server_name.as_deref(),
             &protocols,
         )?;
-        let info = Box::new(ConnectionInfo {
-            protocol: found.scheme,
-            client_address,
-            public_address,
-            server_name,
-            alpn: found.alpn.as_deref().map(|alpn| String::from_utf8_lossy(alpn).into()),
-            path: None,
-            origin: None,
-        });
+        if found.is_err() && destination.scheme != Scheme::WebTransport {
+            return None;
+        }
         let permit = (shared.quic_sockets.handshake_counts)
             .acquire_permit(client_address.ip(), &shared.metrics.quic_handshakes);
         Some(Self {
             listener: datagram.listener.clone(),
             path: datagram.path,
             packets,
-            alpn: found.alpn,
-            info,
-            scheme: found.scheme,
-            lease: shared.balancer.assign_worker(&found.service),
+            destination: destination.into(),
+            lease: found.ok().map(|found| shared.balancer.assign_worker(&found.service)),
             permit,
         })
     }
@@ -130,7 +119,8 @@ impl Frontend {
             return self.refuse_attempt(incoming, datagram, shared);
         };
         self.endpoint.ignore(incoming);
-        let worker_index = admission.lease.worker_index;
+        let worker_index =
+            admission.lease.as_ref().map_or(self.worker_index, |lease| lease.worker_index);
         datagram.listener.first_worker_index.get_or_init(|| worker_index);
         self.router.record_worker(id, worker_index, context.now);
         if worker_index == self.worker_index {
@@ -198,7 +188,8 @@ impl Frontend {
             }
         }
         let Some(incoming) = attempt else { return };
-        let config = self.settings.build_server_config(admission.alpn.as_deref(), shared);
+        let config =
+            self.settings.build_server_config(admission.destination.alpn.as_deref(), shared);
         let (listener, client_address) =
             (admission.listener.clone(), admission.path.client_address);
         let mut index = 0;
@@ -210,7 +201,7 @@ impl Frontend {
             let session = Session::new(
                 Connection::new(quic, now),
                 flow_control,
-                admission.scheme == Scheme::WebTransport,
+                admission.destination.scheme == Scheme::WebTransport,
             );
             Ok(Entry::new(Client::new(index, session, admission, context), listener.clone()))
         };

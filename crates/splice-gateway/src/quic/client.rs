@@ -15,15 +15,16 @@ use web_transport_proto::http::StatusCode;
 use super::{
     Leg, Tunnel,
     admission::Admission,
-    connect_request::Rejection,
+    connect_request::{Rejection, Request},
     handshake_limit::HandshakePermit,
     session::{Event, Session, SessionEnd},
     substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
 };
 use crate::{
     Timeouts,
-    backend::ServiceKey,
+    backend::{Backend, ServiceKey},
     close_log::{CloseReason, CloseRecord},
+    directory::{Destination, Miss},
     service::Lease,
     worker::Context,
 };
@@ -36,7 +37,7 @@ const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 enum Phase {
     Handshaking(
-        Box<ConnectionInfo>,
+        Box<Destination>,
         #[expect(dead_code, reason = "counts until dropped")] HandshakePermit,
     ),
     /// Waiting for a tunnel that accepts the connection.
@@ -50,7 +51,8 @@ enum Phase {
 
 pub(super) struct Client {
     pub(super) session: Session,
-    pub(super) service: ServiceKey,
+    /// A WebTransport request sets or changes it.
+    pub(super) service: Option<ServiceKey>,
     index: u32,
     phase: Phase,
     streams: Substreams,
@@ -64,7 +66,7 @@ pub(super) struct Client {
     is_service_closed: bool,
     /// A close that is not logged yet.
     close_record: Option<Box<CloseRecord>>,
-    lease: Lease,
+    lease: Option<Lease>,
     scheme: Scheme,
     start_time: Instant,
 }
@@ -78,9 +80,10 @@ impl Client {
     ) -> Self {
         Self {
             session,
-            service: context.backend.attach(&admission.lease),
+            service: admission.lease.as_ref().map(|lease| context.backend.attach(lease)),
+            scheme: admission.destination.scheme,
             index: index as u32,
-            phase: Phase::Handshaking(admission.info, admission.permit),
+            phase: Phase::Handshaking(admission.destination, admission.permit),
             streams: Substreams::default(),
             deadline: Some(compute_deadline(context, |timeouts| timeouts.handshake_ms)),
             held_datagram: None,
@@ -88,7 +91,6 @@ impl Client {
             is_service_closed: false,
             close_record: None,
             lease: admission.lease,
-            scheme: admission.scheme,
             start_time: context.now,
         }
     }
@@ -193,7 +195,7 @@ impl Client {
         detail: Option<String>,
         context: &mut Context,
     ) {
-        self.abort(reason, detail, context.backend.get_tunnel(self.service), context.now);
+        self.abort(reason, detail, self.get_tunnel(&mut context.backend), context.now);
         self.log_close(context);
     }
 
@@ -210,7 +212,7 @@ impl Client {
             }
             Event::Ended(end) => self.handle_client_end(end, context),
             stream_event => {
-                if let Some(tunnel) = context.backend.get_tunnel(self.service) {
+                if let Some(tunnel) = self.get_tunnel(&mut context.backend) {
                     let legs = &mut Legs { session: &mut self.session, tunnel };
                     self.streams.handle_client_event(&stream_event, legs);
                 }
@@ -259,29 +261,58 @@ impl Client {
         }
     }
 
-    fn finish_handshake(&mut self, context: &Context) {
-        if let Phase::Handshaking(info, _) = &self.phase {
-            self.phase = Phase::Waiting(info.clone());
-            for direction in [Dir::Bi, Dir::Uni] {
-                self.session.raise_stream_limit(direction, &context.shared.config.quic);
-            }
-            self.deadline = Some(compute_deadline(context, |timeouts| timeouts.connect_ms));
+    fn get_tunnel<'a>(&self, backend: &'a mut Backend) -> Option<&'a mut Tunnel> {
+        backend.get_tunnel(self.service?)
+    }
+
+    fn finish_handshake(&mut self, context: &mut Context) {
+        let Phase::Handshaking(destination, _) = &self.phase else { return };
+        let (mut destination, request) = (destination.clone(), self.session.take_request());
+        if let Some(request) = &request
+            && let Err(rejection) = self.route_request(&mut destination, request, context)
+        {
+            return self.reject_request(CloseReason::NoService, rejection, context.now);
         }
+        let mut info = destination.describe_connection(self.session.quic.remote_address());
+        if let Some(request) = request {
+            (info.path, info.origin) = (Some(request.path), request.origin);
+        }
+        self.phase = Phase::Waiting(info.into());
+        for direction in [Dir::Bi, Dir::Uni] {
+            self.session.raise_stream_limit(direction, &context.shared.config.quic);
+        }
+        self.deadline = Some(compute_deadline(context, |timeouts| timeouts.connect_ms));
+    }
+
+    /// Selects the service that `request` names. The connection stays on its worker.
+    fn route_request(
+        &mut self,
+        destination: &mut Destination,
+        request: &Request,
+        context: &mut Context,
+    ) -> Result<(), Rejection> {
+        let found =
+            context.shared.directory.route_request(destination, &request.host, &request.path, true);
+        let found = found.map_err(|miss| match miss {
+            Miss::NoUrl => Rejection(StatusCode::NOT_FOUND, "no listen URL matches"),
+            Miss::OwnerPending => {
+                Rejection(StatusCode::SERVICE_UNAVAILABLE, "the listen URL is changing its owner")
+            }
+        })?;
+        let lease = context.shared.balancer.create_lease(&found.service, context.worker_index);
+        self.service = Some(context.backend.attach(self.lease.insert(lease)));
+        Ok(())
     }
 
     fn open_connection(&mut self, context: &mut Context) {
-        let Phase::Waiting(info) = &mut self.phase else { return };
-        if context.backend.is_deleted(self.service) {
+        let (Phase::Waiting(info), Some(service)) = (&self.phase, self.service) else { return };
+        if context.backend.is_deleted(service) {
             return self.fail(AbortReason::ServiceDeleted.into(), None, context);
         }
         let is_overdue = self.deadline.is_some_and(|deadline| deadline <= context.now);
-        let Some(tunnel) = context.backend.get_tunnel_for_new_client(self.service, is_overdue)
-        else {
+        let Some(tunnel) = context.backend.get_tunnel_for_new_client(service, is_overdue) else {
             return;
         };
-        if let Some(request) = self.session.take_request() {
-            (info.path, info.origin) = (Some(request.path), request.origin);
-        }
         match tunnel
             .open_stream(StreamKind::Connection(info.clone()), Leg::for_connection(self.index))
         {
@@ -325,7 +356,7 @@ impl Client {
         {
             return true;
         }
-        let Some(tunnel) = context.backend.get_tunnel(self.service) else { return false };
+        let Some(tunnel) = self.get_tunnel(&mut context.backend) else { return false };
         let legs = &mut Legs { session: &mut self.session, tunnel };
         let is_complete = self.is_service_closed || {
             while self
@@ -376,7 +407,7 @@ impl Client {
         // Input is lost, so the end must not look clean. Any other end keeps its code and reason.
         if let (&Phase::Open(connection), Some(end)) = (&self.phase, &self.client_end)
             && end.get_abort_reason().is_some()
-            && let Some(tunnel) = context.backend.get_tunnel(self.service)
+            && let Some(tunnel) = self.get_tunnel(&mut context.backend)
         {
             return self.finish(connection, tunnel, context.now);
         }
@@ -410,10 +441,13 @@ impl Client {
     fn log_close(&mut self, context: &Context) {
         if let Some(record) = self.close_record.take() {
             context.shared.close_log.record(CloseRecord {
-                service: Some(self.lease.service.clone()),
+                service: self.lease.as_ref().map(|lease| lease.service.clone()),
                 scheme: Some(self.scheme),
                 duration: Some(context.now - self.start_time),
-                backend: context.backend.get_status(self.service),
+                backend: self
+                    .service
+                    .map(|key| context.backend.get_status(key))
+                    .unwrap_or_default(),
                 ..*record
             });
         }

@@ -90,9 +90,10 @@ impl ClientTable {
 
     pub(super) fn mark_waiting(&mut self, index: usize) {
         if let Some(entry) = self.entries[index].as_mut().map(PrefetchBox::get_mut)
+            && let Some(service) = entry.client.service
             && !mem::replace(&mut entry.is_waiting, true)
         {
-            self.waiting_indexes.entry(entry.client.service).or_default().push_back(index);
+            self.waiting_indexes.entry(service).or_default().push_back(index);
         }
     }
 
@@ -106,7 +107,9 @@ impl ClientTable {
         if indexes.is_empty() {
             self.waiting_indexes.remove(&service);
         }
-        if let Some(entry) = self.get_entry(index).filter(|entry| entry.client.service == service) {
+        if let Some(entry) =
+            self.get_entry(index).filter(|entry| entry.client.service == Some(service))
+        {
             entry.is_waiting = false;
         }
         Some(index)
