@@ -31,7 +31,6 @@ impl MoveHolds {
     }
 
     /// Returns how soon the mailbox must be drained again, if the pause waits for that.
-    #[expect(dead_code)]
     pub(crate) fn get_poll_delay(&self) -> Option<Duration> {
         let is_held = Arc::strong_count(&self.counter) > 1;
         self.is_pause_waiting.then_some(if is_held { POLL_INTERVAL } else { Duration::ZERO })

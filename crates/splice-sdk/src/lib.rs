@@ -31,6 +31,9 @@
 
 mod context;
 mod hold;
+// Public for the simulator.
+#[doc(hidden)]
+pub mod instance;
 mod mailbox;
 mod options;
 mod runtime;

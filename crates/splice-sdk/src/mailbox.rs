@@ -86,7 +86,6 @@ impl<S> Clone for Mailbox<S> {
 
 impl Context {
     /// Runs the closures that are queued now.
-    #[expect(dead_code)]
     pub(crate) fn run_tasks<S: Service>(
         &mut self,
         service: &mut S,

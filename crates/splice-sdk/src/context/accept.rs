@@ -1,6 +1,6 @@
 //! New connections, streams and datagrams, and the service of the queues in which they may wait.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use splice_proto::frame::{AbortReason, ConnectionInfo};
 
@@ -25,7 +25,7 @@ impl Context {
     pub(super) fn dispatch_queued_events(&mut self, service: &mut impl Service) {
         let (mut event_count, mut start_time) = (1, None);
         while self.has_queued_events() {
-            let now = Instant::now();
+            let now = self.read_clock();
             if now - *start_time.get_or_insert(now) >= TIME_SLICE {
                 break;
             }

@@ -6,17 +6,18 @@ use std::collections::VecDeque;
 
 use indexmap::IndexSet;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
 use splice_proto::{id::Epoch, version::deserialize_since};
 
 use super::{
-    Context, ServicePhase,
+    Context,
     queues::QueueSnapshot,
     table::{ConnectionState, Notification, StreamState, StreamTable},
 };
 use crate::{
-    CloseReason, CloseStatus, ConnectionId, Result, StreamId,
+    CloseReason, CloseStatus, ConnectionId, StreamId,
     timers::{TimerSnapshot, Timers},
+    transfer::{Result, TransferError, record::Kind},
 };
 
 type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState)>);
@@ -35,13 +36,8 @@ impl Context {
     /// Stops all events, and returns the checkpoint of the tunnels.
     pub(crate) fn freeze_holder(&mut self, epoch: Epoch) -> Result<Vec<u8>> {
         let mut tunnels = Vec::new();
-        if !self.holder.freeze(epoch, &mut tunnels) {
-            return Err(
-                format!("the instance is not prepared for the move to epoch {epoch}").into()
-            );
-        }
-        self.service_phase = ServicePhase::Frozen;
-        Ok(tunnels)
+        let is_frozen = self.holder.freeze(epoch, &mut tunnels);
+        is_frozen.then_some(tunnels).ok_or(TransferError::NotPrepared(epoch))
     }
 
     /// Forgets what earlier moves have copied, and returns the id of every entry.
@@ -71,7 +67,7 @@ impl Context {
     }
 
     pub(crate) fn restore_steady_streams(&mut self, record: &[u8]) -> Result {
-        self.insert_entries(decode_record(record)?)
+        self.insert_entries(postcard::from_bytes_exact(record)?)
     }
 
     /// Encodes everything that the target does not have yet.
@@ -97,7 +93,7 @@ impl Context {
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
         let (entries, queues, timers, undelivered): (Entries, Queues, TimerSnapshot, Undelivered) =
-            decode_record(record)?;
+            postcard::from_bytes_exact(record)?;
         let (removed_copies, client_queues);
         let table = &mut self.table;
         (table.last_id, removed_copies, table.notifications, table.waiting_streams) = queues;
@@ -129,7 +125,7 @@ impl Context {
             self.request_bytes += state.framing.request_bytes();
             let reserved_bytes = &mut self.reassembly_pool.reserved_bytes;
             *reserved_bytes = (reserved_bytes.checked_add(state.framing.reassembly_bytes()))
-                .ok_or("the checkpoint's reassembly reservations overflow")?;
+                .ok_or(TransferError::InconsistentRecord(Kind::Streams))?;
         }
         self.table.streams.extend(streams);
         self.table.connections.extend(connections);
@@ -137,15 +133,10 @@ impl Context {
     }
 }
 
-fn decode_record<T: DeserializeOwned>(record: &[u8]) -> Result<T> {
-    postcard::from_bytes_exact(record)
-        .map_err(|error| format!("the checkpoint's stream table is malformed: {error}").into())
-}
-
 #[test]
 fn released_checkpoint_types_decode() {
     splice_proto::version::CheckpointVersion::FIRST.run_decoder(|| {
-        splice_golden::assert_samples_decode!("record_kind", crate::transfer::record::Kind);
+        splice_golden::assert_samples_decode!("record_kind", Kind);
         splice_golden::assert_samples_decode!("stream_entries", Entries);
         splice_golden::assert_samples_decode!("stream_queues", Queues);
         splice_golden::assert_samples_decode!("timers", TimerSnapshot);

@@ -9,7 +9,7 @@ use splice_proto::{
 };
 
 use super::{
-    Context, ServicePhase,
+    Context, Resumption,
     table::{Leg, Notification},
 };
 use crate::{ConnectionId, Service, StreamId};
@@ -31,13 +31,13 @@ impl Context {
     /// Tells the service that the holder has activated or thawed, unless it knows.
     #[inline]
     pub(crate) fn dispatch_resumption(&mut self, service: &mut impl Service) {
-        match std::mem::replace(&mut self.service_phase, ServicePhase::Serving) {
-            ServicePhase::Serving => {}
-            ServicePhase::Staged(activation) => service.handle_activate(self, activation),
-            ServicePhase::Frozen => service.handle_abort(self),
-            ServicePhase::Empty => {
-                panic!("the service was released to a target that had not staged")
+        match self.resumption.take() {
+            None => {}
+            Some(Resumption::Activate(activation)) => service.handle_activate(self, activation),
+            Some(Resumption::Abort(epoch)) if self.holder.handover_step(epoch).is_none() => {
+                service.handle_abort(self)
             }
+            pending => self.resumption = pending,
         }
         self.dispatch_notifications(service);
     }

@@ -1,6 +1,6 @@
 //! Delivers a stream's bytes to the service: as they are, as an HTTP request, or as messages.
 
-use std::{mem, time::Instant};
+use std::mem;
 
 use bytes::Buf;
 use splice_proto::frame::MAX_PAYLOAD_SIZE;
@@ -116,9 +116,9 @@ impl Context {
                     let data;
                     (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_SIZE));
                     state.consume_input(tunnel, data.len());
-                    let start_time = (data.len() >= MIN_TIMED_BYTES).then(Instant::now);
+                    let start_time = (data.len() >= MIN_TIMED_BYTES).then(|| self.read_clock());
                     self.call_handler(stream.0, |it| service.handle_data(it, stream, data));
-                    if start_time.is_some_and(|time| time.elapsed() > TIME_SLICE) {
+                    if start_time.is_some_and(|time| self.read_clock() - time > TIME_SLICE) {
                         self.queues.end_burst(client);
                     }
                 }

@@ -1,5 +1,4 @@
-//! The sans-I/O half of the SDK: it turns tunnel events into [`Service`](crate::Service) calls,
-//! and the service's calls into tunnel frames.
+//! Turns tunnel events into [`Service`](crate::Service) calls, and the service's calls into tunnel frames.
 
 mod accept;
 mod checkpoint;
@@ -25,7 +24,7 @@ use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
 use queues::ClientQueues;
 use splice_api::Launch;
-use splice_proto::{holder::Holder, tunnel::Tunnel};
+use splice_proto::{holder::Holder, id::Epoch, settings::Settings, tunnel::Tunnel};
 use table::{Notification, StreamState, StreamTable};
 
 use crate::{
@@ -54,7 +53,7 @@ pub struct Context {
     /// The tunnels know each stream by the number of its `StreamId` or `ConnectionId`.
     pub(crate) holder: Holder<u64>,
     pub(crate) now: Instant,
-    pub(crate) service_phase: ServicePhase,
+    pub(crate) resumption: Option<Resumption>,
     /// `Some` from the start of a move until its checkpoint is taken.
     pub(crate) part_copier: Option<PartCopier>,
     /// Control asks that the next move copy its parts at full speed.
@@ -63,7 +62,10 @@ pub struct Context {
     pub(crate) record_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
     pub(crate) options: Options,
-    pub(crate) registry: Registry,
+    /// `None` in a simulation, where services have no descriptors.
+    pub(crate) registry: Option<Registry>,
+    /// Bounds slices of work. `None` in a simulation, where a turn takes no time.
+    pub(crate) clock: Option<fn() -> Instant>,
     instance: InstanceInfo,
     table: StreamTable,
     timers: Timers,
@@ -81,15 +83,13 @@ pub struct Context {
     output_scratch: output::Scratch,
 }
 
-/// What the service was last told. Link input can activate or thaw the holder, and the service
-/// must learn of that before the first event.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum ServicePhase {
-    /// A target that has not restored a checkpoint.
-    Empty,
-    Staged(Activation),
-    Serving,
-    Frozen,
+/// What the service must be told before its next event. Link input can activate or thaw the holder,
+/// and carry an event right behind that.
+#[derive(Debug, Clone, Copy)]
+pub(crate) enum Resumption {
+    Activate(Activation),
+    /// Due if the move to this epoch has ended while the instance still holds the service.
+    Abort(Epoch),
 }
 
 impl Context {
@@ -196,9 +196,18 @@ impl Context {
     ///
     /// It replaces `list_parts` and `snapshot_part` for state that lives outside the event loop.
     pub fn copy_part(&mut self, key: u64, part: Option<&[u8]>) {
-        if self.part_copier.is_some() {
+        if let Some(copier) = &mut self.part_copier {
+            copier.external_rounds.record_part();
             push_part(&mut self.record_writer, key, part);
         }
+    }
+
+    /// Reports that `dirty_count` parts are left after a slice of [`copy_part`](Self::copy_part)
+    /// calls. Returns whether to stop, because more copying would not shorten the pause.
+    pub fn end_copy_slice(&mut self, dirty_count: u64) -> bool {
+        let Some(copier) = &mut self.part_copier else { return true };
+        copier.external_rounds.record_slice(dirty_count);
+        copier.external_rounds.has_converged()
     }
 
     /// Returns the bytes of [`copy_part`](Self::copy_part) that wait for the network.
@@ -211,7 +220,8 @@ impl Context {
     pub fn register_io(&mut self, descriptor: BorrowedFd<'_>, key: u32) -> io::Result<()> {
         let source = &mut SourceFd(&descriptor.as_raw_fd());
         let token = EventSource::Service(key).into();
-        self.registry.register(source, token, Interest::READABLE | Interest::WRITABLE)
+        let registry = self.registry.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        registry.register(source, token, Interest::READABLE | Interest::WRITABLE)
     }
 
     /// Stops the instance after the current turn. [`run`](crate::run) returns `error`.
@@ -219,29 +229,27 @@ impl Context {
         self.failure.get_or_insert(error.into());
     }
 
-    pub(crate) fn new(launch: &Launch, options: Options, registry: Registry) -> Self {
-        let now = Instant::now();
+    pub(crate) fn new(
+        launch: &Launch,
+        options: Options,
+        settings: Arc<Settings>,
+        now: Instant,
+    ) -> Self {
         crate::mailbox::mark_event_loop_thread();
-        let options = options.clamp_durations();
-        let settings = options.create_settings();
         let framing_bytes = settings.budget.driver.limit();
         let Launch { generation, placement, is_move_target, .. } = *launch;
-        let mut holder =
-            Holder::new(Arc::new(settings), generation, placement, is_move_target, now);
+        let mut holder = Holder::new(settings, generation, placement, is_move_target, now);
         holder.handle_roster(&launch.roster);
         Self {
             holder,
             now,
-            service_phase: if is_move_target {
-                ServicePhase::Empty
-            } else {
-                ServicePhase::Staged(Activation::Fresh)
-            },
+            resumption: (!is_move_target).then_some(Resumption::Activate(Activation::Fresh)),
             part_copier: None,
             is_move_urgent: false,
             record_writer: RecordWriter::default(),
             failure: None,
-            registry,
+            registry: None,
+            clock: None,
             instance: InstanceInfo {
                 service_name: launch.service_name.clone(),
                 host: launch.host.clone(),
@@ -266,6 +274,16 @@ impl Context {
             output_scratch: output::Scratch::default(),
             options,
         }
+    }
+
+    pub(crate) fn get_clock(&self) -> impl Fn() -> Instant + use<> {
+        let (clock, turn_time) = (self.clock, self.now);
+        move || clock.map_or(turn_time, |read| read())
+    }
+
+    #[inline]
+    pub(crate) fn read_clock(&self) -> Instant {
+        self.get_clock()()
     }
 
     pub(crate) fn set_time(&mut self, now: Instant) {

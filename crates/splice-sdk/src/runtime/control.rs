@@ -19,7 +19,7 @@ use tokio::{
 
 use super::{
     RunError,
-    launch::{Admission, obtain_admission},
+    launch::{Startup, obtain_launch},
 };
 
 /// How long a stopping instance tries to deliver its last reports.
@@ -46,14 +46,14 @@ pub(super) struct Control {
 }
 
 impl Control {
-    /// Waits for the instance's admission, and starts the thread. It wakes `waker` on each event.
-    pub(super) fn start(waker: Arc<mio::Waker>) -> Result<(Self, Admission), RunError> {
+    /// Waits for the instance's launch, and starts the thread. It wakes `waker` on each event.
+    pub(super) fn start(waker: Arc<mio::Waker>) -> Result<(Self, Startup), RunError> {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let handle = runtime.handle().clone();
         let _guard = handle.enter();
         let mut terminate = signal(SignalKind::terminate())?;
-        let admission = runtime.block_on(obtain_admission(&mut terminate))?;
-        let file = &admission.file;
+        let startup = runtime.block_on(obtain_launch(&mut terminate))?;
+        let file = &startup.file;
         let credentials = Credentials::from_pem(
             &file.ca_certificate_pem,
             &file.certificate_chain_pem,
@@ -72,7 +72,7 @@ impl Control {
         let (queued_reports, runtime) = (Vec::new(), handle.clone());
         Ok((
             Self { credentials, client, events, queued_reports, reporter, runtime, _stop_sender },
-            admission,
+            startup,
         ))
     }
 

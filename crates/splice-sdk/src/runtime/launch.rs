@@ -30,7 +30,7 @@ const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A committed launch, with the listener on its private address.
-pub(super) struct Admission {
+pub(super) struct Startup {
     pub(super) file: LaunchFile,
     pub(super) listener: TcpListener,
     pub(super) has_agent: bool,
@@ -38,14 +38,14 @@ pub(super) struct Admission {
     pub(super) is_terminated: bool,
 }
 
-pub(super) async fn obtain_admission(terminate: &mut Signal) -> Result<Admission, RunError> {
+pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, RunError> {
     if let Some(path) = env::var_os(LAUNCH_FILE_VARIABLE) {
         let path = Path::new(&path);
         let file = read_launch_file(path).map_err(|error| {
             RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
-        Ok(Admission { file, listener, has_agent: true, is_terminated: false })
+        Ok(Startup { file, listener, has_agent: true, is_terminated: false })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
         join_cluster(token.trim().to_owned(), terminate).await
     } else {
@@ -66,7 +66,7 @@ fn read_launch_file(path: &Path) -> crate::Result<LaunchFile> {
     }
 }
 
-async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Admission, RunError> {
+async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, RunError> {
     let control_addresses = parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
     let ca_certificate_pem =
         parse_variable("SPLICE_CA_FILE", None, |path| fs::read_to_string(path))?;
@@ -95,7 +95,7 @@ async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Admission
         certificate_chain_pem,
         private_key_pem,
     };
-    Ok(Admission { file, listener, has_agent: false, is_terminated })
+    Ok(Startup { file, listener, has_agent: false, is_terminated })
 }
 
 /// Repeats `request` until the service needs an instance. Also returns whether SIGTERM has arrived.

@@ -3,15 +3,12 @@
 mod acceptor;
 mod control;
 mod event_loop;
-mod handover;
 mod launch;
-mod lifecycle;
-mod links;
+mod socket;
 pub(crate) mod token;
 
 use std::{io, net::SocketAddr, sync::Arc};
 
-use event_loop::EventLoop;
 use token::EventSource;
 use tokio::sync::mpsc;
 
@@ -68,6 +65,6 @@ impl<S: Service> Runtime<S> {
     /// The instance's identity comes from `SPLICE_LAUNCH_FILE`, which an agent sets, or from
     /// `SPLICE_JOIN_TOKEN`. On SIGTERM a holder asks to be moved before it stops.
     pub fn run(self, service: S) -> Result<(), RunError> {
-        EventLoop::start(self, service)?.run()
+        event_loop::run_instance(self, service)
     }
 }

@@ -317,5 +317,9 @@ fn create_context(epoch: u64, options: Options) -> Context {
         is_move_target: epoch > 1,
         roster: GatewayRoster::default(),
     };
-    Context::new(&launch, options, mio::Poll::new().unwrap().registry().try_clone().unwrap())
+    let options = options.clamp_durations();
+    let settings = options.create_settings().into();
+    let mut context = Context::new(&launch, options, settings, std::time::Instant::now());
+    context.clock = Some(std::time::Instant::now);
+    context
 }

@@ -7,10 +7,10 @@ use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::{Deserialize, Serialize};
 
 use super::{
+    Result, TransferError,
     parts::SLICE_BYTES,
-    record::{Kind, MAX_PAYLOAD_BYTES, RecordWriter},
+    record::{Kind, MAX_PAYLOAD_BYTES, RecordError, RecordWriter},
 };
-use crate::Result;
 
 const MIN_CHUNK_BYTES: usize = 2 * 1024;
 const AVERAGE_CHUNK_BYTES: usize = 8 * 1024;
@@ -108,12 +108,12 @@ pub(crate) fn apply_difference(base: &[u8], difference: &[u8]) -> Result<Vec<u8>
     for segment in postcard::from_bytes::<Vec<Segment<'_>>>(difference)? {
         snapshot.extend_from_slice(match segment {
             Segment::Base(range) => {
-                base.get(range).ok_or("difference exceeds its base snapshot")?
+                base.get(range).ok_or(TransferError::InconsistentRecord(Kind::Difference))?
             }
             Segment::Literal(bytes) => bytes,
         });
         if snapshot.len() > MAX_PAYLOAD_BYTES {
-            return Err(format!("snapshot exceeds the limit of {MAX_PAYLOAD_BYTES} bytes").into());
+            return Err(RecordError::TooLarge(snapshot.len()).into());
         }
     }
     Ok(snapshot)

@@ -2,10 +2,15 @@
 
 mod channel;
 mod difference;
+mod error;
 mod heap;
 pub(crate) mod parts;
 pub(crate) mod record;
+mod rounds;
 pub(crate) mod source;
 pub(crate) mod target;
 
 pub(crate) use channel::Channel;
+pub(crate) use error::TransferError;
+
+pub(crate) type Result<T = (), E = TransferError> = std::result::Result<T, E>;

@@ -8,8 +8,13 @@ use std::{
 
 use rustc_hash::FxHashSet;
 
-use super::record::{Kind, RecordWriter};
-use crate::{Result, Service};
+use super::{
+    Result,
+    record::{Kind, RecordWriter},
+    rounds::Rounds,
+    source::read_service_state,
+};
+use crate::Service;
 
 /// One turn of the event loop copies about this much, which bounds the delay that clients see.
 pub(crate) const SLICE_BYTES: usize = 128 * 1024;
@@ -36,21 +41,19 @@ pub(crate) struct PartCopier {
     /// The keys whose current value the target lacks, oldest first.
     dirty_queue: VecDeque<u64>,
     dirty_keys: FxHashSet<u64>,
-    /// The number of keys in the current round, and how many of them are still queued.
-    round_size: usize,
-    round_remaining: usize,
+    rounds: Rounds,
+    /// The rounds of [`Context::copy_part`](crate::Context::copy_part), which come first.
+    pub(crate) external_rounds: Rounds,
     phase: RoundPhase,
-    /// Set once further rounds no longer shorten the pause.
-    has_converged: bool,
     part_buffer: Vec<u8>,
-    pacer: Pacer,
+    rate_limiter: RateLimiter,
     /// Zero once the warm-up has begun.
     warm_up_bytes: usize,
     min_round_trip: Duration,
 }
 
 /// Spreads a round over time, so that it fills no queue that clients' traffic shares.
-struct Pacer {
+struct RateLimiter {
     /// A part gets the shorter of the two times that these give.
     interval_per_part: Duration,
     bytes_per_second: f64,
@@ -60,7 +63,7 @@ struct Pacer {
     has_delayed: bool,
 }
 
-impl Pacer {
+impl RateLimiter {
     fn record_part(&mut self, part_bytes: usize, now: Instant) {
         let interval = Duration::from_secs_f64(part_bytes as f64 / self.bytes_per_second);
         *self.due_time.get_or_insert(now) += interval.min(self.interval_per_part);
@@ -85,8 +88,10 @@ enum RoundPhase {
 impl PartCopier {
     /// The first round takes at most about `duration`, if the network allows.
     pub(crate) fn new(keys: Vec<u64>, duration: Duration, stream_count: usize) -> Self {
+        let mut rounds = Rounds::default();
+        rounds.start_round(keys.len() as u64);
         Self {
-            pacer: Pacer {
+            rate_limiter: RateLimiter {
                 interval_per_part: duration / keys.len().max(1).try_into().unwrap_or(u32::MAX),
                 bytes_per_second: MIN_BYTES_PER_SECOND,
                 due_time: None,
@@ -95,11 +100,10 @@ impl PartCopier {
             warm_up_bytes: (stream_count * WARM_UP_BYTES_PER_STREAM).min(MAX_WARM_UP_BYTES),
             min_round_trip: Duration::MAX,
             dirty_keys: keys.iter().copied().collect(),
-            round_size: keys.len(),
-            round_remaining: keys.len(),
+            rounds,
+            external_rounds: Rounds::default(),
             dirty_queue: keys.into(),
             phase: RoundPhase::Copying,
-            has_converged: false,
             part_buffer: Vec::new(),
         }
     }
@@ -113,7 +117,7 @@ impl PartCopier {
     /// Returns whether now is the time to freeze: a round has just ended, and another one would
     /// leave about as much to copy.
     pub(crate) fn is_ready(&self) -> bool {
-        self.has_converged && self.phase == RoundPhase::Synced
+        self.rounds.has_converged() && self.phase == RoundPhase::Synced
     }
 
     /// Starts one more round behind padding of about the checkpoint's size, unless that is done or
@@ -131,7 +135,7 @@ impl PartCopier {
     /// Returns when [`copy_slice`](Self::copy_slice) will next write a record.
     pub(crate) fn next_slice_time(&self, now: Instant) -> Option<Instant> {
         match self.phase {
-            RoundPhase::Copying => Some(self.pacer.due_time.unwrap_or(now)),
+            RoundPhase::Copying => Some(self.rate_limiter.due_time.unwrap_or(now)),
             RoundPhase::AwaitingSync { .. } => None,
             RoundPhase::Synced => (!self.dirty_queue.is_empty()).then_some(now),
         }
@@ -141,39 +145,38 @@ impl PartCopier {
         &mut self,
         service: &mut impl Service,
         writer: &mut RecordWriter,
+        read_clock: impl Fn() -> Instant,
     ) -> Result {
-        let now = Instant::now();
+        let now = read_clock();
         if self.next_slice_time(now).is_none_or(|time| time > now) {
             return Ok(());
         }
         if self.phase == RoundPhase::Synced {
             self.start_round();
         }
-        while self.round_remaining > 0 {
-            let is_early = self.pacer.due_time > Some(now + PACING_QUANTUM);
-            self.pacer.has_delayed |= is_early;
-            if is_early || writer.backlog_bytes() >= SLICE_BYTES || now.elapsed() > SLICE_DURATION {
+        while !self.rounds.is_round_complete() {
+            let is_early = self.rate_limiter.due_time > Some(now + PACING_QUANTUM);
+            self.rate_limiter.has_delayed |= is_early;
+            if is_early
+                || writer.backlog_bytes() >= SLICE_BYTES
+                || read_clock() - now > SLICE_DURATION
+            {
                 return Ok(());
             }
             self.copy_next_part(service, writer)?;
-            self.pacer.record_part(self.part_buffer.len(), now);
-            self.round_remaining -= 1;
+            self.rate_limiter.record_part(self.part_buffer.len(), now);
+            self.rounds.record_part();
         }
         writer.push(Kind::Sync, 0, &[]);
         self.phase = RoundPhase::AwaitingSync { send_time: now };
         Ok(())
     }
 
-    pub(crate) fn handle_synced(&mut self) {
+    pub(crate) fn handle_synced(&mut self, now: Instant) {
         let RoundPhase::AwaitingSync { send_time } = self.phase else { return };
-        self.min_round_trip = self.min_round_trip.min(send_time.elapsed());
+        self.min_round_trip = self.min_round_trip.min(now - send_time);
         self.phase = RoundPhase::Synced;
-        let dirty_count = self.dirty_queue.len();
-        // At full speed each further round is at least a quarter smaller, so together they copy at
-        // most four times the state.
-        let was_paced = self.pacer.end_round();
-        self.has_converged |=
-            dirty_count == 0 || !was_paced && 4 * dirty_count > 3 * self.round_size;
+        self.rounds.end_round(self.dirty_queue.len() as u64, self.rate_limiter.end_round());
     }
 
     /// Copies the oldest dirty part, and returns `false` if there is none.
@@ -185,14 +188,13 @@ impl PartCopier {
         let Some(key) = self.dirty_queue.pop_front() else { return Ok(false) };
         self.dirty_keys.remove(&key);
         self.part_buffer.clear();
-        let exists = service.snapshot_part(key, &mut self.part_buffer)?;
+        let exists = read_service_state(|| service.snapshot_part(key, &mut self.part_buffer))?;
         push_part(writer, key, exists.then_some(&self.part_buffer));
         Ok(true)
     }
 
     pub(crate) fn start_round(&mut self) {
-        self.round_size = self.dirty_queue.len();
-        self.round_remaining = self.round_size;
+        self.rounds.start_round(self.dirty_queue.len() as u64);
         self.phase = RoundPhase::Copying;
     }
 }
@@ -211,7 +213,7 @@ mod tests {
     use proptest::{collection::vec, prelude::*};
 
     use super::*;
-    use crate::transfer::record::RecordReader;
+    use crate::{Result, transfer::record::RecordReader};
 
     const PART_BYTES: usize = SLICE_BYTES / 3;
 
@@ -232,14 +234,14 @@ mod tests {
         }
     }
 
-    struct Transfer {
+    struct Fixture {
         source: Store,
         target: Store,
         copier: PartCopier,
         writer: RecordWriter,
     }
 
-    impl Transfer {
+    impl Fixture {
         fn new(duration: Duration) -> Self {
             Self {
                 source: Store((0..10).map(|key| (key, 0)).collect()),
@@ -256,7 +258,7 @@ mod tests {
         }
 
         fn run_slice(&mut self) {
-            self.copier.copy_slice(&mut self.source, &mut self.writer).unwrap();
+            self.copier.copy_slice(&mut self.source, &mut self.writer, Instant::now).unwrap();
             assert!(self.writer.backlog_bytes() < SLICE_BYTES + 2 * PART_BYTES);
             self.deliver_records();
         }
@@ -268,7 +270,7 @@ mod tests {
                 match record.kind {
                     Kind::Part => drop(self.target.0.insert(record.key, record.payload[0])),
                     Kind::PartRemoved => drop(self.target.0.remove(&record.key)),
-                    _ => self.copier.handle_synced(),
+                    _ => self.copier.handle_synced(Instant::now()),
                 }
             }
         }
@@ -276,20 +278,20 @@ mod tests {
 
     #[test]
     fn converges_although_every_part_stays_dirty() {
-        let mut transfer = Transfer::new(Duration::ZERO);
+        let mut fixture = Fixture::new(Duration::ZERO);
         let has_converged = (0..100).any(|value| {
-            (0..10).for_each(|key| transfer.write_part(key, Some(value)));
-            transfer.run_slice();
-            transfer.copier.is_ready()
+            (0..10).for_each(|key| fixture.write_part(key, Some(value)));
+            fixture.run_slice();
+            fixture.copier.is_ready()
         });
         assert!(has_converged);
     }
 
     #[test]
     fn pacing_slows_the_first_round_to_the_minimum_rate() {
-        let (mut transfer, start_time) = (Transfer::new(Duration::MAX), Instant::now());
-        while !transfer.copier.is_ready() {
-            transfer.run_slice();
+        let (mut fixture, start_time) = (Fixture::new(Duration::MAX), Instant::now());
+        while !fixture.copier.is_ready() {
+            fixture.run_slice();
         }
         let expected = Duration::from_secs_f64(9.0 * PART_BYTES as f64 / MIN_BYTES_PER_SECOND);
         assert!(start_time.elapsed() >= expected - PACING_QUANTUM);
@@ -300,15 +302,15 @@ mod tests {
         fn target_equals_source_after_the_final_copy(
             turns in vec(vec((0..15_u64, any::<Option<u8>>()), 0..4), 0..20),
         ) {
-            let mut transfer = Transfer::new(Duration::ZERO);
+            let mut fixture = Fixture::new(Duration::ZERO);
             for writes in turns {
-                transfer.run_slice();
-                writes.into_iter().for_each(|(key, value)| transfer.write_part(key, value));
+                fixture.run_slice();
+                writes.into_iter().for_each(|(key, value)| fixture.write_part(key, value));
             }
-            let Transfer { copier, source, writer, .. } = &mut transfer;
+            let Fixture { copier, source, writer, .. } = &mut fixture;
             while copier.copy_next_part(source, writer).unwrap() {}
-            transfer.deliver_records();
-            prop_assert_eq!(transfer.target.0, transfer.source.0);
+            fixture.deliver_records();
+            prop_assert_eq!(fixture.target.0, fixture.source.0);
         }
     }
 }

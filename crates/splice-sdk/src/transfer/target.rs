@@ -1,18 +1,15 @@
 //! The target's steps of a state transfer: receive, restore, stage.
 
-use std::time::Instant;
-
-use splice_io::ReadBuffer;
-use splice_proto::version::CheckpointVersion;
+use splice_proto::{tunnel::CheckpointError, version::CheckpointVersion};
 
 use super::{
-    Channel,
+    Channel, Result, TransferError,
     difference::apply_difference,
     heap::prefault_heap,
     parts::SLICE_BYTES,
     record::{Kind, MAX_PAYLOAD_BYTES, Record},
 };
-use crate::{Activation, Context, Result, Service, context::ServicePhase};
+use crate::{Activation, Context, Service, context::Resumption, instance::Socket};
 
 #[derive(Default)]
 pub(crate) struct Target {
@@ -43,15 +40,19 @@ enum Step {
 }
 
 impl Target {
-    pub(crate) fn has_work(&self, channel: &Channel) -> bool {
-        !self.is_service_busy && channel.is_readable()
+    pub(crate) fn is_staged(&self) -> bool {
+        self.step == Step::Staged
+    }
+
+    pub(crate) fn has_work(&self, socket: &impl Socket) -> bool {
+        !self.is_service_busy && socket.is_readable()
     }
 
     /// Applies one read's records, unless the service is still busy with earlier ones, and answers.
-    pub(crate) fn advance(
+    pub(crate) fn advance<K: Socket>(
         &mut self,
-        channel: &mut Channel,
-        buffer: &mut ReadBuffer,
+        channel: &mut Channel<K>,
+        buffer: &mut K::Buffer,
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result {
@@ -78,14 +79,15 @@ impl Target {
             Step::Restoring(_) => true,
             _ => self.is_sync_pending || self.unconfirmed_part_bytes >= SLICE_BYTES,
         };
-        self.is_service_busy = is_poll_due && service.poll_restore(context)?.is_pending();
+        self.is_service_busy = is_poll_due
+            && service.poll_restore(context).map_err(TransferError::Restore)?.is_pending();
         if !is_poll_due || self.is_service_busy {
             return Ok(());
         }
         self.unconfirmed_part_bytes = 0;
         if let Step::Restoring(activation) = self.step {
             self.step = Step::Staged;
-            context.service_phase = ServicePhase::Staged(activation);
+            context.resumption = Some(Resumption::Activate(activation));
             context.record_writer.push(Kind::Staged, 0, &[]);
         } else if std::mem::take(&mut self.is_sync_pending) {
             // Any earlier, the parts of the first round would use the memory up.
@@ -118,19 +120,21 @@ impl Target {
         context: &mut Context,
     ) -> Result {
         let epoch = context.holder.placement().epoch;
-        let (start_time, previous_step) = (Instant::now(), self.step);
+        let (start_time, previous_step) = (context.read_clock(), self.step);
         match (kind, self.step) {
             (_, Step::Failed) | (Kind::Padding, _) => {}
             (Kind::Hello, Step::AwaitingHello) => {
                 self.version = key.try_into()?;
                 if payload != epoch.0.to_le_bytes() {
-                    return Err(format!("the checkpoint is not for epoch {epoch}").into());
+                    return Err(CheckpointError::WrongTarget.into());
                 }
                 self.step = Step::AwaitingTunnels;
             }
             (Kind::Part | Kind::PartRemoved, Step::AwaitingTunnels | Step::AwaitingSnapshot) => {
                 self.unconfirmed_part_bytes += size_of_val(&key) + payload.len();
-                service.restore_part(key, (kind == Kind::Part).then_some(payload))?;
+                service
+                    .restore_part(key, (kind == Kind::Part).then_some(payload))
+                    .map_err(TransferError::Restore)?;
             }
             (Kind::Base, Step::AwaitingTunnels) if self.base_snapshot.len() < MAX_PAYLOAD_BYTES => {
                 self.base_snapshot.extend_from_slice(payload);
@@ -152,11 +156,12 @@ impl Target {
                 self.step = Step::AwaitingSnapshot;
             }
             (Kind::Snapshot, Step::AwaitingSnapshot) => {
-                service.restore(payload)?;
+                service.restore(payload).map_err(TransferError::Restore)?;
                 self.step = Step::Restoring(Activation::Moved);
             }
             (Kind::Difference, Step::AwaitingSnapshot) => {
-                service.restore(&apply_difference(&self.base_snapshot, payload)?)?;
+                let snapshot = apply_difference(&self.base_snapshot, payload)?;
+                service.restore(&snapshot).map_err(TransferError::Restore)?;
                 self.step = Step::Restoring(Activation::Moved);
             }
             (Kind::NoSnapshot, Step::AwaitingSnapshot) => {
@@ -164,14 +169,10 @@ impl Target {
                 self.step = Step::Restoring(Activation::Fresh);
             }
             (Kind::Release, Step::Staged) => context.holder.handle_release(epoch),
-            (kind, step) => {
-                return Err(
-                    format!("checkpoint record {kind:?} is not valid in step {step:?}").into()
-                );
-            }
+            (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
         }
         if self.step != previous_step {
-            tracing::debug!(?kind, duration = ?start_time.elapsed(), "applied a checkpoint record");
+            tracing::debug!(?kind, duration = ?(context.read_clock() - start_time), "applied a checkpoint record");
         }
         Ok(())
     }

@@ -1,33 +1,35 @@
-//! The sockets of the links to gateways.
+//! Moves bytes between the holder and the sockets of its links.
 
-use std::{io, time::Instant};
+use std::io;
 
-use mio::event::Event;
 use rustc_hash::FxHashMap;
-use splice_io::{Read, ReadBuffer, Stream};
 use splice_proto::{holder::Holder, id::LinkId};
 
+use super::Socket;
 use crate::{Context, Service};
 
 /// Bytes read from one link in one turn, and encoded for it at a time.
 const BATCH_BYTES: usize = 64 * 1024;
 
-#[derive(Default)]
-pub(super) struct Links {
-    sockets: FxHashMap<LinkId, LinkSocket>,
+pub(super) struct Links<K> {
+    sockets: FxHashMap<LinkId, LinkSocket<K>>,
     write_buffer: Vec<u8>,
 }
 
-struct LinkSocket {
-    stream: Stream,
+struct LinkSocket<K> {
+    stream: K,
     /// The start of an incomplete message.
     partial_input: Vec<u8>,
     /// Output that the socket did not accept.
     blocked_output: Vec<u8>,
 }
 
-impl Links {
-    pub(super) fn insert(&mut self, link: LinkId, stream: Stream) {
+impl<K: Socket> Links<K> {
+    pub(super) fn new() -> Self {
+        Self { sockets: FxHashMap::default(), write_buffer: Vec::new() }
+    }
+
+    pub(super) fn insert(&mut self, link: LinkId, stream: K) {
         let socket = LinkSocket { stream, partial_input: Vec::new(), blocked_output: Vec::new() };
         self.sockets.insert(link, socket);
     }
@@ -36,10 +38,8 @@ impl Links {
         self.sockets.remove(&link);
     }
 
-    pub(super) fn handle_event(&mut self, link: LinkId, event: &Event) {
-        if let Some(socket) = self.sockets.get_mut(&link) {
-            socket.stream.handle_event(event);
-        }
+    pub(super) fn socket_mut(&mut self, link: LinkId) -> Option<&mut K> {
+        self.sockets.get_mut(&link).map(|socket| &mut socket.stream)
     }
 
     pub(super) fn has_input(&self) -> bool {
@@ -49,7 +49,7 @@ impl Links {
     /// Reads one batch from each link and delivers its events.
     pub(super) fn read_input(
         &mut self,
-        buffer: &mut ReadBuffer,
+        buffer: &mut K::Buffer,
         service: &mut impl Service,
         context: &mut Context,
     ) {
@@ -68,28 +68,27 @@ impl Links {
     }
 }
 
-impl LinkSocket {
+impl<K: Socket> LinkSocket<K> {
     fn read_input(
         &mut self,
         link: LinkId,
-        buffer: &mut ReadBuffer,
+        buffer: &mut K::Buffer,
         service: &mut impl Service,
         context: &mut Context,
     ) -> io::Result<()> {
         if !self.stream.is_readable() {
             return Ok(());
         }
-        let mut input = match self.stream.read(buffer, BATCH_BYTES)? {
-            Read::Data(input) => input,
-            Read::Blocked => return Ok(()),
-            Read::End => return Err(io::ErrorKind::UnexpectedEof.into()),
-        };
+        let mut input = self.stream.read(buffer, BATCH_BYTES)?;
+        if input.is_empty() {
+            return Ok(());
+        }
         let mut joined_input = std::mem::take(&mut self.partial_input);
         if !joined_input.is_empty() {
             joined_input.extend_from_slice(input);
             input = &joined_input;
         }
-        context.detect_pause(Instant::now());
+        context.detect_pause(context.read_clock());
         context.dispatch_link_input(service, link, &mut input);
         self.partial_input = input.to_vec();
         Ok(())

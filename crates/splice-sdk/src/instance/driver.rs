@@ -1,0 +1,45 @@
+//! What an [`Instance`](super::Instance) needs from the outside. No call blocks.
+
+use std::io;
+
+use splice_api::InstanceReport;
+use splice_proto::route::Placement;
+
+/// Opens sockets for an instance, and carries its reports to control.
+pub trait Driver {
+    type Socket: Socket;
+
+    /// Starts to accept gateways and a move's source on `placement`.
+    fn bind_address(&mut self, placement: &Placement) -> crate::Result;
+
+    fn unbind_address(&mut self, placement: &Placement);
+
+    /// Returns a socket that carries bytes only once it has authenticated `target`.
+    fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
+
+    fn queue_report(&mut self, report: InstanceReport);
+}
+
+/// An ordered, authenticated byte stream. Dropping it closes the connection.
+pub trait Socket {
+    /// Space for one read, shared by all sockets of an instance.
+    type Buffer: Default;
+
+    fn is_readable(&self) -> bool;
+
+    fn is_writable(&self) -> bool;
+
+    /// Returns about `limit_bytes` of input at most, and none if it would block. The end of the
+    /// stream is an error.
+    fn read<'a>(
+        &mut self,
+        buffer: &'a mut Self::Buffer,
+        limit_bytes: usize,
+    ) -> io::Result<&'a [u8]>;
+
+    /// Sends what earlier writes have left, and returns whether nothing remains.
+    fn flush(&mut self) -> io::Result<bool>;
+
+    /// Returns the number of accepted bytes, which is 0 if it would block.
+    fn write(&mut self, data: &[u8]) -> io::Result<usize>;
+}

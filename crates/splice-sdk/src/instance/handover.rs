@@ -1,0 +1,153 @@
+//! Connects the holder's handover to the state transfer, the service and the reports to control.
+
+use std::{
+    fmt::Display,
+    time::{Duration, Instant},
+};
+
+use splice_api::{HandoverStatistics, InstanceReport};
+use splice_proto::{
+    holder::{HandoverStep, MoveFailure},
+    id::Epoch,
+    route::Grant,
+};
+
+use super::{Driver, Instance, Socket};
+use crate::{
+    Service, StopReason,
+    transfer::{
+        Channel, TransferError,
+        record::{Kind, RecordWriter},
+        source::Source,
+        target::Target,
+    },
+};
+
+impl<S: Service, K: Socket> Instance<S, K> {
+    /// Returns the step of the move of which this instance is the source.
+    pub fn handover_step(&self) -> Option<HandoverStep> {
+        self.context.holder.handover_step(self.source.as_ref()?.epoch)
+    }
+
+    /// Returns whether the service must get no events although the holder still runs.
+    pub(super) fn is_quiescing(&self) -> bool {
+        matches!(self.handover_step(), Some(HandoverStep::Quiescing { .. }))
+    }
+
+    pub(super) fn start_source(&mut self, grant: &Grant, driver: &mut impl Driver<Socket = K>) {
+        let epoch = grant.target.epoch;
+        if let Some(reason) = self.context.options.move_refusal.clone().filter(|_| !grant.force) {
+            return self.context.holder.abort_move(epoch, MoveFailure::Refused(reason));
+        }
+        let result = driver.connect_target(&grant.target).map_err(TransferError::from);
+        let result = result.and_then(|socket| {
+            self.source = Some(Source::start(epoch, &mut self.service, &mut self.context)?);
+            self.channel = Some(Channel::new(socket));
+            Ok(())
+        });
+        result.unwrap_or_else(|error| self.fail_move(epoch, error));
+    }
+
+    pub(super) fn read_channel(&mut self) {
+        let Self { service, context, read_buffer, channel: Some(channel), .. } = self else {
+            return;
+        };
+        let result = match (&self.source, &mut self.target) {
+            (Some(source), _) => {
+                channel.read_records(read_buffer, |record| source.handle_record(record, context))
+            }
+            (None, Some(target)) => target.advance(channel, read_buffer, service, context),
+            (None, None) => Ok(()),
+        };
+        self.check_transfer(result);
+    }
+
+    /// Copies one slice ahead, and goes on to the checkpoint if its time has come.
+    pub(super) fn advance_source(&mut self) {
+        if let (Some(source), Some(channel)) = (&mut self.source, &mut self.channel) {
+            let result = source.copy_ahead(channel, &mut self.service, &mut self.context);
+            self.check_transfer(result);
+        }
+        if !self.is_quiescing() {
+            return;
+        }
+        self.context.move_holds.is_pause_waiting = true;
+        self.run_mailbox_tasks();
+        if let (Some(source), Some(channel)) = (&mut self.source, &mut self.channel)
+            && !self.context.move_holds.is_pause_waiting
+        {
+            let result = source.freeze_if_quiescent(channel, &mut self.service, &mut self.context);
+            self.check_transfer(result);
+        }
+    }
+
+    pub(super) fn next_transfer_deadline(&self) -> Option<Instant> {
+        let channel = self.channel.as_ref()?;
+        match &self.source {
+            Some(source) => source.next_deadline(&channel.socket, &self.context),
+            None => self.target.as_ref()?.has_work(&channel.socket).then_some(self.context.now),
+        }
+    }
+
+    pub(super) fn handle_activated(&mut self, epoch: Epoch) -> InstanceReport {
+        tracing::debug!(%epoch, "activating");
+        let has_state = self.target.as_ref().is_none_or(Target::is_staged);
+        assert!(has_state, "the service was released to a target that had not staged");
+        self.context.dispatch_resumption(&mut self.service);
+        self.write_links();
+        self.end_transfer();
+        InstanceReport::Active { epoch }
+    }
+
+    pub(super) fn handle_aborted(&mut self, epoch: Epoch, failure: &MoveFailure) -> InstanceReport {
+        tracing::warn!(%epoch, %failure, "aborted the handover");
+        self.context.dispatch_resumption(&mut self.service);
+        self.end_transfer();
+        let (reason, is_retryable) = (failure.to_string(), failure.is_retryable());
+        InstanceReport::Aborted { epoch, reason, is_retryable }
+    }
+
+    pub(super) fn handle_released(
+        &mut self,
+        epoch: Epoch,
+        pause_duration: Duration,
+    ) -> InstanceReport {
+        let mut statistics = HandoverStatistics::default();
+        if self.source.is_some() {
+            let turn_duration = self.context.read_clock() - self.context.now;
+            statistics.stall_us = (pause_duration + turn_duration).as_micros() as u64;
+            if let Some(channel) = &mut self.channel {
+                self.context.record_writer.push(Kind::Release, 0, &[]);
+                // If this fails, the target learns of the release from a gateway or from control.
+                let _ = channel.write_records(&mut self.context.record_writer);
+                statistics.state_bytes = channel.written_bytes;
+            }
+            self.write_links();
+            self.end_transfer();
+            self.stop_service(StopReason::Moved);
+        }
+        statistics.connection_count = self.context.count_connections() as u64;
+        tracing::info!(%epoch, ?statistics, "released the service");
+        InstanceReport::Released { epoch, statistics }
+    }
+
+    pub(super) fn fail_move(&mut self, epoch: Epoch, error: impl Display) {
+        self.context.holder.abort_move(epoch, MoveFailure::Failed(error.to_string()));
+    }
+
+    /// After an error a source aborts. A target keeps waiting: only the source knows the outcome.
+    fn check_transfer(&mut self, result: Result<(), TransferError>) {
+        let Err(error) = result else { return };
+        self.channel = None;
+        if let Some(source) = &self.source {
+            self.fail_move(source.epoch, error);
+        }
+    }
+
+    fn end_transfer(&mut self) {
+        (self.source, self.target, self.channel) = (None, None, None);
+        self.context.part_copier = None;
+        self.context.record_writer = RecordWriter::default();
+        self.context.move_holds.is_pause_waiting = false;
+    }
+}

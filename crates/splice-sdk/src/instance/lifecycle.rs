@@ -1,0 +1,124 @@
+//! Starts the service, follows control's view of the instance, handles SIGTERM, and stops.
+
+use std::time::{Duration, Instant};
+
+use splice_api::{Directive, InstanceReport, InstanceView};
+use splice_proto::{frame::AbortReason, id::MapVersion};
+
+use super::{Driver, Instance, Links, Socket};
+use crate::{Result, Service, StopReason, transfer::target::Target};
+
+/// A terminating holder repeats its request this often, because control may have given a move up.
+const MOVE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(super) struct Lifecycle {
+    exit_reason: Option<StopReason>,
+    /// Set by SIGTERM. The instance stops then, moved or not.
+    pub(super) termination_deadline: Option<Instant>,
+    next_move_request: Option<Instant>,
+    roster_version: MapVersion,
+    answered_query: Option<MapVersion>,
+    /// `None` until control has told the instance to stop.
+    is_service_deleted: Option<bool>,
+}
+
+impl Lifecycle {
+    pub(super) fn new(roster_version: MapVersion) -> Self {
+        Self { roster_version, ..Self::default() }
+    }
+}
+
+impl<S: Service, K: Socket> Instance<S, K> {
+    /// Calls `handle_start`, and reports that the process `pid` is ready.
+    pub fn start_service(&mut self, pid: u32, driver: &mut impl Driver) -> Result {
+        self.service.handle_start(&mut self.context)?;
+        if let Some(reason) = self.context.options.move_refusal.clone() {
+            driver.queue_report(InstanceReport::RefusesMoves { reason });
+        }
+        driver.queue_report(InstanceReport::Ready { pid });
+        Ok(())
+    }
+
+    pub fn handle_view(&mut self, view: &InstanceView, driver: &mut impl Driver<Socket = K>) {
+        let Some(route) = view.route.as_ref().filter(|_| view.directive != Directive::Stop) else {
+            self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
+            return self.request_exit(StopReason::Retired);
+        };
+        self.context.is_move_urgent = view.is_move_urgent;
+        self.context.holder.handle_roster(&view.roster);
+        self.context.holder.handle_route(route);
+        self.context.holder.handle_route_propagated(view.propagated_epoch);
+        self.apply_actions(driver);
+        if view.roster.version > self.lifecycle.roster_version {
+            self.lifecycle.roster_version = view.roster.version;
+            driver.queue_report(InstanceReport::RosterApplied { version: view.roster.version });
+        }
+        if let Some(query) = view.activity_query
+            && self.lifecycle.answered_query.replace(query) != Some(query)
+        {
+            driver.queue_report(if self.context.is_active() {
+                InstanceReport::Active { epoch: self.context.holder.placement().epoch }
+            } else {
+                InstanceReport::Inactive { query }
+            });
+        }
+    }
+
+    /// Asks for a move, and stops once that is done or has timed out. A second call ends the wait.
+    pub fn handle_sigterm(&mut self, driver: &mut impl Driver) {
+        let (now, options) = (self.context.now, &self.context.options);
+        let can_move =
+            options.move_refusal.is_none() && self.target.as_ref().is_none_or(Target::is_staged);
+        let should_wait = can_move && self.lifecycle.termination_deadline.is_none();
+        tracing::info!(should_wait, "received SIGTERM");
+        self.lifecycle.termination_deadline =
+            Some(if should_wait { now + options.termination_timeout } else { now });
+        self.advance_termination(driver);
+    }
+
+    /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.
+    pub fn exit_reason(&self) -> Option<StopReason> {
+        self.lifecycle.exit_reason
+    }
+
+    /// Resets the clients, which can then reconnect before the takeover, and stops the service.
+    ///
+    /// After a deletion, the agent's SIGTERM may overtake the view that gives the reason. Then
+    /// `query_deletion` is called to learn whether the service is deleted.
+    pub fn shut_down(&mut self, reason: StopReason, query_deletion: impl FnOnce() -> bool) {
+        if self.context.is_active() {
+            self.context.abort_all(
+                match self.lifecycle.is_service_deleted.unwrap_or_else(query_deletion) {
+                    true => AbortReason::ServiceDeleted,
+                    false => AbortReason::Takeover,
+                },
+            );
+            self.write_links();
+        }
+        self.stop_service(reason);
+        (self.links, self.channel) = (Links::new(), None);
+    }
+
+    pub(super) fn request_exit(&mut self, reason: StopReason) {
+        self.lifecycle.exit_reason.get_or_insert(reason);
+    }
+
+    /// Makes the last call of the service, unless that has happened, and closes the mailbox.
+    pub(super) fn stop_service(&mut self, reason: StopReason) {
+        if self.tasks.take().is_some() {
+            self.service.handle_stop(reason);
+        }
+    }
+
+    pub(super) fn advance_termination(&mut self, driver: &mut impl Driver) {
+        let Some(deadline) = self.lifecycle.termination_deadline else { return };
+        let now = self.context.now;
+        if deadline <= now {
+            self.request_exit(StopReason::Terminated);
+        } else if self.context.is_active() && self.lifecycle.next_move_request <= Some(now) {
+            self.lifecycle.next_move_request = Some(now + MOVE_REQUEST_INTERVAL);
+            driver.queue_report(InstanceReport::MoveRequested);
+        }
+    }
+}

@@ -1,0 +1,215 @@
+//! The logic of one instance, from its start to its exit, without sockets, threads or a clock.
+
+mod driver;
+mod handover;
+mod lifecycle;
+mod links;
+
+use std::{sync::Arc, time::Instant};
+
+pub use driver::{Driver, Socket};
+use lifecycle::Lifecycle;
+use links::Links;
+use splice_api::{InstanceReport, Launch};
+use splice_proto::{
+    holder::{Action, ExitReason},
+    id::LinkId,
+    settings::Settings,
+};
+use tokio::sync::mpsc;
+
+use crate::{
+    Context, Options, Service, StopReason,
+    mailbox::Task,
+    transfer::{Channel, source::Source, target::Target},
+};
+
+/// A service with its links, its moves and its view of control.
+///
+/// In each turn a driver calls [`Self::handle_time`], passes in control's views and SIGTERM, and
+/// stops if there is an [`Self::exit_reason`]. Otherwise it updates the readiness of the sockets,
+/// calls [`Self::run_turn`], passes in new peers, and sleeps until [`Self::next_deadline`].
+pub struct Instance<S, K: Socket> {
+    pub service: S,
+    pub(crate) context: Context,
+    /// `None` once the service has stopped.
+    pub(crate) tasks: Option<mpsc::Receiver<Task<S>>>,
+    links: Links<K>,
+    /// Set from the grant of a move until its release or abort.
+    source: Option<Source>,
+    /// Set from the start of a move's target until its activation.
+    target: Option<Target>,
+    /// The connection to the other instance of `source` or `target`.
+    channel: Option<Channel<K>>,
+    lifecycle: Lifecycle,
+    read_buffer: K::Buffer,
+}
+
+impl<S: Service, K: Socket> Instance<S, K> {
+    pub fn new(
+        service: S,
+        launch: &Launch,
+        options: Options,
+        settings: Arc<Settings>,
+        now: Instant,
+    ) -> Self {
+        Self {
+            service,
+            context: Context::new(launch, options, settings, now),
+            tasks: Some(mpsc::channel(1).1),
+            links: Links::new(),
+            source: None,
+            target: launch.is_move_target.then(Target::default),
+            channel: None,
+            lifecycle: Lifecycle::new(launch.roster.version),
+            read_buffer: K::Buffer::default(),
+        }
+    }
+
+    /// Starts a turn at `now`, and runs the protocol's timeouts.
+    pub fn handle_time(&mut self, now: Instant, driver: &mut impl Driver<Socket = K>) {
+        self.context.set_time(now);
+        self.apply_actions(driver);
+        self.advance_termination(driver);
+    }
+
+    /// Adds the link of the authenticated gateway `gateway_name`.
+    pub fn accept_link(&mut self, gateway_name: String, socket: K) -> LinkId {
+        let link = self.context.holder.accept_link(gateway_name);
+        self.links.insert(link, socket);
+        link
+    }
+
+    /// Takes the connection of a move's authenticated source, if this instance waits for one.
+    pub fn accept_source(&mut self, socket: K) -> Option<&mut K> {
+        let is_expected = self.target.is_some() && self.channel.is_none();
+        is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
+    }
+
+    pub fn link_socket_mut(&mut self, link: LinkId) -> Option<&mut K> {
+        self.links.socket_mut(link)
+    }
+
+    /// Returns the connection to the other instance of a move.
+    pub fn channel_socket_mut(&mut self) -> Option<&mut K> {
+        self.channel.as_mut().map(|channel| &mut channel.socket)
+    }
+
+    /// Reports that the descriptor which the service registered as `key` is ready.
+    pub fn handle_service_io(&mut self, key: u32) {
+        if self.tasks.is_some() {
+            self.service.handle_io(&mut self.context, key);
+        }
+    }
+
+    /// Runs `task` like a mailbox closure if the instance is active, and drops it otherwise.
+    pub fn run_task(&mut self, task: impl FnOnce(&mut S, &mut Context)) {
+        if self.context.is_active() {
+            task(&mut self.service, &mut self.context);
+        }
+    }
+
+    /// Reads each socket once, runs the service and the move, and writes their output.
+    pub fn run_turn(&mut self, driver: &mut impl Driver<Socket = K>) {
+        // During a pause, every client waits for the channel.
+        self.read_channel();
+        self.apply_actions(driver);
+        if !self.is_quiescing() {
+            self.links.read_input(&mut self.read_buffer, &mut self.service, &mut self.context);
+            self.apply_actions(driver);
+        }
+        if self.is_delivering() {
+            self.run_mailbox_tasks();
+            self.context.dispatch_local_events(&mut self.service);
+        }
+        if self.source.is_some() {
+            // Replies must not wait for a slice of state, or for the pause.
+            self.write_links();
+            self.advance_source();
+            self.apply_actions(driver);
+        }
+        if self.tasks.is_some() {
+            self.service.handle_turn_end(&mut self.context);
+        }
+        self.write_links();
+    }
+
+    /// Returns when the next turn is due even without input.
+    pub fn next_deadline(&self) -> Instant {
+        if self.has_work() {
+            return self.context.now;
+        }
+        let local_deadline = self.context.next_local_deadline().filter(|_| self.is_delivering());
+        [local_deadline, self.next_transfer_deadline(), self.lifecycle.termination_deadline]
+            .into_iter()
+            .flatten()
+            .fold(self.context.holder.next_timeout(), Instant::min)
+    }
+
+    /// Returns whether the driver may delay the next turn to batch its input.
+    pub fn can_delay_turn(&self) -> bool {
+        let is_copy_due = self.next_transfer_deadline().is_some_and(|it| it <= self.context.now);
+        self.is_delivering() && !is_copy_due && !self.has_work()
+    }
+
+    /// Returns whether the service takes client events and timers now.
+    pub fn is_delivering(&self) -> bool {
+        self.context.is_active() && !self.is_quiescing() && self.tasks.is_some()
+    }
+
+    fn has_work(&self) -> bool {
+        let has_tasks = self.tasks.as_ref().is_some_and(|tasks| !tasks.is_empty());
+        self.exit_reason().is_some()
+            || (has_tasks || self.context.has_queued_events()) && self.is_delivering()
+            || self.links.has_input() && !self.is_quiescing()
+    }
+
+    fn run_mailbox_tasks(&mut self) {
+        if let Some(tasks) = &mut self.tasks {
+            self.context.run_tasks(&mut self.service, tasks);
+        }
+    }
+
+    fn write_links(&mut self) {
+        self.links.write_output(&mut self.context.holder);
+    }
+
+    /// Applies the holder's actions, and delivers the closes that they cause.
+    fn apply_actions(&mut self, driver: &mut impl Driver<Socket = K>) {
+        while let Some(action) = self.context.holder.poll_action() {
+            match action {
+                Action::Close { link, reason } => {
+                    tracing::debug!(%link, %reason, "closing link");
+                    self.links.remove(link);
+                }
+                Action::Activated { epoch } => driver.queue_report(self.handle_activated(epoch)),
+                Action::TunnelLost { tunnel, reason, streams } => {
+                    tracing::info!(%tunnel, ?reason, stream_count = streams.len(), "tunnel lost");
+                    for (_, id) in streams {
+                        self.context.abort_by_number(id, reason);
+                    }
+                }
+                Action::StartTransfer(grant) => self.start_source(&grant, driver),
+                Action::Bind(placement) => match driver.bind_address(&placement) {
+                    Ok(()) => self.context.holder.handle_bound(placement.epoch),
+                    Err(error) => self.fail_move(placement.epoch, error),
+                },
+                Action::Aborted { epoch, failure } => {
+                    driver.queue_report(self.handle_aborted(epoch, &failure));
+                }
+                Action::Released { target, freeze_duration } => {
+                    driver.queue_report(self.handle_released(target.epoch, freeze_duration));
+                }
+                Action::Unbind(placement) => {
+                    driver.unbind_address(&placement);
+                    driver.queue_report(InstanceReport::Unbound { epoch: placement.epoch });
+                }
+                Action::Exit(ExitReason::Moved) => self.request_exit(StopReason::Moved),
+                Action::Exit(ExitReason::Fenced) => self.request_exit(StopReason::Retired),
+            }
+        }
+        if self.is_delivering() {
+            self.context.dispatch_notifications(&mut self.service);
+        }
+    }
+}

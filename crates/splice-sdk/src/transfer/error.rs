@@ -1,0 +1,39 @@
+//! The failures of a state transfer.
+
+use std::{convert::Infallible, io, time::Duration};
+
+use postcard::{DeserializerError, SerializerError, UnexpectedEnd};
+use splice_proto::{id::Epoch, tunnel::CheckpointError};
+
+use super::record::{Kind, RecordError};
+use crate::Error;
+
+/// Why a transfer failed. A source then aborts its move, and a target tells its source.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum TransferError {
+    #[error("the connection between source and target failed: {0}")]
+    Connection(#[from] io::Error),
+    #[error("the state transfer made no progress for {0:?}")]
+    IdleTimeout(Duration),
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    #[error("checkpoint record {0:?} is out of order")]
+    UnexpectedRecord(Kind),
+    #[error("checkpoint record {0:?} is inconsistent")]
+    InconsistentRecord(Kind),
+    #[error("the checkpoint is malformed: {0}")]
+    Decoding(#[from] DeserializerError<UnexpectedEnd, Infallible>),
+    #[error("cannot encode the checkpoint: {0}")]
+    Encoding(#[from] SerializerError<Infallible, Infallible>),
+    #[error(transparent)]
+    Checkpoint(#[from] CheckpointError),
+    #[error("the instance is not prepared for the move to epoch {0}")]
+    NotPrepared(Epoch),
+    #[error("the service's snapshot failed: {0}")]
+    Snapshot(Error),
+    #[error("{0}")]
+    Restore(Error),
+    /// Has the reason of the target's `Failed` record.
+    #[error("the target cannot restore the checkpoint: {0}")]
+    Rejected(String),
+}
