@@ -2,8 +2,13 @@
 
 import json
 import os
+import subprocess
 
-from cluster import run_splice
+import pytest
+
+from cluster import COMMAND_TIMEOUT_S, SPLICE_BINARY, run_splice
+
+FLEET_OPTIONS = ["bench", "peers", "--json", "--step-ms=300", "--connections=50", "--rate=600"]
 
 
 def test_each_installed_proxy_relays_exact_bytes() -> None:
@@ -16,3 +21,26 @@ def test_each_installed_proxy_relays_exact_bytes() -> None:
         assert case["splice"] is not None
         if os.environ.get("CI"):
             assert None not in (case["haproxy"], case["nginx"])
+
+
+@pytest.mark.parametrize(
+    ("case_name", "options"),
+    [("fleet_chat_spread", []), ("fleet_game_affinity", ["--quic"])],
+)
+def test_fleet_case_reports_the_cost_of_each_proxy(case_name: str, options: list[str]) -> None:
+    result = run_splice(*FLEET_OPTIONS, f"--cases={case_name}", *options)
+    (case,) = json.loads(result.stdout)["cases"]
+    assert case["name"] == case_name
+    if os.environ.get("CI"):
+        assert case["runs"].keys() == {"splice", *(["quinn"] if options else ["haproxy", "nginx"])}
+        assert case["network"] == "veth", result.stderr
+    for proxy in case["runs"]:
+        assert case["cpu_us_per_message"][proxy] > 0
+        assert 0 < case["link_packets_per_message"][proxy] < 3
+
+
+def test_fleet_case_reports_loopback_if_it_cannot_create_namespaces() -> None:
+    command = [SPLICE_BINARY, *FLEET_OPTIONS, "--cases=fleet_echo_spread", "--proxies=splice"]
+    environment = {**os.environ, "PATH": "/nonexistent"}
+    output = subprocess.check_output(command, env=environment, timeout=COMMAND_TIMEOUT_S)
+    assert json.loads(output)["cases"][0]["network"] == "loopback"

@@ -17,6 +17,52 @@ REPORT_FIELDS = {
     *("stall_p50_ms", "stall_p99_ms", "stall_p999_ms", "stall_max_ms", "bystander_p99_ms"),
     *("wrong_bytes", "gateway_peak_memory_bytes"),
 }
+ECHO_WORKLOAD = """
+name = "echo"
+seed = 1
+[profile.echo]
+protocols = { tls = 1 }
+flows = [{ kind = "echo", arrival = "periodic", per_s = 10, bytes = 64 }]
+[small]
+ramp_s = 2
+duration_s = 4
+drain_s = 2
+gateways = 1
+hosts = 2
+control_nodes = 1
+services = 4
+connections = 8
+groups = [{ name = "all", profile = "echo", services = 4, connections = 8 }]
+moves = [{ at_s = 2, select = "all", deadline_s = 10 }]
+"""
+ECHO_MESSAGE_COUNT = 8 * 10 * 2 * 4
+
+
+def create_logging_binary(path: Path) -> Path:
+    """Write a wrapper of the binary, and return the file in which it lists its subcommands."""
+    log_file = path.with_suffix(".log")
+    path.write_text(f'#!/bin/sh\necho "$1" >>"{log_file}"\nexec "{SPLICE_BINARY}" "$@"\n')
+    path.chmod(0o755)
+    return log_file
+
+
+def test_cost_per_message_is_measured_for_other_binaries(tmp_path: Path) -> None:
+    workload_file = tmp_path / "echo.toml"
+    workload_file.write_text(ECHO_WORKLOAD)
+    node_log, service_log = (create_logging_binary(tmp_path / name) for name in ["node", "service"])
+    options = [f"--node-binary={tmp_path}/node", f"--service-binary={tmp_path}/service"]
+
+    result = run_splice("bench", "run", str(workload_file), "--quick", "--json", *options)
+
+    assert set(node_log.read_text().split()) == {"control", "gateway", "agent"}
+    assert set(service_log.read_text().split()) == {"bench"}
+    report = json.loads(result.stdout)
+    message_count = report["runs"][0]["traffic"]["measured_message_count"]
+    assert message_count == pytest.approx(ECHO_MESSAGE_COUNT, rel=0.1), "the ramp does not count"
+    # At this rate nearly every message is a packet of its own, and some are acknowledged alone.
+    assert 0.8 < report["link_packets_per_message"] < 3
+    assert report["gateway_cpu_us_per_message"] > 0
+    assert report["instance_cpu_us_per_message"] > 0
 
 
 def test_demo_passes_with_1024_descriptors(tmp_path: Path) -> None:
@@ -62,6 +108,9 @@ def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: P
     finally:
         for machine in machines:
             machine.terminate()
+    complete_report = json.loads(
+        run_splice("bench", "merge", "--json", str(output_directory)).stdout
+    )
     (output_directory / "machine-127.7.0.4.json").unlink()
 
     report = json.loads(run_splice("bench", "merge", "--json", str(output_directory)).stdout)
@@ -70,3 +119,6 @@ def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: P
     assert report["resets"] > 0
     assert report["skipped_fields"] == ["faults[0]", "faults[4].on", "faults[7].on", "faults[9].on"]
     assert report["runs"][0]["missing_nodes"] == ["host-2"]
+    for cost in ["gateway_cpu_us", "instance_cpu_us", "link_packets"]:
+        assert complete_report[f"{cost}_per_message"] > 0
+        assert report[f"{cost}_per_message"] is None

@@ -14,6 +14,7 @@ use splice_node::ShutdownSignal;
 
 use crate::{
     baseline::{BaselineArguments, run_baselines},
+    binaries::Binaries,
     demo,
     driver::RunKind,
     fleet::{
@@ -81,6 +82,8 @@ pub struct RunArguments {
     #[command(flatten)]
     overrides: SettingArguments,
     #[command(flatten)]
+    binaries: Binaries,
+    #[command(flatten)]
     work: WorkDirectory,
     #[command(flatten)]
     report: ReportOptions,
@@ -146,6 +149,7 @@ fn run_workload(arguments: &RunArguments) -> Result<()> {
         settings: arguments.overrides.settings.clone(),
         client_process_count: arguments.client_processes.map(usize::from),
         uses_lab: arguments.lab,
+        binaries: arguments.binaries.clone(),
     };
     benchmark.workload.get_size(arguments.size)?;
     let timeout = arguments.timeout.map_or(Duration::MAX, Duration::from_secs);

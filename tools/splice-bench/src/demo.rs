@@ -10,6 +10,7 @@ use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 
 use crate::{
+    binaries::Binaries,
     coordinator::EntryReport,
     driver::RunKind,
     local_run::LocalBenchmark,
@@ -30,6 +31,7 @@ pub async fn run_storm(directory: &Path) -> Result<()> {
         settings: Vec::new(),
         client_process_count: Some(2),
         uses_lab: false,
+        binaries: Binaries::default(),
     };
     let run = benchmark.run_once(directory, benchmark.workload.seed, RunKind::Full).await?;
     write_report(&mut io::stdout().lock(), &run)?;

@@ -13,6 +13,7 @@
 pub mod command;
 
 mod baseline;
+mod binaries;
 mod client;
 mod coordinator;
 mod demo;

@@ -14,6 +14,7 @@ use splice_lab::{
 };
 
 use crate::{
+    binaries::Binaries,
     coordinator::Coordinator,
     driver::{Driver, RunKind},
     fault::{FaultRunner, Participant},
@@ -32,6 +33,7 @@ pub struct LocalBenchmark {
     pub settings: Vec<Setting>,
     pub client_process_count: Option<usize>,
     pub uses_lab: bool,
+    pub binaries: Binaries,
 }
 
 enum Network {
@@ -49,6 +51,7 @@ impl LocalBenchmark {
         initialize_cluster(directory, &topology, Purpose::Test)?;
         let mut scenario =
             Scenario::new(&self.workload, self.size_name, seed, &topology, directory)?;
+        scenario.binaries = self.binaries.clone();
         if let Some(count) = self.client_process_count {
             scenario.spec.client_process_count = count;
         }
@@ -64,6 +67,7 @@ impl LocalBenchmark {
         };
 
         let clock = driver.start_traffic();
+        machine.measure_cost(clock, size);
         let participant = match kind {
             RunKind::Full => Participant::Local(&driver.coordinator, &machine),
             RunKind::NoMoves { .. } => Participant::Inactive,

@@ -23,9 +23,10 @@ use tokio::task::JoinHandle;
 use crate::{
     driver::RESULT_FORMAT_VERSION,
     fault::GatewayNetwork,
-    resources::{NodeUsage, ResourceMonitor},
+    resources::{Cost, NodeUsage, ResourceMonitor},
     scenario::Scenario,
     schedule::RunClock,
+    workload::Size,
 };
 
 /// Puts a client process's heap on huge pages, which saves it about a tenth of its CPU time.
@@ -39,6 +40,8 @@ pub struct MachineResult {
     pub usage_by_node: BTreeMap<String, NodeUsage>,
     /// Processes that exited without a fault having killed them, each with the end of its log.
     pub process_failures: Vec<String>,
+    /// `None` unless the machine ran from the end of the ramp to the start of the drain.
+    pub cost: Option<Cost>,
 }
 
 /// Running processes. Dropping it stops them.
@@ -64,11 +67,15 @@ impl Machine {
             ))
         };
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
-        let networks_by_gateway = gateways.map(create_network).collect::<Result<_>>()?;
-        let cluster = LocalCluster::start(guard, nodes)?;
+        let networks_by_gateway: HashMap<_, _> =
+            gateways.map(create_network).collect::<Result<_>>()?;
+        let cluster = LocalCluster::start(guard, nodes, &scenario.binaries.get_node_binary()?)?;
         prioritize_nodes(&cluster);
+        let mut pools: Vec<_> = scenario.topology.nodes.iter().filter_map(|it| it.pool).collect();
+        pools.dedup();
+        pools.extend(networks_by_gateway.values().filter_map(|network| network.link_proxy));
         Ok(Self {
-            monitor: ResourceMonitor::start(cluster.list_running_nodes())?,
+            monitor: ResourceMonitor::start(cluster.list_running_nodes(), pools)?,
             cluster: cluster.into(),
             roles: nodes.iter().map(|node| node.role).collect(),
             networks_by_gateway,
@@ -155,11 +162,17 @@ impl Machine {
         }
     }
 
+    /// Has the cost measured from the end of the ramp to the start of the drain.
+    pub fn measure_cost(&self, clock: RunClock, size: &Size) {
+        self.monitor.set_cost_interval([0.0, size.duration_s].map(|at_s| clock.to_instant(at_s)));
+    }
+
     pub fn collect_result(&self, clock: RunClock) -> MachineResult {
         MachineResult {
             format_version: RESULT_FORMAT_VERSION,
             usage_by_node: self.monitor.get_usage(clock),
             process_failures: self.list_process_failures(),
+            cost: self.monitor.get_cost(),
         }
     }
 

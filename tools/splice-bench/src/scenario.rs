@@ -12,6 +12,7 @@ use splice_init::{
 };
 
 use crate::{
+    binaries::Binaries,
     plan::{Plan, RunSpec},
     workload::{Size, SizeName, Workload},
 };
@@ -23,6 +24,7 @@ pub struct Scenario {
     pub plan: Plan,
     pub topology: Topology,
     pub client: ControlClient,
+    pub binaries: Binaries,
 }
 
 impl Scenario {
@@ -45,6 +47,7 @@ impl Scenario {
             plan: Plan::new(&spec),
             spec,
             topology: topology.clone(),
+            binaries: Binaries::default(),
             client: create_operator_client(cluster_directory)?,
         })
     }

@@ -33,10 +33,9 @@ pub struct LocalCluster {
 }
 
 impl LocalCluster {
-    /// Starts `specs`, whose directories already exist under the guard's directory.
-    pub fn start(guard: ClusterGuard, specs: &[NodeSpec]) -> Result<Self> {
-        let nodes = specs.iter().map(|spec| Node::new(guard.directory(), spec));
-        let nodes = nodes.collect::<Result<_>>()?;
+    /// Runs `binary` as each of `specs`, whose directories exist under the guard's directory.
+    pub fn start(guard: ClusterGuard, specs: &[NodeSpec], binary: &str) -> Result<Self> {
+        let nodes = specs.iter().map(|spec| Node::new(guard.directory(), spec, binary)).collect();
         let mut cluster = Self { nodes, children: HashMap::new(), guard };
         specs.iter().try_for_each(|spec| cluster.start_node(&spec.name))?;
         Ok(cluster)

@@ -13,10 +13,7 @@ use splice_init::{
     topology::{NodeSpec, Role},
 };
 
-use crate::{
-    namespace::{self, LabNetwork},
-    process,
-};
+use crate::namespace::{self, LabNetwork};
 
 /// The name of the manifest in its cluster directory.
 pub const MANIFEST_FILE: &str = "cluster.json";
@@ -78,16 +75,16 @@ impl Manifest {
 
 impl Node {
     /// Describes `spec` before it is started, with `pid` 0.
-    pub(crate) fn new(cluster_directory: &Path, spec: &NodeSpec) -> Result<Self> {
+    pub(crate) fn new(cluster_directory: &Path, spec: &NodeSpec, binary: &str) -> Self {
         let directory = layout::get_node_directory(cluster_directory, &spec.name);
         let config_file = layout::get_config_file(cluster_directory, spec);
         let command = vec![
-            process::get_binary_path()?,
+            binary.to_owned(),
             spec.role.to_string(),
             "--config".to_owned(),
             config_file.display().to_string(),
         ];
-        Ok(Self {
+        Self {
             name: spec.name.clone(),
             role: spec.role,
             pid: 0,
@@ -101,6 +98,6 @@ impl Node {
             control_address: spec.control_address(),
             public_ip: spec.public_ip,
             namespace: spec.namespace.clone(),
-        })
+        }
     }
 }

@@ -24,7 +24,7 @@ use crate::{
     session::{Environment, Script},
     telemetry::{
         CoordinatorLink, Counter, FaultRecord, ResetCause,
-        wire::{Directive, Role},
+        wire::{Directive, PeerMessage, Role},
     },
     time::{MILLISECOND, Micros, NEVER, Phases, SECOND, from_seconds},
     transport::{BATCH_LEN, Closure, ConnectionTimers, Network},
@@ -49,6 +49,7 @@ pub fn run_client(coordinator: SocketAddr) -> Result<()> {
         link.spec.size.groups.iter().map(|it| Script::new(&link.spec, it)).collect();
     let mut generator = Generator::new(&link, &scripts)?;
     generator.run()?;
+    link.send_message(&PeerMessage::MeasuredMessageCount(generator.measured_message_count))?;
     let mut recorder = std::mem::take(&mut generator.environment.recorder);
     drop(generator);
     link.close(&mut recorder)
@@ -65,7 +66,9 @@ struct Generator<'a> {
     timers: ConnectionTimers,
     /// The sockets of vanished clients, with the times at which to close them.
     silent_sockets: VecDeque<(Micros, splice_io::Stream)>,
-    next_submission: Micros,
+    last_submission: Micros,
+    /// Messages sent and received between the ramp and the drain.
+    measured_message_count: u64,
 }
 
 impl<'a> Generator<'a> {
@@ -85,7 +88,8 @@ impl<'a> Generator<'a> {
             population,
             timers: ConnectionTimers::default(),
             silent_sockets: VecDeque::new(),
-            next_submission: 0,
+            last_submission: 0,
+            measured_message_count: 0,
         })
     }
 
@@ -223,9 +227,18 @@ impl<'a> Generator<'a> {
     }
 
     fn exchange_telemetry(&mut self) -> Result<()> {
-        if self.environment.now >= self.next_submission {
-            self.next_submission = self.environment.now + SUBMIT_INTERVAL;
-            self.link.submit_observations(&mut self.environment.recorder);
+        let Environment { now, recorder, .. } = &mut self.environment;
+        let measured_interval = self.phases.ramp_end..self.phases.drain_start;
+        let was_measured = measured_interval.contains(&self.last_submission);
+        if *now >= self.last_submission + SUBMIT_INTERVAL
+            || was_measured != measured_interval.contains(now)
+        {
+            if was_measured {
+                self.measured_message_count += recorder.counters[Counter::MessagesOffered]
+                    + recorder.counters[Counter::MessagesReceived];
+            }
+            self.last_submission = *now;
+            self.link.submit_observations(recorder);
         }
         while let Some(directive) = self.link.poll_directive()? {
             if let Directive::Fault(fault) = directive {

@@ -38,6 +38,9 @@ pub struct TrafficReport {
     /// Scheduled messages that were sent. A broadcast counts once, and replies do not count.
     pub messages_offered: u64,
     pub messages_received: u64,
+    /// Messages that clients sent or received between the ramp and the drain.
+    #[serde(default)]
+    pub measured_message_count: u64,
     pub bytes_verified: u64,
     /// Descriptions of the first failures.
     pub diagnostics: Vec<String>,

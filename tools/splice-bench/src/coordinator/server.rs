@@ -123,6 +123,9 @@ async fn read_messages(
             }
             PeerMessage::Host(host) => state.lock().set_host(peer, host),
             PeerMessage::Handover(phase) => state.lock().handle_handover(peer, phase),
+            PeerMessage::MeasuredMessageCount(count) => {
+                state.lock().aggregate.measured_message_count += count
+            }
             PeerMessage::Report(report) => {
                 let is_final = report.is_final;
                 state.lock().handle_report(peer, *report);

@@ -6,7 +6,6 @@ use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use splice_api::{Gateway, Service, ServiceSpec, path};
 use splice_init::topology::Role;
-use splice_lab::process::get_binary_path;
 use tokio::time::{Instant, sleep};
 
 use crate::{
@@ -51,7 +50,7 @@ fn build_spec(
         name: service.name.clone(),
         listen: listen?,
         command: vec![
-            get_binary_path()?,
+            scenario.binaries.get_service_binary()?,
             "bench".to_owned(),
             "service".to_owned(),
             format!("--coordinator={coordinator_address}"),

@@ -3,9 +3,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use splice_api::AddressPool;
 use splice_init::{
     override_config,
-    topology::{NodeSpec, Role},
+    topology::{NodeSpec, Role, create_port_pool},
 };
 use splice_lab::namespace::{InstalledFilter, PacketFilter, run_in_namespace};
 
@@ -27,6 +28,8 @@ pub struct GatewayNetwork {
     lab_directory: Option<PathBuf>,
     control_relay: Option<Relay>,
     link_relay: Option<Relay>,
+    /// The address that the gateway dials instead of the instances.
+    pub link_proxy: Option<AddressPool>,
 }
 
 /// A network fault that is in force.
@@ -44,6 +47,7 @@ impl GatewayNetwork {
             lab_directory: gateway.namespace.is_some().then(|| directory.to_owned()),
             control_relay: None,
             link_relay: None,
+            link_proxy: None,
         };
         let topology = &scenario.topology;
         let node_index = topology.nodes.iter().take_while(|node| node.name != gateway.name).count();
@@ -65,6 +69,8 @@ impl GatewayNetwork {
             let (relay, addresses) = start_relay(vec![Destination::NamedInHeader(pools)])?;
             overrides.insert("link_proxy".to_owned(), addresses[0].to_string().into());
             network.link_relay = Some(relay);
+            let (ip, port) = (addresses[0].ip(), addresses[0].port());
+            network.link_proxy = Some(create_port_pool(ip, port, port)?);
         }
         override_config(directory, gateway, &overrides)?;
         Ok(network)

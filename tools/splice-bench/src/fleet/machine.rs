@@ -64,6 +64,7 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     };
     let scenario = plan.create_scenario(&arguments.prepared, start.seed)?;
     let clock = RunClock::new(start.ramp_start, scenario.size());
+    machine.measure_cost(clock, scenario.size());
     let participant =
         if start.has_faults { Participant::Machine(&machine) } else { Participant::Inactive };
     let faults = FaultRunner::new(&scenario, clock, participant);

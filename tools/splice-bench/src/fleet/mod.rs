@@ -18,6 +18,7 @@ use splice_init::topology::Topology;
 use splice_lab::files;
 
 use crate::{
+    binaries::Binaries,
     scenario::Scenario,
     workload::{SizeName, Workload},
 };
@@ -39,6 +40,8 @@ struct FleetPlan {
     driver_ip: IpAddr,
     /// The machine of each client process.
     client_process_ips: Vec<IpAddr>,
+    #[serde(default)]
+    binaries: Binaries,
 }
 
 impl FleetPlan {
@@ -55,6 +58,7 @@ impl FleetPlan {
             prepared_directory,
         )?;
         scenario.spec.client_process_count = self.client_process_ips.len();
+        scenario.binaries = self.binaries.clone();
         Ok(scenario)
     }
 

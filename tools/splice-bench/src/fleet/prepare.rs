@@ -18,6 +18,7 @@ use splice_lab::files;
 
 use super::{FLEET_PLAN_FILE, FLEET_PLAN_FORMAT_VERSION, FleetPlan};
 use crate::{
+    binaries::Binaries,
     fault::draw_gateways,
     scenario::{Scenario, configure_nodes, get_address_count},
     workload::{Size, SizeName, Workload},
@@ -65,6 +66,8 @@ pub struct PrepareArguments {
     client_processes: Option<NonZeroUsize>,
     #[command(flatten)]
     overrides: SettingArguments,
+    #[command(flatten)]
+    binaries: Binaries,
 }
 
 /// At least one IP, without duplicates, in ascending order.
@@ -90,6 +93,7 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
         size_name: arguments.size,
         topology,
         driver_ip: arguments.driver,
+        binaries: arguments.binaries.clone(),
         client_process_ips: arguments
             .clients
             .0

@@ -1,5 +1,12 @@
 //! The benchmark's cases, and the client population of each.
 
+use super::population::Population;
+
+const DEFAULT_CONNECTION_COUNT: usize = 4000;
+/// One worker's share of a gateway of the full fleet, which has eight.
+const FLEET_CONNECTION_COUNT: usize = 6250;
+const FLEET_CONNECTIONS_PER_SERVICE: usize = 500;
+
 /// One figure of merit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, clap::ValueEnum)]
 #[value(rename_all = "snake_case")]
@@ -18,25 +25,18 @@ pub enum Case {
     BulkThroughput,
     /// Memory for each connection that is idle after one echo.
     IdleMemory,
-}
-
-/// How clients are distributed.
-#[derive(Debug, Clone, Copy)]
-pub struct Population {
-    pub service_count: usize,
-    pub connection_count: usize,
-    pub room_size: usize,
-    /// The service of rank r has a weight of r^-`zipf`.
-    pub zipf: f64,
-}
-
-/// One client's service and room.
-#[derive(Debug, Clone, Copy)]
-pub struct Membership {
-    pub service_index: usize,
-    pub room: u16,
-    /// The first member of a room requests its ticks.
-    pub is_first_member: bool,
+    /// Services broadcast to rooms of 10 that are spread over 40 gateways.
+    FleetChatSpread,
+    /// The same over 4 gateways.
+    FleetChatAffinity,
+    /// Inputs and ticks at 30 Hz, in matches of 10 that are spread over 40 gateways.
+    FleetGameSpread,
+    /// The same over 4 gateways.
+    FleetGameAffinity,
+    /// Echo on services that are spread over 40 gateways.
+    FleetEchoSpread,
+    /// The same over 4 gateways.
+    FleetEchoAffinity,
 }
 
 impl Case {
@@ -53,62 +53,55 @@ impl Case {
         }
     }
 
+    /// Returns over how many gateways a service is spread, if this case has the fleet's shape.
+    pub fn get_fleet_gateway_count(self) -> Option<u64> {
+        match self {
+            Self::FleetChatSpread | Self::FleetGameSpread | Self::FleetEchoSpread => Some(40),
+            Self::FleetChatAffinity | Self::FleetGameAffinity | Self::FleetEchoAffinity => Some(4),
+            _ => None,
+        }
+    }
+
+    pub fn has_fleet_shape(self) -> bool {
+        self.get_fleet_gateway_count().is_some()
+    }
+
     /// Returns the population, given the connection count of the cases that have many.
     pub fn get_population(
         self,
-        connection_count: usize,
+        connection_count: Option<usize>,
         sparse_service_count: usize,
         core_count: usize,
     ) -> Population {
-        let base =
-            Population { service_count: 4 + core_count, connection_count, room_size: 1, zipf: 0.7 };
+        if let Some(gateway_count) = self.get_fleet_gateway_count() {
+            let connection_count = connection_count.unwrap_or(FLEET_CONNECTION_COUNT);
+            let service_count =
+                (connection_count * gateway_count as usize).div_ceil(FLEET_CONNECTIONS_PER_SERVICE);
+            return Population {
+                service_count,
+                connection_count,
+                room_size: 10,
+                zipf: 0.5,
+                gateway_count,
+            };
+        }
+        let connection_count = connection_count.unwrap_or(DEFAULT_CONNECTION_COUNT);
+        let base = Population {
+            service_count: 4 + core_count,
+            connection_count,
+            room_size: 1,
+            zipf: 0.7,
+            gateway_count: 1,
+        };
         match self {
             Self::RoomBroadcast => Population { room_size: 40, ..base },
             Self::GameTicks => Population { room_size: 10, ..base },
-            Self::HotEcho | Self::IdleMemory => base,
             Self::SparseEcho => {
                 Population { service_count: sparse_service_count, zipf: 0.5, ..base }
             }
             Self::NewConnections => Population { connection_count: 64 * core_count, ..base },
             Self::BulkThroughput => Population { connection_count: 12 * core_count, ..base },
+            _ => base,
         }
-    }
-}
-
-impl Population {
-    /// Assigns whole rooms to services in proportion to their weights.
-    pub fn list_memberships(&self) -> Vec<Membership> {
-        let mut total_weight = 0.0;
-        let add_weight = |rank: usize| {
-            total_weight += (rank as f64).powf(-self.zipf);
-            total_weight
-        };
-        let cumulative_weights: Vec<_> = (1..=self.service_count).map(add_weight).collect();
-        let room_count = self.connection_count.div_ceil(self.room_size);
-        let create_membership = |index: usize| {
-            let room = index / self.room_size;
-            let position = (room as f64 + 0.5) / room_count as f64 * total_weight;
-            Membership {
-                service_index: cumulative_weights.partition_point(|&weight| weight < position),
-                room: room as u16,
-                is_first_member: index.is_multiple_of(self.room_size),
-            }
-        };
-        (0..room_count * self.room_size).map(create_membership).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn sparse_population_is_skewed_and_uses_every_service() {
-        let mut counts = [0; 1000];
-        for membership in Case::SparseEcho.get_population(4000, 1000, 1).list_memberships() {
-            counts[membership.service_index] += 1;
-        }
-        assert!(!counts.contains(&0));
-        assert!(counts[0] > 20 * counts[999]);
     }
 }

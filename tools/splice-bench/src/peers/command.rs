@@ -5,21 +5,22 @@ use std::{path::PathBuf, time::Duration};
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
 use splice_init::setting::SettingArguments;
-use splice_lab::{cleanup::ClusterGuard, loopback::LoopbackBlock};
+use splice_lab::{cleanup::ClusterGuard, namespace::run_in_namespace};
+use tempfile::TempDir;
 
-use crate::{
-    peers::{
-        backend::run_service,
-        case::{Case, Population},
-        cores::Cores,
-        generator::{Endpoint, Generator},
-        measure::{Measurement, Sample},
-        report::{CaseReport, Report, Runs, Subject},
-        testbed::{PeerProcess, PeerSetup, RunningProxy, SpliceCluster},
-    },
-    proxy::run_relay,
-    workload::Protocol,
+use super::{
+    backend::run_service,
+    case::Case,
+    cores::{Cores, run_on_cores},
+    generator::{Endpoint, Generator},
+    measure::{Measurement, Sample},
+    report::{CaseReport, Report, Runs, Subject},
+    testbed::{NetworkKind, PeerProcess, RunningProxy, SpliceCluster, Testbed, TestbedNetwork},
+    usage::UsageReader,
 };
+use crate::{binaries::Binaries, proxy::run_relay, workload::Protocol};
+
+const DIRECTORY_PREFIX: &str = "splice-peers-";
 
 /// Arguments of `splice bench peers`.
 #[derive(Debug, clap::Args)]
@@ -36,9 +37,12 @@ pub struct PeersArguments {
     /// Cores and workers of each proxy.
     #[arg(long, default_value_t = 1)]
     proxy_cores: usize,
-    /// Clients in the message and memory cases.
-    #[arg(long, default_value_t = 4000, value_parser = value_parser!(u16).range(1..))]
-    connections: u16,
+    /// Clients in the message and memory cases. Default: 4000, and 6250 in the fleet cases.
+    #[arg(long, value_parser = value_parser!(u16).range(1..))]
+    connections: Option<u16>,
+    /// Default: veth in the fleet cases if it is permitted, and otherwise loopback.
+    #[arg(long)]
+    network: Option<NetworkKind>,
     /// Services in the sparse_echo case.
     #[arg(long, default_value_t = 1000, value_parser = value_parser!(u16).range(1..=6000))]
     sparse_services: u16,
@@ -59,6 +63,8 @@ pub struct PeersArguments {
     json: bool,
     #[command(flatten)]
     overrides: SettingArguments,
+    #[command(flatten)]
+    binaries: Binaries,
     /// Run as a backend instance of Splice.
     #[arg(long, hide = true)]
     serve: bool,
@@ -86,7 +92,8 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
         arguments.proxies.iter().all(has_protocol),
         "quinn needs --quic, and no other peer supports it"
     );
-    if arguments.proxies.is_empty() {
+    let has_default_proxies = arguments.proxies.is_empty();
+    if has_default_proxies {
         arguments.proxies = Subject::value_variants()
             .iter()
             .copied()
@@ -94,9 +101,13 @@ pub fn run_peers(mut arguments: PeersArguments) -> Result<()> {
             .filter(is_installed)
             .collect();
     }
-    let cores = Cores::divide(arguments.proxy_cores)?;
-    eprintln!("{cores:?}");
-    let cases = arguments.cases.iter().map(|&case| run_case(case, &arguments, &cores));
+    let cases = arguments.cases.iter().map(|&case| {
+        let mut subjects = arguments.proxies.clone();
+        if has_default_proxies && case.has_fleet_shape() {
+            subjects.retain(|it| it.get_peer().is_none_or(|(_, has_backend_tls)| has_backend_tls));
+        }
+        run_case(case, &subjects, &arguments)
+    });
     let report = Report::new(cases.collect::<Result<_>>()?);
     if arguments.json {
         println!("{}", serde_json::to_string_pretty(&report)?);
@@ -111,85 +122,91 @@ fn is_installed(subject: &Subject) -> bool {
     program.inspect_err(|error| eprintln!("skipping {subject:?}: {error}")).is_ok()
 }
 
-fn run_case(case: Case, arguments: &PeersArguments, cores: &Cores) -> Result<CaseReport> {
-    let directory = tempfile::Builder::new().prefix("splice-peers-").tempdir()?;
+fn run_case(case: Case, subjects: &[Subject], arguments: &PeersArguments) -> Result<CaseReport> {
+    let network_kind = arguments.select_network(case)?;
+    let cores = &Cores::divide(arguments.proxy_cores, network_kind == NetworkKind::Veth)?;
+    eprintln!("{} on {network_kind:?}, {cores:?}", case.get_name());
     let population = case.get_population(
-        arguments.connections.into(),
+        arguments.connections.map(usize::from),
         arguments.sparse_services.into(),
         cores.proxy.len(),
     );
-    let mut runs = Runs::new();
+    let (protocol, mut runs) = (arguments.get_protocol(), Runs::new());
     for round in 0..arguments.rounds {
-        for (index, &subject) in arguments.proxies.iter().enumerate() {
-            let guard = ClusterGuard::acquire(&directory.path().join(format!("{round}-{index}")))?;
-            let trial = Trial { case, population, arguments, cores, seed: round };
+        for &subject in subjects {
+            let temporary_directory = TempDir::with_prefix(DIRECTORY_PREFIX)?;
+            let guard = ClusterGuard::acquire(temporary_directory.path())?;
+            let directory = &guard.directory().to_owned();
+            let network = TestbedNetwork::create(network_kind, directory, cores)?;
+            let testbed = Testbed { case, population, protocol, cores, network, directory };
+            let trial = Trial { testbed, arguments, seed: round };
             let label = format!("{} {subject:?}", case.get_name());
-            let sample =
-                trial.measure_subject(subject, guard).with_context(|| format!("{label} failed"))?;
+            let namespace = trial.testbed.network.get_namespace(|path| &path.hosts);
+            let sample = run_in_namespace(namespace, || trial.measure_subject(subject, guard))
+                .with_context(|| format!("{label} failed"))?;
             eprintln!("{label}: {sample}");
             runs.entry(subject).or_default().push(sample);
         }
     }
-    Ok(CaseReport::new(case, runs))
+    Ok(CaseReport::new(case, network_kind, runs))
 }
 
-/// One round of one case.
+impl PeersArguments {
+    fn get_protocol(&self) -> Protocol {
+        match self {
+            Self { quic: true, .. } => Protocol::Quic,
+            Self { plaintext_clients: true, .. } => Protocol::Tcp,
+            _ => Protocol::Tls,
+        }
+    }
+
+    fn select_network(&self, case: Case) -> Result<NetworkKind> {
+        if self.network.is_some() || !case.has_fleet_shape() {
+            return Ok(self.network.unwrap_or(NetworkKind::Loopback));
+        }
+        let directory = TempDir::with_prefix(DIRECTORY_PREFIX)?;
+        let guard = ClusterGuard::acquire(directory.path())?;
+        let cores = Cores::divide(self.proxy_cores, true)?;
+        let result = TestbedNetwork::create(NetworkKind::Veth, guard.directory(), &cores)
+            .inspect_err(|error| eprintln!("using loopback instead of veth: {error:#}"));
+        Ok(result.map_or(NetworkKind::Loopback, |_| NetworkKind::Veth))
+    }
+}
+
+/// One measurement of one proxy.
 struct Trial<'a> {
-    case: Case,
-    population: Population,
+    testbed: Testbed<'a>,
     arguments: &'a PeersArguments,
-    cores: &'a Cores,
     seed: u64,
 }
 
 impl Trial<'_> {
     /// Starts `subject` and its backends afresh, measures it, and stops them.
     fn measure_subject(&self, subject: Subject, guard: ClusterGuard) -> Result<Sample> {
-        let Self { case, population, arguments, cores, .. } = *self;
-        let block = LoopbackBlock::reserve_any()?;
-        let Some((peer, has_backend_tls)) = subject.get_peer() else {
-            let settings = &arguments.overrides.settings;
-            let cluster = SpliceCluster::start(
-                guard,
-                &block,
-                population.service_count,
-                self.get_protocol().as_str(),
-                cores,
-                settings,
-            )?;
-            return self.measure_proxy(&cluster.proxy);
-        };
-        let setup = PeerSetup {
-            case,
-            population,
-            cores,
-            directory: guard.directory(),
-            ip: block.auxiliary_ip(),
-            has_client_tls: !arguments.plaintext_clients,
-            has_backend_tls,
-        };
-        self.measure_proxy(&PeerProcess::start(peer, &setup)?.proxy)
-    }
-
-    fn get_protocol(&self) -> Protocol {
-        match self.arguments {
-            PeersArguments { quic: true, .. } => Protocol::Quic,
-            PeersArguments { plaintext_clients: true, .. } => Protocol::Tcp,
-            _ => Protocol::Tls,
+        let PeersArguments { binaries, overrides, .. } = self.arguments;
+        if let Some((peer, has_backend_tls)) = subject.get_peer() {
+            return self
+                .measure_proxy(&PeerProcess::start(peer, has_backend_tls, &self.testbed)?.proxy);
         }
+        let cluster = SpliceCluster::start(guard, &self.testbed, binaries, &overrides.settings)?;
+        self.measure_proxy(&cluster.proxy)
     }
 
     fn measure_proxy(&self, proxy: &RunningProxy) -> Result<Sample> {
+        let Testbed { case, population, protocol, cores, ref network, .. } = self.testbed;
         let ca_pem = std::fs::read_to_string(&proxy.ca_file)?;
-        let endpoint =
-            Endpoint { addresses: proxy.addresses.clone(), ca_pem, protocol: self.get_protocol() };
-        let mut measurement = Measurement {
-            generator: Generator::new(endpoint, self.population, self.cores, self.seed)?,
-            pid: proxy.pid,
-            core_count: self.cores.proxy.len(),
-            step_duration: Duration::from_millis(self.arguments.step_ms),
-            fixed_rate: self.arguments.rate.map(f64::from),
-        };
-        measurement.measure_case(self.case)
+        let endpoint = Endpoint { addresses: proxy.addresses.clone(), ca_pem, protocol };
+        let usage =
+            UsageReader::open(proxy, network.get_namespace(|path| &path.proxy), &cores.proxy)?;
+        run_in_namespace(network.get_namespace(|path| &path.clients), || {
+            let mut measurement = Measurement {
+                generator: Generator::new(endpoint, population, cores, self.seed)?,
+                usage,
+                core_count: cores.proxy.len(),
+                step_duration: Duration::from_millis(self.arguments.step_ms),
+                fixed_rate: self.arguments.rate.map(f64::from),
+            };
+            run_on_cores(&cores.clients, || measurement.measure_case(case))
+        })
     }
 }

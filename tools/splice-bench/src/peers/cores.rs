@@ -1,4 +1,4 @@
-//! Divides the cores among the proxy, the clients and the backends.
+//! Divides the cores among the proxy, the network devices, the clients and the backends.
 
 use anyhow::Result;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
@@ -10,13 +10,15 @@ const LOAD_CORES_PER_PROXY_CORE: usize = 6;
 #[derive(Debug, Clone)]
 pub struct Cores {
     pub proxy: Vec<usize>,
+    /// They poll the veth devices. Empty on loopback.
+    pub devices: Vec<usize>,
     pub clients: Vec<usize>,
     pub backends: Vec<usize>,
 }
 
 impl Cores {
     /// Divides the cores that this thread may use.
-    pub fn divide(proxy_core_count: usize) -> Result<Self> {
+    pub fn divide(proxy_core_count: usize, has_devices: bool) -> Result<Self> {
         let allowed = sched_getaffinity(None)?;
         let all: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).collect();
         anyhow::ensure!(
@@ -26,10 +28,18 @@ impl Cores {
         );
         let (proxy, rest) = all.split_at(proxy_core_count);
         let rest = if rest.is_empty() { proxy } else { rest };
+        let device_core_count = if has_devices { 1 + usize::from(rest.len() > 8) } else { 0 };
+        let (devices, rest) = rest.split_at(device_core_count);
+        let rest = if rest.is_empty() { devices } else { rest };
         let rest = &rest[..rest.len().min(2 * LOAD_CORES_PER_PROXY_CORE * proxy_core_count)];
         let (clients, backends) = rest.split_at(rest.len().div_ceil(2));
         let backends = if backends.is_empty() { clients } else { backends };
-        Ok(Self { proxy: proxy.into(), clients: clients.into(), backends: backends.into() })
+        Ok(Self {
+            proxy: proxy.into(),
+            devices: devices.into(),
+            clients: clients.into(),
+            backends: backends.into(),
+        })
     }
 
     /// Returns whether clients and backends can busy-poll. On loopback the sender pays for waking

@@ -9,7 +9,7 @@ use crate::{
     peers::{
         case::Case,
         generator::{Generator, Load, Statistics},
-        usage::{read_cpu_time, read_memory_bytes},
+        usage::UsageReader,
     },
     telemetry::Percentiles,
 };
@@ -19,6 +19,7 @@ const P99_LIMIT_MS: f64 = 10.0;
 const LAG_LIMIT_MS: f64 = 5.0;
 /// Per core. Every proxy sustains it, so it also serves to compare latency and CPU time.
 const REFERENCE_RATE: f64 = 40_000.0;
+const FLEET_REFERENCE_RATE: f64 = 20_000.0;
 const MIN_RATE: f64 = 1000.0;
 /// The search ends when the lowest failing rate is within this factor of the highest passing one.
 const SEARCH_RESOLUTION: f64 = 1.05;
@@ -35,22 +36,34 @@ pub struct Sample {
     pub cpu_share: Option<f64>,
     /// The generator was late in the step that set the limit, so the proxy may be faster.
     pub is_generator_limited: bool,
-    /// Figures at 40,000 messages/s/core.
-    pub reference: Option<Reference>,
+    /// Figures at the reference rate, or at the fixed rate.
+    pub reference: Option<StepFigures>,
+    /// Figures at `value`, if that was searched for.
+    pub capacity: Option<StepFigures>,
 }
 
-/// Latency and cost at a moderate rate.
+/// Latency and cost in one step.
 #[derive(Debug, Clone, Copy, Serialize)]
-pub struct Reference {
+pub struct StepFigures {
+    /// Per core, as counted.
+    pub messages_per_s: f64,
     pub p50_ms: f64,
     pub p99_ms: f64,
+    pub scheduling_lag_p99_ms: f64,
     pub cpu_share: f64,
+    /// Of the proxy's processes.
+    pub cpu_us_per_message: f64,
+    /// All that ran on the proxy's cores, interrupts and other programs included.
+    pub core_us_per_message: f64,
+    /// Of the SDK processes behind Splice.
+    pub instance_cpu_us_per_message: Option<f64>,
+    pub link_packets_per_message: f64,
 }
 
 /// The clients of one proxy process.
 pub struct Measurement {
     pub generator: Generator,
-    pub pid: u32,
+    pub usage: UsageReader,
     pub core_count: usize,
     pub step_duration: Duration,
     /// Replaces the search with one step at this rate per core, for profiling.
@@ -60,12 +73,20 @@ pub struct Measurement {
 impl Measurement {
     pub fn measure_case(&mut self, case: Case) -> Result<Sample> {
         thread::sleep(SETTLE_TIME / 4);
-        let initial_bytes = read_memory_bytes(self.pid)?;
+        let initial_bytes = self.usage.read_memory_bytes()?;
         let connection_count = self.verify_clients()?;
         let sample = match case {
-            Case::RoomBroadcast => self.measure_capacity(Load::Broadcast)?,
-            Case::GameTicks => self.measure_capacity(Load::Ticks)?,
-            Case::HotEcho | Case::SparseEcho => self.measure_capacity(Load::Echo)?,
+            Case::RoomBroadcast => self.measure_capacity(case, Load::Broadcast)?,
+            Case::GameTicks => self.measure_capacity(case, Load::Ticks)?,
+            Case::FleetChatSpread | Case::FleetChatAffinity => {
+                self.measure_capacity(case, Load::Chat)?
+            }
+            Case::FleetGameSpread | Case::FleetGameAffinity => {
+                self.measure_capacity(case, Load::Game)?
+            }
+            Case::HotEcho | Case::SparseEcho | Case::FleetEchoSpread | Case::FleetEchoAffinity => {
+                self.measure_capacity(case, Load::Echo)?
+            }
             Case::NewConnections => {
                 self.measure_loop(Load::Reconnect, |step| step.completed_count as f64)?
             }
@@ -75,7 +96,7 @@ impl Measurement {
             }
             Case::IdleMemory => {
                 thread::sleep(3 * SETTLE_TIME);
-                let added_bytes = read_memory_bytes(self.pid)?.saturating_sub(initial_bytes);
+                let added_bytes = self.usage.read_memory_bytes()?.saturating_sub(initial_bytes);
                 Sample { value: added_bytes as f64 / connection_count as f64, ..Sample::default() }
             }
         };
@@ -96,37 +117,33 @@ impl Measurement {
     fn measure_loop(&mut self, load: Load, get_total: fn(&Statistics) -> f64) -> Result<Sample> {
         self.generator.run_step(load, self.step_duration / 2)?;
         let duration = 2 * self.step_duration;
-        let (statistics, cpu_share) = self.run_timed_step(load, duration)?;
+        let (statistics, StepFigures { cpu_share, .. }) = self.measure_step(load, duration)?;
         let value = get_total(&statistics) / duration.as_secs_f64() / self.core_count as f64;
         Ok(Sample { value, cpu_share: Some(cpu_share), ..Sample::default() })
     }
 
     /// Finds the highest open-loop rate whose p99 latency is within the limit.
-    fn measure_capacity(&mut self, create_load: fn(f64) -> Load) -> Result<Sample> {
+    fn measure_capacity(&mut self, case: Case, create_load: fn(f64) -> Load) -> Result<Sample> {
         let (core_count, duration) = (self.core_count as f64, self.step_duration);
-        let reference_load = create_load(self.fixed_rate.unwrap_or(REFERENCE_RATE) * core_count);
+        let reference_rate =
+            if case.has_fleet_shape() { FLEET_REFERENCE_RATE } else { REFERENCE_RATE };
+        let reference_load = create_load(self.fixed_rate.unwrap_or(reference_rate) * core_count);
         self.generator.run_step(reference_load, duration / 2)?;
-        let (statistics, cpu_share) = self.run_timed_step(reference_load, duration)?;
-        let Percentiles { p50_ms, p99_ms, .. } = statistics.latency.get_percentiles();
-        let mut sample = Sample {
-            reference: Some(Reference { p50_ms, p99_ms, cpu_share }),
-            ..Sample::default()
-        };
+        let reference = Some(self.measure_step(reference_load, duration)?.1);
+        let mut sample = Sample { reference, ..Sample::default() };
         if let Some(value) = self.fixed_rate {
             return Ok(Sample { value, ..sample });
         }
-        let value = search_capacity(2.0 * REFERENCE_RATE, |rate| {
+        let value = search_capacity(2.0 * reference_rate, |rate| {
             let mut was_always_late = true;
             for _ in 0..ATTEMPT_COUNT {
-                let statistics =
-                    self.generator.run_step(create_load(rate * core_count), duration)?;
-                if !statistics.is_overloaded
-                    && statistics.latency.get_percentiles().p99_ms <= P99_LIMIT_MS
-                {
+                let (statistics, figures) =
+                    self.measure_step(create_load(rate * core_count), duration)?;
+                if !statistics.is_overloaded && figures.p99_ms <= P99_LIMIT_MS {
+                    sample.capacity = Some(figures);
                     return Ok(true);
                 }
-                was_always_late &=
-                    statistics.scheduling_lag.get_percentiles().p99_ms > LAG_LIMIT_MS;
+                was_always_late &= figures.scheduling_lag_p99_ms > LAG_LIMIT_MS;
             }
             sample.is_generator_limited = was_always_late;
             Ok(false)
@@ -134,12 +151,34 @@ impl Measurement {
         Ok(Sample { value, ..sample })
     }
 
-    /// Also returns the proxy's share of its cores.
-    fn run_timed_step(&mut self, load: Load, duration: Duration) -> Result<(Statistics, f64)> {
-        let initial_time = read_cpu_time(self.pid)?;
+    fn measure_step(
+        &mut self,
+        load: Load,
+        duration: Duration,
+    ) -> Result<(Statistics, StepFigures)> {
+        let (initial_packet_count, start) =
+            (self.usage.count_link_packets()?, self.usage.read_cpu_times()?);
         let statistics = self.generator.run_step(load, duration)?;
-        let cpu_time = read_cpu_time(self.pid)?.saturating_sub(initial_time);
-        Ok((statistics, cpu_time.div_duration_f64(duration) / self.core_count as f64))
+        let (end, packet_count) = (self.usage.read_cpu_times()?, self.usage.count_link_packets()?);
+        let message_count = statistics.message_count.max(1) as f64;
+        let get_per_message =
+            |start: u64, end: u64| end.saturating_sub(start) as f64 / message_count;
+        let messages_per_s = message_count / duration.as_secs_f64() / self.core_count as f64;
+        let cpu_us_per_message = get_per_message(start.proxy, end.proxy);
+        let Percentiles { p50_ms, p99_ms, .. } = statistics.latency.get_percentiles();
+        let figures = StepFigures {
+            messages_per_s,
+            p50_ms,
+            p99_ms,
+            scheduling_lag_p99_ms: statistics.scheduling_lag.get_percentiles().p99_ms,
+            cpu_share: cpu_us_per_message * messages_per_s / 1e6,
+            cpu_us_per_message,
+            core_us_per_message: get_per_message(start.cores, end.cores),
+            instance_cpu_us_per_message: (end.instances > 0)
+                .then(|| get_per_message(start.instances, end.instances)),
+            link_packets_per_message: get_per_message(initial_packet_count, packet_count),
+        };
+        Ok((statistics, figures))
     }
 }
 

@@ -2,10 +2,13 @@
 
 use anyhow::{Context, Result, ensure};
 
+use super::room_schedule::RoomSchedule;
 use crate::{random::Random, telemetry::read_monotonic_clock, time::Micros};
 
 const HEADER_LEN: usize = 24;
 const MIN_LEN: usize = HEADER_LEN + 8;
+/// A schedule follows the header, and the payload is a function of both.
+pub const SCHEDULE_MESSAGE_LEN: u32 = (MIN_LEN + 8 * RoomSchedule::WORD_COUNT) as u32;
 const MAX_LEN: usize = 1 << 20;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
@@ -20,6 +23,8 @@ pub enum Kind {
     Tick,
     /// Sends each member of the room the same message.
     Broadcast,
+    /// Starts the [`RoomSchedule`] that it carries.
+    Schedule,
 }
 
 /// The fields that determine a message.
@@ -46,21 +51,25 @@ pub struct Decoder {
 impl Header {
     /// Appends the whole message to `output`.
     pub fn encode_message(&self, output: &mut Vec<u8>) {
+        self.encode_with_arguments(&[], output);
+    }
+
+    /// Appends a message in which `arguments` follow the header.
+    pub fn encode_with_arguments(&self, arguments: &[u64], output: &mut Vec<u8>) {
         let start = output.len();
+        self.to_words().iter().chain(arguments).for_each(|word| output.extend(word.to_le_bytes()));
+        let (seed, payload_start) = (derive_seed(&output[start..]), output.len());
         output.resize(start + self.len as usize, 0);
-        let (header, payload) = output[start..].split_at_mut(HEADER_LEN);
-        header.copy_from_slice(self.to_words().map(u64::to_le_bytes).as_flattened());
-        let (seed, (words, tail)) = (self.derive_seed(), payload.as_chunks_mut());
+        let (words, tail) = output[payload_start..].as_chunks_mut();
         words.iter_mut().enumerate().for_each(|(index, word)| *word = derive_word(seed, index));
         tail.copy_from_slice(&derive_word(seed, words.len())[..tail.len()]);
     }
 
     fn decode(bytes: &[u8; HEADER_LEN]) -> Result<Self> {
-        let words: [u64; 3] =
-            std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]));
+        let words: [u64; 3] = decode_words(bytes);
         let (len, kind_index) = (words[0] as u32, (words[0] >> 48) as usize);
         ensure!((MIN_LEN..=MAX_LEN).contains(&(len as usize)), "invalid message length {len}");
-        let kinds = [Kind::Echo, Kind::Input, Kind::Tick, Kind::Broadcast];
+        let kinds = [Kind::Echo, Kind::Input, Kind::Tick, Kind::Broadcast, Kind::Schedule];
         Ok(Self {
             kind: *kinds
                 .get(kind_index)
@@ -73,8 +82,11 @@ impl Header {
         })
     }
 
-    fn verify_payload(&self, payload: &[u8]) -> Result<()> {
-        let (seed, (words, tail)) = (self.derive_seed(), payload.as_chunks());
+    fn verify_payload(&self, message: &[u8]) -> Result<()> {
+        let word_count = if self.kind == Kind::Schedule { RoomSchedule::WORD_COUNT } else { 0 };
+        let (prefix, payload) = message.split_at(message.len().min(HEADER_LEN + 8 * word_count));
+        ensure!(payload.len() >= 8, "{self:?} is too short");
+        let (seed, (words, tail)) = (derive_seed(prefix), payload.as_chunks());
         // Without an early exit the loop vectorizes.
         let difference = words.iter().enumerate().fold(0, |difference, (index, word)| {
             difference | u64::from_le_bytes(*word) ^ u64::from_le_bytes(derive_word(seed, index))
@@ -91,12 +103,6 @@ impl Header {
             self.due,
         ]
     }
-
-    fn derive_seed(&self) -> u64 {
-        let mix_word =
-            |seed: u64, word: u64| (seed ^ word).wrapping_mul(GOLDEN_RATIO).rotate_left(29);
-        self.to_words().into_iter().fold(0, mix_word)
-    }
 }
 
 impl Decoder {
@@ -107,7 +113,7 @@ impl Decoder {
         mut handle_message: impl FnMut(Header, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let mut deliver_message = |header: Header, message: &[u8]| {
-            header.verify_payload(&message[HEADER_LEN..])?;
+            header.verify_payload(message)?;
             handle_message(header, message)
         };
         while !self.partial.is_empty() && !data.is_empty() {
@@ -151,6 +157,20 @@ pub fn check_sequence(header: &Header, next: &mut u32) -> Result<()> {
 /// Returns the sequence number `next`, and advances it.
 pub fn take_sequence(next: &mut u32) -> u32 {
     std::mem::replace(next, next.wrapping_add(1))
+}
+
+/// Returns the schedule in a verified `message` of [`Kind::Schedule`].
+pub fn decode_schedule(message: &[u8]) -> RoomSchedule {
+    RoomSchedule::from_words(decode_words(&message[HEADER_LEN..]))
+}
+
+fn decode_words<const N: usize>(bytes: &[u8]) -> [u64; N] {
+    std::array::from_fn(|index| u64::from_le_bytes(bytes.as_chunks().0[index]))
+}
+
+fn derive_seed(prefix: &[u8]) -> u64 {
+    let words = prefix.as_chunks().0.iter().copied().map(u64::from_le_bytes);
+    words.fold(0, |seed, word| (seed ^ word).wrapping_mul(GOLDEN_RATIO).rotate_left(29))
 }
 
 fn derive_word(seed: u64, index: usize) -> [u8; 8] {

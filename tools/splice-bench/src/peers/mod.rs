@@ -11,6 +11,8 @@ mod cores;
 mod generator;
 mod measure;
 mod message;
+mod population;
 mod report;
+mod room_schedule;
 mod testbed;
 mod usage;

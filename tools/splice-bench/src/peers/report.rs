@@ -5,7 +5,11 @@ use std::{collections::BTreeMap, fmt};
 use serde::Serialize;
 
 use crate::{
-    peers::{case::Case, measure::Sample},
+    peers::{
+        case::Case,
+        measure::{Sample, StepFigures},
+        testbed::NetworkKind,
+    },
     proxy::Peer,
 };
 
@@ -22,6 +26,17 @@ pub enum Subject {
     /// A relay on the quinn library. It is the only peer with `--quic`.
     Quinn,
 }
+
+/// The proxy in each column of the table. `None` is the ratio.
+const COLUMN_SUBJECTS: [Option<Subject>; 7] = [
+    Some(Subject::Splice),
+    Some(Subject::Haproxy),
+    Some(Subject::Nginx),
+    Some(Subject::Quinn),
+    None,
+    Some(Subject::HaproxyPlaintextBackend),
+    Some(Subject::NginxPlaintextBackend),
+];
 
 /// Every sample of one case.
 pub type Runs = BTreeMap<Subject, Vec<Sample>>;
@@ -47,6 +62,10 @@ pub struct CaseReport {
     pub ratio: Option<f64>,
     pub haproxy_plaintext_backend: Option<f64>,
     pub nginx_plaintext_backend: Option<f64>,
+    pub network: NetworkKind,
+    /// By proxy, at the reference rate or the fixed rate.
+    pub cpu_us_per_message: BTreeMap<Subject, f64>,
+    pub link_packets_per_message: BTreeMap<Subject, f64>,
     pub runs: Runs,
 }
 
@@ -75,12 +94,15 @@ impl Report {
 }
 
 impl CaseReport {
-    pub fn new(case: Case, runs: Runs) -> Self {
-        let get_median = |subject| {
-            let mut values: Vec<_> =
-                runs.get(&subject)?.iter().map(|sample| sample.value).collect();
-            values.sort_by(f64::total_cmp);
-            Some(values[(values.len() - 1) / 2].midpoint(values[values.len() / 2]))
+    pub fn new(case: Case, network: NetworkKind, runs: Runs) -> Self {
+        let get_median =
+            |subject| find_median(runs.get(&subject)?.iter().map(|sample| sample.value));
+        let list_costs = |get_cost: fn(StepFigures) -> f64| {
+            let get_entry = |(&subject, samples): (_, &Vec<Sample>)| {
+                let costs = samples.iter().filter_map(|sample| sample.reference).map(get_cost);
+                Some((subject, find_median(costs)?))
+            };
+            runs.iter().filter_map(get_entry).collect()
         };
         let [splice, haproxy, nginx, quinn] =
             [Subject::Splice, Subject::Haproxy, Subject::Nginx, Subject::Quinn].map(get_median);
@@ -98,6 +120,9 @@ impl CaseReport {
             ratio: [haproxy, nginx, quinn].into_iter().filter_map(get_ratio).reduce(f64::min),
             haproxy_plaintext_backend: get_median(Subject::HaproxyPlaintextBackend),
             nginx_plaintext_backend: get_median(Subject::NginxPlaintextBackend),
+            network,
+            cpu_us_per_message: list_costs(|figures| figures.cpu_us_per_message),
+            link_packets_per_message: list_costs(|figures| figures.link_packets_per_message),
             runs,
         }
     }
@@ -108,7 +133,7 @@ impl fmt::Display for Report {
         let mut write_row = |name: &str, unit: &str, cells: [String; 7]| {
             writeln!(
                 formatter,
-                "{name:<17}{unit:<19}{}",
+                "{name:<21}{unit:<21}{}",
                 cells.map(|cell| format!("{cell:>10}")).concat()
             )
         };
@@ -129,6 +154,16 @@ impl fmt::Display for Report {
                 case.nginx_plaintext_backend,
             ];
             write_row(&case.name, case.unit, figures.map(format_figure))?;
+            let network = format!("  on {:?}", case.network).to_lowercase();
+            for (unit, costs) in [
+                ("CPU µs/message", &case.cpu_us_per_message),
+                ("link packets/message", &case.link_packets_per_message),
+            ] {
+                if !costs.is_empty() {
+                    let figures = COLUMN_SUBJECTS.map(|subject| costs.get(&subject?).copied());
+                    write_row(&network, unit, figures.map(format_figure))?;
+                }
+            }
         }
         writeln!(formatter, "* with a plaintext backend leg; not part of the ratio")?;
         write!(
@@ -145,12 +180,36 @@ impl fmt::Display for Sample {
         if let Some(cpu_share) = self.cpu_share {
             write!(formatter, " at {:.0}% CPU", 100.0 * cpu_share)?;
         }
-        if let Some(reference) = self.reference {
-            let (p50, p99, cpu) = (reference.p50_ms, reference.p99_ms, 100.0 * reference.cpu_share);
-            write!(formatter, " (reference: p50 {p50:.2} ms, p99 {p99:.2} ms, {cpu:.0}% CPU)")?;
-        }
-        formatter.write_str(if self.is_generator_limited { " [generator was late]" } else { "" })
+        formatter.write_str(if self.is_generator_limited {
+            " [generator was late]"
+        } else {
+            ""
+        })?;
+        self.reference
+            .iter()
+            .chain(&self.capacity)
+            .try_for_each(|figures| write!(formatter, "\n  {figures}"))
     }
+}
+
+impl fmt::Display for StepFigures {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        let Self { messages_per_s, p50_ms, p99_ms, scheduling_lag_p99_ms: lag_ms, .. } = self;
+        write!(
+            formatter,
+            "at {messages_per_s:.0}/s: p50 {p50_ms:.2} ms, p99 {p99_ms:.2} ms, lag {lag_ms:.2} ms; \
+             per message: {:.1} µs ({:.1} of the core), {:.2} link packets",
+            self.cpu_us_per_message, self.core_us_per_message, self.link_packets_per_message
+        )?;
+        self.instance_cpu_us_per_message
+            .map_or(Ok(()), |time_us| write!(formatter, ", {time_us:.1} µs in instances"))
+    }
+}
+
+fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
+    values.sort_by(f64::total_cmp);
+    Some(values.get(values.len() / 2)?.midpoint(values[(values.len() - 1) / 2]))
 }
 
 fn format_figure(figure: Option<f64>) -> String {
@@ -176,7 +235,10 @@ mod tests {
         let runs = Runs::from(
             values.map(|(subject, value)| (subject, vec![Sample { value, ..Sample::default() }])),
         );
-        assert_eq!(CaseReport::new(Case::HotEcho, runs.clone()).ratio, Some(0.25));
-        assert_eq!(CaseReport::new(Case::IdleMemory, runs).ratio, Some(0.5));
+        assert_eq!(
+            CaseReport::new(Case::HotEcho, NetworkKind::Veth, runs.clone()).ratio,
+            Some(0.25)
+        );
+        assert_eq!(CaseReport::new(Case::IdleMemory, NetworkKind::Veth, runs).ratio, Some(0.5));
     }
 }

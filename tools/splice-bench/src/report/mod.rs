@@ -15,7 +15,7 @@ use crate::{
     coordinator::{EntryReport, render_timeline},
     driver::DriverResult,
     machine::MachineResult,
-    resources::NodeUsage,
+    resources::{Cost, NodeUsage},
 };
 
 /// The document that `bench run --json` prints.
@@ -27,7 +27,7 @@ pub struct Report {
     pub goal_met: bool,
     pub goal_misses: Vec<String>,
     pub skipped_fields: Vec<String>,
-    /// Times are the median run's, counts are sums over all runs, and memory is the maximum.
+    /// Times and costs are the median run's, counts are sums, and memory is the maximum.
     #[serde(flatten)]
     pub figures: Figures,
     pub runs: Vec<RunReport>,
@@ -67,6 +67,10 @@ pub struct Figures {
     pub gateway_peak_memory_bytes: u64,
     /// The sum of all gateways' peaks.
     pub gateway_total_memory_bytes: u64,
+    /// Like the other costs, `None` without messages or without the whole result of every machine.
+    pub gateway_cpu_us_per_message: Option<f64>,
+    pub instance_cpu_us_per_message: Option<f64>,
+    pub link_packets_per_message: Option<f64>,
 }
 
 impl Report {
@@ -124,13 +128,15 @@ impl Report {
 impl RunReport {
     pub fn new(driver: DriverResult, machines: Vec<MachineResult>) -> Self {
         let (mut nodes, mut process_failures) = (BTreeMap::new(), Vec::new());
+        let costs: Option<Vec<_>> = machines.iter().map(|machine| machine.cost).collect();
         for machine in machines {
             nodes.extend(machine.usage_by_node);
             process_failures.extend(machine.process_failures);
         }
         let missing_nodes = driver.node_names.iter().filter(|name| !nodes.contains_key(*name));
+        let costs = costs.filter(|_| missing_nodes.clone().next().is_none());
         Self {
-            figures: Figures::new(&driver, &nodes),
+            figures: Figures::new(&driver, &nodes, costs.as_deref()),
             gates: criteria::evaluate_gates(&driver, &nodes, process_failures),
             invalid_reasons: criteria::list_invalid_reasons(&driver),
             missing_nodes: missing_nodes.cloned().collect(),
@@ -150,8 +156,16 @@ impl RunReport {
 }
 
 impl Figures {
-    fn new(driver: &DriverResult, nodes: &BTreeMap<String, NodeUsage>) -> Self {
+    fn new(
+        driver: &DriverResult,
+        nodes: &BTreeMap<String, NodeUsage>,
+        costs: Option<&[Cost]>,
+    ) -> Self {
         let traffic = &driver.traffic;
+        let get_cost_per_message = |get_cost: fn(&Cost) -> u64| {
+            let total: u64 = costs?.iter().map(get_cost).sum();
+            Some(total as f64 / traffic.measured_message_count as f64).filter(|it| it.is_finite())
+        };
         let find_worst = |get| find_worst_entry(&traffic.entries, get);
         let gateways = nodes.values().filter(|usage| usage.role == Role::Gateway);
         let gateway_bytes = gateways.map(|usage| usage.peaks.memory_bytes);
@@ -171,6 +185,9 @@ impl Figures {
             misdelivered_bytes: traffic.misdelivered_bytes,
             gateway_peak_memory_bytes: gateway_bytes.clone().max().unwrap_or_default(),
             gateway_total_memory_bytes: gateway_bytes.sum(),
+            gateway_cpu_us_per_message: get_cost_per_message(|cost| cost.gateway_cpu_ms * 1000),
+            instance_cpu_us_per_message: get_cost_per_message(|cost| cost.instance_cpu_ms * 1000),
+            link_packets_per_message: get_cost_per_message(|cost| cost.link_packet_count),
         }
     }
 }

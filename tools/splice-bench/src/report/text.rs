@@ -54,6 +54,7 @@ pub fn write_run(output: &mut impl Write, run: &RunReport) -> Result<()> {
     write_percentiles(output, "whole run", rows)?;
     write_resources(output, run)?;
     write_totals(output, run)?;
+    write_cost(output, &run.figures)?;
     write_gates(output, run)?;
     write_list(output, "invalid", &run.invalid_reasons)?;
     if !run.missing_nodes.is_empty() {
@@ -110,6 +111,20 @@ pub fn format_time(milliseconds: f64) -> String {
     } else {
         format!("{milliseconds:.1} ms")
     }
+}
+
+fn write_cost(output: &mut impl Write, figures: &Figures) -> Result<()> {
+    let costs = (
+        figures.gateway_cpu_us_per_message,
+        figures.instance_cpu_us_per_message,
+        figures.link_packets_per_message,
+    );
+    let (Some(gateway_us), Some(instance_us), Some(packets)) = costs else { return Ok(()) };
+    writeln!(
+        output,
+        "Per message: {gateway_us:.1} µs of gateway CPU, {instance_us:.1} µs of instance CPU, \
+         {packets:.2} link packets"
+    )
 }
 
 fn write_entry(output: &mut impl Write, title: &str, entry: &EntryReport) -> Result<()> {

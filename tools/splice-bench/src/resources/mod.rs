@@ -1,22 +1,30 @@
-//! Measures the nodes' memory, descriptors and CPU time from outside their processes.
+//! Measures the nodes' memory, descriptors, CPU time and link packets from outside.
 
+mod links;
 mod sampler;
 mod sockets;
 
 use std::{
     collections::BTreeMap,
-    sync::{Arc, Mutex, MutexGuard, Weak},
+    sync::{Arc, Weak},
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use splice_api::AddressPool;
 use splice_init::topology::Role;
 use splice_lab::manifest::Node;
 use tokio::time::Instant;
 
 use self::sampler::{Measurement, Sampler};
+pub use self::{
+    links::LinkCounter,
+    sampler::{SOCKET_OVERHEAD_BYTES, list_children},
+    sockets::SocketInspector,
+};
 use crate::schedule::RunClock;
 
 /// A pass over many sockets is slow, so the pause after it is this many times its duration.
@@ -72,42 +80,80 @@ pub struct Peaks {
     pub budget_limit_bytes: u64,
 }
 
+/// What the nodes of one machine have used in an interval.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct Cost {
+    pub gateway_cpu_ms: u64,
+    pub instance_cpu_ms: u64,
+    pub link_packet_count: u64,
+}
+
 /// Samples nodes on its own thread until it is dropped.
 pub struct ResourceMonitor {
     state: Arc<Mutex<MonitorState>>,
     origin: Instant,
+    thread: thread::Thread,
 }
 
+#[derive(Default)]
 struct MonitorState {
     nodes: Vec<Node>,
     /// Its `at_s` values count from the monitor's origin.
     usage_by_node: BTreeMap<String, NodeUsage>,
+    /// The start and the end of the interval whose cost is measured.
+    cost_times: Vec<Instant>,
+    /// The total cost at each of `cost_times` that has passed.
+    total_costs: Vec<Cost>,
 }
 
 impl ResourceMonitor {
-    pub fn start(nodes: Vec<Node>) -> Result<Self> {
-        let sampler = Sampler::new(&nodes)?;
-        let state = Arc::new(Mutex::new(MonitorState { nodes, usage_by_node: BTreeMap::new() }));
+    pub fn start(nodes: Vec<Node>, pools: Vec<AddressPool>) -> Result<Self> {
+        let sampler = Sampler::new(&nodes, pools)?;
+        let state = Arc::new(Mutex::new(MonitorState { nodes, ..MonitorState::default() }));
         let (weak_state, origin) = (Arc::downgrade(&state), Instant::now());
-        thread::Builder::new()
+        let handle = thread::Builder::new()
             .name("resource-monitor".to_owned())
             .spawn(move || run_sampler(sampler, &weak_state, origin))?;
-        Ok(Self { state, origin })
+        Ok(Self { state, origin, thread: handle.thread().clone() })
     }
 
     /// Replaces the processes to sample, after a node was killed or restarted.
     pub fn set_nodes(&self, nodes: Vec<Node>) {
-        lock_state(&self.state).nodes = nodes;
+        self.state.lock().nodes = nodes;
+    }
+
+    /// Has a sample taken at the start and at the end of `interval`, unless the start is long past.
+    pub fn set_cost_interval(&self, interval: [Instant; 2]) {
+        if interval[0].elapsed() < MIN_PAUSE {
+            self.state.lock().cost_times = interval.into();
+            self.thread.unpark();
+        }
+    }
+
+    /// Returns the cost of the interval, once it has ended.
+    pub fn get_cost(&self) -> Option<Cost> {
+        let [start, end] = self.state.lock().total_costs[..] else { return None };
+        Some(Cost {
+            gateway_cpu_ms: end.gateway_cpu_ms.saturating_sub(start.gateway_cpu_ms),
+            instance_cpu_ms: end.instance_cpu_ms.saturating_sub(start.instance_cpu_ms),
+            link_packet_count: end.link_packet_count - start.link_packet_count,
+        })
     }
 
     /// Returns the usage so far by node name, with times on `clock`.
     pub fn get_usage(&self, clock: RunClock) -> BTreeMap<String, NodeUsage> {
-        let mut usage_by_node = lock_state(&self.state).usage_by_node.clone();
+        let mut usage_by_node = self.state.lock().usage_by_node.clone();
         let offset_s = clock.to_seconds(self.origin).round() as i64;
         for sample in usage_by_node.values_mut().flat_map(|usage| &mut usage.series) {
             sample.at_s += offset_s;
         }
         usage_by_node
+    }
+}
+
+impl MonitorState {
+    fn get_next_cost_time(&self) -> Option<Instant> {
+        self.cost_times.get(self.total_costs.len()).copied()
     }
 }
 
@@ -144,21 +190,22 @@ impl Peaks {
 
 fn run_sampler(mut sampler: Sampler, state: &Weak<Mutex<MonitorState>>, origin: Instant) {
     while let Some(state) = state.upgrade() {
-        let nodes = lock_state(&state).nodes.clone();
+        let nodes = state.lock().nodes.clone();
         let pass_start = Instant::now();
         let at_s = (pass_start - origin).as_secs() as i64;
+        let is_cost_due = state.lock().get_next_cost_time().is_some_and(|time| time <= pass_start);
         for (node, measurement) in sampler.measure_nodes(&nodes, at_s) {
-            let usage_by_node = &mut lock_state(&state).usage_by_node;
+            let usage_by_node = &mut state.lock().usage_by_node;
             let usage = usage_by_node.entry(node.name.clone()).or_insert(NodeUsage::new(node.role));
             usage.add_measurement(measurement);
         }
+        state.lock().total_costs.extend(is_cost_due.then(|| sampler.get_total_cost()));
+        let cost_delay = state.lock().get_next_cost_time().map(|time| time - Instant::now());
         drop(state);
-        thread::sleep((pass_start.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE));
+        let pause = (pass_start.elapsed() * PAUSE_FACTOR).clamp(MIN_PAUSE, MAX_PAUSE);
+        // A regular pass shortly before a cost sample would delay it.
+        thread::park_timeout(cost_delay.filter(|delay| *delay < pause * 5 / 4).unwrap_or(pause));
     }
-}
-
-fn lock_state(state: &Mutex<MonitorState>) -> MutexGuard<'_, MonitorState> {
-    state.lock().expect("no holder of the lock panics")
 }
 
 fn is_zero(value: &u64) -> bool {

@@ -4,6 +4,7 @@ use std::{collections::HashMap, fs, os::unix::fs::MetadataExt};
 
 use anyhow::Result;
 use procfs::process::{LimitValue, Process};
+use splice_api::AddressPool;
 use splice_init::topology::Role;
 use splice_lab::{
     manifest::Node,
@@ -11,11 +12,14 @@ use splice_lab::{
 };
 use tokio::runtime::Runtime;
 
-use super::{Peaks, Sample, sockets::SocketInspector};
+use super::{
+    Cost, LinkCounter, Peaks, Sample,
+    sockets::{Socket, SocketInspector, list_socket_inodes},
+};
 
 /// An estimate of a socket's fixed kernel objects (`tcp_sock`, inode, dentry, file and epoll
 /// entry), which the kernel does not report per socket.
-const SOCKET_OVERHEAD_BYTES: u64 = 4096;
+pub const SOCKET_OVERHEAD_BYTES: u64 = 4096;
 
 /// A sample, and the peaks that were known when it was taken.
 pub struct Measurement {
@@ -27,17 +31,40 @@ pub struct Sampler {
     /// One for each network namespace that has a gateway.
     inspectors: Vec<SocketInspector>,
     runtime: Runtime,
+    /// The addresses of all instances.
+    pools: Vec<AddressPool>,
+    links: LinkCounter,
+    /// A gateway that was killed keeps its last sample.
+    gateway_cpu_ms_by_pid: HashMap<u32, u64>,
+    instance_cpu_ms_by_agent_pid: HashMap<u32, u64>,
 }
 
 impl Sampler {
-    pub fn new(nodes: &[Node]) -> Result<Self> {
+    pub fn new(nodes: &[Node], pools: Vec<AddressPool>) -> Result<Self> {
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway);
         let mut namespaces: Vec<_> = gateways.map(|node| node.namespace.as_deref()).collect();
         namespaces.dedup();
+        let links = LinkCounter::default();
+        if let Err(error) = namespaces.iter().try_for_each(|it| links.watch_closes(*it)) {
+            eprintln!("the packets of links that close are not counted: {error}");
+        }
         Ok(Self {
+            pools,
+            links,
+            gateway_cpu_ms_by_pid: HashMap::new(),
+            instance_cpu_ms_by_agent_pid: HashMap::new(),
             inspectors: namespaces.into_iter().map(SocketInspector::open).collect::<Result<_>>()?,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
         })
+    }
+
+    /// Returns the cost so far, as of the last measurement.
+    pub fn get_total_cost(&self) -> Cost {
+        Cost {
+            gateway_cpu_ms: self.gateway_cpu_ms_by_pid.values().sum(),
+            instance_cpu_ms: self.instance_cpu_ms_by_agent_pid.values().sum(),
+            link_packet_count: self.links.count_packets(),
+        }
     }
 
     /// Measures those of `nodes` that are still running.
@@ -46,28 +73,27 @@ impl Sampler {
         nodes: &'a [Node],
         at_s: i64,
     ) -> Vec<(&'a Node, Measurement)> {
-        let mut buffer_bytes = HashMap::new();
+        let mut sockets = HashMap::new();
         self.inspectors.retain_mut(|inspector| {
-            let result = inspector.read_buffer_bytes().map(|bytes| buffer_bytes.extend(bytes));
-            result
-                .inspect_err(|error| eprintln!("socket buffers are not measured: {error}"))
-                .is_ok()
+            let result = inspector.list_sockets().map(|it| sockets.extend(it));
+            result.inspect_err(|error| eprintln!("sockets are not measured: {error}")).is_ok()
         });
-        let measure = |node| Some((node, self.measure_node(node, at_s, &buffer_bytes).ok()?));
+        let measure = |node| Some((node, self.measure_node(node, at_s, &sockets).ok()?));
         nodes.iter().filter_map(measure).collect()
     }
 
     fn measure_node(
-        &self,
+        &mut self,
         node: &Node,
         at_s: i64,
-        buffer_bytes: &HashMap<u64, u64>,
+        sockets: &HashMap<u64, Socket>,
     ) -> Result<Measurement> {
         let process = Process::new(node.pid as i32)?;
         let Measurement { mut sample, mut peaks } = measure_process(&process, at_s)?;
         match node.role {
             Role::Gateway => {
-                sample.socket_bytes = sum_socket_bytes(node.pid, buffer_bytes)?;
+                self.gateway_cpu_ms_by_pid.insert(node.pid, sample.cpu_ms);
+                sample.socket_bytes = self.measure_sockets(node.pid, sockets)?;
                 peaks.memory_bytes += sample.socket_bytes;
                 let names =
                     ["splice_gateway_budget_peak_bytes", "splice_gateway_budget_limit_bytes"];
@@ -79,9 +105,25 @@ impl Sampler {
                 sample.disk_bytes =
                     files.filter_map(|file| Some(file.ok()?.metadata().ok()?.blocks() * 512)).sum();
             }
-            Role::Agent => add_instances(&process, &mut sample)?,
+            Role::Agent => {
+                let cpu_ms = measure_instances(&process, &mut sample)?;
+                self.instance_cpu_ms_by_agent_pid.insert(node.pid, cpu_ms);
+            }
         }
         Ok(Measurement { sample, peaks })
+    }
+
+    /// Records the links of the gateway `pid`, and returns the kernel memory of all its sockets.
+    fn measure_sockets(&self, pid: u32, sockets: &HashMap<u64, Socket>) -> Result<u64> {
+        let inodes = list_socket_inodes(pid)?;
+        let mut total_bytes = inodes.len() as u64 * SOCKET_OVERHEAD_BYTES;
+        for socket in inodes.iter().filter_map(|inode| sockets.get(inode)) {
+            total_bytes += socket.buffer_bytes;
+            if self.pools.iter().any(|pool| pool.contains(socket.remote_address)) {
+                self.links.record_link(socket);
+            }
+        }
+        Ok(total_bytes)
     }
 
     /// Returns the metrics `names`, or 0 for each if the node does not answer.
@@ -99,7 +141,7 @@ fn measure_process(process: &Process, at_s: i64) -> Result<Measurement> {
         at_s,
         resident_bytes: status.vmrss.unwrap_or_default() * 1024,
         descriptor_count,
-        cpu_ms: (stat.utime + stat.stime) * 1000 / procfs::ticks_per_second(),
+        cpu_ms: to_milliseconds(stat.utime + stat.stime),
         ..Sample::default()
     };
     let peaks = Peaks {
@@ -114,21 +156,26 @@ fn measure_process(process: &Process, at_s: i64) -> Result<Measurement> {
     Ok(Measurement { sample, peaks })
 }
 
-fn sum_socket_bytes(pid: u32, buffer_bytes: &HashMap<u64, u64>) -> Result<u64> {
-    let get_socket_bytes = |descriptor: fs::DirEntry| {
-        let target = fs::read_link(descriptor.path()).ok()?;
-        let inode = target.to_str()?.strip_prefix("socket:[")?.strip_suffix(']')?.parse().ok()?;
-        Some(SOCKET_OVERHEAD_BYTES + buffer_bytes.get(&inode).unwrap_or(&0))
-    };
-    Ok(fs::read_dir(format!("/proc/{pid}/fd"))?.flatten().filter_map(get_socket_bytes).sum())
-}
-
-fn add_instances(agent: &Process, sample: &mut Sample) -> Result<()> {
-    let pids = agent.tasks()?.flatten().flat_map(|task| task.children().unwrap_or_default());
-    for instance in pids.filter_map(|pid| Process::new(pid as i32).ok()) {
-        let page_count = instance.statm().map_or(0, |statm| statm.resident);
-        sample.instance_resident_bytes += page_count * procfs::page_size();
+/// Adds the instances of `agent` to `sample`. Returns their CPU time in milliseconds, that of
+/// exited ones included.
+fn measure_instances(agent: &Process, sample: &mut Sample) -> Result<u64> {
+    let agent_stat = agent.stat()?;
+    let mut tick_count = (agent_stat.cutime + agent_stat.cstime) as u64;
+    for instance in list_children(agent)?.filter_map(|pid| Process::new(pid as i32).ok()) {
+        let Ok(stat) = instance.stat() else { continue };
+        tick_count += stat.utime + stat.stime;
+        sample.instance_resident_bytes +=
+            instance.statm().map_or(0, |statm| statm.resident * procfs::page_size());
         sample.instance_descriptor_count += instance.fd_count().unwrap_or_default() as u64;
     }
-    Ok(())
+    Ok(to_milliseconds(tick_count))
+}
+
+/// Returns the ids of the processes that `parent` started.
+pub fn list_children(parent: &Process) -> Result<impl Iterator<Item = u32> + use<>> {
+    Ok(parent.tasks()?.flatten().flat_map(|task| task.children().unwrap_or_default()))
+}
+
+fn to_milliseconds(tick_count: u64) -> u64 {
+    tick_count * 1000 / procfs::ticks_per_second()
 }

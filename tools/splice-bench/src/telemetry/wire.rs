@@ -1,4 +1,6 @@
 //! The protocol between the coordinator and its peers: length-prefixed postcard frames over TCP.
+//!
+//! The test service of an earlier release may be a peer, so only append variants, and send it none.
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -37,6 +39,8 @@ pub enum PeerMessage {
     Report(Box<Report>),
     /// The service begins a phase that the driver watches, and waits for [`Directive::Resume`].
     Handover(HandoverPhase),
+    /// The messages that a client process sent and received between the ramp and the drain.
+    MeasuredMessageCount(u64),
 }
 
 /// The answer to a registration.

@@ -20,6 +20,7 @@ use crate::{
     local_cluster::LocalCluster,
     loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
     manifest::Manifest,
+    process::get_binary_path,
 };
 
 const REAP_INTERVAL: Duration = Duration::from_millis(50);
@@ -60,7 +61,7 @@ async fn run_cluster(arguments: &DevArguments) -> Result<()> {
     layout::write_atomically(&directory.join(MARKER_FILE), "")?;
     initialize_cluster(&directory, &topology, Purpose::Test)?;
 
-    let mut cluster = LocalCluster::start(guard, &topology.nodes)?;
+    let mut cluster = LocalCluster::start(guard, &topology.nodes, &get_binary_path()?)?;
     cluster.wait_until_ready().await?;
     let manifest = Manifest::new(&directory, cluster.list_running_nodes(), None);
     manifest.write(&directory)?;

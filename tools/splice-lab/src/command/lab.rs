@@ -17,6 +17,7 @@ use crate::{
     loopback::DEFAULT_POOL_SIZE,
     manifest::Manifest,
     namespace::{self, PacketFilter},
+    process::get_binary_path,
 };
 
 /// Subcommands of `splice lab`.
@@ -102,7 +103,7 @@ fn start_lab(arguments: &UpArguments) -> Result<()> {
     let network = namespace::create_network(&directory, &topology, arguments.client_groups)?;
     initialize_cluster(&directory, &topology, Purpose::Test)?;
 
-    let mut cluster = LocalCluster::start(guard, &topology.nodes)?;
+    let mut cluster = LocalCluster::start(guard, &topology.nodes, &get_binary_path()?)?;
     namespace::enter_namespace(&network.operator_namespace)?;
     super::block_on(cluster.wait_until_ready())?;
     Manifest::new(&directory, cluster.list_running_nodes(), Some(network)).write(&directory)?;

@@ -7,6 +7,7 @@
 //! Each bracket is a bridge in the namespace `switch`. The machine's own namespace is not changed.
 
 mod filter;
+mod proxy_path;
 mod wiring;
 
 use std::{
@@ -20,6 +21,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 pub use filter::{InstalledFilter, PacketFilter, remove_all_filters};
+pub use proxy_path::{ProxyPath, ReceiveCores};
 use rustix::thread::{LinkNameSpaceType, move_into_link_name_space};
 use serde::{Deserialize, Serialize};
 use splice_init::topology::{NodeCounts, Role, Topology};

@@ -3,6 +3,8 @@
 mod service;
 mod sockets;
 
+use std::{mem, time::Duration};
+
 use anyhow::{Result, ensure};
 use rustc_hash::FxHashMap;
 pub use service::run_service;
@@ -10,8 +12,16 @@ pub use sockets::SocketBackends;
 use splice_sdk::{CloseReason, StreamId};
 
 use crate::{
-    peers::message::{Decoder, Header, Kind, check_sequence, take_sequence},
+    peers::{
+        message::{
+            Decoder, Header, Kind, check_sequence, decode_schedule, draw_message_len, read_clock,
+            take_sequence,
+        },
+        room_schedule::RoomSchedule,
+    },
+    random::{Domain, Random},
     service::{Host, StreamHandler},
+    time::{Micros, NEVER, TimerQueue},
 };
 
 /// Verifies and answers the messages of one service. A client's first message joins its room.
@@ -19,6 +29,9 @@ use crate::{
 struct Responder {
     members: FxHashMap<StreamId, Member>,
     rooms: FxHashMap<u16, Room>,
+    schedule: RoomSchedule,
+    /// By room.
+    timers: TimerQueue<u16>,
     buffer: Vec<u8>,
     /// Why a message was wrong. The driver then stops, and so fails every client.
     failure: Option<anyhow::Error>,
@@ -37,6 +50,12 @@ struct Room {
     streams: Vec<StreamId>,
     /// The connection number of each of `streams`.
     connections: Vec<u32>,
+    /// The rest of the room's schedule.
+    due_times: Option<Box<dyn Iterator<Item = Micros> + Send>>,
+    deadline: Micros,
+    /// The worst lateness of an input since the last scheduled message. The next one is backdated
+    /// by it, so that its latency covers both directions as an echo's does.
+    input_lateness: Micros,
     next_sequence: u32,
 }
 
@@ -48,6 +67,7 @@ impl Responder {
         host: &mut dyn Host,
     ) -> Result<()> {
         let Member { decoder, identity, next_sequence } = self.members.entry(stream).or_default();
+        let mut schedule = None;
         decoder.decode_messages(data, |header, message| {
             let room = self.rooms.entry(header.room).or_default();
             let expected = *identity.get_or_insert_with(|| {
@@ -61,14 +81,55 @@ impl Responder {
             );
             check_sequence(&header, next_sequence)?;
             match header.kind {
-                Kind::Input => {}
+                Kind::Input if header.due < self.schedule.start => {}
+                Kind::Input => {
+                    let lateness = read_clock().saturating_sub(header.due);
+                    room.input_lateness = room.input_lateness.max(lateness);
+                }
+                Kind::Schedule => schedule = Some(decode_schedule(message)),
                 Kind::Echo => host.send_data(stream, message),
                 Kind::Tick | Kind::Broadcast => {
                     room.send_to_members(header, &mut self.buffer, host)
                 }
             }
             Ok(())
-        })
+        })?;
+        if let Some(schedule) = schedule {
+            self.start_schedule(schedule);
+        }
+        Ok(())
+    }
+
+    fn start_schedule(&mut self, schedule: RoomSchedule) {
+        (self.schedule, self.timers) = (schedule, TimerQueue::default());
+        for (&number, room) in &mut self.rooms {
+            room.due_times = Some(Box::new(schedule.list_due_times(number)));
+            room.input_lateness = 0;
+            room.set_next_timer(number, &mut self.timers);
+        }
+    }
+
+    /// Sends the scheduled messages that are due.
+    fn send_due_messages(&mut self, host: &mut dyn Host) {
+        let now = read_clock();
+        while let Some((due, number)) = self.timers.pop_expired(now) {
+            let room = self.rooms.get_mut(&number).expect("no room is removed");
+            let request = Header {
+                kind: if self.schedule.is_periodic { Kind::Tick } else { Kind::Broadcast },
+                len: draw_message_len(&mut Random::new(due, Domain::Peers, &[])),
+                room: number,
+                connection: 0,
+                sequence: 0,
+                due: due - mem::take(&mut room.input_lateness),
+            };
+            room.send_to_members(request, &mut self.buffer, host);
+            room.set_next_timer(number, &mut self.timers);
+        }
+    }
+
+    /// Returns the time until the next scheduled message.
+    fn get_timeout(&self) -> Option<Duration> {
+        Some(Duration::from_micros(self.timers.peek_timer()?.0.saturating_sub(read_clock())))
     }
 }
 
@@ -95,6 +156,12 @@ impl StreamHandler for Responder {
 }
 
 impl Room {
+    fn set_next_timer(&mut self, number: u16, timers: &mut TimerQueue<u16>) {
+        let due = self.due_times.as_mut().and_then(Iterator::next).unwrap_or(NEVER);
+        self.deadline = NEVER;
+        timers.set_deadline(number, &mut self.deadline, due);
+    }
+
     fn send_to_members(&mut self, request: Header, buffer: &mut Vec<u8>, host: &mut dyn Host) {
         let header =
             Header { connection: 0, sequence: take_sequence(&mut self.next_sequence), ..request };

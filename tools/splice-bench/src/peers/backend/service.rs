@@ -20,9 +20,20 @@ impl Service for Responder {
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        let previous_timer = self.timers.peek_timer();
         StreamHandler::handle_data(self, context, stream, data);
         if let Some(error) = self.failure.take() {
             context.fail(error);
+        } else if self.timers.peek_timer() != previous_timer {
+            self.handle_timer(context, 0);
+        }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, key: u64) {
+        self.send_due_messages(context);
+        if let Some(timeout) = self.get_timeout() {
+            // A delay counts from the start of the turn.
+            context.set_timer(key, context.now().elapsed() + timeout);
         }
     }
 

@@ -63,9 +63,10 @@ impl Drop for SocketBackends {
 fn run_server(mut server: SocketServer<Responder>, should_busy_poll: bool) -> Result<()> {
     let mut events = Events::with_capacity(256);
     while events.iter().all(|event| event.token() != STOP_TOKEN) {
-        let timeout = if should_busy_poll { Duration::ZERO } else { Duration::from_secs(60) };
-        server.poll_events(&mut events, timeout)?;
+        let timeout = server.handler.get_timeout().unwrap_or(Duration::from_secs(60));
+        server.poll_events(&mut events, if should_busy_poll { Duration::ZERO } else { timeout })?;
         events.iter().try_for_each(|event| server.handle_event(event))?;
+        server.handler.send_due_messages(&mut server.clients);
         // Each connection is written once in a turn.
         server.flush_clients();
         server.handler.failure.take().map_or(Ok(()), Err)?;

@@ -5,8 +5,8 @@ use anyhow::{Context, Result, anyhow, ensure};
 use super::Endpoint;
 use crate::{
     peers::{
-        case::Membership,
         message::{Decoder, Header, Kind, check_sequence, take_sequence},
+        population::Membership,
     },
     random::Random,
     time::{Micros, NEVER},

@@ -14,8 +14,8 @@ use quinn_proto::TransportConfig;
 use super::{Endpoint, Load, Statistics, Step, client::Client};
 use crate::{
     peers::{
-        case::Membership,
-        message::{Kind, draw_message_len, read_clock},
+        message::{Kind, SCHEDULE_MESSAGE_LEN, draw_message_len, read_clock},
+        population::Membership,
     },
     random::{Domain, Random},
     time::{MILLISECOND, Micros, SECOND},
@@ -124,28 +124,42 @@ impl Shard {
                 (0..client_count)
                     .try_for_each(|index| self.continue_loop(index, BULK_WINDOW_COUNT, step))
             }
-            Load::Echo(_) | Load::Broadcast(_) | Load::Ticks(_) => {
-                for index in 0..client_count {
-                    let phase = if matches!(step.load, Load::Ticks(_)) {
-                        self.random.draw_fraction()
-                    } else {
-                        1.0
-                    };
-                    let delay_s = phase * self.draw_interval_s(index, step.load);
-                    self.schedule_request(index, step.start, delay_s, step);
-                }
-                Ok(())
-            }
+            _ => (0..client_count).try_for_each(|index| self.start_open_loop(index, step)),
         }
     }
 
-    fn draw_interval_s(&mut self, index: usize, load: Load) -> f64 {
+    fn start_open_loop(&mut self, index: usize, step: &Step) -> Result<()> {
+        let Membership { room, is_first_client, .. } = self.clients[index].membership;
+        match step.room_schedule {
+            Some(schedule) if !schedule.is_active(room) => return Ok(()),
+            Some(schedule) if is_first_client => {
+                let header =
+                    self.clients[index].create_header(Kind::Schedule, SCHEDULE_MESSAGE_LEN, 0);
+                header.encode_with_arguments(&schedule.to_words(), &mut self.buffer);
+                self.statistics.message_count += 1;
+                self.flush_client(index)?;
+            }
+            _ => {}
+        }
+        let is_periodic = matches!(step.load, Load::Ticks(_) | Load::Game(_));
+        let phase = if is_periodic { self.random.draw_fraction() } else { 1.0 };
+        let delay_s = phase * self.draw_interval_s(index, step);
+        self.schedule_request(index, step.start, delay_s, step);
+        Ok(())
+    }
+
+    fn draw_interval_s(&mut self, index: usize, step: &Step) -> f64 {
         let mut draw_poisson =
             || self.random.draw_standard_exponential() / self.clients[index].weight;
-        let shard_interval_s = match load {
+        let shard_interval_s = match step.load {
             Load::Echo(rate) => draw_poisson() * 2.0 / rate,
-            Load::Broadcast(rate) => draw_poisson() * (self.settings.room_size + 1) as f64 / rate,
+            Load::Broadcast(rate) | Load::Chat(rate) => {
+                draw_poisson() * (self.settings.room_size + 1) as f64 / rate
+            }
             Load::Ticks(rate) => self.clients.len() as f64 * 2.0 / rate,
+            Load::Game(_) => {
+                return step.room_schedule.expect("a game has a schedule").interval as f64 / 1e6;
+            }
             Load::Verify | Load::Reconnect | Load::Bulk => f64::INFINITY,
         };
         shard_interval_s * self.settings.shard_count as f64
@@ -172,12 +186,12 @@ impl Shard {
             let kind = match step.load {
                 Load::Broadcast(_) => Kind::Broadcast,
                 Load::Ticks(_) if self.clients[index].membership.is_first_member => Kind::Tick,
-                Load::Ticks(_) => Kind::Input,
+                Load::Ticks(_) | Load::Chat(_) | Load::Game(_) => Kind::Input,
                 _ => Kind::Echo,
             };
             self.statistics.scheduling_lag.record(now - due);
             self.send_request(index, kind, due)?;
-            let delay_s = self.draw_interval_s(index, step.load);
+            let delay_s = self.draw_interval_s(index, step);
             self.schedule_request(index, due, delay_s, step);
         }
         Ok(())
@@ -185,10 +199,11 @@ impl Shard {
 
     fn send_request(&mut self, index: usize, kind: Kind, due: Micros) -> Result<()> {
         self.outstanding_delta += match kind {
-            Kind::Input => 0,
+            Kind::Input | Kind::Schedule => 0,
             Kind::Echo => 1,
             Kind::Tick | Kind::Broadcast => self.settings.room_size as i64,
         };
+        self.statistics.message_count += 1;
         let len = draw_message_len(&mut self.random);
         self.clients[index].create_header(kind, len, due).encode_message(&mut self.buffer);
         self.flush_client(index)
@@ -238,6 +253,7 @@ impl Shard {
             }
         }
         self.flush_client(index)?;
+        self.statistics.message_count += response_count as u64;
         self.outstanding_delta -= response_count as i64;
         if response_count == 0 { Ok(()) } else { self.continue_loop(index, response_count, step) }
     }

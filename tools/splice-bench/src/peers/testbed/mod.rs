@@ -1,27 +1,40 @@
 //! Starts each proxy with its backends.
 
+mod network;
 mod peer;
 mod splice;
 
 use std::{
-    net::{IpAddr, SocketAddr},
-    path::PathBuf,
+    net::SocketAddr,
+    path::{Path, PathBuf},
 };
 
-pub use peer::{PeerProcess, PeerSetup};
+pub use network::{NetworkKind, TestbedNetwork};
+pub use peer::PeerProcess;
 pub use splice::SpliceCluster;
 
-const FIRST_PUBLIC_PORT: u16 = 10_000;
+use super::{case::Case, cores::Cores, population::Population};
+use crate::workload::Protocol;
+
+/// What the configuration of every proxy depends on.
+pub struct Testbed<'a> {
+    pub case: Case,
+    pub population: Population,
+    pub protocol: Protocol,
+    pub cores: &'a Cores,
+    pub network: TestbedNetwork,
+    /// The directory of a cluster guard, which stops the proxy if this process is killed.
+    pub directory: &'a Path,
+}
 
 /// A proxy that accepts clients.
 pub struct RunningProxy {
     pub pid: u32,
+    /// The parents of the instances behind Splice.
+    pub agent_pids: Vec<u32>,
     /// The public address of each service.
     pub addresses: Vec<SocketAddr>,
+    pub backend_addresses: Vec<SocketAddr>,
     /// Verifies the proxy's certificate.
     pub ca_file: PathBuf,
-}
-
-fn list_public_addresses(ip: IpAddr, service_count: usize) -> Vec<SocketAddr> {
-    (FIRST_PUBLIC_PORT..).take(service_count).map(|port| SocketAddr::new(ip, port)).collect()
 }

@@ -1,30 +1,13 @@
 //! Runs HAProxy, nginx or the quinn relay.
 
-use std::{net::Ipv4Addr, path::Path};
-
 use anyhow::Result;
+use splice_lab::namespace::run_in_namespace;
 
-use super::{RunningProxy, list_public_addresses};
+use super::{RunningProxy, Testbed};
 use crate::{
-    peers::{
-        backend::SocketBackends,
-        case::{Case, Population},
-        cores::{Cores, run_on_cores},
-    },
+    peers::{backend::SocketBackends, case::Case, cores::run_on_cores, population::Population},
     proxy::{Certificates, Peer, PeerSettings, TestbedProcess},
 };
-
-/// What a peer's configuration depends on.
-pub struct PeerSetup<'a> {
-    pub case: Case,
-    pub population: Population,
-    pub cores: &'a Cores,
-    /// The directory of a cluster guard, which stops the peer if this process is killed.
-    pub directory: &'a Path,
-    pub ip: Ipv4Addr,
-    pub has_client_tls: bool,
-    pub has_backend_tls: bool,
-}
 
 /// A peer and its backends. Dropping it stops them.
 pub struct PeerProcess {
@@ -34,30 +17,40 @@ pub struct PeerProcess {
 }
 
 impl PeerProcess {
-    pub fn start(peer: Peer, setup: &PeerSetup) -> Result<Self> {
-        let PeerSetup { directory, cores, has_client_tls, has_backend_tls, .. } = *setup;
+    /// Starts `peer`, and its backends in the caller's namespace.
+    pub fn start(peer: Peer, has_backend_tls: bool, testbed: &Testbed) -> Result<Self> {
+        let Testbed { directory, cores, network, .. } = testbed;
         let certificates = Certificates::create(directory)?;
         // A backend requires a client certificate, as an instance does.
         let mut tls_config = certificates.build_server_config(true)?;
         tls_config.send_tls13_tickets = 1;
         let tls_config = has_backend_tls.then(|| tls_config.into());
-        let Population { service_count, connection_count, .. } = setup.population;
-        let backends = SocketBackends::start(service_count, tls_config, setup.ip, cores)?;
-        let addresses = list_public_addresses(setup.ip.into(), service_count);
+        let Population { service_count, connection_count, .. } = testbed.population;
+        let backends =
+            SocketBackends::start(service_count, tls_config, network.get_backend_ip(), cores)?;
+        let addresses = network.list_public_addresses(service_count);
         let config = peer.generate_config(&PeerSettings {
             routes: std::iter::zip(addresses.clone(), backends.addresses.clone()).collect(),
             worker_count: cores.proxy.len(),
             connection_count,
-            has_large_buffers: setup.case == Case::BulkThroughput,
+            has_large_buffers: testbed.case == Case::BulkThroughput,
             directory,
-            has_client_tls,
+            has_client_tls: testbed.protocol.is_encrypted(),
             has_backend_tls,
         });
         let command = peer.prepare_command(&config, &directory.join("peer.conf"))?;
-        let mut process =
-            run_on_cores(&cores.proxy, || TestbedProcess::spawn(directory, &command))?;
-        process.wait_for_listener(addresses[service_count - 1])?;
-        let proxy = RunningProxy { pid: process.pid(), addresses, ca_file: certificates.ca_file };
+        let process = run_in_namespace(network.get_namespace(|path| &path.proxy), || {
+            let mut process =
+                run_on_cores(&cores.proxy, || TestbedProcess::spawn(directory, &command))?;
+            process.wait_for_listener(addresses[service_count - 1]).map(|()| process)
+        })?;
+        let proxy = RunningProxy {
+            pid: process.pid(),
+            agent_pids: Vec::new(),
+            addresses,
+            backend_addresses: backends.addresses.clone(),
+            ca_file: certificates.ca_file,
+        };
         Ok(Self { proxy, _process: process, _backends: backends })
     }
 }

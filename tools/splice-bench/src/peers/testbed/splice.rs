@@ -2,7 +2,6 @@
 
 use std::{
     net::SocketAddr,
-    path::Path,
     time::{Duration, Instant},
 };
 
@@ -15,15 +14,10 @@ use splice_init::{
     setting::Setting,
     topology::{NodeCounts, Role},
 };
-use splice_lab::{
-    cleanup::ClusterGuard,
-    local_cluster::LocalCluster,
-    loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
-    process::get_binary_path,
-};
+use splice_lab::{cleanup::ClusterGuard, local_cluster::LocalCluster};
 
-use super::{RunningProxy, list_public_addresses};
-use crate::peers::cores::{Cores, run_on_cores};
+use super::{RunningProxy, Testbed};
+use crate::{binaries::Binaries, peers::cores::run_on_cores};
 
 const SERVICES_PER_HOST: usize = 250;
 const CREATE_CONCURRENCY: usize = 32;
@@ -36,54 +30,66 @@ pub struct SpliceCluster {
 }
 
 impl SpliceCluster {
-    /// Starts the cluster with `service_count` services that listen on `scheme`.
+    /// Starts the cluster and its services. The caller is in the namespace of the hosts.
     pub fn start(
         guard: ClusterGuard,
-        block: &LoopbackBlock,
-        service_count: usize,
-        scheme: &str,
-        cores: &Cores,
+        testbed: &Testbed,
+        binaries: &Binaries,
         settings: &[Setting],
     ) -> Result<Self> {
+        let (cores, service_count) = (testbed.cores, testbed.population.service_count);
         let counts = NodeCounts {
             gateways: 1,
             hosts: service_count.div_ceil(SERVICES_PER_HOST),
             control_nodes: 1,
         };
-        let mut topology = block.create_topology(counts, DEFAULT_POOL_SIZE)?;
+        let mut topology = testbed.network.create_topology(counts)?;
         let gateway = topology.nodes.iter_mut().find(|node| node.role == Role::Gateway);
         let gateway = gateway.context("the topology has no gateway")?;
         gateway.config.insert("worker_count".into(), (cores.proxy.len() as i64).into());
-        let addresses =
-            list_public_addresses(gateway.public_ip.unwrap_or(gateway.ip), service_count);
         let gateway_name = gateway.name.clone();
         topology.apply_settings(settings)?;
         initialize_cluster(guard.directory(), &topology, Purpose::Test)?;
-        let mut cluster =
-            run_on_cores(&cores.backends, || LocalCluster::start(guard, &topology.nodes))?;
+        let mut cluster = run_on_cores(&cores.backends, || {
+            LocalCluster::start(guard, &topology.nodes, &binaries.get_node_binary()?)
+        })?;
         // A process inherits its cores, so the gateway starts again from the proxy cores.
         cluster.kill_node(&gateway_name).context("the gateway did not start")?.wait()?;
         run_on_cores(&cores.proxy, || cluster.start_node(&gateway_name))?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(cluster.wait_until_ready())?;
-        runtime.block_on(create_services(cluster.directory(), scheme, &addresses))?;
-        let gateway =
-            cluster.list_running_nodes().into_iter().find(|node| node.name == gateway_name);
-        let (pid, ca_file) = (
-            gateway.context("the gateway exited")?.pid,
-            cluster.directory().join(DEVELOPMENT_CA_FILE),
-        );
-        Ok(Self { proxy: RunningProxy { pid, addresses, ca_file }, _cluster: cluster })
+        let addresses = testbed.network.list_public_addresses(service_count);
+        let backend_addresses = runtime.block_on(create_services(
+            testbed,
+            &binaries.get_service_binary()?,
+            &addresses,
+        ))?;
+        let nodes = cluster.list_running_nodes();
+        let list_pids =
+            |role| nodes.iter().filter(move |node| node.role == role).map(|node| node.pid);
+        let proxy = RunningProxy {
+            pid: list_pids(Role::Gateway).next().context("the gateway exited")?,
+            agent_pids: list_pids(Role::Agent).collect(),
+            addresses,
+            backend_addresses,
+            ca_file: cluster.directory().join(DEVELOPMENT_CA_FILE),
+        };
+        Ok(Self { proxy, _cluster: cluster })
     }
 }
 
-async fn create_services(directory: &Path, scheme: &str, addresses: &[SocketAddr]) -> Result<()> {
-    let client = create_operator_client(directory)?;
-    let create_service = async |address: &SocketAddr| {
+/// Creates a service on each of `addresses`, and returns the addresses of the instances.
+async fn create_services(
+    testbed: &Testbed<'_>,
+    binary: &str,
+    addresses: &[SocketAddr],
+) -> Result<Vec<SocketAddr>> {
+    let (client, scheme) = (create_operator_client(testbed.directory)?, testbed.protocol.as_str());
+    let create_service = async |index: usize, address: &SocketAddr| {
         let spec = ServiceSpec {
-            name: format!("service-{}", address.port()),
+            name: format!("service-{index}"),
             listen: vec![format!("{scheme}://{address}").parse()?],
-            command: [&get_binary_path()?, "bench", "peers", "--serve"].map(String::from).into(),
+            command: [binary, "bench", "peers", "--serve"].map(String::from).into(),
             ..ServiceSpec::default()
         };
         let deadline = Instant::now() + START_TIMEOUT;
@@ -98,10 +104,11 @@ async fn create_services(directory: &Path, scheme: &str, addresses: &[SocketAddr
             let request = client.get(path::fill_parameter(path::SERVICE, &spec.name));
             service = request.wait(Duration::from_secs(1)).send().await?;
         }
-        Ok(())
+        Ok(service.holder.context("the service has no holder")?.private_address)
     };
-    stream::iter(addresses)
-        .map(Ok)
-        .try_for_each_concurrent(CREATE_CONCURRENCY, &create_service)
+    stream::iter(addresses.iter().enumerate())
+        .map(|(index, address)| create_service(index, address))
+        .buffer_unordered(CREATE_CONCURRENCY)
+        .try_collect()
         .await
 }
