@@ -9,16 +9,17 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
 SEED_COUNT = 2000
-# One build holds all bugs, and this selects one of them at run time.
-SELECTOR_SOURCE = """
-static SEEDED_BUG: std::sync::LazyLock<String> =
-    std::sync::LazyLock::new(|| std::env::var("SEEDED_BUG").unwrap());
-"""
+# One build holds all bugs, and this expression selects one of them at run time.
+SELECTOR_SOURCE = """({{
+    static IS_SELECTED: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var("SEEDED_BUG").unwrap() == "{name}");
+    *IS_SELECTED
+}})"""
 
 
 @dataclass(frozen=True)
 class Bug:
-    """A replacement in one file of splice-proto, and the promise that it must break.
+    """A replacement in one file under crates/, and the promise that it must break.
 
     `IS_ENABLED` in `replacement` stands for whether the bug is selected.
     """
@@ -33,14 +34,14 @@ class Bug:
 BUGS = [
     Bug(
         "skip the identity check",
-        "follower/mod.rs",
+        "splice-proto/src/follower/mod.rs",
         "if dialer.placement.instance_id != peer {",
         "if !IS_ENABLED && dialer.placement.instance_id != peer {",
         "P1",
     ),
     Bug(
         "acknowledge while frozen",
-        "holder/input.rs",
+        "splice-proto/src/holder/input.rs",
         "let tunnel_id = link.tunnel_id.filter(|_| is_running);",
         """if let Some(cursor) = link.link.receive_cursor.filter(|_| IS_ENABLED && !is_running) {
             link.link.send_message(LinkMessage::Acknowledge(cursor + size as u64));
@@ -50,7 +51,7 @@ BUGS = [
     ),
     Bug(
         "activate on a timeout",
-        "holder/timers.rs",
+        "splice-proto/src/holder/timers.rs",
         "self.expire_links_and_tunnels();",
         """if IS_ENABLED && self.next_tunnel_id > 0 { self.handle_release(self.placement.epoch); }
         self.expire_links_and_tunnels();""",
@@ -58,26 +59,51 @@ BUGS = [
     ),
     Bug(
         "resume one byte off",
-        "tunnel/checkpoint.rs",
+        "splice-proto/src/tunnel/checkpoint.rs",
         "std::mem::take(&mut start_index)",
         "std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into())",
         "P2",
+    ),
+    Bug(
+        "fence a holder that a gateway hears",
+        "splice-map/src/scheduler/loss.rs",
+        "observation.is_heard_by_gateway(service)",
+        "!IS_ENABLED && observation.is_heard_by_gateway(service)",
+        "P7",
+    ),
+    Bug(
+        "fence although the takeover cannot finish",
+        "splice-map/src/scheduler/loss.rs",
+        "find_blocker(observation, service, suspect, capacity)",
+        "find_blocker(observation, service, suspect, capacity).filter(|_| !IS_ENABLED)",
+        "P7",
+    ),
+    Bug(
+        "treat an outage as a crash",
+        "splice-map/src/scheduler/loss.rs",
+        "match timer.is_outage {",
+        "match timer.is_outage && !IS_ENABLED {",
+        "P7",
+    ),
+    Bug(
+        "leave a dead host its addresses",
+        "splice-map/src/scheduler/replacement.rs",
+        "if waiting_count == 0 {",
+        "if waiting_count == 0 || IS_ENABLED {",
+        "P7",
     ),
 ]
 
 
 def build_simulator(copy_directory: Path) -> Path:
     """Build a copy of the simulator with all bugs, and return the path of its binary."""
-    shutil.rmtree(copy_directory / "crates", ignore_errors=True)
-    for crate in ["splice-api", "splice-map", "splice-proto", "splice-sim"]:
-        shutil.copytree(ROOT / "crates" / crate, copy_directory / "crates" / crate)
+    for directory in ["crates", "tools"]:
+        shutil.rmtree(copy_directory / directory, ignore_errors=True)
+        shutil.copytree(ROOT / directory, copy_directory / directory)
     for name in ["Cargo.toml", "Cargo.lock"]:
         shutil.copy(ROOT / name, copy_directory)
-    source_directory = copy_directory / "crates/splice-proto/src"
-    with (source_directory / "lib.rs").open("a") as library:
-        library.write(SELECTOR_SOURCE)
     for bug in BUGS:
-        insert_bug(source_directory / bug.file, bug)
+        insert_bug(copy_directory / "crates" / bug.file, bug)
     command = ["cargo", "build", "--quiet", "--package=splice-sim", "--target-dir=target"]
     subprocess.run(command, cwd=copy_directory, check=True)
     return copy_directory / "target/debug/splice-sim"
@@ -87,7 +113,7 @@ def insert_bug(path: Path, bug: Bug) -> None:
     source = path.read_text()
     if source.count(bug.original) != 1:
         sys.exit(f"{bug.file} must contain {bug.original!r} exactly once")
-    replacement = bug.replacement.replace("IS_ENABLED", f'crate::SEEDED_BUG.eq("{bug.name}")')
+    replacement = bug.replacement.replace("IS_ENABLED", SELECTOR_SOURCE.format(name=bug.name))
     path.write_text(source.replace(bug.original, replacement))
 
 

@@ -24,6 +24,8 @@ pub struct Checker {
     pub connections: Vec<Connection>,
     /// Each generation that has been active, with the epoch that it is released to, if any.
     generations: BTreeMap<(ServiceId, Generation), Option<Epoch>>,
+    /// The epoch at which the instance that holds each generation was activated.
+    pub active_epochs: BTreeMap<(ServiceId, Generation), Epoch>,
 }
 
 #[derive(Debug)]
@@ -98,6 +100,7 @@ impl Checker {
                 connection.fence_offset.get_or_insert(offset);
             }
         }
+        self.active_epochs.insert(lineage, epoch);
         let previous = self.generations.insert(lineage, None);
         assert!(
             previous.is_none_or(|it| it == Some(epoch)),
@@ -107,6 +110,7 @@ impl Checker {
     }
 
     pub fn record_release(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) {
+        self.active_epochs.remove(&lineage);
         self.generations.insert(lineage, Some(epoch));
     }
 }

@@ -2,13 +2,13 @@
 
 use splice_api::{ApiError, WatchEvent};
 use splice_map::{Command, Proposal, Reply, RouteMap, Scheduler, SchedulerConfig};
-use splice_proto::id::MapVersion;
+use splice_proto::id::{InstanceId, MapVersion};
 
 pub struct Control {
     pub map: RouteMap,
     pub scheduler: Scheduler,
     pub no_quorum_until_ms: u64,
-    config: SchedulerConfig,
+    pub config: SchedulerConfig,
 }
 
 impl Control {
@@ -29,6 +29,14 @@ impl Control {
     ) -> Result<Reply, ApiError> {
         let actor = String::new();
         self.map.apply(Proposal { time_ms, seed, actor, idempotency_key: None, command }).reply
+    }
+
+    pub fn is_holder(&self, instance_id: InstanceId) -> bool {
+        let Ok(WatchEvent::Snapshot { view, .. }) = self.map.watch_instance(instance_id, None)
+        else {
+            return false;
+        };
+        view.route.and_then(|route| route.holder).is_some_and(|it| it.instance_id == instance_id)
     }
 
     /// Replaces the leader with one that knows only a snapshot of the map, and serves from `time_ms`.

@@ -15,7 +15,7 @@ pub struct Health {
 impl World {
     /// Hits one process, one host or the control plane, for 1 ms to 16 s.
     pub fn inject_fault(&mut self) {
-        let Self { environment, gateways, agents, instances, disturbed_services } = self;
+        let Self { environment, gateways, agents, instances, disturbed_services, .. } = self;
         if instances.values().any(|instance| instance.is_frozen()) {
             environment.count_event("faults during a freeze");
         }
@@ -68,6 +68,49 @@ impl World {
             environment.print_trace("fault", instance.launch.placement);
             instance.health = health;
             instance.has_exited |= is_crash;
+            disturbed_services.insert(instance.launch.service_id);
+        }
+    }
+
+    /// Cuts off several nodes at once for up to 24 s. They return within 2 s of each other.
+    pub fn inject_outage(&mut self) {
+        let Self { environment, gateways, agents, instances, disturbed_services, .. } = self;
+        let healed_at_ms = environment.now_ms + environment.draw_index(22_000) as u64;
+        let host_probability = [0.3, 0.8][environment.draw_index(2)];
+        let is_data_cut = environment.draw_bool(0.8);
+        let mut draw_health = |probability| {
+            let until_ms = healed_at_ms + environment.draw_index(2_000) as u64;
+            environment.draw_bool(probability).then(|| Health {
+                control_cut_until_ms: until_ms,
+                data_cut_until_ms: if is_data_cut { until_ms } else { 0 },
+                ..Health::default()
+            })
+        };
+        for gateway in gateways.iter_mut() {
+            gateway.health = draw_health(0.2).unwrap_or(gateway.health);
+        }
+        for agent in agents.iter_mut() {
+            let Some(health) = draw_health(host_probability) else { continue };
+            agent.health = health;
+            for instance in instances.values_mut().filter(|it| it.launch.host == agent.host) {
+                instance.health = health;
+                disturbed_services.insert(instance.launch.service_id);
+            }
+        }
+        let healths = gateways.iter().map(|it| it.health).chain(agents.iter().map(|it| it.health));
+        environment.print_trace("outage", healths.collect::<Vec<_>>());
+    }
+
+    /// Ends a host's processes for good. No operator removes it.
+    pub fn destroy_host(&mut self) {
+        let Self { environment, agents, instances, disturbed_services, .. } = self;
+        let index = environment.draw_index(agents.len());
+        let agent = &mut agents[index];
+        agent.health.paused_until_ms = u64::MAX;
+        environment.print_trace("permanent loss", &agent.host);
+        environment.count_event("permanent host losses");
+        for instance in instances.values_mut().filter(|it| it.launch.host == agent.host) {
+            instance.has_exited = true;
             disturbed_services.insert(instance.launch.service_id);
         }
     }

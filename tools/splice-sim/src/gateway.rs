@@ -207,7 +207,7 @@ impl Backend {
                         .expect("events need a tunnel")
                         .handle_event(event);
                 }
-                if input.len() < size {
+                if input.len() < size && self.follower.has_holder_link() {
                     self.last_input_ms = environment.now_ms;
                 }
             });

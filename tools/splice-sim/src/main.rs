@@ -8,6 +8,7 @@ mod environment;
 mod fault;
 mod gateway;
 mod instance;
+mod loss_oracle;
 mod network;
 mod traffic;
 mod world;
@@ -86,6 +87,9 @@ mod tests {
             "dials to a reused address",
             "faults during a freeze",
             "expired gateway registrations",
+            "fences of a live holder",
+            "permanent host losses",
+            "reclaimed addresses",
             "clean ends",
             "resets",
         ] {

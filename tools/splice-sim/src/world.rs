@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{
-    AddressPolicy, HostRegistration, Move, MoveMode, MoveQuery, MoveRequest, ServiceSpec,
+    AddressPolicy, HostRegistration, Move, MoveMode, MovePhase, MoveQuery, MoveRequest, ServiceSpec,
 };
 use splice_map::Command;
 use splice_proto::id::{Generation, InstanceId, ServiceId};
@@ -14,10 +14,12 @@ use crate::{
     fault::Health,
     gateway::Gateway,
     instance::Instance,
+    loss_oracle::LossOracle,
 };
 
 const SERVICE_COUNT: usize = 2;
 const FAULT_STEP_COUNT: usize = 400;
+/// P7: every service serves through every gateway within this time after the last fault.
 const DRAIN_TIMEOUT_MS: u64 = 25_000;
 
 pub struct World {
@@ -27,6 +29,7 @@ pub struct World {
     pub instances: BTreeMap<InstanceId, Instance>,
     /// Services with a fault on one of their instances. No other may be taken over.
     pub disturbed_services: BTreeSet<ServiceId>,
+    pub loss_oracle: LossOracle,
 }
 
 /// Runs the simulation of `seed`.
@@ -44,18 +47,32 @@ pub fn run_simulation(seed: u64, is_traced: bool) -> Coverage {
         if world.environment.draw_bool(fault_probability) {
             world.inject_fault();
         }
+        if world.environment.draw_bool(max_step_ms as f64 / 30_000.0) {
+            world.inject_outage();
+        }
         world.run_step(max_step_ms);
     }
     world.end_faults();
+    let has_lost_host = world.environment.draw_bool(0.15);
+    if has_lost_host {
+        world.destroy_host();
+    }
     let deadline_ms = world.environment.now_ms + DRAIN_TIMEOUT_MS;
     while !world.is_drained() {
         let is_on_time = world.environment.now_ms < deadline_ms;
-        assert!(is_on_time, "no recovery; unfinished moves: {:?}", world.list_unfinished_moves());
+        assert!(
+            is_on_time,
+            "P7: no recovery; unfinished moves: {:?}",
+            world.list_unfinished_moves()
+        );
+        if has_lost_host {
+            world.cancel_queued_moves();
+        }
         world.run_step(40);
     }
     for service in world.environment.control.map.list_services() {
         let is_disturbed = world.disturbed_services.contains(&service.service_id);
-        assert!(is_disturbed || service.generation == Generation(1), "P2: needless takeover");
+        assert!(is_disturbed || service.generation == Generation(1), "P7: needless takeover");
     }
     world.environment.coverage
 }
@@ -89,18 +106,21 @@ impl World {
         let gateways = (0..=environment.draw_index(3))
             .map(|index| Gateway::new(format!("gateway{index}"), &environment))
             .collect();
-        let (instances, disturbed_services) = Default::default();
-        Self { environment, gateways, agents, instances, disturbed_services }
+        let (instances, disturbed_services, loss_oracle) = Default::default();
+        Self { environment, gateways, agents, instances, disturbed_services, loss_oracle }
     }
 
     fn run_step(&mut self, max_step_ms: usize) {
-        let Self { environment, gateways, agents, instances, .. } = self;
+        let Self { environment, instances, .. } = self;
         environment.now_ms += 1 + environment.draw_index(max_step_ms) as u64;
         instances.retain(|_, instance| !instance.has_exited);
         environment.network.retain(|_, listener| instances.contains_key(&listener.instance_id));
         let Environment { control, now_ms, .. } = environment;
         let has_quorum = control.no_quorum_until_ms <= *now_ms;
         let decisions = has_quorum.then(|| control.scheduler.plan(&control.map, *now_ms));
+        self.observe_paths();
+        decisions.iter().flatten().for_each(|command| self.check_decision(command));
+        let Self { environment, gateways, agents, instances, .. } = self;
         for instance in instances.values_mut() {
             if is_scheduled(&instance.health, environment) {
                 instance.run_step(environment);
@@ -138,6 +158,16 @@ impl World {
         };
         // A service without a holder refuses moves.
         let _ = environment.commit_command(command);
+    }
+
+    /// A lost host may keep every spare address, and then a move only waits for its queue timeout.
+    fn cancel_queued_moves(&mut self) {
+        for status in self.list_unfinished_moves().iter().filter(|it| it.phase == MovePhase::Queued)
+        {
+            self.environment
+                .commit_command(Command::CancelMove(status.move_id))
+                .expect("it exists");
+        }
     }
 
     fn end_faults(&mut self) {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splice_api::*;
 use splice_map::{Command, Proposal, Reply, RouteMap, Scheduler, SchedulerConfig};
 use splice_proto::{
-    id::{InstanceId, MoveId},
+    id::{InstanceId, MapVersion, MoveId},
     route::Grant,
 };
 
@@ -78,12 +78,7 @@ impl Fleet {
     }
 
     pub fn register_host(&mut self, name: &str, pool: &str) -> Result<Reply, ApiError> {
-        let registration = HostRegistration {
-            pool: pool.parse().unwrap(),
-            max_instances: None,
-            failure_domain: None,
-            origin: None,
-        };
+        let registration = build_registration(pool);
         self.apply(Command::RegisterHost { name: name.to_owned(), registration })
     }
 
@@ -150,6 +145,23 @@ impl Fleet {
         self.silent_nodes = names.iter().map(|&name| name.to_owned()).collect();
     }
 
+    /// Makes `gateway` report that it hears the holders of `heard`, and not those of `silent`.
+    pub fn report_reachability(&mut self, gateway: &str, heard: &[&str], silent: &[&str]) {
+        let get_ids =
+            |names: &[&str]| names.iter().map(|name| self.get_service(name).service_id).collect();
+        let load = GatewayHeartbeat {
+            applied_version: MapVersion(u64::MAX),
+            reachable_suspects: get_ids(heard),
+            silent_services: get_ids(silent),
+            ..Default::default()
+        };
+        self.gateway_loads.insert(gateway.to_owned(), load);
+    }
+
+    pub fn count_takeovers(&self) -> u64 {
+        self.map.list_services().iter().map(|service| service.generation.0 - 1).sum()
+    }
+
     /// Replaces the leader by one that starts from a snapshot.
     pub fn replace_leader(&mut self) {
         self.map = RouteMap::decode_snapshot(&self.map.encode_snapshot()).unwrap();
@@ -187,7 +199,7 @@ impl Fleet {
     }
 
     /// Lets every instance on a live host, or its agent, take one step.
-    fn step_instances(&mut self) {
+    pub fn step_instances(&mut self) {
         for (host, instance) in self.list_instances() {
             if !self.silent_nodes.contains(&host) {
                 self.step_instance(&host, &instance);
@@ -287,6 +299,15 @@ pub fn get_agent_report(instance: &AgentInstance) -> Option<AgentReport> {
 pub fn build_spec(name: &str, url: &str) -> ServiceSpec {
     let (listen, command) = (vec![url.parse().unwrap()], vec!["server".to_owned()]);
     ServiceSpec { name: name.to_owned(), listen, command, ..ServiceSpec::default() }
+}
+
+pub fn build_registration(pool: &str) -> HostRegistration {
+    HostRegistration {
+        pool: pool.parse().unwrap(),
+        max_instances: None,
+        failure_domain: None,
+        origin: None,
+    }
 }
 
 pub fn build_move(service: &str) -> MoveRequest {

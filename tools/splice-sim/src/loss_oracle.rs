@@ -1,0 +1,159 @@
+//! Checks P7 against the faults that are really in force, of which the scheduler knows nothing.
+
+use std::collections::BTreeMap;
+
+use splice_map::{Command, Decision};
+use splice_proto::id::InstanceId;
+
+use crate::{fault::Health, instance::Instance, world::World};
+
+/// The time within which a path without a fault carries a dial, an answer and a heartbeat.
+const DELIVERY_TIME_MS: u64 = 2_000;
+
+/// A process's connectivity.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Path {
+    AgentToControl(String),
+    GatewayToControl(String),
+    InstanceToControl(InstanceId),
+    /// From the holder in the map, through the gateway with this index, to control.
+    HolderToWitness(InstanceId, usize),
+}
+
+/// The latest period in which a path had no fault.
+#[derive(Default, Clone, Copy)]
+struct Uptime {
+    start_ms: u64,
+    end_ms: u64,
+    /// The end of the period before.
+    previous_end_ms: u64,
+    /// A time after which the path has certainly carried a message.
+    delivered_after_ms: u64,
+}
+
+#[derive(Default)]
+pub struct LossOracle {
+    uptimes: BTreeMap<Path, Uptime>,
+    observed_at_ms: u64,
+}
+
+impl World {
+    /// Records which paths work in this step.
+    pub fn observe_paths(&mut self) {
+        let now_ms = self.environment.now_ms;
+        let previous_ms = std::mem::replace(&mut self.loss_oracle.observed_at_ms, now_ms);
+        for path in self.list_working_paths() {
+            let uptime = self.loss_oracle.uptimes.entry(path).or_default();
+            if uptime.end_ms < previous_ms {
+                (uptime.start_ms, uptime.previous_end_ms) = (now_ms, uptime.end_ms);
+            }
+            uptime.end_ms = now_ms;
+            if now_ms - uptime.start_ms >= DELIVERY_TIME_MS {
+                uptime.delivered_after_ms = now_ms - DELIVERY_TIME_MS;
+            }
+        }
+    }
+
+    /// Panics if `command` gives up a live holder without every condition of P7.
+    pub fn check_decision(&mut self, command: &Command) {
+        let Command::Schedule(
+            Decision::DeclareHolderLost { service_id, .. }
+            | Decision::ExpireQuery { service_id, .. },
+        ) = command
+        else {
+            return;
+        };
+        let services = self.environment.control.map.list_services();
+        let Some(service) = services.iter().find(|it| it.service_id == *service_id) else { return };
+        let epoch = self.environment.checker.active_epochs.get(&(*service_id, service.generation));
+        let is_holder = |instance: &&Instance| {
+            instance.launch.service_id == *service_id
+                && Some(&instance.launch.placement.epoch) == epoch
+        };
+        if let Some(holder) = self.instances.values().find(is_holder) {
+            self.check_silence(holder);
+            self.check_replacement(holder);
+            self.check_outage(holder);
+            self.environment.count_event("fences of a live holder");
+        }
+    }
+
+    fn list_working_paths(&self) -> Vec<Path> {
+        let (control, now_ms) = (&self.environment.control, self.environment.now_ms);
+        let has_control = |health: &Health| {
+            health.paused_until_ms.max(health.control_cut_until_ms).max(control.no_quorum_until_ms)
+                <= now_ms
+        };
+        let has_links =
+            |health: &Health| health.paused_until_ms.max(health.data_cut_until_ms) <= now_ms;
+        let agents = self.agents.iter().filter(|agent| has_control(&agent.health));
+        let mut paths: Vec<_> =
+            agents.map(|agent| Path::AgentToControl(agent.host.clone())).collect();
+        let instances = self.instances.iter().filter(|(_, instance)| has_control(&instance.health));
+        paths.extend(instances.map(|(id, _)| Path::InstanceToControl(*id)));
+        let holder_ids: Vec<_> = (self.instances.iter())
+            .filter(|(id, instance)| has_links(&instance.health) && control.is_holder(**id))
+            .map(|(id, _)| *id)
+            .collect();
+        for (index, gateway) in self.gateways.iter().enumerate() {
+            if has_control(&gateway.health) {
+                paths.push(Path::GatewayToControl(format!("gateway{index}")));
+                let linked_ids = holder_ids.iter().filter(|_| has_links(&gateway.health));
+                paths.extend(linked_ids.map(|id| Path::HolderToWitness(*id, index)));
+            }
+        }
+        paths
+    }
+
+    fn get_uptime(&self, path: &Path) -> Uptime {
+        self.loss_oracle.uptimes.get(path).copied().unwrap_or_default()
+    }
+
+    fn check_silence(&self, holder: &Instance) {
+        let (config, now_ms) = (&self.environment.control.config, self.environment.now_ms);
+        for (path, uptime) in &self.loss_oracle.uptimes {
+            if let Path::InstanceToControl(id) | Path::HolderToWitness(id, _) = path
+                && *id == holder.launch.placement.instance_id
+            {
+                let is_silent = now_ms - uptime.delivered_after_ms >= config.holder_timeout_ms;
+                assert!(is_silent, "P7: the holder was heard within its timeout, on {path:?}");
+            }
+        }
+    }
+
+    fn check_replacement(&self, holder: &Instance) {
+        let (control, now_ms) = (&self.environment.control, self.environment.now_ms);
+        let is_live =
+            |path| now_ms - self.get_uptime(&path).end_ms <= control.config.node_timeout_ms;
+        let mut others = self.agents.iter().filter(|agent| agent.host != holder.launch.host);
+        let has_host = others.any(|agent| is_live(Path::AgentToControl(agent.host.clone())));
+        assert!(has_host, "P7: no host can start a replacement");
+        for gateway in control.scheduler.list_gateways(&control.map, now_ms) {
+            let can_confirm = is_live(Path::GatewayToControl(gateway.name));
+            assert!(can_confirm, "P7: a silent gateway cannot confirm the fence");
+        }
+    }
+
+    /// If another host was cut off with the holder's under the current leader, the outage timeout
+    /// must have passed since then, and since that host's return.
+    fn check_outage(&self, holder: &Instance) {
+        let (control, now_ms) = (&self.environment.control, self.environment.now_ms);
+        let get_uptime = |host: &str| self.get_uptime(&Path::AgentToControl(host.to_owned()));
+        let has_delivered = |uptime: &Uptime| uptime.end_ms - uptime.start_ms >= DELIVERY_TIME_MS;
+        let own = get_uptime(&holder.launch.host);
+        if control.no_quorum_until_ms >= own.end_ms || !has_delivered(&own) {
+            return;
+        }
+        let noticed_at_ms = own.end_ms + control.config.node_timeout_ms + DELIVERY_TIME_MS;
+        let others = self.agents.iter().filter(|agent| agent.host != holder.launch.host);
+        for other in others.map(|agent| get_uptime(&agent.host)).filter(has_delivered) {
+            let has_returned =
+                other.previous_end_ms == own.end_ms && other.start_ms >= noticed_at_ms;
+            if has_returned || (other.end_ms == own.end_ms && now_ms >= noticed_at_ms) {
+                let waited_ms = now_ms - other.start_ms.max(own.end_ms);
+                let is_due = waited_ms >= control.config.outage_timeout_ms;
+                assert!(is_due, "P7: an outage of several hosts was taken for a crash");
+            }
+        }
+    }
+}
