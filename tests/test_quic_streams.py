@@ -175,11 +175,11 @@ def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
 
 
 def start_paused_upload(observer: QuicClient, client: QuicClient, has_fin: bool) -> tuple[int, int]:
-    """Send 20,000 bytes that the service does not read. Return the event and upload streams."""
+    """Send 200,000 bytes that the service does not read. Return the event and upload streams."""
     observer_id = send_commands(observer, "observe 1")
     wait_for_event(observer, observer_id, "observing")
     upload_id = client.open_stream(is_unidirectional=True)
-    client.quic.send_stream_data(upload_id, bytes(20_000), end_stream=has_fin)
+    client.quic.send_stream_data(upload_id, bytes(200_000), end_stream=has_fin)
     client.flush_packets()
     return observer_id, upload_id
 
@@ -190,7 +190,7 @@ def test_input_precedes_the_code_and_reason_of_a_close(connect: Connect, code: i
     observer_id, _ = start_paused_upload(observer, client, has_fin=True)
     client.close_session(code, "adiós")
     send_commands(observer, "resume")
-    wait_for_event(observer, observer_id, "input 20000")
+    wait_for_event(observer, observer_id, "input 200000")
     wait_for_event(
         observer, observer_id, f"connection {'client_reset' if code else 'finished'} {code}"
     )
@@ -204,7 +204,7 @@ def test_input_precedes_the_reset_of_its_stream(connect: Connect) -> None:
     client.flush_packets()
     client.close_session(0, "")
     send_commands(observer, "resume")
-    wait_for_event(observer, observer_id, "unfinished input 20000")
+    wait_for_event(observer, observer_id, "unfinished input 200000")
 
 
 def test_reset_streams_with_gaps_return_their_credit(
@@ -229,7 +229,7 @@ def test_input_precedes_the_timeout_of_a_vanished_client(
     observer_id, _ = start_paused_upload(observer, client, has_fin=True)
     observer.run_for(2.5)
     send_commands(observer, "resume")
-    wait_for_event(observer, observer_id, "input 20000")
+    wait_for_event(observer, observer_id, "input 200000")
     wait_for_event(observer, observer_id, "connection client_reset 0")
 
 
