@@ -1,6 +1,8 @@
 //! What only multiplexed connections have: the reason of their close, and flow control of their
 //! opens and datagrams, which use no stream credit.
 
+use serde::{Deserialize, Serialize};
+
 use super::{Tunnel, is_opened_by_gateway, stream::SendState, writer::Writer};
 use crate::{
     frame::{AbortReason, StreamFrame},
@@ -12,11 +14,28 @@ pub const MAX_CLOSE_REASON_BYTES: usize = 1024;
 /// A gateway's log has at most twice this many opens and datagrams of one connection.
 pub const CONNECTION_BATCH_EVENT_COUNT: usize = 512;
 
+/// The events of a connection that its gateway must keep out of the log.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PausedEvents {
+    pub datagrams: bool,
+    pub opens: bool,
+}
+
+impl PausedEvents {
+    /// Decodes the value of a `Blocked` frame on a connection.
+    pub(super) fn from_bits(bits: u32) -> Self {
+        Self { datagrams: bits & 1 != 0, opens: bits & 2 != 0 }
+    }
+
+    fn to_bits(self) -> u32 {
+        u32::from(self.datagrams) | u32::from(self.opens) << 1
+    }
+}
+
 /// Allocated on first use. An instance holds none between two events, so no checkpoint has it.
 #[derive(Debug, Default)]
 pub(super) struct ConnectionState {
-    /// The instance is behind on this connection's events.
-    pub is_paused: bool,
+    pub paused_events: PausedEvents,
     /// The payload of the `Finish` or `Abort` that ended the connection.
     pub close_reason: Vec<u8>,
     /// Opens and datagrams that were logged since `batch_position`.
@@ -27,9 +46,6 @@ pub(super) struct ConnectionState {
 impl ConnectionState {
     /// A batch may start once the peer has acknowledged the batch before the previous one.
     fn admit_event(&mut self, writer: &mut Writer) -> bool {
-        if self.is_paused {
-            return false;
-        }
         if self.batch_event_count == CONNECTION_BATCH_EVENT_COUNT {
             if writer.log.start() < self.batch_position {
                 writer.request_acknowledgement();
@@ -72,18 +88,23 @@ impl<T> Tunnel<T> {
         state.map(|state| state.close_reason).unwrap_or_default()
     }
 
-    /// Tells the gateway whether to keep the opens and datagrams of `connection` out of its log.
-    pub fn set_connection_paused(&mut self, connection: StreamId, is_paused: bool) {
+    /// Tells the gateway which events of `connection` to keep out of its log.
+    pub fn set_connection_paused(&mut self, connection: StreamId, events: PausedEvents) {
         if self.streams.get(&connection).is_some_and(|stream| stream.is_receiving) {
-            self.writer.send_frame(connection, StreamFrame::Blocked(is_paused.into()), &[]);
+            self.writer.send_frame(connection, StreamFrame::Blocked(events.to_bits()), &[]);
         }
     }
 
     /// Returns whether an open or a datagram of `connection` may be logged now, and counts it.
-    pub(super) fn admit_connection_event(&mut self, connection: StreamId) -> bool {
+    pub(super) fn admit_connection_event(
+        &mut self,
+        connection: StreamId,
+        is_paused: fn(PausedEvents) -> bool,
+    ) -> bool {
         !is_opened_by_gateway(StreamId(self.next_local_stream))
             || self.streams.get_mut(&connection).is_none_or(|stream| {
-                stream.connection.get_or_insert_default().admit_event(&mut self.writer)
+                let state = stream.connection.get_or_insert_default();
+                !is_paused(state.paused_events) && state.admit_event(&mut self.writer)
             })
     }
 }

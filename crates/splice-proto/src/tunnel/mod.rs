@@ -21,7 +21,7 @@ use std::{
 
 pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
-pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES};
+pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES, PausedEvents};
 pub(crate) use copied::{ReceivedBuffers, SentBuffers};
 use rustc_hash::FxHashMap;
 pub use send::SendError;
@@ -157,7 +157,7 @@ impl<T> Tunnel<T> {
             return Err(OpenError::LogFull);
         }
         if let StreamKind::Substream { connection, .. } = kind
-            && !self.admit_connection_event(connection)
+            && !self.admit_connection_event(connection, |paused| paused.opens)
         {
             return Err(OpenError::LogFull);
         }

@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use super::{
-    Event, Tunnel, get_initial_credit,
+    Event, PausedEvents, Tunnel, get_initial_credit,
     send::wait_for_capacity,
     stream::{Directions, Stream},
 };
@@ -149,9 +149,10 @@ impl<T> Tunnel<T> {
                 stream.end_receiving();
                 Event::Reset { stream: id, code }
             }
-            StreamFrame::Blocked(flag) if stream.window.size() == 0 => {
-                stream.connection.get_or_insert_default().is_paused = flag != 0;
-                (flag == 0).then_some(Event::Writable { stream: id })?
+            StreamFrame::Blocked(bits) if stream.window.size() == 0 => {
+                stream.connection.get_or_insert_default().paused_events =
+                    PausedEvents::from_bits(bits);
+                Event::Writable { stream: id }
             }
             _ if stream.window.size() == 0 => return None,
             StreamFrame::Blocked(demand) => {

@@ -93,7 +93,7 @@ impl<T> Tunnel<T> {
             && !self.are_datagrams_paused
             && data.len() < self.writer.capacity()
             && self.streams.get(&connection).is_some_and(is_open)
-            && self.admit_connection_event(connection);
+            && self.admit_connection_event(connection, |paused| paused.datagrams);
         if is_accepted {
             self.writer.send_frame(connection, StreamFrame::Datagram, data);
         }

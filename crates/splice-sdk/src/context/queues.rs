@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use splice_proto::tunnel::PausedEvents;
 
 use crate::{ClientId, StreamId};
 
@@ -17,7 +18,7 @@ const BURST_SLOT_COUNT: usize = 256;
 const OPEN_BYTES: usize = 1024;
 /// The charge for a queued datagram beyond its payload: spare queue capacity and its allocation.
 const DATAGRAM_OVERHEAD_BYTES: usize = 2 * size_of::<ClientEvent>() + 32;
-/// The gateway pauses a connection whose queue has this size, until half of it has drained.
+/// The gateway pauses a connection's datagrams, or its opens, from this size until half has drained.
 const PAUSE_BYTES: usize = 128 << 10;
 /// Only a connection on a gateway that ignores the pause, as release 0.1.0 does, gets this far.
 const MAX_QUEUE_BYTES: usize = 32 << 20;
@@ -54,7 +55,10 @@ pub(super) struct ClientQueues {
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Queue {
     events: VecDeque<ClientEvent>,
-    is_gateway_paused: bool,
+    gateway_pause: PausedEvents,
+    /// The part of `byte_count` that datagrams take.
+    #[serde(skip)]
+    datagram_bytes: usize,
     #[serde(skip)]
     byte_count: usize,
     #[serde(skip)]
@@ -75,6 +79,10 @@ struct Burst {
 }
 
 impl ClientEvent {
+    fn count_datagram_bytes(&self) -> usize {
+        if matches!(self, Self::Datagram(_)) { self.count_retained_bytes() } else { 0 }
+    }
+
     fn count_retained_bytes(&self) -> usize {
         match self {
             Self::ConnectionOpened { path, origin } => {
@@ -130,6 +138,7 @@ impl ClientQueues {
         let queue = self.queues.entry(client).or_default();
         let byte_count = event.count_retained_bytes();
         queue.byte_count += byte_count;
+        queue.datagram_bytes += event.count_datagram_bytes();
         self.total_bytes += byte_count;
         queue.events.push_back(event);
         if !queue.is_paused && !std::mem::replace(&mut queue.is_ready, true) {
@@ -159,6 +168,7 @@ impl ClientQueues {
         queue.allowance -= u32::from(!matches!(event, ClientEvent::Readable(_)));
         let byte_count = event.count_retained_bytes();
         queue.byte_count -= byte_count;
+        queue.datagram_bytes -= event.count_datagram_bytes();
         self.total_bytes -= byte_count;
         Some(event)
     }
@@ -176,13 +186,17 @@ impl ClientQueues {
         self.schedule_client(client);
     }
 
-    /// Returns whether the gateway must pause `client`, if that has changed.
-    pub(super) fn poll_gateway_pause(&mut self, client: ClientId) -> Option<bool> {
+    /// Returns the events of `client` that the gateway must pause, if they have changed.
+    pub(super) fn poll_gateway_pause(&mut self, client: ClientId) -> Option<PausedEvents> {
         let queue = self.queues.get_mut(&client)?;
-        let threshold_bytes = if queue.is_gateway_paused { PAUSE_BYTES / 2 } else { PAUSE_BYTES };
-        let is_paused = queue.byte_count >= threshold_bytes;
-        (std::mem::replace(&mut queue.is_gateway_paused, is_paused) != is_paused)
-            .then_some(is_paused)
+        let should_pause = |byte_count, is_paused| {
+            byte_count >= if is_paused { PAUSE_BYTES / 2 } else { PAUSE_BYTES }
+        };
+        let events = PausedEvents {
+            datagrams: should_pause(queue.datagram_bytes, queue.gateway_pause.datagrams),
+            opens: should_pause(queue.byte_count - queue.datagram_bytes, queue.gateway_pause.opens),
+        };
+        (std::mem::replace(&mut queue.gateway_pause, events) != events).then_some(events)
     }
 
     pub(super) fn has_events(&self, client: ClientId) -> bool {
@@ -213,6 +227,7 @@ impl ClientQueues {
     pub(super) fn restore_snapshot(&mut self, snapshot: QueueSnapshot) {
         for (client, mut queue) in snapshot {
             queue.byte_count = queue.events.iter().map(ClientEvent::count_retained_bytes).sum();
+            queue.datagram_bytes = queue.events.iter().map(ClientEvent::count_datagram_bytes).sum();
             self.total_bytes += queue.byte_count;
             self.queues.insert(client, queue);
             self.schedule_client(client);

@@ -6,15 +6,17 @@ use splice_proto::frame::AbortReason;
 
 use super::{
     Context,
-    table::{Framing, InputState},
+    table::{Framing, InputState, Notification},
 };
-use crate::CloseReason;
+use crate::{CloseReason, StreamId};
 
 /// A stream is ended if two consecutive sweeps find it in the same HTTP request, without an answer
 /// to its Close frame, or in the same large message while other streams wait for reassembly space.
 pub(super) const SWEEP_INTERVAL: Duration = Duration::from_secs(30);
-/// How often the progress of large messages is checked while reassembly space is scarce.
+/// How often failed streams are checked, and large messages while reassembly space is scarce.
 const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+/// A failed stream stays paused for this many checks, which is 10 s.
+const MAX_FAILURE_CHECK_COUNT: u8 = 40;
 
 impl Context {
     pub(super) fn sweep_streams(&mut self) {
@@ -25,13 +27,34 @@ impl Context {
         }
         if self.get_progress_deadline().is_some_and(|deadline| deadline <= self.now) {
             self.next_progress_check = self.now + PROGRESS_CHECK_INTERVAL;
-            self.abort_stalled_messages();
+            self.resume_failed_streams();
+            if self.is_reassembly_space_scarce() {
+                self.abort_stalled_messages();
+            }
         }
     }
 
     pub(super) fn get_progress_deadline(&self) -> Option<Instant> {
-        let is_scarce = self.reassembly_pool.is_scarce() || !self.table.waiting_streams.is_empty();
-        is_scarce.then_some(self.next_progress_check)
+        (self.is_reassembly_space_scarce() || !self.table.pending_failures.is_empty())
+            .then_some(self.next_progress_check)
+    }
+
+    fn is_reassembly_space_scarce(&self) -> bool {
+        self.reassembly_pool.is_scarce() || !self.table.waiting_streams.is_empty()
+    }
+
+    /// A failure follows the unread input, so a service that never resumes would never learn of it.
+    fn resume_failed_streams(&mut self) {
+        for stream in self.table.pending_failures.keys().copied().map(StreamId) {
+            let state = self.table.streams.get_mut(&stream);
+            let Some(state) = state.filter(|state| state.is_paused) else { continue };
+            if state.failure_check_count < MAX_FAILURE_CHECK_COUNT {
+                state.failure_check_count += 1;
+            } else {
+                state.is_paused = false;
+                self.table.notifications.push_back(Notification::Readable(stream));
+            }
+        }
     }
 
     fn end_overdue_streams(&mut self) {

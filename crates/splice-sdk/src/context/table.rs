@@ -65,6 +65,9 @@ pub(super) struct StreamState {
     /// The client's queue has a `Readable` event for this stream.
     #[serde(skip)]
     pub(super) is_queued: bool,
+    /// The checks that have found a pending failure behind paused input.
+    #[serde(skip)]
+    pub(super) failure_check_count: u8,
     #[serde(skip)]
     pub(super) output_activity: OutputActivity,
 }
@@ -159,6 +162,7 @@ impl StreamState {
             is_overdue: false,
             is_copied: _,
             is_queued: _,
+            failure_check_count: _,
             output_activity: _,
         } = self
         else {
@@ -227,6 +231,7 @@ impl StreamTable {
             is_overdue: false,
             is_copied: false,
             is_queued: false,
+            failure_check_count: 0,
             output_activity: OutputActivity::default(),
         };
         self.streams.insert(id, state);

@@ -44,6 +44,22 @@ fn unread_input_precedes_a_reset_also_across_a_move() {
 }
 
 #[test]
+fn service_that_never_resumes_gets_the_input_and_the_reset_after_a_timeout() {
+    let mut harness = Harness::new(Options::default());
+    let connection = harness.connect_client(Protocol::Quic);
+    // Without output there is no `handle_writable`, in which the service would resume.
+    let client = harness.open_stream(StreamKind::Substream { connection, is_bidirectional: false });
+    harness.context.pause_reading(StreamId(2));
+    harness.send_data(client, b"last");
+    RESET(harness.tunnel(), client);
+    harness.advance_time(9);
+    assert_eq!((harness.service.received_bytes, harness.service.events.len()), (0, 0));
+    harness.advance_time(40);
+    assert_eq!(harness.service.received_bytes, 4);
+    assert_eq!(harness.service.events, ["stream 1 client_reset"]);
+}
+
+#[test]
 fn connection_close_follows_its_input_and_has_the_code_and_reason() {
     let cases: [(Ending, _, _); 3] = [
         (|tunnel, id| tunnel.close_connection(id, 0, b"bye"), "finished", create_status(0, "bye")),

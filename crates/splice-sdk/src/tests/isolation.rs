@@ -64,6 +64,10 @@ fn full_queue_pauses_only_its_own_connection_at_the_gateway() {
         }
         harness.replace_link();
         assert_eq!(harness.tunnel().open_stream(kind, ()), Err(OpenError::LogFull));
+        for _ in 0..128 {
+            assert!(harness.tunnel().send_datagram(connection, &[0; 1024]));
+        }
+        harness.exchange_frames();
         assert!(!harness.tunnel().send_datagram(connection, b"refused"));
         assert!(harness.tunnel().send_datagram(other, b"other"));
         harness.exchange_frames();
@@ -71,7 +75,7 @@ fn full_queue_pauses_only_its_own_connection_at_the_gateway() {
 
         resume(&mut harness);
         harness.exchange_frames();
-        assert_eq!(harness.service.events.len(), 1 + stream_count);
+        assert_eq!(harness.service.events.len(), 1 + stream_count + 128);
         assert!(harness.tunnel().send_datagram(connection, b"accepted"));
     }
 }
