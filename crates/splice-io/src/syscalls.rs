@@ -37,7 +37,7 @@ fn set_option<T>(socket: BorrowedFd, level: c_int, option: c_int, value: &T) -> 
 }
 
 /// Returns the number of bytes in the send queue that the peer has not acknowledged.
-pub(crate) fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
+pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     let mut queue_len: c_int = 0;
     // SAFETY: `TIOCOUTQ` writes one `c_int` through the pointer, which outlives the call.
     check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut queue_len) })?;

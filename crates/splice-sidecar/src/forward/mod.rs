@@ -21,7 +21,8 @@ use crate::child::{Child, ChildArguments, EXIT_KEY};
 const READ_BUFFER_BYTES: usize = 32 << 10;
 
 pub(crate) struct Forwarder {
-    /// Keyed as in `handle_io`. A relay outlives its stream until the server has all its input.
+    /// Keyed as in `handle_io` and `handle_timer`.
+    /// A relay outlives its stream until the server has all its input.
     relays: Slab<Relay>,
     keys_by_stream: FxHashMap<StreamId, usize>,
     /// The relays that connected in this turn. One check of the listener covers them all.
@@ -88,7 +89,7 @@ impl Forwarder {
         if let Err(error) = &result {
             reset_stream(context, relay.stream(), error);
         }
-        if result.is_err() || relay.is_complete() {
+        if result.is_err() || relay.is_complete() || relay.poll_reset(context, key as u64) {
             self.keys_by_stream.remove(&self.relays.remove(key).stream());
         }
     }
@@ -142,8 +143,12 @@ impl Service for Forwarder {
         if matches!(reason, CloseReason::ClientReset(_)) && self.relays[key].has_complete_upload() {
             self.update_relay(context, key, Relay::abandon_output);
         } else if !reason.is_clean() {
-            self.relays.remove(key);
+            self.update_relay(context, key, Relay::start_reset);
         }
+    }
+
+    fn handle_timer(&mut self, context: &mut Context, key: u64) {
+        self.update_relay(context, key as usize, Relay::transfer_bytes);
     }
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {

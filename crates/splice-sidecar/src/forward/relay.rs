@@ -4,14 +4,20 @@ use std::{
     io::{self, ErrorKind, Read, Write},
     net::{Shutdown, SocketAddr},
     os::fd::{AsFd, BorrowedFd},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use mio::net::TcpStream;
 use socket2::SockRef;
+use splice_io::socket::get_send_queue_len;
 use splice_sdk::{Context, StreamId};
 
 const MAX_DISCARDED_BYTES: usize = 1 << 20;
+/// A reset stops waiting for a server that takes no input for this long.
+const RESET_TIMEOUT: Duration = Duration::from_secs(60);
+/// No readiness event reports an empty send queue, so a waiting reset polls, with a backoff.
+const MIN_POLL_INTERVAL: Duration = Duration::from_millis(5);
+const MAX_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Dropping a relay that is not complete resets its connection.
 pub(super) struct Relay {
@@ -27,7 +33,15 @@ pub(super) struct Relay {
     has_complete_upload: bool,
     /// The stream is gone, so the socket closes as soon as it has taken all input.
     is_output_abandoned: bool,
+    /// Output without a recipient since the server last took input.
     discarded_bytes: usize,
+    pending_reset: Option<PendingReset>,
+}
+
+/// The stream has failed. The server gets a reset once it has all input.
+struct PendingReset {
+    undelivered_bytes: usize,
+    progress_time: Instant,
 }
 
 #[derive(PartialEq)]
@@ -54,6 +68,7 @@ impl Relay {
             has_complete_upload: false,
             is_output_abandoned: false,
             discarded_bytes: 0,
+            pending_reset: None,
         })
     }
 
@@ -66,7 +81,9 @@ impl Relay {
     }
 
     pub fn is_complete(&self) -> bool {
-        self.input_state == InputState::Ended && (self.has_output_ended || self.is_output_abandoned)
+        self.pending_reset.is_none()
+            && self.input_state == InputState::Ended
+            && (self.has_output_ended || self.is_output_abandoned)
     }
 
     pub fn has_complete_upload(&self) -> bool {
@@ -77,6 +94,31 @@ impl Relay {
     pub fn abandon_output(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
         self.is_output_abandoned = true;
         self.transfer_bytes(context, buffer)
+    }
+
+    /// Writes the remaining input, after which [`Self::poll_reset`] allows the reset.
+    pub fn start_reset(&mut self, context: &mut Context, buffer: &mut [u8]) -> io::Result<()> {
+        self.pending_reset =
+            Some(PendingReset { undelivered_bytes: usize::MAX, progress_time: context.now() });
+        self.transfer_bytes(context, buffer)
+    }
+
+    /// Returns whether a pending reset is due. While it has to wait, this sets the timer `timer_key`.
+    pub fn poll_reset(&mut self, context: &mut Context, timer_key: u64) -> bool {
+        let Some(reset) = &mut self.pending_reset else { return false };
+        // A reset discards the send queue, but the server can still read what its kernel has.
+        let queued_bytes = get_send_queue_len(self.socket.as_fd()).unwrap_or(0);
+        let undelivered_bytes = self.pending_input.len() + queued_bytes;
+        if undelivered_bytes < reset.undelivered_bytes {
+            *reset = PendingReset { undelivered_bytes, progress_time: context.now() };
+        }
+        let idle_duration = context.now() - reset.progress_time;
+        let is_disconnected = self.is_checked && self.socket.peer_addr().is_err();
+        let is_due = undelivered_bytes == 0 || is_disconnected || idle_duration >= RESET_TIMEOUT;
+        if !is_due {
+            context.set_timer(timer_key, idle_duration.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
+        }
+        is_due
     }
 
     /// Records that the connection reached the child's listener.
@@ -137,7 +179,7 @@ impl Relay {
     ) -> io::Result<&'a [u8]> {
         while !data.is_empty() && self.input_state != InputState::Ended {
             match self.socket.write(data) {
-                Ok(byte_count) => data = &data[byte_count..],
+                Ok(byte_count) => (data, self.discarded_bytes) = (&data[byte_count..], 0),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => return Ok(data),
                 // The server had closed cleanly. A reset would discard the rest of its output.
                 Err(error) if error.kind() == ErrorKind::BrokenPipe => {
@@ -177,7 +219,7 @@ impl Relay {
         }
         if self.discarded_bytes > MAX_DISCARDED_BYTES {
             return Err(io::Error::other(
-                "the server keeps writing to a QUIC stream that takes no output",
+                "the server keeps writing to a stream that takes no output",
             ));
         }
         Ok(())
