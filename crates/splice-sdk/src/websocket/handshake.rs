@@ -56,6 +56,11 @@ impl<'a> HttpRequest<'a> {
         self.raw_headers.iter().map(|header| (header.name, header.value))
     }
 
+    /// Returns the subprotocols that the client offers, in its order of preference.
+    pub fn subprotocols(&self) -> impl Iterator<Item = &'a str> {
+        self.find_tokens("sec-websocket-protocol")
+    }
+
     /// Returns whether the client asks for a WebSocket.
     pub fn is_upgrade(&self) -> bool {
         self.has_token("upgrade", "websocket")
@@ -100,7 +105,10 @@ impl<'a> HttpRequest<'a> {
         };
         let protocol_header = match subprotocol {
             None => String::new(),
-            Some(name) if self.has_token("sec-websocket-protocol", name) => {
+            Some(name)
+                if let Some(name) =
+                    self.subprotocols().find(|it| it.eq_ignore_ascii_case(name)) =>
+            {
                 format!("Sec-WebSocket-Protocol: {name}\r\n")
             }
             Some(name) => {
@@ -137,9 +145,12 @@ impl<'a> HttpRequest<'a> {
             .map(|(_, value)| value)
     }
 
+    fn find_tokens(&self, name: &str) -> impl Iterator<Item = &'a str> {
+        self.find_values(name).flat_map(|value| value.split(',')).map(str::trim)
+    }
+
     fn has_token(&self, name: &str, expected: &str) -> bool {
-        let mut tokens = self.find_values(name).flat_map(|value| value.split(','));
-        tokens.any(|token| token.trim().eq_ignore_ascii_case(expected))
+        self.find_tokens(name).any(|token| token.eq_ignore_ascii_case(expected))
     }
 }
 

@@ -8,6 +8,8 @@ use splice_sdk::{Context, Options, StreamId};
 
 const MIN_QUOTA_BYTES: usize = 4 << 10;
 const MAX_QUOTA_BYTES: usize = 512 << 10;
+/// An event is charged this much beyond its payload, for the handler that the service may queue.
+const EVENT_OVERHEAD_BYTES: usize = 256;
 /// A quota is at most this fraction of a stream's backlog limit.
 const BACKLOG_DIVISOR: usize = 8;
 /// All quotas together are about this fraction of the memory budget.
@@ -48,7 +50,7 @@ impl InputQuotas {
         let fair_bytes = MIN_QUOTA_BYTES.max(self.total_quota_bytes / (self.streams.len() + 1));
         let usage = self.streams.entry(stream).or_insert(Usage::Bytes(0));
         let Usage::Bytes(used_bytes) = usage else { return false };
-        *used_bytes += byte_count;
+        *used_bytes += EVENT_OVERHEAD_BYTES + byte_count;
         let is_exhausted = *used_bytes >= fair_bytes.min(self.max_quota_bytes);
         if is_exhausted {
             *usage = Usage::Held { is_paused_by_service: false };

@@ -2,22 +2,26 @@
 
 mod channel;
 mod commands;
+mod descriptions;
+mod event_window;
 mod frame;
 mod handover;
 mod input_quota;
 
-use std::{collections::BTreeMap, os::fd::AsFd, task::Poll};
+use std::{os::fd::AsFd, task::Poll};
 
 use anyhow::{Context as _, ensure};
 use serde_json::{Value, json};
 use splice_sdk::{
-    Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Options,
-    Result, Service, StopReason, StreamId,
+    Activation, ClientId, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message,
+    Options, Result, Service, StopReason, StreamId,
 };
 
 use self::{
     channel::Channel,
     commands::{PendingAnswers, apply_command},
+    descriptions::{describe_close, describe_request},
+    event_window::{EventWindow, OPEN_BYTES},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
     handover::Handover,
     input_quota::InputQuotas,
@@ -27,7 +31,7 @@ use crate::child::{Child, ChildArguments, EXIT_KEY};
 const CHANNEL_KEY: u32 = 0;
 /// No more parts are requested while this much waits to be written to the target.
 const MAX_COPY_BACKLOG_BYTES: usize = 256 << 10;
-/// Opens and closes cannot be paused, so a service that never reads is given up at this backlog.
+/// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
 pub(crate) struct Bridge {
@@ -37,6 +41,7 @@ pub(crate) struct Bridge {
     handover: Handover,
     answers: PendingAnswers,
     quotas: InputQuotas,
+    window: EventWindow,
     subprotocols: Vec<String>,
     /// Set by `handle_request` for the `handle_open` that follows it at once.
     upgrade_request: Option<(StreamId, Value)>,
@@ -51,10 +56,20 @@ impl Bridge {
         let (channel, child) = Channel::open(arguments)?;
         let (handover, answers) = Default::default();
         let quotas = InputQuotas::new(options);
-        Ok(Self { channel, child, handover, answers, quotas, subprotocols, upgrade_request: None })
+        Ok(Self {
+            channel,
+            child,
+            handover,
+            answers,
+            quotas,
+            window: EventWindow::default(),
+            subprotocols,
+            upgrade_request: None,
+        })
     }
 
     fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        let is_congested = self.channel.is_congested();
         self.channel.read_frames(|Frame { frame_type, id, payload }| {
             if let Some(command) = Command::from_repr(frame_type) {
                 ensure!(
@@ -77,6 +92,13 @@ impl Bridge {
             }
             let reply = Reply::from_repr(frame_type)
                 .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
+            if reply == Reply::Pong && id == 0 {
+                for client in self.window.handle_pong(context.now()) {
+                    context.set_client_paused(client, false);
+                }
+                context.set_input_paused(is_congested || self.window.is_full());
+                return Ok(());
+            }
             if reply == Reply::Pong {
                 self.quotas.renew_quota(context, StreamId(id));
                 return Ok(());
@@ -112,12 +134,25 @@ impl Bridge {
         if self.quotas.record_input(context, stream, payload.len()) {
             self.channel.push_event(Event::Ping, stream.0, &[]);
         }
-        self.flush_if_congested(context);
+        self.record_event(context, context.client_id(stream), payload.len());
     }
 
-    fn flush_if_congested(&mut self, context: &mut Context) {
-        if self.channel.is_congested() {
+    /// Charges an event that was just pushed to `client`, and pauses whoever has used their share.
+    fn record_event(&mut self, context: &mut Context, client: Option<ClientId>, byte_count: usize) {
+        if let Some(client) = client
+            && self.window.record_event(client, byte_count, context.now())
+        {
+            context.set_client_paused(client, true);
+        }
+        self.send_batch_ping(context, false);
+        if self.channel.is_congested() || self.window.is_full() {
             self.flush_events(context);
+        }
+    }
+
+    fn send_batch_ping(&mut self, context: &Context, is_turn_end: bool) {
+        if self.handover.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
+            self.channel.push_event(Event::Ping, 0, &[]);
         }
     }
 
@@ -130,7 +165,7 @@ impl Bridge {
                 "the service left over {MAX_EVENT_BACKLOG_BYTES} bytes of events unread"
             ));
         }
-        context.set_input_paused(self.channel.is_congested());
+        context.set_input_paused(self.channel.is_congested() || self.window.is_full());
     }
 }
 
@@ -149,6 +184,7 @@ impl Service for Bridge {
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
+        self.send_batch_ping(context, true);
         self.flush_events(context);
         self.child.reap_orphans(context.now());
     }
@@ -176,13 +212,9 @@ impl Service for Bridge {
         if !request.is_upgrade() {
             return HttpResponse::error(426, "expected a WebSocket upgrade");
         }
-        let headers = collect_headers(request);
-        let offered = headers.get("sec-websocket-protocol").map_or("", String::as_str);
-        let is_offered = |name: &&String| offered.split(',').any(|offer| offer.trim() == *name);
+        let is_offered = |name: &&String| request.subprotocols().any(|offer| offer == *name);
         let subprotocol = self.subprotocols.iter().find(is_offered).cloned();
-        let description =
-            json!({"path": request.path(), "headers": headers, "subprotocol": subprotocol});
-        self.upgrade_request = Some((stream, description));
+        self.upgrade_request = Some((stream, describe_request(request, subprotocol.as_deref())));
         HttpResponse::Upgrade { subprotocol }
     }
 
@@ -194,6 +226,7 @@ impl Service for Bridge {
         payload["direction"] = json!(info.direction);
         payload["request"] = request.map_or(Value::Null, |(_, description)| description);
         self.push_json_event(Event::Open, stream.0, &payload);
+        self.record_event(context, context.client_id(stream), OPEN_BYTES);
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
@@ -212,10 +245,12 @@ impl Service for Bridge {
         self.channel.push_event(Event::Finish, stream.0, &[]);
     }
 
-    fn handle_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
         self.answers.writable_requests.remove(&stream);
         self.quotas.remove_stream(stream);
-        self.push_json_event(Event::Close, stream.0, &describe_close(reason));
+        self.window.remove_client(ClientId(stream.0));
+        let payload = describe_close(reason, context.stream_close_status(stream));
+        self.push_json_event(Event::Close, stream.0, &payload);
     }
 
     fn handle_writable(&mut self, _: &mut Context, stream: StreamId) {
@@ -230,20 +265,23 @@ impl Service for Bridge {
             connection.0,
             &json!(context.connection_info(connection)),
         );
+        self.record_event(context, Some(connection.into()), OPEN_BYTES);
     }
 
     fn handle_connection_close(
         &mut self,
-        _: &mut Context,
+        context: &mut Context,
         connection: ConnectionId,
         reason: CloseReason,
     ) {
-        self.push_json_event(Event::ConnectionClose, connection.0, &describe_close(reason));
+        self.window.remove_client(connection.into());
+        let payload = describe_close(reason, context.connection_close_status(connection));
+        self.push_json_event(Event::ConnectionClose, connection.0, &payload);
     }
 
     fn handle_datagram(&mut self, context: &mut Context, connection: ConnectionId, data: &[u8]) {
         self.channel.push_event(Event::Datagram, connection.0, data);
-        self.flush_if_congested(context);
+        self.record_event(context, Some(connection.into()), data.len());
     }
 
     fn handle_timer(&mut self, _: &mut Context, key: u64) {
@@ -298,21 +336,4 @@ impl Service for Bridge {
             .poll_restore(|event| self.channel.push_event(event, 0, &[]))
             .map_err(Into::into)
     }
-}
-
-/// Lower-cases the names, and joins the values of a repeated name with commas.
-fn collect_headers(request: &HttpRequest) -> BTreeMap<String, String> {
-    let mut headers = BTreeMap::<String, String>::new();
-    for (name, value) in request.headers() {
-        headers
-            .entry(name.to_ascii_lowercase())
-            .and_modify(|joined| joined.extend([", ", value]))
-            .or_insert_with(|| value.to_owned());
-    }
-    headers
-}
-
-fn describe_close(reason: CloseReason) -> Value {
-    let code = if let CloseReason::ClientReset(code) = reason { code } else { 0 };
-    json!({"name": reason.name(), "code": code})
 }
