@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
-    id::{Epoch, Generation, LinkId, ServiceId, TunnelId},
+    id::{Epoch, Generation, Incarnation, LinkId, ServiceId, TunnelId},
     link::{CloseReason, Link},
     listen::Refusals,
     route::{GatewayRoster, Placement},
@@ -189,6 +189,11 @@ impl<T> Holder<T> {
     /// Returns all tunnels, in no particular order.
     pub fn tunnels(&self) -> impl Iterator<Item = &Tunnel<T>> {
         self.tunnels.values().map(|owned| &owned.tunnel)
+    }
+
+    /// Returns the gateways that have a link to this instance.
+    pub fn linked_gateways(&self) -> impl Iterator<Item = Incarnation> {
+        self.links.values().filter_map(|link| Some(link.hello?.gateway.incarnation))
     }
 
     /// Adds a link whose peer has proved with its certificate that it is `gateway_name`.

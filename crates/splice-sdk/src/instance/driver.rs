@@ -3,7 +3,7 @@
 use std::io;
 
 use splice_api::InstanceReport;
-use splice_proto::route::Placement;
+use splice_proto::{id::Incarnation, route::Placement};
 
 /// Opens sockets for an instance, and carries its reports to control.
 pub trait Driver {
@@ -18,6 +18,9 @@ pub trait Driver {
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
 
     fn queue_report(&mut self, report: InstanceReport);
+
+    /// Tells control that these gateways are alive, even if it cannot hear them itself.
+    fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>);
 }
 
 /// An ordered, authenticated byte stream. Dropping it closes the connection.

@@ -52,6 +52,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.apply_actions(driver);
         if view.roster.version > self.lifecycle.roster_version {
             self.lifecycle.roster_version = view.roster.version;
+            driver.report_linked_gateways(self.context.holder.linked_gateways().collect());
             driver.queue_report(InstanceReport::RosterApplied { version: view.roster.version });
         }
         if let Some(query) = view.activity_query

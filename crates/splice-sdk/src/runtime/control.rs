@@ -11,6 +11,7 @@ use splice_api::{
 };
 use splice_client::{ControlClient, Reporter};
 use splice_identity::Credentials;
+use splice_proto::id::Incarnation;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     sync::{oneshot, watch},
@@ -93,6 +94,20 @@ impl Control {
 
     pub(super) fn queue_report(&mut self, report: InstanceReport) {
         self.queued_reports.push(report);
+    }
+
+    pub(super) fn report_linked_gateways(&self, linked_gateways: Vec<Incarnation>) {
+        if linked_gateways.is_empty() {
+            return;
+        }
+        let client = self.client.clone();
+        let heartbeat = InstanceHeartbeat { linked_gateways, ..InstanceHeartbeat::default() };
+        self.runtime.spawn(async move {
+            let request = client.post(path::INSTANCE_HEARTBEAT).json(&heartbeat);
+            if let Err(error) = request.send_until_served::<()>().await {
+                tracing::debug!(%error, "cannot report the linked gateways");
+            }
+        });
     }
 
     pub(super) fn send_reports(&mut self) {

@@ -9,7 +9,7 @@ use mio::{Events, Interest, Poll, event::Event, net::TcpStream};
 use splice_api::InstanceReport;
 use splice_identity::Identity;
 use splice_io::{Pacer, Stream, socket::configure_link};
-use splice_proto::route::Placement;
+use splice_proto::{id::Incarnation, route::Placement};
 
 use super::{
     RunError, Runtime,
@@ -188,5 +188,9 @@ impl Driver for EventLoop {
 
     fn queue_report(&mut self, report: InstanceReport) {
         self.control.queue_report(report);
+    }
+
+    fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>) {
+        self.control.report_linked_gateways(incarnations);
     }
 }
