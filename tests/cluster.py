@@ -133,6 +133,16 @@ class Cluster:
         """Run an operator command with `--json` and return the parsed document."""
         return json.loads(self.run_command(*arguments, "--json").stdout)
 
+    def call_api(self, path: str) -> str:
+        """Return the body of a GET request to a control node, made with the operator's key."""
+        directory = Path(self.operator_config).parent
+        context = ssl.create_default_context(cafile=directory / "ca.pem")
+        context.load_cert_chain(directory / "certificate.pem", directory / "key.pem")
+        handlers = urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        url = f"https://{self.control_nodes[0].ip}:7400{path}"
+        with urllib.request.build_opener(*handlers).open(url, timeout=30) as response:
+            return str(response.read().decode())
+
     def allocate_port(self) -> int:
         """Return a public port that no other service of this cluster uses."""
         return next(self._ports)
@@ -180,9 +190,11 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def run_dev_cluster(directory: Path, *options: str) -> Iterator[Cluster]:
+def run_dev_cluster(
+    directory: Path, *options: str, binary: str = SPLICE_BINARY
+) -> Iterator[Cluster]:
     """Run `splice dev` with `options` for the duration of the context."""
-    process = subprocess.Popen([SPLICE_BINARY, "dev", "--directory", directory, *options])
+    process = subprocess.Popen([binary, "dev", "--directory", directory, *options])
 
     def is_ready() -> bool:
         assert process.poll() is None, f"splice dev exited with status {process.returncode}"

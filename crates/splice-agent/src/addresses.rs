@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     io::ErrorKind,
     net::{IpAddr, SocketAddr},
-    sync::Arc,
+    sync::{Arc, MutexGuard, PoisonError},
     time::Duration,
 };
 
@@ -69,6 +69,30 @@ impl AddressManager {
         Ok(())
     }
 
+    /// Adds the IPs in use that something else has removed. Returns how many stay missing.
+    pub async fn restore_addresses(&self) -> usize {
+        let Some(interface) = &self.interface else { return 0 };
+        let State { users, added_ips } = &mut *self.state.lock().await;
+        let tagged_ips = async {
+            interface.follow_device()?;
+            interface.list_tagged_ips().await
+        };
+        let tagged_ips = tagged_ips.await.unwrap_or_default();
+        let mut missing_count = 0;
+        for &ip in users.keys().filter(|ip| !tagged_ips.contains(ip)) {
+            match interface.add_ip(ip).await {
+                Ok(false) => {}
+                Ok(true) => {
+                    tracing::warn!(%ip, "restored an address that was removed from the interface");
+                    added_ips.insert(ip);
+                    interface.announce_ip(ip);
+                }
+                Err(_) => missing_count += 1,
+            }
+        }
+        missing_count
+    }
+
     /// Makes `address` usable by the instance. Repeating it is harmless.
     pub async fn add_address(
         self: &Arc<Self>,
@@ -82,7 +106,7 @@ impl AddressManager {
             state.added_ips.insert(ip);
         }
         state.users.entry(ip).or_default().insert((instance_id, address.port()));
-        interface.announcer.announce_ip(ip);
+        interface.announce_ip(ip);
         tokio::spawn(self.clone().repeat_announcement(ip));
         Ok(())
     }
@@ -118,7 +142,7 @@ impl AddressManager {
         for delay in ANNOUNCEMENT_DELAYS {
             sleep(delay).await;
             if self.state.lock().await.users.contains_key(&ip) {
-                interface.announcer.announce_ip(ip);
+                interface.announce_ip(ip);
             }
         }
     }
@@ -126,21 +150,56 @@ impl AddressManager {
 
 struct Interface {
     name: String,
-    index: u32,
     netlink: rtnetlink::Handle,
+    device: std::sync::Mutex<Device>,
+}
+
+/// The kernel's device behind an interface name. A network manager may replace it.
+struct Device {
+    index: u32,
     announcer: Announcer,
 }
 
-impl Interface {
+impl Device {
     fn open(name: &str) -> Result<Self> {
         let index = nix::net::if_::if_nametoindex(name)
             .with_context(|| format!("cannot find interface {name:?}"))?;
         let announcer = Announcer::open(name).with_context(|| {
             format!("cannot open a packet socket on {name}, which needs CAP_NET_RAW")
         })?;
+        Ok(Self { index, announcer })
+    }
+}
+
+impl Interface {
+    fn open(name: &str) -> Result<Self> {
+        let device = Device::open(name)?.into();
         let (connection, netlink, _) = rtnetlink::new_connection()?;
         tokio::spawn(connection);
-        Ok(Self { name: name.to_owned(), index, netlink, announcer })
+        Ok(Self { name: name.to_owned(), netlink, device })
+    }
+
+    fn lock_device(&self) -> MutexGuard<'_, Device> {
+        self.device.lock().unwrap_or_else(PoisonError::into_inner)
+    }
+
+    fn get_index(&self) -> u32 {
+        self.lock_device().index
+    }
+
+    fn is_device_current(&self) -> bool {
+        nix::net::if_::if_nametoindex(&*self.name) == Ok(self.get_index())
+    }
+
+    fn follow_device(&self) -> Result<()> {
+        if !self.is_device_current() {
+            *self.lock_device() = Device::open(&self.name)?;
+        }
+        Ok(())
+    }
+
+    fn announce_ip(&self, ip: IpAddr) {
+        self.lock_device().announcer.announce_ip(ip);
     }
 
     /// Returns false if the interface already had `ip`.
@@ -165,8 +224,9 @@ impl Interface {
         while let Err(error) =
             self.netlink.address().del(self.start_message(ip).build()).execute().await
         {
-            let is_interface_removed = nix::net::if_::if_nametoindex(&*self.name) != Ok(self.index);
-            if is_interface_removed || get_error_kind(&error) == Some(ErrorKind::AddrNotAvailable) {
+            if !self.is_device_current()
+                || get_error_kind(&error) == Some(ErrorKind::AddrNotAvailable)
+            {
                 return;
             }
             tracing::warn!(%ip, interface = self.name, %error, "cannot remove the address");
@@ -174,14 +234,14 @@ impl Interface {
         }
     }
 
-    async fn list_tagged_ips(&self) -> Result<Vec<IpAddr>> {
+    async fn list_tagged_ips(&self) -> Result<HashSet<IpAddr>> {
         let messages: Vec<AddressMessage> =
             self.netlink.address().dump().execute().try_collect().await?;
         let tag = AddressAttribute::Protocol(ADDRESS_TAG);
         let ips = messages
             .iter()
             .filter(|message| {
-                message.header.index == self.index && message.attributes.contains(&tag)
+                message.header.index == self.get_index() && message.attributes.contains(&tag)
             })
             .flat_map(|message| &message.attributes)
             .filter_map(|attribute| match attribute {
@@ -193,7 +253,7 @@ impl Interface {
 
     fn start_message(&self, ip: IpAddr) -> AddressMessageBuilder<IpAddr> {
         let prefix_length = if ip.is_ipv4() { 32 } else { 128 };
-        AddressMessageBuilder::<IpAddr>::new().ifindex(self.index).address(ip, prefix_length)
+        AddressMessageBuilder::<IpAddr>::new().ifindex(self.get_index()).address(ip, prefix_length)
     }
 }
 

@@ -3,16 +3,16 @@
 use std::{
     collections::{HashMap, HashSet, hash_map::Entry},
     os::unix::fs::MetadataExt,
+    path::Path,
     sync::Arc,
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, AgentOrigin, AgentReport, AgentView, Committed, ErrorCode, HostRegistration,
-    WatchEvent, path,
+    AgentInstance, AgentOrigin, AgentView, Committed, ErrorCode, HostRegistration, WatchEvent, path,
 };
-use splice_client::{ControlClient, Reporter};
+use splice_client::ControlClient;
 use splice_identity::Credentials;
 use splice_node::Readiness;
 use splice_proto::id::InstanceId;
@@ -23,10 +23,12 @@ use crate::{
     addresses::AddressManager,
     directory::DataDirectory,
     discovery, heartbeat,
+    host::Host,
     instance::{self, Origin},
     launcher::Launcher,
     logs::Logs,
     metrics::Metrics,
+    working_directories::WorkingDirectories,
 };
 
 /// The agent reports that it is not ready after this long without a watch event.
@@ -34,30 +36,24 @@ const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 /// Descriptors kept for control connections and launches. Each instance takes one more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
-/// What the supervisors of all instances share.
-pub(crate) struct Host {
-    pub config: Config,
-    pub origin: AgentOrigin,
-    pub directory: DataDirectory,
-    pub addresses: Arc<AddressManager>,
-    pub launcher: Launcher,
-    pub logs: Logs,
-    pub metrics: Metrics,
-    pub reporter: Reporter<AgentReport>,
-}
-
 /// Runs the agent. It returns only with an error.
-pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> {
+pub(crate) async fn run(
+    config_file: &Path,
+    config: Config,
+    credentials: Credentials,
+) -> Result<()> {
     let client = ControlClient::new(config.control_addresses.clone(), &credentials);
     let directory = DataDirectory::create(&config.data_directory)?;
     let _lock = directory.lock().await?;
     let host = Arc::new(Host {
         origin: read_origin(&config).context("cannot identify the machine and data_directory")?,
         addresses: AddressManager::open(config.interface.as_deref())?,
-        launcher: Launcher::new(&config, client.clone(), directory.clone())?,
+        launcher: Launcher::new(config_file, &config, client.clone(), directory.clone())?,
         logs: Logs::new(&config, &directory),
         metrics: Metrics::default(),
         reporter: client.spawn_reporter(path::AGENT_REPORTS),
+        working_directories: WorkingDirectories::new(directory.services_path()),
+        retired_instances: Default::default(),
         directory,
         config,
     });
@@ -68,7 +64,10 @@ pub(crate) async fn run(config: Config, credentials: Credentials) -> Result<()> 
 
     register_host(&client, &host).await?;
     tokio::spawn(client.clone().renew_certificate_periodically(credentials));
-    tokio::spawn(heartbeat::send_heartbeats(client.clone()));
+    tokio::spawn(heartbeat::send_heartbeats(client.clone(), host.clone()));
+    tokio::spawn(host.clone().reconcile_periodically());
+    let retention = Duration::from_secs(host.config.deleted_service_retention_s);
+    tokio::spawn(host.working_directories.clone().collect_periodically(client.clone(), retention));
     follow_view(&client, host, &readiness).await
 }
 
@@ -118,7 +117,10 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                     WatchEvent::Delta { view, .. } => supervisors.apply_delta(view),
                     WatchEvent::Keepalive { .. } => {}
                 }
-                readiness.set_ready();
+                match host.describe_fault() {
+                    Some(fault) => readiness.set_not_ready(fault),
+                    None => readiness.set_ready(),
+                }
             }
             Ok(Err(error)) if error.code() == Some(ErrorCode::NotFound) => {
                 register_host(client, &host).await?;

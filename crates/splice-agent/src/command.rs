@@ -5,7 +5,7 @@ use splice_identity::{Credentials, Role};
 pub use splice_node::NodeArguments as AgentArguments;
 use splice_node::ShutdownSignal;
 
-use crate::{Config, agent};
+use crate::{Config, agent, launcher::create_sandbox};
 
 /// The threads that write launch files and start processes.
 const BLOCKING_THREAD_COUNT: usize = 8;
@@ -21,7 +21,7 @@ pub fn run_agent(arguments: AgentArguments) -> Result<()> {
     let identity = credentials.identity();
     ensure!(identity.role() == Role::Agent, "certificate_file names {identity}, expected an agent");
     if arguments.check {
-        return Ok(());
+        return create_sandbox(&arguments.config, &config).map(drop);
     }
     splice_node::init_logging(arguments.log_format);
     let runtime = tokio::runtime::Builder::new_current_thread()
@@ -31,7 +31,7 @@ pub fn run_agent(arguments: AgentArguments) -> Result<()> {
     runtime.block_on(async {
         let mut shutdown = ShutdownSignal::install()?;
         tokio::select! {
-            result = agent::run(config, credentials) => result,
+            result = agent::run(&arguments.config, config, credentials) => result,
             () = shutdown.wait() => Ok(()),
         }
     })

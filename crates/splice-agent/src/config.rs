@@ -41,6 +41,12 @@ pub struct Config {
     /// How many of the most recently exited instances keep their logs.
     #[serde(default = "default_number::<64>")]
     pub exited_log_count: u64,
+    /// How long a deleted service's working directory stays, so that a restore still finds it.
+    #[serde(default = "default_number::<86_400>")]
+    pub deleted_service_retention_s: u64,
+    /// Confines each instance, so that it cannot reach the agent or another service.
+    #[serde(default = "default_true")]
+    pub isolate_instances: bool,
     #[serde(default)]
     pub credentials: CredentialFiles,
 }
@@ -70,6 +76,10 @@ impl NodeConfig for Config {
 
 fn default_data_directory() -> PathBuf {
     "data".into()
+}
+
+fn default_true() -> bool {
+    true
 }
 
 fn default_number<const VALUE: u64>() -> u64 {

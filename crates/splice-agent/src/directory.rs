@@ -1,4 +1,4 @@
-//! The layout of the agent's data directory. Nothing in it has to survive a reboot.
+//! The layout of the agent's data directory. Only `services` has to survive a reboot.
 
 use std::{
     fs::{self, DirBuilder, File, TryLockError},
@@ -10,6 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use splice_proto::id::InstanceId;
+
+use crate::syscalls::MARKER_DESCRIPTOR;
 
 /// In an instance's directory: its `LaunchFile`.
 pub(crate) const LAUNCH_FILE_NAME: &str = "launch.json";
@@ -50,6 +52,17 @@ impl DataDirectory {
         bail!("another agent uses data_directory {}", self.0.display())
     }
 
+    /// Recreates the directory if it was removed, and fails if a launch could not write its files.
+    pub fn check_writable(&self) -> io::Result<()> {
+        create_private_directory(&self.instances_path())?;
+        let probe_file = self.0.join("probe");
+        fs::write(&probe_file, "probe").and(fs::remove_file(&probe_file))
+    }
+
+    pub fn services_path(&self) -> PathBuf {
+        self.0.join("services")
+    }
+
     pub fn logs_path(&self) -> PathBuf {
         self.0.join("logs")
     }
@@ -78,4 +91,14 @@ impl DataDirectory {
 
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {
     DirBuilder::new().recursive(true).mode(0o700).create(path)
+}
+
+/// Returns the instance, and its directory, whose marker is open in `pid`.
+pub fn read_marker(pid: i32) -> Option<(InstanceId, PathBuf)> {
+    [0, MARKER_DESCRIPTOR].into_iter().find_map(|descriptor| {
+        let target = fs::read_link(format!("/proc/{pid}/fd/{descriptor}")).ok()?;
+        let file_name = target.file_name()?.to_str()?.trim_end_matches(" (deleted)");
+        let directory = target.parent().filter(|_| file_name == MARKER_FILE_NAME)?;
+        Some((directory.file_name()?.to_str()?.parse().ok()?, directory.to_owned()))
+    })
 }

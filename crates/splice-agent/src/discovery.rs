@@ -4,44 +4,15 @@
 //! The record on disk misses a process after a crash right behind its start, or a loss of the disk.
 //! The marker misses one that has both redirected its input and closed its other descriptors.
 
-use std::{
-    collections::{HashMap, HashSet},
-    fs,
-    os::fd::RawFd,
-    path::{Path, PathBuf},
-    time::{Duration, Instant},
-};
+use std::collections::{HashMap, HashSet};
 
 use anyhow::{Context, Result};
 use splice_proto::id::InstanceId;
 
 use crate::{
-    directory::{DataDirectory, MARKER_FILE_NAME, RECORD_FILE_NAME},
-    process::{Process, ProcessRecord},
-    syscalls::MARKER_DESCRIPTOR,
+    directory::{DataDirectory, RECORD_FILE_NAME, read_marker},
+    process::{Process, ProcessRecord, iter_pids},
 };
-
-const KILL_TIMEOUT: Duration = Duration::from_secs(10);
-
-/// Kills every instance of the agent with `data_directory`, and waits for their exit.
-/// That agent must not be running.
-pub fn stop_instances(data_directory: &Path) -> Result<()> {
-    let directory = DataDirectory::create(data_directory)?;
-    let instances = find_instances(&directory, &HashSet::new())?;
-    instances.values().flatten().for_each(Process::kill_group);
-    let deadline = Instant::now() + KILL_TIMEOUT;
-    for (instance_id, process) in instances {
-        while process.as_ref().is_some_and(|process| !process.has_exited()) {
-            anyhow::ensure!(
-                Instant::now() < deadline,
-                "instance {instance_id} did not exit after SIGKILL"
-            );
-            std::thread::sleep(Duration::from_millis(2));
-        }
-        directory.remove_instance(instance_id);
-    }
-    Ok(())
-}
 
 /// Returns each instance that was started from `directory`, with its process if it still runs.
 /// A process of `listed_ids` is also found if it was started from another data directory.
@@ -56,11 +27,8 @@ pub(crate) fn find_instances(
         instances.insert(instance_id, record.map_or(Ok(None), Process::adopt)?);
     }
     let mut marked_processes = Vec::new();
-    for entry in fs::read_dir("/proc").context("cannot list /proc")? {
-        if let Some(pid) = entry?.file_name().to_str().and_then(|name| name.parse().ok())
-            && let Some((instance_id, path)) = [0, MARKER_DESCRIPTOR]
-                .into_iter()
-                .find_map(|descriptor| read_marker(pid, descriptor))
+    for pid in iter_pids().context("cannot list /proc")? {
+        if let Some((instance_id, path)) = read_marker(pid)
             && (path == directory.instance_path(instance_id) || listed_ids.contains(&instance_id))
             && let Some(record) = ProcessRecord::read_from_proc(pid)?
         {
@@ -77,20 +45,16 @@ pub(crate) fn find_instances(
     Ok(instances)
 }
 
-/// Returns the instance, and its directory, whose marker is open as `descriptor` in `pid`.
-fn read_marker(pid: i32, descriptor: RawFd) -> Option<(InstanceId, PathBuf)> {
-    let target = fs::read_link(format!("/proc/{pid}/fd/{descriptor}")).ok()?;
-    let file_name = target.file_name()?.to_str()?.trim_end_matches(" (deleted)");
-    let directory = target.parent().filter(|_| file_name == MARKER_FILE_NAME)?;
-    Some((directory.file_name()?.to_str()?.parse().ok()?, directory.to_owned()))
-}
-
 #[cfg(test)]
 mod tests {
-    use std::{fs::File, process::Command};
+    use std::{
+        fs::{self, File},
+        path::Path,
+        process::Command,
+    };
 
     use super::*;
-    use crate::directory::create_private_directory;
+    use crate::directory::{MARKER_FILE_NAME, create_private_directory};
 
     const INSTANCE_ID: InstanceId = InstanceId(7);
 
@@ -113,10 +77,13 @@ mod tests {
             if is_disk_lost {
                 fs::remove_dir_all(&root).unwrap();
             }
-            stop_instances(tempfile::tempdir().unwrap().path()).unwrap();
-            assert!(!process.has_exited(), "the instance of another agent must keep running");
-            stop_instances(root.path()).unwrap();
-            assert!(process.has_exited());
+            let find_pid = |path: &Path| {
+                let found = find_instances(&DataDirectory::create(path).unwrap(), &HashSet::new());
+                Some(found.unwrap().remove(&INSTANCE_ID)??.record().pid)
+            };
+            assert_eq!(find_pid(tempfile::tempdir().unwrap().path()), None);
+            assert_eq!(find_pid(root.path()), Some(process.record().pid));
+            process.kill_group();
         }
     }
 

@@ -1,17 +1,19 @@
 //! The host's liveness and load.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use procfs::{Current, CurrentSI, KernelStats, Meminfo};
 use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
 use tokio::time::MissedTickBehavior;
 
+use crate::host::Host;
+
 /// Long enough to try three nodes in turn.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
 
 /// Sends heartbeats. It never returns.
-pub(crate) async fn send_heartbeats(client: ControlClient) {
+pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
     let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut previous = CpuTicks::default();
@@ -21,6 +23,8 @@ pub(crate) async fn send_heartbeats(client: ControlClient) {
         let heartbeat = AgentHeartbeat {
             cpu_percent: current.compute_busy_percent(previous),
             available_memory_bytes: Meminfo::current().ok().and_then(|info| info.mem_available),
+            missing_address_count: host.metrics.missing_addresses.get() as u32,
+            has_data_directory_failed: host.metrics.data_directory_failed.get() != 0,
         };
         previous = current;
         let request =

@@ -6,7 +6,10 @@
 use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
-use splice_api::{AddressState, AgentInstance, AgentReport, AssignedAddress, Directive};
+use splice_api::{
+    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, OUTPUT_SEPARATOR,
+    strip_process_output,
+};
 use splice_proto::id::{Epoch, InstanceId};
 use tokio::{
     sync::watch,
@@ -15,7 +18,13 @@ use tokio::{
 };
 use tracing::Instrument;
 
-use crate::{agent::Host, logs::InstanceLog, process::Process};
+use crate::{
+    descendants::{ExitedInstance, kill_descendants},
+    host::Host,
+    logs::InstanceLog,
+    process::Process,
+    working_directories::WorkingDirectory,
+};
 
 /// The state in which a supervisor finds its instance.
 pub(crate) enum Origin {
@@ -35,7 +44,15 @@ pub(crate) async fn supervise_instance(
     let instance_id = initial.instance_id;
     let span = tracing::info_span!("instance", service = initial.service_name, %instance_id);
     let log = host.logs.get_log(&initial);
-    let supervisor = Supervisor { host, instance_id, assignment, log, addresses: BTreeMap::new() };
+    let working_directory = host.working_directories.acquire_directory(&initial);
+    let supervisor = Supervisor {
+        host,
+        working_directory,
+        instance_id,
+        assignment,
+        log,
+        addresses: BTreeMap::new(),
+    };
     supervisor.run(origin).instrument(span).await;
 }
 
@@ -44,6 +61,7 @@ struct Supervisor {
     instance_id: InstanceId,
     assignment: watch::Receiver<AgentInstance>,
     log: InstanceLog,
+    working_directory: WorkingDirectory,
     /// Each address in the view, with the last state that was acted on.
     addresses: BTreeMap<Epoch, AssignedAddress>,
 }
@@ -65,7 +83,7 @@ impl Supervisor {
                 }
             },
         };
-        tracing::info!(reason, "the instance ended");
+        tracing::info!(reason = strip_process_output(&reason), "the instance ended");
         self.host.addresses.remove_all_addresses(self.instance_id).await;
         let Self { host, instance_id, mut assignment, log, .. } = self;
         host.reporter.send_report(AgentReport::Exited { instance_id, reason });
@@ -90,8 +108,9 @@ impl Supervisor {
         };
         self.reconcile_addresses().await?;
         let assignment = self.assignment.borrow().clone();
+        let (log, directory) = (self.log.clone(), self.working_directory.path().to_owned());
         let process =
-            self.host.launcher.start_process(assignment, launch_file, self.log.clone()).await?;
+            self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
         self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
         Ok(Some(process))
@@ -112,12 +131,19 @@ impl Supervisor {
         let reason = status.map_or("the process exited".into(), |status| {
             format!("the process ended with {status}")
         });
-        if self.assignment.borrow().directive != Directive::Run {
+        let directory = host.directory.instance_path(self.instance_id);
+        let exited = ExitedInstance { directory, leader: process.record().clone() };
+        let directive = self.assignment.borrow().directive;
+        match directive {
+            Directive::Retire => host.record_retirement(exited),
+            _ => drop(spawn_blocking(|| kill_descendants(&[exited])).await),
+        }
+        if directive != Directive::Run {
             return reason;
         }
         host.metrics.unexpected_exits.inc();
-        match log.read_tail() {
-            Ok(output) if !output.is_empty() => format!("{reason}; last output: {output}"),
+        match log.read_tail(&self.assignment.borrow().environment) {
+            Ok(output) if !output.is_empty() => format!("{reason}{OUTPUT_SEPARATOR}{output}"),
             _ => reason,
         }
     }

@@ -5,17 +5,17 @@ use std::{
     io::{self, Write},
     net::SocketAddr,
     os::unix::fs::OpenOptionsExt,
-    path::Path,
+    path::{Path, PathBuf},
     process::Command,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use splice_api::{
     AgentInstance, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchRequest,
     LaunchResponse, path,
 };
 use splice_client::ControlClient;
-use splice_identity::SigningRequest;
+use splice_identity::{CredentialFiles, SigningRequest};
 use splice_proto::id::InstanceId;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
@@ -27,7 +27,8 @@ use crate::{
     },
     logs::InstanceLog,
     process::Process,
-    syscalls::attach_marker,
+    sandbox::Sandbox,
+    syscalls::{attach_marker, enforce_ruleset},
 };
 
 /// Bounds the connections that a burst of launches opens to a control node.
@@ -41,10 +42,16 @@ pub(crate) struct Launcher {
     /// A sidecar gives its child the same time to exit as the agent gives the sidecar.
     timeout_variables: [(&'static str, u64); 2],
     request_permits: Semaphore,
+    sandbox: Option<Sandbox>,
 }
 
 impl Launcher {
-    pub fn new(config: &Config, client: ControlClient, directory: DataDirectory) -> Result<Self> {
+    pub fn new(
+        config_file: &Path,
+        config: &Config,
+        client: ControlClient,
+        directory: DataDirectory,
+    ) -> Result<Self> {
         let ca_file_text = fs::read_to_string(&config.credentials.ca_file)?;
         Ok(Self {
             client,
@@ -56,6 +63,7 @@ impl Launcher {
                 ("SPLICE_RETIRE_TIMEOUT_MS", config.retire_timeout_ms),
             ],
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
+            sandbox: create_sandbox(config_file, config)?,
         })
     }
 
@@ -77,34 +85,66 @@ impl Launcher {
         })
     }
 
-    /// Starts the instance's command with the agent's environment and working directory.
+    /// Starts the instance's command with the agent's environment.
     pub async fn start_process(
         &self,
         mut assignment: AgentInstance,
         launch_file: LaunchFile,
         log: InstanceLog,
+        service_directory: PathBuf,
     ) -> Result<Process> {
         let variables =
             self.timeout_variables.map(|(name, value)| (name.into(), value.to_string()));
         assignment.environment.extend(variables);
         let directory = self.directory.instance_path(assignment.instance_id);
-        spawn_blocking(move || spawn_command(&assignment, &launch_file, &directory, &log)).await?
+        let paths = InstancePaths { directory, service_directory, log };
+        let sandbox = self.sandbox.clone();
+        spawn_blocking(move || spawn_command(&assignment, &launch_file, &paths, sandbox)).await?
     }
+}
+
+/// What an instance owns inside the data directory.
+struct InstancePaths {
+    directory: PathBuf,
+    service_directory: PathBuf,
+    log: InstanceLog,
+}
+
+/// Returns `None` if `config` turns isolation off.
+pub(crate) fn create_sandbox(config_file: &Path, config: &Config) -> Result<Option<Sandbox>> {
+    let CredentialFiles { ca_file, certificate_file, key_file } = config.credentials.clone();
+    let (config_file, data_directory) =
+        (std::path::absolute(config_file)?, config.data_directory.clone());
+    let protected_paths = vec![config_file, ca_file, certificate_file, key_file, data_directory];
+    config.isolate_instances.then(|| Sandbox::new(protected_paths)).transpose()
 }
 
 fn spawn_command(
     assignment: &AgentInstance,
     launch_file: &LaunchFile,
-    directory: &Path,
-    log: &InstanceLog,
+    InstancePaths { directory, service_directory, log }: &InstancePaths,
+    sandbox: Option<Sandbox>,
 ) -> Result<Process> {
     let (program, arguments) = assignment.command.split_first().context("the command is empty")?;
     let marker = write_instance_files(directory, launch_file)
         .with_context(|| format!("cannot write to {}", directory.display()))?;
     let output = log.open_for_append().context("cannot open the instance's log")?;
+    create_private_directory(service_directory)
+        .with_context(|| format!("cannot create {}", service_directory.display()))?;
+    let working_directory =
+        assignment.working_directory.as_ref().map_or(&**service_directory, Path::new);
+    ensure!(working_directory.is_dir(), "working directory {working_directory:?} does not exist");
     let mut command = Command::new(program);
+    // This precedes the marker, which may take the number of the ruleset's descriptor.
+    if let Some(sandbox) = sandbox {
+        let ruleset = sandbox.build_ruleset(&[directory, service_directory, log.path()])?;
+        enforce_ruleset(&mut command, ruleset);
+        command.env("HOME", service_directory);
+    }
     command
         .args(arguments)
+        .current_dir(working_directory)
+        .env("PWD", working_directory)
         .envs(&assignment.environment)
         .env(LAUNCH_FILE_VARIABLE, directory.join(LAUNCH_FILE_NAME))
         .stdout(output.try_clone()?)

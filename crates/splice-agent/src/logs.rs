@@ -1,10 +1,11 @@
 //! The output of instances. They write straight to files, because a pipe would break with the agent.
 
 use std::{
-    collections::{HashSet, VecDeque},
+    cmp::Reverse,
+    collections::{BTreeMap, HashSet, VecDeque},
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
-    path::PathBuf,
+    path::{Path, PathBuf},
     sync::{Mutex, PoisonError},
     time::Duration,
 };
@@ -19,7 +20,9 @@ use crate::{
 
 const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How much of the log an exit report quotes.
-const TAIL_BYTES: u64 = 400;
+const TAIL_BYTES: usize = 400;
+/// Shorter values, such as `1` or `off`, would mask unrelated text.
+const MIN_SECRET_BYTES: usize = 4;
 
 /// The log directory.
 pub(crate) struct Logs {
@@ -77,16 +80,30 @@ impl Logs {
 pub(crate) struct InstanceLog(PathBuf);
 
 impl InstanceLog {
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
     pub fn open_for_append(&self) -> io::Result<File> {
         self.0.parent().map(create_private_directory).transpose()?;
         File::options().create(true).append(true).open(&self.0)
     }
 
-    /// Returns the end of the log on one line.
-    pub fn read_tail(&self) -> io::Result<String> {
-        let mut tail = Vec::new();
-        self.open_tail(TAIL_BYTES)?.read_to_end(&mut tail)?;
-        Ok(String::from_utf8_lossy(&tail).split_whitespace().collect::<Vec<_>>().join(" "))
+    /// Returns the end of the log on one line, without the values of `environment`.
+    pub fn read_tail(&self, environment: &BTreeMap<String, String>) -> io::Result<String> {
+        let mut secrets: Vec<_> =
+            environment.values().filter(|value| value.len() >= MIN_SECRET_BYTES).collect();
+        secrets.sort_by_key(|secret| Reverse(secret.len()));
+        // The margin holds the start of a secret that ends inside the tail.
+        let margin = secrets.first().map_or(0, |secret| secret.len());
+        let mut bytes = Vec::new();
+        self.open_tail((TAIL_BYTES + margin) as u64)?.read_to_end(&mut bytes)?;
+        let text =
+            secrets.iter().fold(String::from_utf8_lossy(&bytes).into_owned(), |text, secret| {
+                text.replace(*secret, &"*".repeat(secret.len()))
+            });
+        let tail = &text[text.ceil_char_boundary(text.len().saturating_sub(TAIL_BYTES))..];
+        Ok(tail.split_whitespace().collect::<Vec<_>>().join(" "))
     }
 
     /// Rotates the log each time it exceeds `limit_bytes`. It never returns.
@@ -135,7 +152,21 @@ mod tests {
         log.rotate(4).unwrap();
         output.write_all(b"next\nline\n").unwrap();
         assert_eq!(fs::read(log.rotated_path()).unwrap(), b"6789");
-        assert_eq!(log.read_tail().unwrap(), "next line");
+        assert_eq!(log.read_tail(&BTreeMap::new()).unwrap(), "next line");
+    }
+
+    #[test]
+    fn tail_masks_a_secret_at_any_offset() {
+        let directory = tempfile::tempdir().unwrap();
+        let log = InstanceLog(directory.path().join("a.log"));
+        let environment = [("A", "ZZZZ"), ("B", "YZZZZ Y\nY")]
+            .map(|(key, value)| (key.into(), value.into()))
+            .into();
+        for suffix_length in 0..2 * TAIL_BYTES {
+            fs::write(log.path(), format!("éYZZZZ Y\nY{}", ".".repeat(suffix_length))).unwrap();
+            let tail = log.read_tail(&environment).unwrap();
+            assert!(!tail.contains(['Y', 'Z']) && !tail.is_empty(), "{tail}");
+        }
     }
 
     #[test]

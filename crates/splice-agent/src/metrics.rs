@@ -15,6 +15,8 @@ pub(crate) struct Metrics {
     pub launch_failures: Counter,
     pub unexpected_exits: Counter,
     pub map_version: Gauge,
+    pub missing_addresses: Gauge,
+    pub data_directory_failed: Gauge,
 }
 
 impl Default for Metrics {
@@ -25,6 +27,8 @@ impl Default for Metrics {
             launch_failures: Counter::default(),
             unexpected_exits: Counter::default(),
             map_version: Gauge::default(),
+            missing_addresses: Gauge::default(),
+            data_directory_failed: Gauge::default(),
         }
     }
 }
@@ -52,6 +56,16 @@ impl Metrics {
             "map_version",
             "Map version of the agent's view",
             self.map_version.clone(),
+        );
+        registry.register(
+            "missing_addresses",
+            "Private addresses that could not be restored to the interface",
+            self.missing_addresses.clone(),
+        );
+        registry.register(
+            "data_directory_failed",
+            "1 while the data directory is not writable",
+            self.data_directory_failed.clone(),
         );
         registry
     }

@@ -45,6 +45,11 @@ impl ProcessRecord {
         Ok(Some(Self { pid, group_id: stat.pgrp, start_time: stat.starttime, boot_id }))
     }
 
+    /// Returns whether another process has the pid now, and so may lead its group and session.
+    pub fn is_pid_reused(&self) -> bool {
+        matches!(Self::read_from_proc(self.pid), Ok(Some(now)) if now.start_time != self.start_time)
+    }
+
     /// Returns `None` if the file is missing or incomplete.
     pub fn load(path: &Path) -> Option<Self> {
         serde_json::from_slice(&fs::read(path).ok()?).ok()
@@ -92,7 +97,7 @@ impl Process {
     }
 
     pub fn has_exited(&self) -> bool {
-        poll(&mut [PollFd::new(&self.pidfd, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+        has_exited(&self.pidfd)
     }
 
     pub async fn wait_for_exit(&self) {
@@ -133,9 +138,16 @@ impl Process {
 
     /// Returns `None` once another process has the pid, because the group id may then be its own.
     fn get_group_id(&self) -> Option<Pid> {
-        match ProcessRecord::read_from_proc(self.record.pid) {
-            Ok(Some(current)) if current.start_time != self.record.start_time => None,
-            _ => Pid::from_raw(self.record.group_id).filter(|group_id| !group_id.is_init()),
-        }
+        Pid::from_raw(self.record.group_id)
+            .filter(|group_id| !group_id.is_init() && !self.record.is_pid_reused())
     }
+}
+
+pub(crate) fn has_exited(pidfd: &OwnedFd) -> bool {
+    poll(&mut [PollFd::new(pidfd, PollFlags::IN)], Some(&Timespec::default())) == Ok(1)
+}
+
+pub(crate) fn iter_pids() -> io::Result<impl Iterator<Item = i32>> {
+    let entries = fs::read_dir("/proc")?.collect::<io::Result<Vec<_>>>()?;
+    Ok(entries.into_iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()))
 }

@@ -4,12 +4,13 @@
 use std::{
     fs, io,
     os::{
-        fd::{BorrowedFd, RawFd},
+        fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
         unix::process::CommandExt,
     },
     process::Command,
 };
 
+use rustix::thread::CapabilitySet;
 use tokio::io::{Interest, unix::AsyncFd};
 
 /// A second descriptor of the marker, above those that shell redirections use.
@@ -46,4 +47,22 @@ pub(crate) fn detach_from_agent(command: &mut Command) -> &mut Command {
     };
     // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
     unsafe { command.pre_exec(detach) }
+}
+
+/// Confines the process to the Landlock `ruleset`.
+pub(crate) fn enforce_ruleset(command: &mut Command, ruleset: OwnedFd) {
+    let restrict = move || {
+        // With either of these, root reads any process's environment, whatever its domain.
+        for capability in [CapabilitySet::PERFMON, CapabilitySet::SYS_ADMIN] {
+            let _ = rustix::thread::remove_capability_from_bounding_set(capability);
+        }
+        rustix::thread::set_no_new_privs(true)?;
+        // SAFETY: the call takes a descriptor, which `ruleset` keeps open, and flags.
+        let result = unsafe {
+            nix::libc::syscall(nix::libc::SYS_landlock_restrict_self, ruleset.as_raw_fd(), 0)
+        };
+        if result < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
+    };
+    // SAFETY: the closure makes only async-signal-safe system calls and does not allocate.
+    unsafe { command.pre_exec(restrict) };
 }

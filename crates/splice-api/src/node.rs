@@ -42,6 +42,10 @@ pub struct AgentHeartbeat {
     /// Use of all cores together, from 0 to 100.
     pub cpu_percent: u32,
     pub available_memory_bytes: Option<u64>,
+    /// Private addresses that the agent cannot restore to its interface.
+    pub missing_address_count: u32,
+    /// The agent cannot write the files of a launch.
+    pub has_data_directory_failed: bool,
 }
 
 /// A registered host.

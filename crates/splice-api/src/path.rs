@@ -88,6 +88,8 @@ pub const AGENT_HEARTBEAT: &str = "/v1/agent/heartbeat";
 pub const AGENT_REPORTS: &str = "/v1/agent/reports";
 /// Agent role. POST `LaunchRequest`: `LaunchResponse`.
 pub const AGENT_LAUNCH: &str = "/v1/agent/launch";
+/// `POST` a list of service ids: returns those that the map does not list.
+pub const AGENT_UNKNOWN_SERVICES: &str = "/v1/agent/unknown-services";
 
 /// Instance role. GET with `WatchQuery`: lines of `WatchEvent<InstanceView>`.
 pub const INSTANCE_WATCH: &str = "/v1/instance/watch";

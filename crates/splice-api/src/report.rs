@@ -8,6 +8,14 @@ use splice_proto::id::{Epoch, InstanceId, MapVersion};
 
 use crate::HandoverStatistics;
 
+/// In the reason of an exit, it precedes the last output of the process.
+pub const OUTPUT_SEPARATOR: &str = "; last output: ";
+
+/// Returns `reason` without the output of a process, which may contain secrets in any encoding.
+pub fn strip_process_output(reason: &str) -> &str {
+    reason.split_once(OUTPUT_SEPARATOR).map_or(reason, |(summary, _)| summary)
+}
+
 /// A fact about the instance that the caller's certificate names.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -27,6 +27,9 @@ pub struct ServiceSpec {
     pub group: Option<String>,
     /// The host of the first instance. `None` lets the scheduler choose.
     pub host: Option<String>,
+    /// An absolute path. `None` gives the service a directory of its own on each host.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub working_directory: Option<String>,
 }
 
 impl ServiceSpec {
@@ -46,6 +49,9 @@ pub struct ServiceUpdate {
     pub environment: Option<BTreeMap<String, String>>,
     pub labels: Option<BTreeMap<String, String>>,
     pub expected_version: Option<MapVersion>,
+    /// An empty path returns to the service's own directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub working_directory: Option<String>,
 }
 
 /// A service and its route. It omits the environment, which may hold secrets.
@@ -73,6 +79,8 @@ pub struct Service {
     pub command: Vec<String>,
     pub labels: BTreeMap<String, String>,
     pub group: String,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub working_directory: Option<String>,
 }
 
 /// One instance at one private address.

@@ -126,6 +126,9 @@ pub struct AgentInstance {
     pub service_name: String,
     pub command: Vec<String>,
     pub environment: BTreeMap<String, String>,
+    /// `None` means the service's own directory.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub working_directory: Option<String>,
     pub addresses: Vec<AssignedAddress>,
     pub directive: Directive,
     /// Set once the instance has reported that it is ready. An instance never starts twice.

@@ -29,6 +29,8 @@ pub fn generate_config(
     match (purpose, node.role) {
         (Purpose::Test, Role::Control) => config.extend(toml! { mark_directory = "run" }),
         (Purpose::Test, Role::Gateway) => config.extend(toml! { timeouts = { shutdown_ms = 0 } }),
+        // Isolation would keep services from creating files beside the cluster's directory.
+        (Purpose::Test, Role::Agent) => config.extend(toml! { isolate_instances = false }),
         _ => {}
     }
     merge_tables(&mut config, &node.config);

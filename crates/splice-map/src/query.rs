@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use splice_api::{
     ApiError, AuditEntry, AuditQuery, Directive, ErrorCode, Instance, Launch, Move, MoveMode,
-    MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Service,
+    MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Service, strip_process_output,
 };
 use splice_proto::id::{InstanceId, MoveId, ServiceId};
 
@@ -84,10 +84,18 @@ impl RouteMap {
         let mut entries: Vec<_> = newest_first
             .take_while(|entry| Some(entry.version) > query.since)
             .take(query.limit.unwrap_or(usize::MAX))
-            .cloned()
+            .map(|entry| AuditEntry {
+                action: strip_process_output(&entry.action).to_owned(),
+                ..entry.clone()
+            })
             .collect();
         entries.reverse();
         entries
+    }
+
+    /// Returns whether the service exists, or is deleted and may still have an instance.
+    pub fn has_service(&self, service_id: ServiceId) -> bool {
+        self.services.contains_key(&service_id)
     }
 
     /// Returns the launch of an instance that the agent of `host` has yet to start.
@@ -169,6 +177,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         command: service.spec.command.clone(),
         labels: service.spec.labels.clone(),
         group: service.spec.group_name().to_owned(),
+        working_directory: service.spec.working_directory.clone(),
     }
 }
 

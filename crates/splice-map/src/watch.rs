@@ -148,6 +148,7 @@ impl RouteMap {
                     service_name: service.spec.name.clone(),
                     command: service.spec.command.clone(),
                     environment: service.spec.environment.clone(),
+                    working_directory: service.spec.working_directory.clone(),
                     addresses: instance.addresses.clone(),
                     directive: instance.directive,
                     pid: instance.pid,

@@ -107,6 +107,11 @@ pub fn is_member(cluster_directory: &Path, pid: u32) -> bool {
     if let [_, b"control" | b"gateway" | b"agent", b"--config", config_file, b""] = arguments[..] {
         return is_node_file(config_file);
     }
+    // A server such as Redis overwrites its environment, but keeps the agent's marker file open.
+    let marker = splice_agent::read_marker(pid.cast_signed());
+    if marker.is_some_and(|(_, directory)| directory.starts_with(&nodes_directory)) {
+        return true;
+    }
     read_entries("environ").split(|byte| *byte == 0).any(|entry| {
         let get_value = |name: &str| entry.strip_prefix(name.as_bytes())?.strip_prefix(b"=");
         get_value(CLUSTER_DIRECTORY_VARIABLE).map(to_path) == Some(cluster_directory)

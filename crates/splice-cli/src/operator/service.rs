@@ -80,6 +80,10 @@ pub struct Definition {
     /// A label by which reshuffles can select the service.
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_key_value)]
     labels: Vec<(String, String)>,
+    /// The path, on every host, in which the command runs. By default, or if it is empty, the
+    /// service has a directory of its own on each host.
+    #[arg(long, value_name = "DIR")]
+    working_directory: Option<String>,
     /// The program that agents start, and its arguments.
     #[arg(last = true)]
     command: Vec<String>,
@@ -98,7 +102,7 @@ pub struct CreateArguments {
     #[arg(long)]
     group: Option<String>,
     /// An orchestrator starts the instances, with a join token and no agent.
-    #[arg(long, conflicts_with_all = ["command", "host", "environment"])]
+    #[arg(long, conflicts_with_all = ["command", "host", "environment", "working_directory"])]
     external: bool,
     /// Return once the service is registered.
     #[arg(long)]
@@ -169,6 +173,8 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         labels: definition.labels.into_iter().collect(),
         group,
         host,
+        working_directory: resolve_directory(definition.working_directory)?
+            .filter(|path| !path.is_empty()),
     };
     let service = session.client.post(path::SERVICES).json(&spec).send().await?;
     if external || no_wait {
@@ -194,6 +200,7 @@ async fn update_service(
         environment: collect_unless_empty(definition.environment),
         labels: collect_unless_empty(definition.labels),
         expected_version,
+        working_directory: resolve_directory(definition.working_directory)?,
     };
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
     print_when_served(session, &request.json(&update).send().await?).await
@@ -266,6 +273,13 @@ fn resolve_program(mut command: Vec<String>) -> Result<Vec<String>> {
         *program = std::path::absolute(&program)?.to_string_lossy().into_owned();
     }
     Ok(command)
+}
+
+fn resolve_directory(directory: Option<String>) -> Result<Option<String>> {
+    Ok(match directory {
+        Some(path) if !path.is_empty() => Some(std::path::absolute(path)?.to_string_lossy().into()),
+        directory => directory,
+    })
 }
 
 fn collect_unless_empty<T, Collection: FromIterator<T>>(items: Vec<T>) -> Option<Collection> {

@@ -133,6 +133,7 @@ fn register_endpoints() -> Registry {
             Get AGENT_WATCH watch::watch_agent, "Watch the host's instances";
             Post AGENT_HEARTBEAT nodes::record_agent_heartbeat, "Report liveness and load";
             Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";
+            Post AGENT_UNKNOWN_SERVICES nodes::find_unknown_services, "Find deleted services";
             Post AGENT_LAUNCH issuance::launch_instance, "Get a committed launch's certificate";
         }
         Access::Role(Role::Instance) => {

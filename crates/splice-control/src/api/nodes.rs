@@ -5,9 +5,10 @@ use splice_api::{
     GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat, InstanceReport,
 };
 use splice_map::{Command, RecoveryStep};
+use splice_proto::id::ServiceId;
 
 use super::{
-    body::NoBody,
+    body::{Json, NoBody},
     call::{Call, JsonResult},
 };
 use crate::leader::{Heartbeat, LeaderRequest};
@@ -99,4 +100,13 @@ pub(super) async fn commit_instance_reports(
 ) -> JsonResult<Committed> {
     let (_, instance_id) = call.caller.get_instance()?;
     call.propose_command(Command::InstanceReports { instance_id, reports }, None).await
+}
+
+pub(super) async fn find_unknown_services(
+    call: Call,
+    mut service_ids: Vec<ServiceId>,
+) -> JsonResult<Vec<ServiceId>> {
+    let map = call.consensus.read_map().await?;
+    service_ids.retain(|&service_id| !map.has_service(service_id));
+    Ok(Json::new(&service_ids))
 }

@@ -37,6 +37,8 @@ impl RouteMap {
             command: update.command.unwrap_or(current.command),
             environment: update.environment.unwrap_or(current.environment),
             labels: update.labels.unwrap_or(current.labels),
+            working_directory: (update.working_directory.or(current.working_directory))
+                .filter(|path| !path.is_empty()),
             ..current
         };
         if spec.command.is_empty() == service.has_agent() {
@@ -130,6 +132,11 @@ fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Result<(), ApiEr
     }
     if spec.command.iter().chain(spec.environment.values()).any(|value| value.contains('\0')) {
         return reject("command and environment must not contain NUL".to_owned());
+    }
+    if let Some(path) = &spec.working_directory
+        && (!path.starts_with('/') || path.contains('\0'))
+    {
+        return reject(format!("working_directory {path:?} must be an absolute path without NUL"));
     }
     Ok(())
 }

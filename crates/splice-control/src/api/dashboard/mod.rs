@@ -15,8 +15,10 @@ use axum::{
     routing::get,
 };
 use serde::Serialize;
+use serde_json::Value;
 use splice_api::{
     ApiError, AuditEntry, AuditQuery, DashboardSession, Move, MoveQuery, Service, Status,
+    strip_process_output,
 };
 use splice_identity::Role;
 
@@ -101,7 +103,23 @@ async fn authenticate_request(
 async fn get_overview(State(node): State<Arc<Node>>, request: Request) -> Response {
     let name_filter = request.uri().query().unwrap_or_default().to_owned();
     let overview = read_overview(&node, name_filter).await;
-    overview.map(axum::Json).map_err(build_error_response).into_response()
+    let document = overview.map(|overview| remove_secrets(serde_json::json!(overview)));
+    document.map(axum::Json).map_err(build_error_response).into_response()
+}
+
+/// Removes what a viewer must not see: the output of processes, and the arguments of commands.
+fn remove_secrets(value: Value) -> Value {
+    match value {
+        Value::String(text) => strip_process_output(&text).into(),
+        Value::Array(items) => items.into_iter().map(remove_secrets).collect(),
+        Value::Object(mut fields) => {
+            if let Some(Value::Array(command)) = fields.get_mut("command") {
+                command.truncate(1);
+            }
+            fields.into_iter().map(|(key, value)| (key, remove_secrets(value))).collect()
+        }
+        value => value,
+    }
 }
 
 async fn read_overview(node: &Node, name_filter: String) -> Result<Overview, ApiError> {

@@ -103,6 +103,10 @@ register_layout!(InstanceReport, StoredInstanceReport);
 struct StoredAgentHeartbeat {
     cpu_percent: u32,
     available_memory_bytes: Option<u64>,
+    #[serde(with = "As::<Since2>")]
+    missing_address_count: u32,
+    #[serde(with = "As::<Since2>")]
+    has_data_directory_failed: bool,
 }
 register_layout!(AgentHeartbeat, StoredAgentHeartbeat);
 

@@ -8,6 +8,7 @@ use splice_api::*;
 use splice_proto::{id::*, route::*};
 
 use super::{Stored, register_layout};
+use crate::Since2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Route")]
@@ -61,6 +62,8 @@ struct StoredServiceSpec {
     labels: BTreeMap<String, String>,
     group: Option<String>,
     host: Option<String>,
+    #[serde(with = "As::<Since2>")]
+    working_directory: Option<String>,
 }
 register_layout!(ServiceSpec, StoredServiceSpec);
 
@@ -72,6 +75,8 @@ struct StoredServiceUpdate {
     environment: Option<BTreeMap<String, String>>,
     labels: Option<BTreeMap<String, String>>,
     expected_version: Option<MapVersion>,
+    #[serde(with = "As::<Since2>")]
+    working_directory: Option<String>,
 }
 register_layout!(ServiceUpdate, StoredServiceUpdate);
 
@@ -95,6 +100,8 @@ struct StoredService {
     command: Vec<String>,
     labels: BTreeMap<String, String>,
     group: String,
+    #[serde(with = "As::<Since2>")]
+    working_directory: Option<String>,
 }
 register_layout!(Service, StoredService);
 

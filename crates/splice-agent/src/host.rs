@@ -1,0 +1,76 @@
+//! What the supervisors of all instances share, and its continual reconciliation.
+
+use std::{
+    sync::{Arc, Mutex, PoisonError},
+    time::Duration,
+};
+
+use splice_api::{AgentOrigin, AgentReport};
+use splice_client::Reporter;
+use tokio::task::spawn_blocking;
+
+use crate::{
+    Config,
+    addresses::AddressManager,
+    descendants::{ExitedInstance, kill_descendants},
+    directory::DataDirectory,
+    launcher::Launcher,
+    logs::Logs,
+    metrics::Metrics,
+    working_directories::WorkingDirectories,
+};
+
+const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Host {
+    pub config: Config,
+    pub origin: AgentOrigin,
+    pub directory: DataDirectory,
+    pub working_directories: Arc<WorkingDirectories>,
+    pub addresses: Arc<AddressManager>,
+    pub launcher: Launcher,
+    pub logs: Logs,
+    pub metrics: Metrics,
+    pub reporter: Reporter<AgentReport>,
+    /// Sources of completed moves. One scan serves all, so that a storm does not make one each.
+    pub retired_instances: Mutex<Vec<ExitedInstance>>,
+}
+
+impl Host {
+    /// Repairs addresses and directories, and kills stray processes. It never returns.
+    pub async fn reconcile_periodically(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(RECONCILIATION_INTERVAL).await;
+            self.metrics.missing_addresses.set(self.addresses.restore_addresses().await as i64);
+            let host = self.clone();
+            let _ = spawn_blocking(move || host.reconcile_files_and_processes()).await;
+        }
+    }
+
+    /// Returns what the last reconciliation could not repair.
+    pub fn describe_fault(&self) -> Option<String> {
+        match (self.metrics.missing_addresses.get(), self.metrics.data_directory_failed.get()) {
+            (0, 0) => None,
+            (0, _) => Some("data_directory is not writable".into()),
+            (count, _) => Some(format!("{count} private addresses are missing from the interface")),
+        }
+    }
+
+    pub fn record_retirement(&self, instance: ExitedInstance) {
+        self.retired_instances.lock().unwrap_or_else(PoisonError::into_inner).push(instance);
+    }
+
+    fn reconcile_files_and_processes(&self) {
+        let retired = std::mem::take(
+            &mut *self.retired_instances.lock().unwrap_or_else(PoisonError::into_inner),
+        );
+        if !retired.is_empty() {
+            kill_descendants(&retired);
+        }
+        let result = self.directory.check_writable();
+        let had_failed = self.metrics.data_directory_failed.set(result.is_err().into()) != 0;
+        if let (Err(error), false) = (result, had_failed) {
+            tracing::error!(%error, "cannot write to data_directory");
+        }
+    }
+}

@@ -1,0 +1,76 @@
+//! Confines an instance with Landlock, so that it cannot reach the agent or another instance.
+//!
+//! Landlock only grants access, to whole trees. To withhold a path, the ruleset grants every
+//! sibling of it and of its ancestors. Each ruleset is also a domain of its own, whose processes
+//! cannot trace, signal or read the `/proc` entries of a process outside it.
+
+use std::{
+    collections::BTreeSet,
+    fs, io,
+    os::fd::OwnedFd,
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result};
+use landlock::{
+    ABI, AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
+};
+use rustix::fs::{Mode, OFlags};
+
+/// The paths that no instance may open.
+#[derive(Clone)]
+pub(crate) struct Sandbox {
+    protected_paths: Vec<PathBuf>,
+}
+
+impl Sandbox {
+    /// Fails if the kernel does not enforce Landlock.
+    pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
+        let sandbox = Self { protected_paths };
+        sandbox.build_ruleset(&[])?;
+        Ok(sandbox)
+    }
+
+    /// Returns a ruleset that withholds the protected paths, except `own_paths` below them.
+    pub fn build_ruleset(&self, own_paths: &[&Path]) -> Result<OwnedFd> {
+        // Listing stays allowed, or no instance could list `/`.
+        let access: BitFlags<_> = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile;
+        let mut ruleset =
+            Ruleset::default().handle_access(access)?.scope(Scope::Signal)?.create()?;
+        let public_paths = self.list_public_paths().context("cannot list the instance's paths")?;
+        for path in public_paths.iter().map(PathBuf::as_path).chain(own_paths.iter().copied()) {
+            // A symbolic link is not followed, because its target may contain a protected path.
+            let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+            if let Ok(descriptor) = rustix::fs::open(path, flags, Mode::empty()) {
+                ruleset = ruleset.add_rule(PathBeneath::new(descriptor, access))?;
+            }
+        }
+        Option::from(ruleset).context(
+            "isolate_instances needs a kernel with Landlock enabled: add `landlock` to the `lsm` \
+             boot parameter, or set isolate_instances = false if all services trust each other",
+        )
+    }
+
+    fn list_public_paths(&self) -> io::Result<Vec<PathBuf>> {
+        // A missing file has no target, and only its name needs protection.
+        let targets = self.protected_paths.iter().filter_map(|path| path.canonicalize().ok());
+        let names = (self.protected_paths.iter())
+            .filter_map(|path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
+        let protected: BTreeSet<_> = targets.chain(names).collect();
+        let is_protected = |path: &Path| path.ancestors().any(|path| protected.contains(path));
+        let ancestors: BTreeSet<_> = protected.iter().flat_map(|path| path.ancestors()).collect();
+        let mut paths = Vec::new();
+        for directory in ancestors.iter().filter(|directory| !is_protected(directory)) {
+            match fs::read_dir(directory) {
+                Err(error)
+                    if matches!(
+                        error.kind(),
+                        io::ErrorKind::PermissionDenied | io::ErrorKind::NotFound
+                    ) => {}
+                entries => paths.extend(entries?.flatten().map(|entry| entry.path())),
+            }
+        }
+        paths.retain(|path| !ancestors.contains(path.as_path()));
+        Ok(paths)
+    }
+}

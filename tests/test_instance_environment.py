@@ -1,0 +1,164 @@
+"""What an agent gives an instance: its directory, its confinement, and the end of its children."""
+
+import json
+import os
+import signal
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
+
+# Records the paths among its arguments that it can open, and whether it can signal its parent.
+PROBE_SCRIPT = """
+import json, os, sys
+def can_call(function, *arguments):
+    try:
+        function(*arguments)
+    except PermissionError:
+        return False
+    return True
+paths = [path for path in sys.argv[2:] if can_call(lambda: open(path, "rb").read(1))]
+paths += [path for path in sys.argv[2:] if can_call(os.open, path, os.O_WRONLY)]
+paths += ["signal"] * can_call(os.kill, os.getppid(), 0)
+print("reopened the log", file=open("/dev/stdout", "a"), flush=True)
+with open("result.json", "w") as file:
+    json.dump(sorted(set(paths)), file)
+os.execv(sys.argv[1], [sys.argv[1], "example", "ledger"])
+"""
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    """A cluster whose first host confines its instances, as a deployed one does."""
+    options = [
+        "--hosts=2",
+        "--set=host-1.isolate_instances=true",
+        "--set=agent.deleted_service_retention_s=0",
+    ]
+    with run_dev_cluster(tmp_path_factory.mktemp("cluster"), *options) as running_cluster:
+        yield running_cluster
+
+
+def create_service(cluster: Cluster, name: str, *arguments: str, host: str = "host-1") -> Path:
+    """Create a service and return its working directory."""
+    listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
+    cluster.run_command("service", "create", name, listen, f"--host={host}", *arguments)
+    return get_working_directory(cluster, name)
+
+
+def get_working_directory(cluster: Cluster, name: str) -> Path:
+    return Path(f"/proc/{cluster.get_holder(name)['pid']}/cwd").readlink()
+
+
+def wrap_ledger(script: str) -> list[str]:
+    return ["--", "sh", "-c", f'{script}\nexec "$0" example ledger', SPLICE_BINARY]
+
+
+def test_working_directory_is_private_and_lasts_as_long_as_the_service(cluster: Cluster) -> None:
+    command = wrap_ledger("echo start >> starts")
+    first, second = (create_service(cluster, name, *command) for name in ["first", "second"])
+    cluster.run_command("move", "first", "--to=host-2")
+    cluster.run_command("host", "cordon", "host-2")
+    cluster.run_command("service", "restart", "first")
+    cluster.run_command("host", "uncordon", "host-2")
+    assert (first / "starts").read_text() == "start\nstart\n"
+    assert (second / "starts").read_text() == "start\n"
+
+    cluster.run_command("move", "second", "--to=host-2")
+    cluster.run_command("service", "delete", "first")
+    assert (create_service(cluster, "first", *command) / "starts").read_text() == "start\n"
+    wait_until(lambda: not first.exists(), "the removal of the deleted service's directory")
+    assert (second / "starts").exists()
+
+
+def test_working_directory_can_be_overridden(cluster: Cluster, tmp_path: Path) -> None:
+    option = f"--working-directory={tmp_path}"
+    assert create_service(cluster, "custom", option, *wrap_ledger("touch marker")) == tmp_path
+    assert (tmp_path / "marker").exists()
+    cluster.run_command("service", "update", "custom", "--working-directory=")
+    cluster.run_command("move", "custom")
+    assert get_working_directory(cluster, "custom").name.startswith("custom.")
+
+    cluster.run_command("service", "update", "custom", f"{option}/missing")
+    result = cluster.run_command("move", "custom", check=False)
+    assert f'working directory "{tmp_path}/missing" does not exist' in result.stderr
+
+
+@pytest.mark.parametrize(("host", "is_confined"), [("host-1", True), ("host-2", False)])
+def test_instance_cannot_reach_its_agent_or_another_instance(
+    cluster: Cluster, host: str, is_confined: bool
+) -> None:
+    name, agent = f"neighbor-{host}", cluster.get_node(host)
+    directory = create_service(cluster, name, *wrap_ledger("echo secret > file"), host=host)
+    holder = cluster.get_holder(name)
+    key_file = Path(agent.config_file).with_name("key.pem")
+    key_file.with_name("link").symlink_to(key_file.parent)
+    paths = [
+        agent.config_file,
+        str(key_file),
+        f"{key_file.parent}/link/key.pem",
+        f"{directory}/file",
+        f"{agent.data_directory}/instances/{holder['instance_id']}/launch.json",
+        f"{agent.data_directory}/logs/{name}.{holder['instance_id']}.log",
+        f"/proc/{holder['pid']}/environ",
+        f"/proc/{holder['pid']}/cwd/file",
+        f"/proc/{agent.pid}/environ",
+    ]
+    command = [sys.executable, "-c", PROBE_SCRIPT, SPLICE_BINARY, *paths]
+    result_file = (
+        create_service(cluster, f"probe-{host}", "--", *command, host=host) / "result.json"
+    )
+    expected = [] if is_confined else sorted([*paths, "signal"])
+    assert json.loads(result_file.read_text()) == expected
+
+
+def test_no_descendant_outlives_its_instance(tmp_path: Path) -> None:
+    # Each child keeps only one trace of its instance: the marker, the variable or the session.
+    script = """
+        setsid env -i sleep 600 & echo $! >> "$1/$$"
+        setsid sleep 600 </dev/null 10<&- & echo $! >> "$1/$$"
+        set -m; env -i sleep 600 </dev/null 10<&- & echo $! >> "$1/$$"; set +m
+        exec "$0" example ledger
+    """
+
+    def read_children(cluster: Cluster) -> list[int]:
+        pid_file = tmp_path / str(cluster.get_holder("parent")["pid"])
+        pids = [int(pid) for pid in pid_file.read_text().split()]
+        assert [is_process_running(pid) for pid in pids] == [True] * 3
+        return pids
+
+    def wait_for_exit(pids: list[int]) -> None:
+        wait_until(lambda: not any(map(is_process_running, pids)), f"the exit of {pids}")
+
+    with run_dev_cluster(tmp_path / "cluster") as cluster:
+        create_service(cluster, "parent", "--", "bash", "-c", script, SPLICE_BINARY, str(tmp_path))
+        children = read_children(cluster)
+        cluster.run_command("move", "parent")
+        wait_for_exit(children)
+
+        children, holder = read_children(cluster), cluster.get_holder("parent")
+        os.kill(holder["pid"], signal.SIGKILL)
+        cluster.wait_for_new_holder("parent", holder)
+        assert not any(map(is_process_running, children))
+        children = read_children(cluster)
+    wait_for_exit(children)
+
+
+def test_crash_output_reaches_no_audit_entry_log_or_dashboard(cluster: Cluster) -> None:
+    script = 'echo "plain $PASSWORD, reversed $(echo $PASSWORD | rev)"'
+    create_service(cluster, "leaking", "--env=PASSWORD=abc-123", *wrap_ledger(script))
+    holder = cluster.get_holder("leaking")
+    os.kill(holder["pid"], signal.SIGKILL)
+    cluster.wait_for_new_holder("leaking", holder)
+
+    assert "plain *******" in cluster.run_json("service", "get", "leaking")["last_failure"]
+    audit = cluster.run_command("audit").stdout
+    overview = cluster.call_api("/dashboard/overview")
+    assert "SIGKILL" in audit
+    assert "SIGKILL" in overview
+    logs = [Path(node.log_file).read_text() for node in cluster.nodes]
+    for text in [audit, overview, *logs]:
+        assert not any(secret in text for secret in ["abc-123", "321-cba", "$PASSWORD"])
