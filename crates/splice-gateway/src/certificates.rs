@@ -16,7 +16,7 @@ use rustls::{
     sign::CertifiedKey,
 };
 
-use crate::CertificateFiles;
+use crate::config::CertificateFiles;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
 

@@ -88,7 +88,8 @@ pub struct Limits {
     pub reserved_descriptors: Option<usize>,
     /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket that is not in a bulk transfer.
     pub client_socket_buffer_bytes: usize,
-    /// Close log lines per second and reason. The rest are only counted.
+    /// Close log lines per second and reason. The rest are only counted, unless the cluster
+    /// caused them.
     pub close_logs_per_s: u32,
 }
 
@@ -106,6 +107,8 @@ pub struct Timeouts {
     pub linger_ms: u64,
     /// Silence after which a link is dialled again.
     pub link_ms: u64,
+    /// How long a service's clients wait for a new link before they are reset. Instances apply it too.
+    pub tunnel_ms: u64,
     /// After SIGTERM, how long the gateway still accepts clients while it reports not ready.
     pub shutdown_delay_ms: u64,
     /// After SIGTERM, when the remaining connections are reset.
@@ -168,6 +171,7 @@ impl Config {
             ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
             ("timeouts.linger_ms", timeouts.linger_ms, 1..=HOUR_MS),
             ("timeouts.link_ms", timeouts.link_ms, 100..=HOUR_MS),
+            ("timeouts.tunnel_ms", timeouts.tunnel_ms, 1000..=HOUR_MS),
             (
                 "timeouts.shutdown_ms",
                 timeouts.shutdown_ms,
@@ -226,6 +230,7 @@ impl Default for Timeouts {
             keepalive_ms: 60_000,
             linger_ms: 60_000,
             link_ms: 6_000,
+            tunnel_ms: 60_000,
             shutdown_delay_ms: 0,
             shutdown_ms: 30_000,
         }

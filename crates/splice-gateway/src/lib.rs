@@ -1,23 +1,24 @@
 //! The Splice gateway: terminates client connections and carries them over resumable tunnels.
 //!
 //! One control thread follows the route map and binds listeners. Each worker thread runs an event
-//! loop with client legs on one side and a `backend` of tunnels and links on the other. A
-//! connection is handed once to the worker that owns its tunnel, so its bytes cross no thread.
+//! loop that connects `splice_gateway_core` to three drivers: `tcp` and `quic` for client legs, and
+//! `links` for backend legs. A connection is handed once to the worker that owns its tunnel, so its
+//! bytes cross no thread.
 
-mod backend;
+mod applied_versions;
 mod certificates;
-mod close_log;
 pub mod command;
 mod config;
 mod control;
-mod descriptors;
-mod directory;
+mod data_path;
+mod hello;
 mod http;
+mod leg;
+mod links;
 mod mailbox;
 mod metrics;
 mod quic;
-mod service;
-mod shared;
+mod recorder;
 mod tcp;
 mod token;
 mod worker;

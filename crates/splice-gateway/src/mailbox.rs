@@ -1,71 +1,40 @@
-//! Messages to a worker from other threads.
+//! Messages to workers from other threads.
 
-use std::{io, mem, sync::Arc};
+use std::{mem, sync::Arc};
 
-use ipnet::IpNet;
-use mio::{Registry, Waker};
+use mio::Waker;
 use parking_lot::Mutex;
-use splice_proto::id::{Incarnation, MapVersion, ServiceId};
-use tokio::sync::oneshot;
 
-use crate::{
-    quic,
-    service::Service,
-    tcp::{AcceptedSocket, Listener, NewClient},
-    token::Source,
-};
-
-/// Work for a worker.
-pub(crate) enum Message {
-    MapUpdate(Arc<MapUpdate>),
-    AddListener(Arc<Listener>),
-    RemoveListener(Arc<Listener>),
-    Handshake(AcceptedSocket),
-    Client(NewClient),
-    Quic(quic::Message),
-    /// Reply once the instances have acknowledged everything in this worker's tunnels.
-    FlushTunnels(oneshot::Sender<()>),
-    /// Reset every connection and end the thread.
-    Stop,
+/// One queue of `M` for each worker. The descriptor limit bounds the clients in them.
+pub(crate) struct Mailboxes<M> {
+    queues: Box<[Mutex<Vec<M>>]>,
+    wakers: Arc<[Waker]>,
 }
 
-/// What workers must apply before the gateway may confirm `version`.
-#[derive(Default)]
-pub(crate) struct MapUpdate {
-    pub(crate) version: MapVersion,
-    pub(crate) incarnation: Incarnation,
-    pub(crate) private_networks: Arc<[IpNet]>,
-    /// The services whose route changed, deleted ones included.
-    pub(crate) changed_services: Vec<ServiceId>,
-    /// The changed services whose holder control suspects, each with the worker that dials it.
-    pub(crate) suspects: Vec<(Arc<Service>, usize)>,
-}
-
-/// A queue that wakes its worker. The descriptor limit bounds the clients in it.
-pub(crate) struct Mailbox {
-    messages: Mutex<Vec<Message>>,
-    waker: Waker,
-}
-
-impl Mailbox {
-    pub(crate) fn new(registry: &Registry) -> io::Result<Self> {
-        Ok(Self {
-            messages: Mutex::default(),
-            waker: Waker::new(registry, Source::Mailbox.into())?,
-        })
+impl<M> Mailboxes<M> {
+    pub(crate) fn new(wakers: Arc<[Waker]>) -> Arc<Self> {
+        Arc::new(Self { queues: wakers.iter().map(|_| Mutex::default()).collect(), wakers })
     }
 
-    pub(crate) fn send(&self, message: Message) {
-        let mut messages = self.messages.lock();
+    pub(crate) fn get_worker_count(&self) -> usize {
+        self.queues.len()
+    }
+
+    pub(crate) fn send(&self, worker_index: usize, message: M) {
+        let mut messages = self.queues[worker_index].lock();
         messages.push(message);
         let is_first = messages.len() == 1;
         drop(messages);
         if is_first {
-            self.waker.wake().expect("a write to an open eventfd succeeds");
+            self.wakers[worker_index].wake().expect("a write to an open eventfd succeeds");
         }
     }
 
-    pub(crate) fn take_messages(&self) -> Vec<Message> {
-        mem::take(&mut self.messages.lock())
+    pub(crate) fn broadcast(&self, mut create_message: impl FnMut() -> M) {
+        (0..self.get_worker_count()).for_each(|index| self.send(index, create_message()));
+    }
+
+    pub(crate) fn take_messages(&self, worker_index: usize) -> Vec<M> {
+        mem::take(&mut self.queues[worker_index].lock())
     }
 }

@@ -3,17 +3,26 @@
 use std::io;
 
 use mio::{Interest, Registry, Token, event};
+use slotmap::{Key, KeyData};
+use splice_gateway_core::{ClientKey, HandshakeKey, LinkKey};
 
-const KIND_BITS: usize = 3;
+/// A token is a key's version and 32-bit index. The kind takes the index's highest bits.
+const KIND_SHIFT: u32 = 29;
+const KIND_MASK: u64 = 0b111 << KIND_SHIFT;
 
-/// The owner of a registered descriptor, with its index in that owner's table.
+slotmap::new_key_type! {
+    /// Names a listener in one driver.
+    pub(crate) struct ListenerKey;
+}
+
+/// The owner of a registered descriptor.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Source {
-    Client(usize),
-    Link(usize),
-    Listener(usize),
-    Handshake(usize),
-    QuicListener(usize),
+    Client(ClientKey),
+    Link(LinkKey),
+    Listener(ListenerKey),
+    Handshake(HandshakeKey),
+    QuicListener(ListenerKey),
     QuicForwarding,
     Mailbox,
 }
@@ -32,30 +41,48 @@ impl Source {
 
 impl From<Source> for Token {
     fn from(source: Source) -> Self {
-        let (kind, index) = match source {
-            Source::Client(index) => (0, index),
-            Source::Link(index) => (1, index),
-            Source::Listener(index) => (2, index),
-            Source::Handshake(index) => (3, index),
-            Source::QuicListener(index) => (4, index),
+        let (kind, key) = match source {
+            Source::Client(key) => (0, key.data().as_ffi()),
+            Source::Link(key) => (1, key.data().as_ffi()),
+            Source::Listener(key) => (2, key.data().as_ffi()),
+            Source::Handshake(key) => (3, key.data().as_ffi()),
+            Source::QuicListener(key) => (4, key.data().as_ffi()),
             Source::QuicForwarding => (5, 0),
-            Source::Mailbox => (7, 0),
+            Source::Mailbox => (6, 0),
         };
-        Self(index << KIND_BITS | kind)
+        Self((key | kind << KIND_SHIFT) as usize)
     }
 }
 
 impl From<Token> for Source {
+    #[inline]
     fn from(Token(token): Token) -> Self {
-        let index = token >> KIND_BITS;
-        match token % (1 << KIND_BITS) {
-            0 => Self::Client(index),
-            1 => Self::Link(index),
-            2 => Self::Listener(index),
-            3 => Self::Handshake(index),
-            4 => Self::QuicListener(index),
+        let key = KeyData::from_ffi(token as u64 & !KIND_MASK);
+        match (token as u64 & KIND_MASK) >> KIND_SHIFT {
+            0 => Self::Client(key.into()),
+            1 => Self::Link(key.into()),
+            2 => Self::Listener(key.into()),
+            3 => Self::Handshake(key.into()),
+            4 => Self::QuicListener(key.into()),
             5 => Self::QuicForwarding,
             _ => Self::Mailbox,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use slotmap::SlotMap;
+
+    use super::*;
+
+    #[test]
+    fn token_keeps_the_generation_of_a_reused_slot() {
+        let mut links = SlotMap::with_key();
+        for _ in 0..1000 {
+            let [key, _] = [links.insert(()), links.insert(())];
+            links.remove(key);
+            assert_eq!(Source::from(Token::from(Source::Link(key))), Source::Link(key));
         }
     }
 }

@@ -1,4 +1,4 @@
-//! One event loop.
+//! One event loop, which connects the core to its drivers.
 
 use std::{
     io::{self, ErrorKind},
@@ -7,20 +7,20 @@ use std::{
     time::{Duration, Instant},
 };
 
-use mio::{Events, Poll, Registry, event::Event};
+use mio::{Events, Poll, event::Event};
+use splice_gateway_core::{Action, MapUpdate};
 use splice_io::Pacer;
-use splice_proto::{
-    frame::{AbortReason, StreamKind},
-    tunnel::{self, Tunnel},
-};
+use splice_proto::{frame::AbortReason, tunnel};
 use tokio::sync::oneshot;
 
 use crate::{
-    backend::{Backend, Frontend, LinkInput, Notice, ServiceKey},
-    mailbox::Message,
-    quic,
-    shared::Shared,
-    tcp::{Acceptor, Clients, Handshakes},
+    applied_versions::AppliedVersions,
+    leg::{Core, Leg, Tunnel},
+    links::{INPUT_BUFFER_LEN, LinkDriver},
+    mailbox::Mailboxes,
+    quic::QuicDriver,
+    recorder::Recorder,
+    tcp::{Staging, TcpDriver},
     token::Source,
 };
 
@@ -28,231 +28,198 @@ const EVENT_CAPACITY: usize = 1024;
 /// Handshakes get as much of a turn as traffic took, within these bounds.
 const MIN_HANDSHAKE_SLICE: Duration = Duration::from_micros(200);
 const MAX_HANDSHAKE_SLICE: Duration = Duration::from_millis(2);
+const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 
-/// The client leg that a tunnel stream belongs to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Leg {
-    Tcp(u32),
-    Quic(quic::Leg),
-}
-
-/// What client legs need from their worker.
-pub(crate) struct Context {
-    /// The start of the current turn.
-    pub(crate) now: Instant,
-    pub(crate) worker_index: usize,
-    pub(crate) registry: Registry,
-    pub(crate) shared: Arc<Shared>,
-    pub(crate) backend: Backend,
+/// Work for a worker from the control thread.
+pub(crate) enum Message {
+    MapUpdate(Arc<MapUpdate>),
+    /// Reply once the instances have acknowledged everything in this worker's tunnels.
+    FlushTunnels(oneshot::Sender<()>),
+    /// Reset every connection and end the thread.
+    Stop,
 }
 
 /// An event loop. Each turn reads the links, serves every client that has work, and writes each
 /// link once, so batches grow with the load and an idle worker adds no delay.
 pub(crate) struct Worker {
-    poll: Poll,
-    context: Context,
-    link_input: LinkInput,
-    acceptor: Acceptor,
-    handshakes: Handshakes,
-    legs: Legs,
-    has_messages: bool,
-    /// The pending reply to [`Message::FlushTunnels`].
-    flush_reply: Option<oneshot::Sender<()>>,
-}
-
-/// The established client legs.
-struct Legs {
-    tcp: Clients,
-    quic: quic::Frontend,
+    pub(crate) index: usize,
+    pub(crate) core: Core,
+    pub(crate) links: LinkDriver,
+    pub(crate) tcp: TcpDriver,
+    pub(crate) quic: QuicDriver,
+    pub(crate) mailboxes: Arc<Mailboxes<Message>>,
+    pub(crate) applied_versions: Arc<AppliedVersions>,
+    pub(crate) recorder: Arc<Recorder>,
 }
 
 impl Worker {
-    pub(crate) fn new(worker_index: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<Self> {
-        let backend = Backend::new(shared.clone(), poll.registry().try_clone()?);
-        let registry = poll.registry().try_clone()?;
-        let link_input = LinkInput::new();
-        Ok(Self {
-            poll,
-            acceptor: Acceptor::default(),
-            handshakes: Handshakes::default(),
-            legs: Legs {
-                tcp: Clients::new(link_input.as_bytes()),
-                quic: quic::Frontend::new(worker_index, &registry, &shared)?,
-            },
-            link_input,
-            has_messages: false,
-            flush_reply: None,
-            context: Context { now: Instant::now(), worker_index, registry, shared, backend },
-        })
-    }
-
     /// Runs until [`Message::Stop`].
-    pub(crate) fn run_loop(mut self) -> io::Result<()> {
+    pub(crate) fn run_loop(mut self, mut poll: Poll, mut pacer: Pacer) -> io::Result<()> {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
-        let batching_delay_us = self.context.shared.config.max_batching_delay_us;
-        let mut pacer = Pacer::new(Duration::from_micros(batching_delay_us.into()));
-        let mut is_running = true;
+        let (mut link_input, mut staging) = (vec![0; INPUT_BUFFER_LEN], Staging::default());
+        let (mut busy_time, mut publish_time) = (Duration::ZERO, self.core.now());
+        let (mut flush_reply, mut is_running) = (None, true);
         while is_running {
-            self.context.backend.statistics.busy_time += self.context.now.elapsed();
-            let deadline = self.get_deadline();
-            pacer.record_turn(self.context.now, events.iter().count());
-            if mem::take(&mut self.context.backend.is_window_limited) {
-                pacer.suspend(self.context.now);
+            self.wait_for_events(&mut poll, &mut events, &mut pacer)?;
+            let now = Instant::now();
+            self.core.start_turn(now);
+            self.quic.start_turn(now);
+            for event in &events {
+                is_running &= self.handle_event(event, &mut flush_reply);
             }
-            if deadline.is_none_or(|deadline| deadline > self.context.now) {
-                pacer.wait_for_next_turn(self.context.now);
-            }
-            let timeout = deadline.map(|time| time.saturating_duration_since(Instant::now()));
-            match self.poll.poll(&mut events, timeout) {
-                Err(error) if error.kind() == ErrorKind::Interrupted => {}
-                result => result?,
-            }
-            self.context.now = Instant::now();
-            self.context.backend.start_turn(self.context.now, events.is_empty());
-            self.legs.quic.start_turn(self.context.now);
-            // Events only mark their owners, so no index is reused while events still name it.
-            events.iter().for_each(|event| self.handle_event(event));
-            if mem::take(&mut self.has_messages) {
-                is_running = self.handle_messages();
-            }
-            self.relay_traffic();
+            staging = self.relay_traffic(&mut link_input, staging, events.is_empty());
             self.advance_handshakes();
-            if let Some(reply) = self.flush_reply.take_if(|_| self.context.backend.is_flushed()) {
+            if let Some(reply) = flush_reply.take_if(|_| self.core.is_flushed()) {
                 // The receiver is gone after `timeouts.shutdown_ms`.
                 let _ = reply.send(());
+            }
+            busy_time += now.elapsed();
+            if now >= publish_time {
+                publish_time = now + MIN_PUBLISH_INTERVAL;
+                let metrics = &self.recorder.metrics;
+                metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
+                self.links.publish_statistics(metrics);
             }
         }
         Ok(())
     }
 
-    fn get_deadline(&self) -> Option<Instant> {
-        let now = self.context.now;
-        let deadlines = [
-            self.legs.tcp.get_deadline(now),
-            self.legs.quic.get_deadline(now),
-            self.context.backend.get_deadline(),
-            self.acceptor.get_deadline(now),
-            self.handshakes.get_deadline(now),
-        ];
-        deadlines.into_iter().flatten().min()
-    }
-
-    fn handle_event(&mut self, event: &Event) {
-        match event.token().into() {
-            Source::Client(index) => self.legs.tcp.handle_event(index, event),
-            Source::Link(index) => self.context.backend.handle_event(index, event),
-            Source::Listener(index) => self.acceptor.handle_event(index),
-            Source::Handshake(index) => self.handshakes.handle_event(index, event),
-            Source::QuicListener(index) => self.legs.quic.handle_listener_event(index),
-            Source::QuicForwarding => self.legs.quic.handle_forwarding_event(),
-            Source::Mailbox => self.has_messages = true,
+    fn wait_for_events(
+        &mut self,
+        poll: &mut Poll,
+        events: &mut Events,
+        pacer: &mut Pacer,
+    ) -> io::Result<()> {
+        let now = self.core.now();
+        let link_deadline = self.links.has_work().then_some(now);
+        let deadlines = [link_deadline, self.tcp.get_deadline(now), self.quic.get_deadline(now)];
+        let deadline = deadlines.into_iter().flatten().fold(self.core.get_deadline(), Ord::min);
+        pacer.record_turn(now, events.iter().count());
+        if self.core.take_window_limited() {
+            pacer.suspend(now);
+        }
+        if deadline > now {
+            pacer.wait_for_next_turn(now);
+        }
+        match poll.poll(events, Some(deadline.saturating_duration_since(Instant::now()))) {
+            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
+            result => result,
         }
     }
 
     /// Returns false if the worker must stop after this turn.
-    fn handle_messages(&mut self) -> bool {
-        let context = &mut self.context;
-        for message in context.shared.mailboxes[context.worker_index].take_messages() {
-            match message {
-                Message::MapUpdate(update) => {
-                    let version = update.version;
-                    context.backend.apply_update(update);
-                    context.backend.dial_suspects(context.worker_index);
-                    self.legs.handle_notices(context);
-                    context.shared.confirm_version(context.worker_index, version);
-                }
-                Message::AddListener(listener) => self.acceptor.add_listener(listener, context),
-                Message::RemoveListener(listener) => {
-                    self.acceptor.remove_listener(&listener, context)
-                }
-                Message::Handshake(socket) => self.handshakes.add_socket(socket, context),
-                Message::Client(client) => self.legs.tcp.add_client(client, context),
-                Message::Quic(message) => self.legs.quic.handle_message(message, context),
-                Message::FlushTunnels(reply) => self.flush_reply = Some(reply),
-                Message::Stop => {
-                    self.legs.quic.close_all(AbortReason::GatewayShutdown, context);
-                    self.legs.tcp.close_all(AbortReason::GatewayShutdown, context);
-                    return false;
-                }
-            }
+    #[inline]
+    fn handle_event(
+        &mut self,
+        event: &Event,
+        flush_reply: &mut Option<oneshot::Sender<()>>,
+    ) -> bool {
+        match event.token().into() {
+            Source::Client(key) => self.tcp.clients.handle_event(key, event),
+            Source::Link(key) => self.links.handle_event(key, event),
+            Source::Listener(key) => self.tcp.acceptor.handle_event(key),
+            Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event),
+            Source::QuicListener(key) => self.quic.handle_listener_event(key),
+            Source::QuicForwarding => self.quic.handle_forwarding_event(),
+            Source::Mailbox => return self.handle_messages(flush_reply),
         }
         true
     }
 
-    fn relay_traffic(&mut self) {
-        let Self { context, link_input, legs, .. } = self;
-        context.backend.read_links(link_input, legs);
-        legs.handle_notices(context);
-        self.acceptor.accept_clients(&mut self.handshakes, &mut legs.tcp, context);
-        legs.tcp.serve_clients(link_input.as_bytes(), context);
-        legs.quic.serve_clients(context);
-        context.backend.write_links(legs);
-        legs.handle_notices(context);
-    }
-
-    /// Handshakes cost far more than a message, so they run last and in a time slice.
-    fn advance_handshakes(&mut self) {
-        if self.context.backend.has_due_handshakes()
-            || self.handshakes.has_due_handshakes()
-            || self.legs.quic.has_due_handshakes()
-        {
-            let now = Instant::now();
-            let end =
-                now + (now - self.context.now).clamp(MIN_HANDSHAKE_SLICE, MAX_HANDSHAKE_SLICE);
-            self.context.backend.advance_handshakes(end);
-            self.handshakes.advance_handshakes(end, &mut self.legs.tcp, &mut self.context);
-            self.legs.quic.advance_handshakes(end, &mut self.context);
-        }
-        self.handshakes.expire_handshakes(&self.context);
-    }
-}
-
-impl Legs {
-    fn handle_notices(&mut self, context: &mut Context) {
-        while let Some(notice) = context.backend.poll_notice() {
-            match notice {
-                Notice::Ready(service) => self.tcp.open_waiting_clients(service, context),
-                Notice::Reset { reason, legs } => {
-                    for leg in legs {
-                        match leg {
-                            Leg::Tcp(index) => self.tcp.abort_client(index, reason),
-                            Leg::Quic(leg) => self.quic.abort_client(leg, reason),
-                        }
-                    }
+    fn handle_messages(&mut self, flush_reply: &mut Option<oneshot::Sender<()>>) -> bool {
+        // These are taken first and handled last, so they follow the map updates sent before them.
+        let (tcp_messages, quic_messages) = (self.tcp.take_messages(), self.quic.take_messages());
+        for message in self.mailboxes.take_messages(self.index) {
+            match message {
+                Message::MapUpdate(update) => {
+                    let version = update.version;
+                    self.core.handle_map_update(update);
+                    self.run_actions();
+                    self.applied_versions.confirm_version(self.index, version);
+                }
+                Message::FlushTunnels(reply) => *flush_reply = Some(reply),
+                Message::Stop => {
+                    self.quic.drop_attempts();
+                    self.core.fail_all_clients(AbortReason::GatewayShutdown);
+                    return false;
                 }
             }
         }
+        tcp_messages
+            .into_iter()
+            .for_each(|message| self.tcp.handle_message(message, &mut self.core));
+        quic_messages.into_iter().for_each(|message| self.quic.handle_message(message));
+        true
+    }
+
+    /// Returns `staging` empty, for the next turn.
+    fn relay_traffic<'a>(
+        &mut self,
+        link_input: &'a mut [u8],
+        mut staging: Staging<'a>,
+        is_idle: bool,
+    ) -> Staging<'static> {
+        let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
+        self.links.read_links(link_input, &mut self.core, handle_event);
+        self.run_actions();
+        self.tcp.serve_clients(&staging, &mut self.core);
+        self.quic.serve_clients(&mut self.core);
+        let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
+        self.core.end_turn(is_idle, handle_event, |key, output| self.links.write_link(key, output));
+        self.run_actions();
+        staging.into_empty()
+    }
+
+    /// A new connection costs far more than a message, so those come last and in a time slice. Each
+    /// kind of step runs at least once.
+    fn advance_handshakes(&mut self) {
+        let Self { core, links, tcp, quic, .. } = self;
+        if links.has_due_handshakes()
+            || tcp.has_due_handshakes(core.now())
+            || quic.has_due_handshakes()
+        {
+            let now = Instant::now();
+            let end_time = now + (now - core.now()).clamp(MIN_HANDSHAKE_SLICE, MAX_HANDSHAKE_SLICE);
+            while links.advance_handshake(core) && Instant::now() < end_time {}
+            while (tcp.advance_handshake(core) | quic.advance_handshake(core))
+                && Instant::now() < end_time
+            {}
+            self.run_actions();
+        }
+        self.tcp.handshakes.expire_handshakes(self.core.now());
+    }
+
+    fn run_actions(&mut self) {
+        let Self { core, links, tcp, quic, recorder, .. } = self;
+        while let Some(action) = core.poll_action() {
+            match action {
+                Action::DialLink(key, placement) => links.queue_dial(key, placement),
+                Action::CloseLink(key) => links.close_link(key),
+                Action::Client(Leg::Tcp(key), event) => {
+                    tcp.clients.handle_client_event(key, event, core)
+                }
+                Action::Client(Leg::QuicConnection(key), event) => {
+                    quic.handle_client_event(key, event, core)
+                }
+                Action::Client(Leg::QuicStream(..), _) => {}
+                Action::Record(observation) => recorder.record_observation(observation),
+            }
+        }
     }
 }
 
-impl Frontend for Legs {
-    #[inline]
-    fn handle_tunnel_event(
-        &mut self,
-        _: ServiceKey,
-        event: tunnel::Event,
-        tunnel: &mut Tunnel<Leg>,
-    ) {
-        use tunnel::Event::*;
-        match event {
-            Opened { kind: StreamKind::Substream { connection, .. }, .. }
-                if let Some(&Leg::Quic(leg)) = tunnel.context(connection)
-                    && leg.is_connection() =>
-            {
-                self.quic.handle_tunnel_event(leg, &event, tunnel)
-            }
-            Opened { stream, .. } => drop(tunnel.remove_stream(stream, AbortReason::LinkProtocol)),
-            Data { stream, .. }
-            | Datagram { connection: stream, .. }
-            | Finished { stream }
-            | Reset { stream, .. }
-            | Stopped { stream, .. }
-            | Aborted { stream, .. }
-            | Writable { stream } => match tunnel.context(stream) {
-                Some(&Leg::Tcp(index)) => self.tcp.handle_tunnel_event(index, event),
-                Some(&Leg::Quic(leg)) => self.quic.handle_tunnel_event(leg, &event, tunnel),
-                None => {}
-            },
+/// Returns a function that passes each tunnel event to the driver of its leg.
+#[inline]
+fn create_event_handler<'a>(
+    tcp: &mut TcpDriver,
+    quic: &mut QuicDriver,
+    staging: &mut Staging<'a>,
+) -> impl FnMut(Leg, tunnel::Event<'a>, &mut Tunnel) {
+    |leg, event, tunnel| match leg {
+        Leg::Tcp(key) => tcp.clients.handle_tunnel_event(key, event, staging),
+        Leg::QuicConnection(key) => quic.handle_tunnel_event(key, None, &event, tunnel),
+        Leg::QuicStream(key, index) => {
+            quic.handle_tunnel_event(key, Some(index as usize), &event, tunnel)
         }
     }
 }

@@ -7,16 +7,26 @@ use std::{
 };
 
 use splice_api::{ListenError, ListenUrl};
+use splice_gateway_core::{Admission, Directory, UrlChange};
 use splice_proto::{id::ServiceId, listen::to_wildcard};
 
-use crate::{mailbox::Message, quic, shared::Shared, tcp::Listener};
+use crate::{
+    config::Config,
+    mailbox::Mailboxes,
+    quic::{self, QuicResources},
+    tcp::{Listener, Message},
+};
 
 /// Keeps a heartbeat small when a port that thousands of services share cannot be bound.
 const MAX_REPORTED_ERROR_COUNT: usize = 256;
 
 /// The sockets that services need. Changes take effect in [`Self::reconcile_sockets`].
-#[derive(Default)]
 pub(super) struct Listeners {
+    config: Arc<Config>,
+    admission: Arc<Admission>,
+    directory: Arc<Directory>,
+    tcp_mailboxes: Arc<Mailboxes<Message>>,
+    quic: Arc<QuicResources>,
     sockets: HashMap<SocketKey, Socket>,
     /// The sockets that changed, or that could not be bound.
     unsettled_keys: HashSet<SocketKey>,
@@ -52,15 +62,42 @@ enum State {
 }
 
 impl Listeners {
-    pub(super) fn add_url(&mut self, url: &ListenUrl, service: ServiceId, shared: &Shared) {
-        for key in list_keys(url, shared) {
+    pub(super) fn new(
+        config: Arc<Config>,
+        admission: Arc<Admission>,
+        directory: Arc<Directory>,
+        tcp_mailboxes: Arc<Mailboxes<Message>>,
+        quic: Arc<QuicResources>,
+    ) -> Self {
+        let (sockets, unsettled_keys, bind_count) = Default::default();
+        Self {
+            config,
+            admission,
+            directory,
+            tcp_mailboxes,
+            quic,
+            sockets,
+            unsettled_keys,
+            bind_count,
+        }
+    }
+
+    pub(super) fn apply_change(&mut self, change: UrlChange) {
+        match change {
+            UrlChange::Added(url, service) => self.add_url(&url, service),
+            UrlChange::Removed(url, service) => self.remove_url(&url, service),
+        }
+    }
+
+    fn add_url(&mut self, url: &ListenUrl, service: ServiceId) {
+        for key in self.list_keys(url) {
             *self.sockets.entry(key).or_default().url_counts.entry(service).or_default() += 1;
             self.unsettled_keys.insert(key);
         }
     }
 
-    pub(super) fn remove_url(&mut self, url: &ListenUrl, service: ServiceId, shared: &Shared) {
-        for key in list_keys(url, shared) {
+    fn remove_url(&mut self, url: &ListenUrl, service: ServiceId) {
+        for key in self.list_keys(url) {
             let Some(socket) = self.sockets.get_mut(&key) else { continue };
             if let Some(count @ 2..) = socket.url_counts.remove(&service) {
                 socket.url_counts.insert(service, count - 1);
@@ -71,30 +108,30 @@ impl Listeners {
 
     /// Starts or ends a drain. A drain closes the TCP listeners, so that the kernel refuses new
     /// clients or gives them to another process on the same port.
-    pub(super) fn set_accepting(&mut self, is_accepting: bool, shared: &Shared) {
-        if is_accepting != shared.is_accepting() {
+    pub(super) fn set_accepting(&mut self, is_accepting: bool) {
+        if is_accepting != self.admission.is_accepting() {
             tracing::info!(is_accepting, "changed whether new clients are accepted");
-            shared.set_accepting(is_accepting);
-            shared.metrics.draining.set((!is_accepting).into());
+            self.admission.set_accepting(is_accepting);
             self.unsettled_keys.extend(self.sockets.keys());
         }
     }
 
-    /// Binds and unbinds the sockets that changed, and retries those that failed.
-    pub(super) fn reconcile_sockets(&mut self, shared: &Shared) {
+    /// Binds and unbinds the sockets that changed, and retries those that failed. Returns the number
+    /// of failures.
+    pub(super) fn reconcile_sockets(&mut self) -> usize {
         for key in std::mem::take(&mut self.unsettled_keys) {
             let Some(mut socket) = self.sockets.remove(&key) else { continue };
             if socket.url_counts.is_empty() {
                 if let State::Tcp { listener, .. } = &socket.state {
                     listener.stop_listening();
                 }
-                self.unbind_socket(socket.state, shared);
+                self.unbind_socket(socket.state);
                 continue;
             }
-            if !key.is_udp && !shared.is_accepting() {
-                self.unbind_socket(std::mem::take(&mut socket.state), shared);
+            if !key.is_udp && !self.admission.is_accepting() {
+                self.unbind_socket(std::mem::take(&mut socket.state));
             } else if matches!(socket.state, State::Unbound | State::Failed(_)) {
-                socket.state = self.bind_socket(key, shared).unwrap_or_else(|error| {
+                socket.state = self.bind_socket(key).unwrap_or_else(|error| {
                     let message = format!("cannot bind {}: {error}", key.address);
                     if matches!(socket.state, State::Unbound) {
                         tracing::error!("{message}");
@@ -105,7 +142,7 @@ impl Listeners {
             }
             self.sockets.insert(key, socket);
         }
-        shared.metrics.listen_errors.set(self.unsettled_keys.len() as i64);
+        self.unsettled_keys.len()
     }
 
     pub(super) fn list_errors(&self) -> Vec<ListenError> {
@@ -122,29 +159,33 @@ impl Listeners {
         errors.take(MAX_REPORTED_ERROR_COUNT).collect()
     }
 
-    fn bind_socket(&mut self, key: SocketKey, shared: &Shared) -> std::io::Result<State> {
+    fn bind_socket(&mut self, key: SocketKey) -> std::io::Result<State> {
         if key.is_udp {
-            return Ok(State::Udp { _listener: quic::bind_listener(key.address, shared)? });
+            return Ok(State::Udp { _listener: self.quic.bind_listener(key.address)? });
         }
-        let listener = Arc::new(Listener::bind(key.address, shared)?);
+        let listener =
+            Arc::new(Listener::bind(key.address, &self.config, &self.admission.listeners)?);
         self.bind_count += 1;
-        let worker_index = self.bind_count % shared.mailboxes.len();
-        shared.mailboxes[worker_index].send(Message::AddListener(listener.clone()));
+        let worker_index = self.bind_count % self.tcp_mailboxes.get_worker_count();
+        self.tcp_mailboxes.send(worker_index, Message::AddListener(listener.clone()));
         Ok(State::Tcp { listener, worker_index })
     }
 
-    fn unbind_socket(&mut self, state: State, shared: &Shared) {
+    fn unbind_socket(&mut self, state: State) {
         if let State::Tcp { listener, worker_index } = state {
-            shared.mailboxes[worker_index].send(Message::RemoveListener(listener));
+            self.tcp_mailboxes.send(worker_index, Message::RemoveListener(listener));
         }
     }
-}
 
-fn list_keys(url: &ListenUrl, shared: &Shared) -> impl Iterator<Item = SocketKey> {
-    let addresses = if shared.config.bind_wildcard {
-        vec![to_wildcard(url.get_address())]
-    } else {
-        shared.directory.resolve_address(url.get_address())
-    };
-    addresses.into_iter().map(|address| SocketKey { address, is_udp: url.scheme.is_multiplexed() })
+    fn list_keys(&self, url: &ListenUrl) -> Vec<SocketKey> {
+        let addresses = if self.config.bind_wildcard {
+            vec![to_wildcard(url.get_address())]
+        } else {
+            self.directory.resolve_address(url.get_address())
+        };
+        addresses
+            .into_iter()
+            .map(|address| SocketKey { address, is_udp: url.scheme.is_multiplexed() })
+            .collect()
+    }
 }

@@ -2,11 +2,11 @@
 
 mod listeners;
 mod process_lock;
-mod routes;
 mod session;
 
 use std::{
-    io, panic, process,
+    io,
+    num::NonZeroUsize,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
@@ -26,11 +26,8 @@ use tokio::{
 };
 
 use crate::{
-    Config,
-    certificates::Certificates,
-    mailbox::{Mailbox, Message},
-    shared::Shared,
-    worker::Worker,
+    certificates::Certificates, config::Config, data_path::DataPath, hello::TlsConfigs,
+    metrics::Metrics, recorder::Recorder, worker::Message,
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -39,70 +36,70 @@ const STALE_MAP_AGE: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(3);
 
 /// Runs the gateway until it has drained after a signal, or until it fails.
 pub(crate) async fn run_control_thread(
-    config: Config,
+    mut config: Config,
     credentials: Credentials,
     certificates: Certificates,
     log_queue: LogQueue,
 ) -> Result<()> {
     let lock = ProcessLock::acquire(&config.data_directory)?;
     let mut signal = ShutdownSignal::install()?;
+    // The number of available cores can change while the process runs.
+    config.worker_count = NonZeroUsize::new(config.get_worker_count());
     let polls =
         (0..config.get_worker_count()).map(|_| Poll::new()).collect::<io::Result<Vec<_>>>()?;
-    let mailboxes =
-        polls.iter().map(|poll| Mailbox::new(poll.registry())).collect::<io::Result<_>>()?;
-    let shared =
-        Arc::new(Shared::new(config, credentials.clone(), certificates, mailboxes, log_queue)?);
+    let metrics =
+        Metrics { dropped_log_lines: log_queue.dropped_lines.clone(), ..Metrics::default() };
+    let (recorder, mut reset_log) = Recorder::new(metrics, config.limits.close_logs_per_s);
+    let certificates = Arc::new(certificates);
+    let tls_configs = TlsConfigs::new(certificates.clone())?.into();
+    let data_path = Arc::new(DataPath::new(
+        config.into(),
+        credentials.clone(),
+        tls_configs,
+        recorder.into(),
+        &polls,
+    )?);
     let readiness = Readiness::default();
-    if let Some(address) = shared.config.metrics_address {
+    if let Some(address) = data_path.config.metrics_address {
         spawn_monitoring_server(
             address,
-            shared.metrics.build_registry(),
+            data_path.recorder.metrics.build_registry(),
             readiness.clone(),
             &credentials,
         )
         .await?;
     }
     let workers = (polls.into_iter().enumerate())
-        .map(|(index, poll)| spawn_worker(index, poll, shared.clone()))
+        .map(|(index, poll)| data_path.clone().spawn_worker(index, poll, log_queue.clone()))
         .collect::<io::Result<Vec<_>>>()?;
-    spawn_certificate_reloader(shared.clone())?;
-    let client = ControlClient::new(shared.config.control_addresses.clone(), &credentials);
+    spawn_certificate_reloader(certificates, data_path.recorder.clone())?;
+    let client = ControlClient::new(data_path.config.control_addresses.clone(), &credentials);
     tokio::spawn(client.clone().renew_certificate_periodically(credentials));
 
-    let session = Session::new(shared.clone(), client, readiness);
+    let session = Session::new(data_path.clone(), client, readiness);
     let result = tokio::select! {
         result = session.follow_map(lock.id) => result,
         () = session.send_heartbeats() => Ok(()),
-        () = sample_gauges(&session, &shared) => Ok(()),
-        () = drain_after_signal(&mut signal, &session, &shared) => Ok(()),
+        () = reset_log.write_lines() => Ok(()),
+        () = sample_gauges(&session, &data_path) => Ok(()),
+        () = drain_after_signal(&mut signal, &session, &data_path) => Ok(()),
     };
-    shared.mailboxes.iter().for_each(|mailbox| mailbox.send(Message::Stop));
+    data_path.mailboxes.broadcast(|| Message::Stop);
     for worker in workers {
         worker.join().expect("a worker that panics ends the process");
     }
     session.confirm_stop().await;
+    reset_log.flush().await;
     result
 }
 
-fn spawn_worker(index: usize, poll: Poll, shared: Arc<Shared>) -> io::Result<JoinHandle<()>> {
-    let log_queue = shared.log_queue.clone();
-    let run_worker = panic::AssertUnwindSafe(move || Worker::new(index, poll, shared)?.run_loop());
-    thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
-        // Without this worker its clients would hang, and the gateway could confirm no fence.
-        match panic::catch_unwind(run_worker) {
-            Ok(Ok(())) => return,
-            Ok(Err(error)) => tracing::error!(%error, index, "a worker failed"),
-            Err(_) => tracing::error!(index, "a worker panicked"),
-        }
-        log_queue.wait_until_written();
-        process::exit(1);
-    })
-}
-
 /// Reloads on its own thread, because reading a file may block.
-fn spawn_certificate_reloader(shared: Arc<Shared>) -> io::Result<JoinHandle<()>> {
+fn spawn_certificate_reloader(
+    certificates: Arc<Certificates>,
+    recorder: Arc<Recorder>,
+) -> io::Result<JoinHandle<()>> {
     thread::Builder::new().name("certificates".into()).spawn(move || {
-        let (certificates, metrics) = (&shared.certificates, &shared.metrics);
+        let metrics = &recorder.metrics;
         loop {
             metrics.invalid_public_certificates.set(certificates.reload_files() as i64);
             let expiry = certificates.get_earliest_expiry().unwrap_or_default();
@@ -112,16 +109,21 @@ fn spawn_certificate_reloader(shared: Arc<Shared>) -> io::Result<JoinHandle<()>>
     })
 }
 
-async fn sample_gauges(session: &Session, shared: &Shared) {
-    let (metrics, budget) = (&shared.metrics, &shared.settings.budget);
+async fn sample_gauges(session: &Session, data_path: &DataPath) {
+    let (metrics, budget) = (&data_path.recorder.metrics, &data_path.settings.tunnel.budget);
+    let admission = &data_path.admission;
     metrics.budget_limit_bytes.set(budget.limit() as i64);
     loop {
         let used_bytes = budget.used() as i64;
         metrics.budget_used_bytes.set(used_bytes);
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
-        metrics.connections.set(shared.balancer.count_connections() as i64);
-        metrics.available_descriptors.set(shared.descriptors.count_available() as i64);
-        metrics.map_version.set(shared.get_applied_version().0 as i64);
+        metrics.connections.set(data_path.balancer.count_connections() as i64);
+        metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
+        metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);
+        metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);
+        metrics.links.set(admission.links.get_count() as i64);
+        session.update_readiness();
+        metrics.map_version.set(data_path.applied_versions.get_lowest().0 as i64);
         let map_age = session.last_event_time.get().elapsed();
         metrics.map_age_seconds.set(map_age.as_secs_f64());
         let is_stale = map_age > STALE_MAP_AGE;
@@ -136,10 +138,10 @@ async fn sample_gauges(session: &Session, shared: &Shared) {
 
 /// Returns when the last client has left and its input has reached its instance, at the deadline,
 /// or at a second signal.
-async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, shared: &Shared) {
+async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, data_path: &DataPath) {
     signal.wait().await;
     let (timeouts, connection_count) =
-        (&shared.config.timeouts, shared.balancer.count_connections());
+        (&data_path.config.timeouts, data_path.balancer.count_connections());
     tracing::info!(connection_count, timeouts.shutdown_ms, "shutting down");
     session.set_lifecycle(Lifecycle::Terminating);
     let drain = async {
@@ -147,13 +149,15 @@ async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, shar
         session.set_lifecycle(Lifecycle::Draining);
         loop {
             sleep(SAMPLE_INTERVAL).await;
-            if shared.balancer.count_connections() == 0 && shared.metrics.handshakes.get() == 0 {
+            if data_path.balancer.count_connections() == 0
+                && data_path.admission.tcp_handshakes.get_count() == 0
+            {
                 break;
             }
         }
-        for mailbox in &shared.mailboxes {
+        for worker_index in 0..data_path.mailboxes.get_worker_count() {
             let (sender, reply) = oneshot::channel();
-            mailbox.send(Message::FlushTunnels(sender));
+            data_path.mailboxes.send(worker_index, Message::FlushTunnels(sender));
             // An error means that the worker has ended.
             let _ = reply.await;
         }

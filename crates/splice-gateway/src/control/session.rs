@@ -9,19 +9,20 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use splice_api::{
     Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayStop,
-    GatewayView, HEARTBEAT_INTERVAL, WatchEvent, path,
+    GatewayView, HEARTBEAT_INTERVAL, path,
 };
 use splice_client::ControlClient;
+use splice_gateway_core::ServiceTable;
 use splice_identity::Identity;
 use splice_node::Readiness;
 use splice_proto::{
     budget::{Budget, Pool},
-    id::Incarnation,
+    id::{Incarnation, MapVersion},
 };
 use tokio::time::{sleep, timeout};
 
-use super::routes::Routes;
-use crate::{quic, shared::Shared};
+use super::listeners::Listeners;
+use crate::{data_path::DataPath, worker::Message};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for an election.
@@ -39,10 +40,11 @@ pub(super) enum Lifecycle {
 
 /// The state of the control thread. No borrow of it spans an `await`.
 pub(super) struct Session {
-    shared: Arc<Shared>,
+    data_path: Arc<DataPath>,
     client: ControlClient,
     readiness: Readiness,
-    routes: RefCell<Routes>,
+    services: RefCell<ServiceTable>,
+    listeners: RefCell<Listeners>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
@@ -53,10 +55,22 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub(super) fn new(shared: Arc<Shared>, client: ControlClient, readiness: Readiness) -> Self {
+    pub(super) fn new(
+        data_path: Arc<DataPath>,
+        client: ControlClient,
+        readiness: Readiness,
+    ) -> Self {
+        let DataPath { config, admission, directory, balancer, tcp, quic, .. } = &*data_path;
         Self {
-            routes: RefCell::new(Routes::new(shared.clone())),
-            shared,
+            services: ServiceTable::new(directory.clone(), balancer.clone()).into(),
+            listeners: RefCell::new(Listeners::new(
+                config.clone(),
+                admission.clone(),
+                directory.clone(),
+                tcp.mailboxes.clone(),
+                quic.clone(),
+            )),
+            data_path,
             client,
             readiness,
             incarnation: Cell::new(None),
@@ -76,9 +90,9 @@ impl Session {
     pub(super) async fn follow_map(&self, lock_id: u64) -> Result<()> {
         loop {
             let registration = GatewayRegistration {
-                group: Some(self.shared.config.group.clone()),
+                group: Some(self.data_path.config.group.clone()),
                 lock_id: Some(lock_id),
-                forwarding_address: self.shared.quic_sockets.get_forwarding_address(),
+                forwarding_address: self.data_path.quic.sockets.get_forwarding_address(),
                 machine_id: splice_node::read_machine_id(),
             };
             let request = self.client.post(path::GATEWAY_REGISTER).json(&registration);
@@ -118,15 +132,15 @@ impl Session {
         let heartbeat = loop {
             match self.build_heartbeat() {
                 Some(heartbeat) => break heartbeat,
-                None => self.shared.version_applied.notified().await,
+                None => self.data_path.applied_versions.wait_for_confirmation().await,
             }
         };
         let client = self.client.with_timeout(HEARTBEAT_TIMEOUT);
         let is_accepted = post_heartbeat(&client, &heartbeat).await;
         sleep(MIN_HEARTBEAT_INTERVAL).await;
         let wait_for_change = async {
-            while self.shared.get_applied_version() == heartbeat.applied_version {
-                self.shared.version_applied.notified().await;
+            while self.data_path.applied_versions.get_lowest() == heartbeat.applied_version {
+                self.data_path.applied_versions.wait_for_confirmation().await;
             }
         };
         let _ = timeout(HEARTBEAT_INTERVAL, wait_for_change).await;
@@ -156,25 +170,30 @@ impl Session {
             };
             self.last_event_time.set(Instant::now());
             let version = event.version();
-            let delta = match event {
-                WatchEvent::Snapshot { view, .. } => self.routes.borrow().convert_snapshot(view),
-                WatchEvent::Delta { view, .. } => view,
-                WatchEvent::Keepalive { .. } => GatewayView::default(),
-            };
+            let delta = self.services.borrow().convert_to_delta(event);
             if let Some(group) = &delta.group
                 && !self.apply_group(group, incarnation)?
             {
                 return Ok(());
             }
-            self.routes.borrow_mut().apply_delta(delta, version, incarnation);
+            self.apply_delta(delta, version, incarnation);
             self.incarnation.set(Some(incarnation));
             self.update_admission();
         }
     }
 
+    fn apply_delta(&self, delta: GatewayView, version: MapVersion, incarnation: Incarnation) {
+        let (mut services, mut listeners) =
+            (self.services.borrow_mut(), self.listeners.borrow_mut());
+        let update = services.apply_delta(delta, version, incarnation);
+        services.take_url_changes().into_iter().for_each(|change| listeners.apply_change(change));
+        self.data_path.recorder.metrics.services.set(services.count_services() as i64);
+        self.data_path.mailboxes.broadcast(|| Message::MapUpdate(update.clone()));
+    }
+
     /// Returns whether `incarnation` is still registered.
     fn apply_group(&self, group: &GatewayGroup, incarnation: Incarnation) -> Result<bool> {
-        let identity = self.shared.credentials.identity();
+        let identity = self.data_path.credentials.identity();
         let is_own_name = |own: &str| matches!(identity, Identity::Gateway { name } if name == own);
         let Some(peer) = group.peers.iter().find(|peer| is_own_name(&peer.name)) else {
             return Ok(false);
@@ -185,7 +204,7 @@ impl Session {
             "another process registered as gateway {}",
             peer.name
         );
-        quic::publish_group(group, incarnation, &self.shared);
+        self.data_path.quic.publish_group(group, incarnation);
         self.is_drain_requested.set(peer.is_draining);
         Ok(peer.incarnation == incarnation)
     }
@@ -194,29 +213,44 @@ impl Session {
         let (lifecycle, has_map) = (self.lifecycle.get(), self.incarnation.get().is_some());
         let is_accepting =
             has_map && !self.is_drain_requested.get() && lifecycle != Lifecycle::Draining;
-        let listeners = &mut self.routes.borrow_mut().listeners;
-        listeners.set_accepting(is_accepting, &self.shared);
-        listeners.reconcile_sockets(&self.shared);
-        match lifecycle {
-            Lifecycle::Running if is_accepting => self.readiness.set_ready(),
-            Lifecycle::Running => self.readiness.set_not_ready("draining"),
+        let (listeners, metrics) =
+            (&mut self.listeners.borrow_mut(), &self.data_path.recorder.metrics);
+        listeners.set_accepting(is_accepting);
+        metrics.draining.set((!is_accepting).into());
+        metrics.listen_errors.set(listeners.reconcile_sockets() as i64);
+        self.update_readiness();
+    }
+
+    pub(super) fn update_readiness(&self) {
+        let admission = &self.data_path.admission;
+        match self.lifecycle.get() {
+            Lifecycle::Running if self.incarnation.get().is_none() => {}
+            Lifecycle::Running if !admission.is_accepting() => {
+                self.readiness.set_not_ready("draining")
+            }
+            Lifecycle::Running if admission.is_full() => {
+                self.readiness.set_not_ready("no descriptor is free for clients")
+            }
+            Lifecycle::Running => self.readiness.set_ready(),
             _ => self.readiness.set_not_ready("shutting down"),
         }
     }
 
     fn build_heartbeat(&self) -> Option<GatewayHeartbeat> {
-        let (shared, routes) = (&self.shared, self.routes.borrow());
+        let (data_path, services) = (&self.data_path, self.services.borrow());
+        let settings = &data_path.settings.tunnel;
         Some(GatewayHeartbeat {
             incarnation: self.incarnation.get()?,
-            applied_version: shared.get_applied_version(),
-            connection_count: shared.balancer.count_connections() as u64,
-            link_count: shared.metrics.links.get() as u64,
-            available_link_count: Some(shared.descriptors.count_available() as u64),
-            budget_used_bytes: shared.settings.budget.used() as u64,
-            budget_limit_bytes: shared.settings.budget.limit() as u64,
-            pressure_percent: compute_pressure_percent(&shared.settings.budget),
-            listen_errors: routes.listeners.list_errors(),
-            reachable_suspects: routes.list_reachable_suspects(),
+            applied_version: data_path.applied_versions.get_lowest(),
+            connection_count: data_path.balancer.count_connections() as u64,
+            link_count: data_path.admission.links.get_count() as u64,
+            available_link_count: Some(data_path.admission.count_available_descriptors() as u64),
+            budget_used_bytes: settings.budget.used() as u64,
+            budget_limit_bytes: settings.budget.limit() as u64,
+            pressure_percent: compute_pressure_percent(&settings.budget),
+            listen_errors: self.listeners.borrow().list_errors(),
+            reachable_suspects: services
+                .list_reachable_suspects(settings.ping_interval, Instant::now()),
             ..GatewayHeartbeat::default()
         })
     }

@@ -1,33 +1,29 @@
-//! The life cycle of one QUIC client. It performs no I/O.
+//! Joins one QUIC connection to its lifecycle in the core. It performs no I/O.
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use quinn_proto::Dir;
-use splice_api::Scheme;
+use splice_gateway_core::{
+    ClientEvent, CloseReason, Destination, Directory, Lease, Linger, Miss, SourcePermit, StreamKey,
+    TunnelKey,
+};
 use splice_proto::{
-    frame::{AbortReason, ConnectionInfo, StreamKind},
+    budget::Pool,
+    frame::{AbortReason, StreamKind},
     id::StreamId,
-    tunnel::{Event as TunnelEvent, OpenError},
+    tunnel::Event as TunnelEvent,
 };
 use web_transport_proto::http::StatusCode;
 
 use super::{
-    Leg, Tunnel,
-    admission::Admission,
     connect_request::{Rejection, Request},
-    handshake_limit::HandshakePermit,
+    message::Attempt,
+    resources::QuicResources,
     session::{Event, Session, SessionEnd},
     substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
 };
-use crate::{
-    Timeouts,
-    backend::{Backend, ServiceKey},
-    close_log::{CloseReason, CloseRecord},
-    directory::{Destination, Miss},
-    service::Lease,
-    worker::Context,
-};
+use crate::leg::{Core, Leg, QuicClientKey, Tunnel};
 
 /// How long the last datagrams, and the answer to the end of a WebTransport session, may take.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -38,11 +34,11 @@ const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 enum Phase {
     Handshaking(
         Box<Destination>,
-        #[expect(dead_code, reason = "counts until dropped")] HandshakePermit,
+        #[expect(dead_code, reason = "counts until dropped")] SourcePermit,
     ),
     /// Waiting for a tunnel that accepts the connection.
-    Waiting(Box<ConnectionInfo>),
-    Open(StreamId),
+    Waiting,
+    Open(StreamKey),
     /// Gone from the tunnel. QUIC may still be exchanging its last packets.
     Closed,
     /// QUIC's closing or draining period was ended early.
@@ -51,12 +47,10 @@ enum Phase {
 
 pub(super) struct Client {
     pub(super) session: Session,
-    /// A WebTransport request sets or changes it.
-    pub(super) service: Option<ServiceKey>,
-    index: u32,
+    pub(super) key: QuicClientKey,
     phase: Phase,
     streams: Substreams,
-    /// When the phase times out. An open connection has one only after either side has closed.
+    /// When a closed connection is checked next.
     deadline: Option<Instant>,
     /// A datagram that the tunnel's log did not accept. Later ones wait in QUIC's queue.
     held_datagram: Option<Bytes>,
@@ -64,34 +58,29 @@ pub(super) struct Client {
     client_end: Option<Box<SessionEnd>>,
     /// The service closed cleanly. What it sent before is still relayed.
     is_service_closed: bool,
-    /// A close that is not logged yet.
-    close_record: Option<Box<CloseRecord>>,
+    /// A close, with its detail for the log, that the core does not know yet.
+    unreported_close: Option<Box<(CloseReason, Option<String>)>>,
+    /// A WebTransport request sets or changes it.
     lease: Option<Lease>,
-    scheme: Scheme,
-    start_time: Instant,
 }
 
 impl Client {
-    pub(super) fn new(
-        index: usize,
-        session: Session,
-        admission: Admission,
-        context: &mut Context,
-    ) -> Self {
+    pub(super) fn new(index: u32, session: Session, attempt: Attempt, core: &mut Core) -> Self {
+        let Attempt { destination, path, lease, permit, .. } = attempt;
+        let service = lease.as_ref().map(|lease| &lease.service);
+        let create_leg = |client| Leg::QuicConnection(QuicClientKey { index, client });
+        let client = core.add_client(destination.scheme, path.client_address, service, create_leg);
         Self {
             session,
-            service: admission.lease.as_ref().map(|lease| context.backend.attach(lease)),
-            scheme: admission.destination.scheme,
-            index: index as u32,
-            phase: Phase::Handshaking(admission.destination, admission.permit),
+            key: QuicClientKey { index, client },
+            phase: Phase::Handshaking(destination, permit),
             streams: Substreams::default(),
-            deadline: Some(compute_deadline(context, |timeouts| timeouts.handshake_ms)),
+            deadline: None,
             held_datagram: None,
             client_end: None,
             is_service_closed: false,
-            close_record: None,
-            lease: admission.lease,
-            start_time: context.now,
+            unreported_close: None,
+            lease,
         }
     }
 
@@ -108,24 +97,43 @@ impl Client {
         }
     }
 
-    /// Relays what the client sent. Returns `false` if part of it waits for the tunnel, in which
-    /// case the caller retries.
-    pub(super) fn relay_input(&mut self, context: &mut Context) -> bool {
+    /// Relays what the client sent. Returns the tunnel if that refused part of it, in which case
+    /// the caller retries.
+    pub(super) fn relay_input(
+        &mut self,
+        resources: &QuicResources,
+        core: &mut Core,
+    ) -> Option<TunnelKey> {
         while let Some(event) = self.session.poll_event() {
-            self.handle_client_event(event, context);
+            self.handle_session_event(event, resources, core);
         }
-        self.open_connection(context);
-        let is_complete = match self.phase {
-            Phase::Open(connection) => self.relay_queues(connection, context),
-            Phase::Waiting(_) => false,
-            Phase::Handshaking(..) | Phase::Closed | Phase::Discarded => true,
+        let blocking_tunnel = match self.phase {
+            Phase::Open(stream) => (!self.relay_queues(stream.id, core)).then_some(stream.tunnel),
+            _ => None,
         };
-        self.enforce_memory_limit(is_complete, context);
-        if self.deadline.is_some_and(|deadline| deadline <= context.now) {
-            self.handle_deadline(context);
+        let is_complete = blocking_tunnel.is_none() && !matches!(self.phase, Phase::Waiting);
+        self.enforce_memory_limit(is_complete, &resources.buffer_pool, core);
+        if self.deadline.is_some_and(|deadline| deadline <= core.now()) {
+            self.handle_deadline(resources.admission.is_accepting(), core.now());
         }
-        self.log_close(context);
-        is_complete
+        self.report_close(core);
+        blocking_tunnel
+    }
+
+    pub(super) fn handle_client_event(&mut self, event: ClientEvent, core: &mut Core) {
+        match (event, &self.phase) {
+            (ClientEvent::Opened(stream), Phase::Waiting) => {
+                self.phase = Phase::Open(stream);
+                self.session.send_response(StatusCode::OK);
+            }
+            (ClientEvent::Failed(reason @ CloseReason::HandshakeFailed), _) => {
+                self.reject_request(reason, Rejection::HEADERS_TOO_LARGE, core.now());
+            }
+            (ClientEvent::Opened(_) | ClientEvent::LingerCheckDue, _)
+            | (_, Phase::Closed | Phase::Discarded) => {}
+            (ClientEvent::Failed(reason), _) => self.fail(reason, None, core),
+            (ClientEvent::TunnelLost(reason), _) => self.fail(reason.into(), None, core),
+        }
     }
 
     /// Applies an event of the connection, or of the substream `stream_key`.
@@ -146,7 +154,7 @@ impl Client {
                 stream,
                 kind: StreamKind::Substream { is_bidirectional, .. },
             } => {
-                if self.streams.add_service_stream(self.index, legs, stream, is_bidirectional) {
+                if self.streams.add_service_stream(self.key, legs, stream, is_bidirectional) {
                     return;
                 }
                 AbortReason::BacklogOverflow
@@ -163,7 +171,7 @@ impl Client {
     }
 
     /// Fails the connection on both legs. `tunnel` is `None` if it was lost.
-    pub(super) fn abort(
+    fn abort(
         &mut self,
         reason: CloseReason,
         detail: Option<String>,
@@ -178,7 +186,7 @@ impl Client {
         match (&self.phase, tunnel) {
             // Only a session that ended cleanly still has an open connection.
             (Phase::Closed, _) => return self.session.close(now, 0, ""),
-            (&Phase::Open(connection), Some(tunnel)) => {
+            (&Phase::Open(StreamKey { id: connection, .. }), Some(tunnel)) => {
                 streams.abort_streams(tunnel, abort_reason);
                 tunnel.remove_stream(connection, abort_reason);
             }
@@ -188,31 +196,27 @@ impl Client {
         self.enter_closed_phase(reason, detail, now);
     }
 
-    /// Fails the connection and logs that.
-    pub(super) fn fail(
-        &mut self,
-        reason: CloseReason,
-        detail: Option<String>,
-        context: &mut Context,
-    ) {
-        self.abort(reason, detail, self.get_tunnel(&mut context.backend), context.now);
-        self.log_close(context);
+    /// Fails the connection and tells the core.
+    fn fail(&mut self, reason: CloseReason, detail: Option<String>, core: &mut Core) {
+        let now = core.now();
+        self.abort(reason, detail, self.get_tunnel(core), now);
+        self.report_close(core);
     }
 
-    fn handle_client_event(&mut self, event: Event, context: &mut Context) {
+    fn handle_session_event(&mut self, event: Event, resources: &QuicResources, core: &mut Core) {
         match event {
-            Event::Connected => self.finish_handshake(context),
+            Event::Connected => self.finish_handshake(resources, core),
             Event::Opened(id) => {
-                self.session.raise_stream_limit(id.dir(), &context.shared.config.quic);
+                self.session.raise_stream_limit(id.dir(), &resources.config.quic);
                 self.streams.queue_client_stream(id);
             }
             Event::DatagramReceived => {}
             Event::Rejected(rejection) => {
-                self.reject_request(CloseReason::HandshakeFailed, rejection, context.now)
+                self.reject_request(CloseReason::HandshakeFailed, rejection, core.now())
             }
-            Event::Ended(end) => self.handle_client_end(end, context),
+            Event::Ended(end) => self.handle_client_end(end, core),
             stream_event => {
-                if let Some(tunnel) = self.get_tunnel(&mut context.backend) {
+                if let Some(tunnel) = self.get_tunnel(core) {
                     let legs = &mut Legs { session: &mut self.session, tunnel };
                     self.streams.handle_client_event(&stream_event, legs);
                 }
@@ -220,13 +224,13 @@ impl Client {
         }
     }
 
-    fn handle_client_end(&mut self, end: SessionEnd, context: &mut Context) {
-        if !matches!(self.phase, Phase::Waiting(_) | Phase::Open(_)) {
-            return self.fail(CloseReason::HandshakeFailed, end.into_detail(), context);
+    fn handle_client_end(&mut self, end: SessionEnd, core: &mut Core) {
+        if !matches!(self.phase, Phase::Waiting | Phase::Open(_)) {
+            return self.fail(CloseReason::HandshakeFailed, end.into_detail(), core);
         }
         if let SessionEnd::Failed(_) = end {
             self.session.close(
-                context.now,
+                core.now(),
                 GATEWAY_ERROR_CODE,
                 AbortReason::ClientProtocol.as_str(),
             );
@@ -241,7 +245,7 @@ impl Client {
         Rejection(status, cause): Rejection,
         now: Instant,
     ) {
-        if matches!(self.phase, Phase::Handshaking(..) | Phase::Waiting(_)) {
+        if matches!(self.phase, Phase::Handshaking(..) | Phase::Waiting) {
             self.session.send_response(status);
             self.session.finish();
             self.enter_closed_phase(reason, Some(format!("{status}: {cause}")), now);
@@ -251,37 +255,41 @@ impl Client {
 
     /// At the limit, the client's data is dropped until the service reads. If nothing waits for
     /// the service, the memory holds fragments behind gaps, which only a close frees.
-    fn enforce_memory_limit(&mut self, is_relay_complete: bool, context: &mut Context) {
+    fn enforce_memory_limit(&mut self, is_relay_complete: bool, pool: &Pool, core: &mut Core) {
         let window_size = self.session.flow_control.get_receive_window();
         let limits = &mut self.session.quic.limits;
-        limits.reserve_memory(window_size, &context.shared.settings.budget.driver);
+        limits.reserve_memory(window_size, pool);
         if limits.is_memory_full && is_relay_complete && self.streams.blocked_count == 0 {
             let detail = "out-of-order stream fragments exceed the connection's memory limit";
-            self.fail(AbortReason::BudgetExhausted.into(), Some(detail.into()), context);
+            self.fail(AbortReason::BudgetExhausted.into(), Some(detail.into()), core);
         }
     }
 
-    fn get_tunnel<'a>(&self, backend: &'a mut Backend) -> Option<&'a mut Tunnel> {
-        backend.get_tunnel(self.service?)
+    fn get_tunnel<'a>(&self, core: &'a mut Core) -> Option<&'a mut Tunnel> {
+        let Phase::Open(stream) = self.phase else { return None };
+        core.get_tunnel(stream.tunnel)
     }
 
-    fn finish_handshake(&mut self, context: &mut Context) {
+    fn finish_handshake(&mut self, resources: &QuicResources, core: &mut Core) {
         let Phase::Handshaking(destination, _) = &self.phase else { return };
         let (mut destination, request) = (destination.clone(), self.session.take_request());
         if let Some(request) = &request
-            && let Err(rejection) = self.route_request(&mut destination, request, context)
+            && let Err(rejection) =
+                self.route_request(&mut destination, request, &resources.directory, core)
         {
-            return self.reject_request(CloseReason::NoService, rejection, context.now);
+            return self.reject_request(CloseReason::NoService, rejection, core.now());
         }
         let mut info = destination.describe_connection(self.session.quic.remote_address());
         if let Some(request) = request {
             (info.path, info.origin) = (Some(request.path), request.origin);
         }
-        self.phase = Phase::Waiting(info.into());
+        self.phase = Phase::Waiting;
         for direction in [Dir::Bi, Dir::Uni] {
-            self.session.raise_stream_limit(direction, &context.shared.config.quic);
+            self.session.raise_stream_limit(direction, &resources.config.quic);
         }
-        self.deadline = Some(compute_deadline(context, |timeouts| timeouts.connect_ms));
+        if let Some(lease) = &self.lease {
+            core.open_client(self.key.client, &lease.service, info.into());
+        }
     }
 
     /// Selects the service that `request` names. The connection stays on its worker.
@@ -289,64 +297,29 @@ impl Client {
         &mut self,
         destination: &mut Destination,
         request: &Request,
-        context: &mut Context,
+        directory: &Directory,
+        core: &mut Core,
     ) -> Result<(), Rejection> {
-        let found =
-            context.shared.directory.route_request(destination, &request.host, &request.path, true);
+        let found = directory.route_request(destination, &request.host, &request.path, true);
         let found = found.map_err(|miss| match miss {
             Miss::NoUrl => Rejection(StatusCode::NOT_FOUND, "no listen URL matches"),
             Miss::OwnerPending => {
                 Rejection(StatusCode::SERVICE_UNAVAILABLE, "the listen URL is changing its owner")
             }
         })?;
-        let lease = context.shared.balancer.create_lease(&found.service, context.worker_index);
-        self.service = Some(context.backend.attach(self.lease.insert(lease)));
+        self.lease = Some(found.service.create_lease(core.worker_index()));
         Ok(())
-    }
-
-    fn open_connection(&mut self, context: &mut Context) {
-        let (Phase::Waiting(info), Some(service)) = (&self.phase, self.service) else { return };
-        if context.backend.is_deleted(service) {
-            return self.fail(AbortReason::ServiceDeleted.into(), None, context);
-        }
-        let is_overdue = self.deadline.is_some_and(|deadline| deadline <= context.now);
-        let Some(tunnel) = context.backend.get_tunnel_for_new_client(service, is_overdue) else {
-            return;
-        };
-        match tunnel
-            .open_stream(StreamKind::Connection(info.clone()), Leg::for_connection(self.index))
-        {
-            Ok(connection) => {
-                (self.phase, self.deadline) = (Phase::Open(connection), None);
-                self.session.send_response(StatusCode::OK);
-                context
-                    .shared
-                    .metrics
-                    .opens
-                    .get_or_create(&[("protocol", self.scheme.as_str())])
-                    .inc();
-            }
-            Err(OpenError::LogFull | OpenError::BudgetExhausted) => {}
-            Err(OpenError::TextTooLong) => {
-                self.reject_request(
-                    CloseReason::HandshakeFailed,
-                    Rejection::HEADERS_TOO_LARGE,
-                    context.now,
-                );
-            }
-        }
     }
 
     /// Relays new streams and datagrams, and completes a close. Returns whether the tunnel
     /// accepted everything.
-    fn relay_queues(&mut self, connection: StreamId, context: &mut Context) -> bool {
-        let now = context.now;
+    fn relay_queues(&mut self, connection: StreamId, core: &mut Core) -> bool {
+        let now = core.now();
         let is_closing = self.client_end.is_some() || self.is_service_closed;
         let has_progressed = self.session.adjust_windows(self.streams.blocked_count, now);
-        if is_closing && (has_progressed || self.deadline.is_none()) {
-            self.deadline = Some(compute_deadline(context, |timeouts| timeouts.linger_ms));
-        }
-        if self.client_end.is_some() && self.deadline.is_some_and(|deadline| deadline <= now) {
+        let is_overdue = is_closing
+            && core.check_linger_timeout(self.key.client, Linger::BeforeCleanClose, has_progressed);
+        if is_overdue && self.client_end.is_some() {
             // Waiting longer for datagrams would fail the connection, and its complete streams too.
             self.held_datagram = None;
             while self.session.receive_datagram().is_some() {}
@@ -356,7 +329,7 @@ impl Client {
         {
             return true;
         }
-        let Some(tunnel) = self.get_tunnel(&mut context.backend) else { return false };
+        let Some(tunnel) = self.get_tunnel(core) else { return false };
         let legs = &mut Legs { session: &mut self.session, tunnel };
         let is_complete = self.is_service_closed || {
             while self
@@ -366,7 +339,7 @@ impl Client {
             {
                 self.held_datagram = legs.session.receive_datagram();
             }
-            self.streams.open_client_streams(self.index, legs, connection)
+            self.streams.open_client_streams(self.key, legs, connection)
                 && self.held_datagram.is_none()
         };
         let has_ended = match &self.client_end {
@@ -375,8 +348,13 @@ impl Client {
             }
             None => self.is_service_closed && self.streams.end_if_delivered(legs),
         };
-        if has_ended {
+        // A timeout loses input, so the end must not look clean. Any other keeps its code and reason.
+        let is_failure =
+            self.client_end.as_ref().is_some_and(|end| end.get_abort_reason().is_some());
+        if has_ended || (is_overdue && is_failure) {
             self.finish(connection, tunnel, now);
+        } else if is_overdue {
+            self.abort(CloseReason::LingerTimeout, None, Some(tunnel), now);
         }
         is_complete
     }
@@ -402,58 +380,26 @@ impl Client {
         }
     }
 
-    fn handle_deadline(&mut self, context: &mut Context) {
-        self.deadline = Some(context.now + CLOSE_CHECK_INTERVAL);
-        // Input is lost, so the end must not look clean. Any other end keeps its code and reason.
-        if let (&Phase::Open(connection), Some(end)) = (&self.phase, &self.client_end)
-            && end.get_abort_reason().is_some()
-            && let Some(tunnel) = self.get_tunnel(&mut context.backend)
-        {
-            return self.finish(connection, tunnel, context.now);
+    fn handle_deadline(&mut self, is_accepting: bool, now: Instant) {
+        self.deadline = Some(now + CLOSE_CHECK_INTERVAL);
+        if self.session.quic.is_closed() && !is_accepting {
+            self.phase = Phase::Discarded;
+        } else {
+            self.session.close(now, 0, "");
         }
-        let reason = match self.phase {
-            Phase::Handshaking(..) => CloseReason::HandshakeTimeout,
-            Phase::Waiting(_) => CloseReason::ConnectTimeout,
-            Phase::Closed if self.session.quic.is_closed() && !context.shared.is_accepting() => {
-                self.phase = Phase::Discarded;
-                return;
-            }
-            Phase::Open(_) | Phase::Closed => CloseReason::LingerTimeout,
-            Phase::Discarded => return,
-        };
-        self.fail(reason, None, context);
     }
 
     fn enter_closed_phase(&mut self, reason: CloseReason, detail: Option<String>, now: Instant) {
-        let stream = match std::mem::replace(&mut self.phase, Phase::Closed) {
-            Phase::Open(connection) => Some(connection),
-            _ => None,
-        };
-        let client_address = self.session.quic.remote_address();
-        self.close_record = Some(Box::new(CloseRecord {
-            stream,
-            detail,
-            ..CloseRecord::new(reason, client_address)
-        }));
+        self.phase = Phase::Closed;
+        self.unreported_close = Some(Box::new((reason, detail)));
         self.deadline = Some(now + CLOSE_CHECK_INTERVAL);
     }
 
-    fn log_close(&mut self, context: &Context) {
-        if let Some(record) = self.close_record.take() {
-            context.shared.close_log.record(CloseRecord {
-                service: self.lease.as_ref().map(|lease| lease.service.clone()),
-                scheme: Some(self.scheme),
-                duration: Some(context.now - self.start_time),
-                backend: self
-                    .service
-                    .map(|key| context.backend.get_status(key))
-                    .unwrap_or_default(),
-                ..*record
-            });
+    fn report_close(&mut self, core: &mut Core) {
+        if let Some(close) = self.unreported_close.take() {
+            let (reason, detail) = *close;
+            core.set_client_address(self.key.client, self.session.quic.remote_address());
+            core.close_client(self.key.client, reason, detail);
         }
     }
-}
-
-fn compute_deadline(context: &Context, select_timeout_ms: fn(&Timeouts) -> u64) -> Instant {
-    context.now + Duration::from_millis(select_timeout_ms(&context.shared.config.timeouts))
 }

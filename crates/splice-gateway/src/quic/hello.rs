@@ -116,7 +116,7 @@ fn read_varint(input: &mut &[u8]) -> Option<usize> {
 fn parse_hello(message: &[u8]) -> Option<Hello> {
     let [high, low] = u16::try_from(message.len()).ok()?.to_be_bytes();
     let record = [&[22, 3, 1, high, low], message].concat();
-    let accepted = crate::tcp::parse_hello(&record).ok()??;
+    let accepted = crate::hello::parse_hello(&record).ok()??;
     let hello = accepted.client_hello();
     Some(Hello {
         server_name: hello.server_name().map(str::to_owned),

@@ -9,16 +9,20 @@ use std::{
 
 use quinn_proto::{ConnectionId, DatagramEvent};
 use splice_io::udp::ReceiveBatch;
-use splice_proto::budget::Reservation;
 
 use super::{
-    Frontend, Message,
+    QuicDriver,
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
     forwarding::{Envelope, Owner},
     listener::{Listener, Path},
+    message::{Hop, Message, OwnedDatagram},
     packet_pool::PacketHandle,
+    resources::QuicResources,
 };
-use crate::{shared::Shared, token::Source, worker::Context};
+use crate::{
+    leg::Core,
+    token::{ListenerKey, Source},
+};
 
 /// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
 const MAX_BATCH_COUNT: usize = 4;
@@ -37,54 +41,36 @@ pub(super) struct Datagram<'a> {
     pub(super) hop: Hop,
 }
 
-/// How far a datagram has been routed. It only advances, which prevents loops.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Hop {
-    FromClient,
-    FromGateway,
-    /// A router sent it to the worker that has its connection.
-    Final,
-}
-
-/// A datagram on its way to another worker.
-pub(crate) struct Transfer {
-    listener: Arc<Listener>,
-    path: Path,
-    packet: Vec<u8>,
-    hop: Hop,
-    _reservation: Reservation,
-}
-
-impl Frontend {
-    pub(super) fn add_listener(&mut self, listener: Weak<Listener>, context: &Context) {
+impl QuicDriver {
+    pub(super) fn add_listener(&mut self, listener: Weak<Listener>) {
         self.listeners.retain(|_, listener| listener.strong_count() > 0);
         let Some(live_listener) = listener.upgrade() else { return };
         let token = Source::QuicListener(self.listeners.insert(listener)).into();
         if let Err(error) =
-            live_listener.get_socket(self.worker_index).register(&context.registry, token)
+            live_listener.get_socket(self.worker_index).register(&self.registry, token)
         {
             tracing::error!(address = %live_listener.address, %error, "cannot poll a QUIC socket");
         }
     }
 
-    pub(super) fn read_sockets(&mut self, context: &mut Context) {
+    pub(super) fn read_sockets(&mut self, core: &mut Core) {
         if self.is_forwarding_socket_readable {
-            self.read_envelopes(context);
+            self.read_envelopes();
         }
         if self.readable_listeners.is_empty() {
             return;
         }
         let mut batch = self.batch.take().unwrap_or_default();
-        let mut indexes = mem::take(&mut self.readable_listeners);
-        indexes.sort_unstable();
-        indexes.dedup();
-        indexes.retain(|&index| self.read_listener(index, &mut batch, context));
-        (self.batch, self.readable_listeners) = (Some(batch), indexes);
+        let mut keys = mem::take(&mut self.readable_listeners);
+        keys.sort_unstable();
+        keys.dedup();
+        keys.retain(|&key| self.read_listener(key, &mut batch, core));
+        (self.batch, self.readable_listeners) = (Some(batch), keys);
     }
 
-    pub(super) fn handle_transfer(&mut self, transfer: &Transfer, context: &Context) {
-        let Transfer { listener, path, packet, hop, .. } = transfer;
-        self.route_datagram(Datagram { listener, path: *path, packet, hop: *hop }, context);
+    pub(super) fn handle_owned_datagram(&mut self, datagram: &OwnedDatagram) {
+        let OwnedDatagram { listener, path, packet, hop, .. } = datagram;
+        self.route_datagram(Datagram { listener, path: *path, packet, hop: *hop });
     }
 
     /// Passes `packet` to the endpoint. A response is left in `send_buffer`.
@@ -102,83 +88,78 @@ impl Frontend {
     }
 
     /// Recycles the packets that are relayed, and charges the others to their connections.
-    pub(super) fn release_packets(&mut self, shared: &Shared) {
+    pub(super) fn release_packets(&mut self) {
         for (index, packet) in self.recent_packets.drain(..) {
             if let Some(packet) = self.packet_pool.recycle_packet(packet)
                 && let Some(entry) = self.clients.get_entry(index)
             {
-                entry
-                    .client
-                    .session
-                    .quic
-                    .limits
-                    .retain_packet(packet, &shared.settings.budget.driver);
+                entry.client.session.quic.limits.retain_packet(packet, &self.resources.buffer_pool);
             }
         }
     }
 
-    pub(super) fn forward_to_gateway(
-        &self,
-        address: SocketAddr,
-        datagram: &Datagram,
-        shared: &Shared,
-    ) {
+    pub(super) fn forward_to_gateway(&self, address: SocketAddr, datagram: &Datagram) {
         self.send_envelope(
             &Envelope { path: datagram.path, is_returned: false, packet: datagram.packet },
             address,
-            shared,
         );
     }
 
-    fn send_envelope(&self, envelope: &Envelope, address: SocketAddr, shared: &Shared) {
+    fn send_envelope(&self, envelope: &Envelope, address: SocketAddr) {
         let envelope = envelope.seal(&self.settings.forwarding_key);
-        match shared.quic_sockets.forwarding_socket.send_to(&envelope, address) {
-            Ok(_) => shared.metrics.quic_forwarded_packets.inc(),
-            Err(_) => shared.metrics.quic_dropped_packets.inc(),
+        match self.resources.sockets.forwarding_socket.send_to(&envelope, address) {
+            Ok(_) => self.resources.recorder.metrics.quic_forwarded_packets.inc(),
+            Err(_) => self.resources.recorder.metrics.quic_dropped_packets.inc(),
         };
     }
 
     /// Returns whether the listener may have more datagrams for this worker.
     fn read_listener(
         &mut self,
-        index: usize,
+        key: ListenerKey,
         batch: &mut ReceiveBatch,
-        context: &mut Context,
+        core: &mut Core,
     ) -> bool {
-        let Some(listener) = self.listeners.get(index).and_then(Weak::upgrade) else {
+        let Some(listener) = self.listeners.get(key).and_then(Weak::upgrade) else {
             return false;
         };
         let has_more = (0..MAX_BATCH_COUNT).all(|_| {
             let is_full = listener.get_socket(self.worker_index).receive_batch(batch);
             let mut unrelayed_len = 0;
             for (path, packet) in listener.iter_datagrams(batch) {
-                self.route_datagram(
-                    Datagram { listener: &listener, path, packet, hop: Hop::FromClient },
-                    context,
-                );
+                self.route_datagram(Datagram {
+                    listener: &listener,
+                    path,
+                    packet,
+                    hop: Hop::FromClient,
+                });
                 unrelayed_len += packet.len();
                 if unrelayed_len > MAX_UNRELAYED_LEN
                     && let Some(index) = self.clients.get_last_due_index()
                 {
-                    self.clients.update_entry(index, |entry| entry.client.relay_input(context));
-                    self.release_packets(&context.shared);
+                    self.clients.update_entry(index, |entry| {
+                        entry.client.relay_input(&self.resources, core)
+                    });
+                    self.release_packets();
                     unrelayed_len = 0;
                 }
             }
-            self.serve_due_clients(context);
+            self.serve_due_clients(core);
             is_full
         });
         let Some(reader_index) = listener.find_better_reader(self.worker_index) else {
             return has_more;
         };
         // Deregistering fails only if the socket is not registered.
-        let _ = listener.get_socket(self.worker_index).deregister(&context.registry);
-        Message::Listen(self.listeners.remove(index)).send(reader_index, &context.shared);
+        let _ = listener.get_socket(self.worker_index).deregister(&self.registry);
+        self.listeners.remove(key);
+        self.resources.mailboxes.send(reader_index, Message::Listen(Arc::downgrade(&listener)));
         false
     }
 
-    fn read_envelopes(&mut self, context: &Context) {
-        let sockets = &context.shared.quic_sockets;
+    fn read_envelopes(&mut self) {
+        let resources = self.resources.clone();
+        let sockets = &resources.sockets;
         let mut buffer = [0; 2 * MAX_DATAGRAM_LEN];
         self.is_forwarding_socket_readable = (0..MAX_ENVELOPE_COUNT).all(|_| {
             let Ok((envelope_len, sender)) = sockets.forwarding_socket.recv_from(&mut buffer)
@@ -192,22 +173,15 @@ impl Frontend {
             };
             let Envelope { path, is_returned, packet } = envelope;
             if let Some(listener) = &sockets.find_listener(path.public_address) {
-                self.route_datagram(
-                    Datagram { listener, path, packet, hop: Hop::FromGateway },
-                    context,
-                );
+                self.route_datagram(Datagram { listener, path, packet, hop: Hop::FromGateway });
             } else if !is_returned {
-                self.send_envelope(
-                    &Envelope { is_returned: true, ..envelope },
-                    sender,
-                    &context.shared,
-                );
+                self.send_envelope(&Envelope { is_returned: true, ..envelope }, sender);
             }
             true
         });
     }
 
-    fn route_datagram(&mut self, mut datagram: Datagram, context: &Context) {
+    fn route_datagram(&mut self, mut datagram: Datagram) {
         let packet = datagram.packet;
         let Some(id) = get_destination_id(packet).filter(|id| id.len() <= MAX_ID_LEN) else {
             return;
@@ -216,32 +190,33 @@ impl Frontend {
             return;
         }
         if has_long_header(packet) {
-            self.enforce_handshake_limit(&context.shared);
+            self.enforce_handshake_limit();
         }
         if datagram.hop != Hop::Final {
-            let mut worker_index = decode_worker_index(packet, context.shared.mailboxes.len());
+            let mut worker_index =
+                decode_worker_index(packet, self.resources.mailboxes.get_worker_count());
             if has_long_header(packet) {
-                self.router.remove_expired(context.now);
+                self.router.remove_expired(self.now);
                 if let Some(assigned_index) = self.router.find_worker(&ConnectionId::new(id)) {
                     (worker_index, datagram.hop) = (Some(assigned_index), Hop::Final);
                 }
             }
             if let Some(worker_index) = worker_index.filter(|&index| index != self.worker_index) {
-                return transfer_to_worker(worker_index, &datagram, &context.shared);
+                return transfer_to_worker(worker_index, &datagram, &self.resources);
             }
         }
-        match self.decode_packet(&datagram.path, packet, context.now) {
+        match self.decode_packet(&datagram.path, packet, self.now) {
             (Some(DatagramEvent::ConnectionEvent(handle, event)), packet_handle) => {
                 self.clients.update_client(handle.0, |client| {
-                    if client.session.quic.handle_packet(event, context.now) {
+                    if client.session.quic.handle_packet(event, self.now) {
                         client.session.flow_control.unread_len += packet.len();
                     } else {
-                        context.shared.metrics.quic_dropped_packets.inc();
+                        self.resources.recorder.metrics.quic_dropped_packets.inc();
                     }
                 });
                 self.recent_packets.push((handle.0, packet_handle));
             }
-            (event, _) => self.handle_unknown_id(ConnectionId::new(id), event, &datagram, context),
+            (event, _) => self.handle_unknown_id(ConnectionId::new(id), event, &datagram),
         }
     }
 
@@ -250,13 +225,12 @@ impl Frontend {
         id: ConnectionId,
         event: Option<DatagramEvent>,
         datagram: &Datagram,
-        context: &Context,
     ) {
         let gateway_id = self.settings.id_codec.decode_gateway_id(datagram.packet);
         let owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
         let mut is_owned = datagram.hop == Hop::Final;
         if let (&Owner::Peer(address), Hop::FromClient) = (&owner, datagram.hop) {
-            self.forward_to_gateway(address, datagram, &context.shared);
+            self.forward_to_gateway(address, datagram);
             is_owned = true;
         }
         match event {
@@ -264,32 +238,32 @@ impl Frontend {
                 self.endpoint.ignore(incoming)
             }
             Some(DatagramEvent::NewConnection(incoming)) => {
-                self.admit_attempt(incoming, id, datagram, context)
+                self.admit_attempt(incoming, id, datagram)
             }
             // The response to a short header is a stateless reset.
             Some(DatagramEvent::Response(response))
                 if owner == Owner::Nobody || has_long_header(datagram.packet) =>
             {
-                self.send_transmit(datagram.listener, &response, &context.shared);
+                self.send_transmit(datagram.listener, &response);
             }
             _ => {}
         }
     }
 }
 
-fn transfer_to_worker(worker_index: usize, datagram: &Datagram, shared: &Shared) {
-    let mut reservation = shared.quic_sockets.transfer_pool.create_reservation();
-    if !reservation.try_grow(size_of::<Transfer>() + datagram.packet.len()) {
-        shared.metrics.quic_dropped_packets.inc();
+fn transfer_to_worker(worker_index: usize, datagram: &Datagram, resources: &QuicResources) {
+    let mut reservation = resources.sockets.transfer_pool.create_reservation();
+    if !reservation.try_grow(size_of::<OwnedDatagram>() + datagram.packet.len()) {
+        resources.recorder.metrics.quic_dropped_packets.inc();
         return;
     }
-    let transfer = Transfer {
+    let datagram = OwnedDatagram {
         listener: datagram.listener.clone(),
         path: datagram.path,
         packet: datagram.packet.to_vec(),
         hop: datagram.hop,
         _reservation: reservation,
     };
-    shared.metrics.quic_transferred_packets.inc();
-    Message::Transfer(Box::new(transfer)).send(worker_index, shared);
+    resources.recorder.metrics.quic_transferred_packets.inc();
+    resources.mailboxes.send(worker_index, Message::Datagram(Box::new(datagram)));
 }

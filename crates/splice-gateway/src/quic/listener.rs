@@ -6,14 +6,12 @@ use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JMP, BPF_JSET, BPF_LD, BP
 use quinn_proto::{EcnCodepoint, Transmit};
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
+use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::attach_steering_program;
 use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
 
 use super::connection_id::{LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET};
-use crate::{
-    descriptors::{DescriptorPermit, Descriptors},
-    metrics::Metrics,
-};
+use crate::metrics::Metrics;
 
 /// Where a datagram came from and how it arrived.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,7 +33,7 @@ impl Path {
 pub(crate) struct Listener {
     pub(super) address: SocketAddr,
     /// One for each worker, or one that a single worker reads and all write.
-    sockets: Vec<(QuicSocket, DescriptorPermit)>,
+    sockets: Vec<(QuicSocket, Permit)>,
     /// The worker of the first connection. It usually carries all connections of the address.
     pub(super) first_worker_index: OnceLock<usize>,
 }
@@ -45,7 +43,7 @@ impl Listener {
         address: SocketAddr,
         socket_count: usize,
         is_port_shared: bool,
-        descriptors: &Descriptors,
+        descriptors: &Counter,
     ) -> io::Result<Self> {
         let reuse_port = is_port_shared || socket_count > 1;
         let mut sockets = Vec::new();
@@ -55,7 +53,7 @@ impl Listener {
             } else {
                 bind_socket(address, reuse_port)?
             };
-            sockets.push((socket, descriptors.acquire_reserved()));
+            sockets.push((socket, descriptors.acquire_permit()));
         }
         Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
     }
@@ -180,7 +178,7 @@ mod tests {
     #[test]
     fn kernel_steers_packets_to_the_worker_in_their_connection_id() {
         let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
-        let descriptors = Descriptors::new(1024, None, 3);
+        let descriptors = Counter::default();
         let listener = Listener::bind(address, 3, false, &descriptors).unwrap();
         assert!(Listener::bind(address, 3, false, &descriptors).is_err());
         let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));

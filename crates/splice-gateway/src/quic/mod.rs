@@ -2,23 +2,24 @@
 //!
 //! Each worker has one quinn endpoint. A packet goes from a [`listener`] through [`ingress`] to
 //! its [`client`], whose [`substreams`] join the [`session`] to the service's tunnel. The first
-//! packets of a connection go through [`admission`], which selects the worker.
+//! packets of a connection go through [`attempts`], which selects the worker.
 
-mod admission;
+mod attempts;
 mod client;
 mod connect_request;
 mod connection;
 mod connection_id;
 mod forwarding;
 mod frame_scan;
-mod handshake_limit;
 mod hello;
 mod ingress;
 mod input_limits;
 mod listener;
+mod message;
 mod packet_key;
 mod packet_pool;
 mod pause_recovery;
+mod resources;
 mod router;
 mod send_queue;
 mod session;
@@ -36,32 +37,32 @@ use std::{
     collections::VecDeque,
     io,
     os::fd::AsRawFd,
+    rc::Rc,
     sync::{Arc, Weak, atomic::Ordering},
     time::{Duration, Instant},
 };
 
-use admission::Admission;
 use forwarding::{Roster, to_gateway_id};
-use ingress::Transfer;
 pub(crate) use listener::Listener;
+use message::{Attempt, Message};
 use mio::{Interest, Registry, unix::SourceFd};
 use packet_pool::{PacketHandle, PacketPool};
 use pause_recovery::PauseRecovery;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
+pub(crate) use resources::QuicResources;
 use router::Router;
 use send_queue::SendQueue;
 use settings::Settings;
-use slab::Slab;
-pub(crate) use sockets::{Sockets, bind_listener, publish_group};
+use slotmap::SlotMap;
+pub(crate) use sockets::Sockets;
+use splice_gateway_core::ClientEvent;
 use splice_io::udp::ReceiveBatch;
-use splice_proto::{frame::AbortReason, tunnel};
+use splice_proto::tunnel;
 use table::{ClientTable, Entry};
 
 use crate::{
-    mailbox,
-    shared::Shared,
-    token::Source,
-    worker::{self, Context},
+    leg::{Core, QuicClientKey, Tunnel},
+    token::{ListenerKey, Source},
 };
 
 const QUIC_VERSION: u32 = 1;
@@ -73,60 +74,21 @@ const MAX_TIMER_COUNT_WITH_BACKLOG: usize = 8;
 /// Failed retries per service and turn, so that the clients of a frozen service cost little.
 const MAX_REFUSAL_COUNT: usize = 8;
 
-type Tunnel = tunnel::Tunnel<worker::Leg>;
-
-/// Names a QUIC connection, or one of its streams, in a tunnel.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Leg {
-    client_index: u32,
-    stream_key: Option<u32>,
-}
-
-impl Leg {
-    pub(crate) fn is_connection(self) -> bool {
-        self.stream_key.is_none()
-    }
-
-    fn for_connection(client_index: u32) -> worker::Leg {
-        worker::Leg::Quic(Self { client_index, stream_key: None })
-    }
-
-    fn for_substream(client_index: u32, stream_key: usize) -> worker::Leg {
-        worker::Leg::Quic(Self { client_index, stream_key: Some(stream_key as u32) })
-    }
-}
-
-/// Work for a [`Frontend`] from another thread.
-pub(crate) enum Message {
-    Group {
-        secret: u128,
-        roster: Arc<Roster>,
-    },
-    /// Read this worker's socket of a listener.
-    Listen(Weak<Listener>),
-    Admit(Box<Admission>),
-    Transfer(Box<Transfer>),
-}
-
-impl Message {
-    fn send(self, worker_index: usize, shared: &Shared) {
-        shared.mailboxes[worker_index].send(mailbox::Message::Quic(self));
-    }
-}
-
 /// One worker's QUIC endpoint and clients.
-pub(crate) struct Frontend {
+pub(crate) struct QuicDriver {
     worker_index: usize,
+    registry: Rc<Registry>,
+    resources: Arc<QuicResources>,
     /// The start of the current turn.
     now: Instant,
     settings: Settings,
     endpoint: Endpoint,
     roster: Arc<Roster>,
-    listeners: Slab<Weak<Listener>>,
-    readable_listeners: Vec<usize>,
+    listeners: SlotMap<ListenerKey, Weak<Listener>>,
+    readable_listeners: Vec<ListenerKey>,
     is_forwarding_socket_readable: bool,
     router: Router,
-    admissions: VecDeque<Box<Admission>>,
+    attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
     pause_recovery: PauseRecovery,
     /// Allocated by the first read.
@@ -138,14 +100,14 @@ pub(crate) struct Frontend {
     send_queue: SendQueue,
 }
 
-impl Frontend {
+impl QuicDriver {
     pub(crate) fn new(
         worker_index: usize,
-        registry: &Registry,
-        shared: &Shared,
+        registry: Rc<Registry>,
+        resources: Arc<QuicResources>,
     ) -> io::Result<Self> {
         if worker_index == 0 {
-            let descriptor = shared.quic_sockets.forwarding_socket.as_raw_fd();
+            let descriptor = resources.sockets.forwarding_socket.as_raw_fd();
             registry.register(
                 &mut SourceFd(&descriptor),
                 Source::QuicForwarding.into(),
@@ -153,18 +115,19 @@ impl Frontend {
             )?;
         }
         // The group's secret replaces this one before the first listener is bound.
-        let settings = Settings::new(rand::random(), worker_index, shared);
+        let settings =
+            Settings::new(rand::random(), worker_index, &resources.config, &resources.tls_configs);
         Ok(Self {
             worker_index,
             now: Instant::now(),
             endpoint: settings.create_endpoint(),
             settings,
             roster: Arc::default(),
-            listeners: Slab::new(),
+            listeners: SlotMap::with_key(),
             readable_listeners: Vec::new(),
             is_forwarding_socket_readable: false,
-            router: Router::new(Duration::from_millis(shared.config.timeouts.handshake_ms)),
-            admissions: VecDeque::new(),
+            router: Router::new(Duration::from_millis(resources.config.timeouts.handshake_ms)),
+            attempts: VecDeque::new(),
             clients: ClientTable::default(),
             pause_recovery: PauseRecovery::default(),
             batch: None,
@@ -172,6 +135,8 @@ impl Frontend {
             recent_packets: Vec::new(),
             send_buffer: Vec::new(),
             send_queue: SendQueue::default(),
+            registry,
+            resources,
         })
     }
 
@@ -182,62 +147,66 @@ impl Frontend {
         self.now = now;
     }
 
-    pub(crate) fn handle_listener_event(&mut self, index: usize) {
-        self.readable_listeners.push(index);
+    pub(crate) fn handle_listener_event(&mut self, key: ListenerKey) {
+        self.readable_listeners.push(key);
     }
 
     pub(crate) fn handle_forwarding_event(&mut self) {
         self.is_forwarding_socket_readable = true;
     }
 
-    pub(crate) fn handle_message(&mut self, message: Message, context: &Context) {
+    pub(crate) fn take_messages(&self) -> Vec<Message> {
+        self.resources.mailboxes.take_messages(self.worker_index)
+    }
+
+    pub(crate) fn handle_message(&mut self, message: Message) {
         match message {
             Message::Group { secret, roster } => {
                 if self.roster.peers.is_empty() {
-                    self.settings = Settings::new(secret, self.worker_index, &context.shared);
+                    let QuicResources { config, tls_configs, .. } = &*self.resources;
+                    self.settings = Settings::new(secret, self.worker_index, config, tls_configs);
                     self.endpoint = self.settings.create_endpoint();
                 }
                 let gateway_id = to_gateway_id(roster.own_incarnation);
                 self.settings.id_codec.gateway_id.store(gateway_id, Ordering::Relaxed);
                 self.roster = roster;
             }
-            Message::Listen(listener) => self.add_listener(listener, context),
-            Message::Admit(admission) => self.admissions.push_back(admission),
-            Message::Transfer(transfer) => self.handle_transfer(&transfer, context),
+            Message::Listen(listener) => self.add_listener(listener),
+            Message::Attempt(attempt) => self.attempts.push_back(attempt),
+            Message::Datagram(datagram) => self.handle_owned_datagram(&datagram),
         }
     }
 
-    /// Applies an event of `leg`. The event that opens a substream belongs to its connection.
+    /// Applies an event of a connection, or of its stream `stream_index`.
     pub(crate) fn handle_tunnel_event(
         &mut self,
-        leg: Leg,
+        key: QuicClientKey,
+        stream_index: Option<usize>,
         event: &tunnel::Event,
         tunnel: &mut Tunnel,
     ) {
-        self.clients.update_client(leg.client_index as usize, |client| {
-            client.handle_tunnel_event(
-                leg.stream_key.map(|key| key as usize),
-                event,
-                tunnel,
-                self.now,
-            );
+        self.clients.update_client(key.index as usize, |client| {
+            if client.key == key {
+                client.handle_tunnel_event(stream_index, event, tunnel, self.now);
+            }
         });
     }
 
-    /// Fails the client of `leg`, whose tunnel is lost.
-    pub(crate) fn abort_client(&mut self, leg: Leg, reason: AbortReason) {
-        self.clients.update_client(leg.client_index as usize, |client| {
-            client.abort(reason.into(), None, None, self.now);
+    pub(crate) fn handle_client_event(
+        &mut self,
+        key: QuicClientKey,
+        event: ClientEvent,
+        core: &mut Core,
+    ) {
+        self.clients.update_client(key.index as usize, |client| {
+            if client.key == key {
+                client.handle_client_event(event, core);
+            }
         });
     }
 
-    pub(crate) fn close_all(&mut self, reason: AbortReason, context: &mut Context) {
-        self.admissions.clear();
-        for index in self.clients.list_indexes() {
-            self.clients.update_client(index, |client| {
-                client.fail(reason.into(), None, context);
-            });
-        }
+    pub(crate) fn drop_attempts(&mut self) {
+        self.attempts.clear();
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
@@ -255,21 +224,21 @@ impl Frontend {
 
     /// Sends the services' output, reads the sockets, and then runs the timers, which the
     /// acknowledgements just read may have cancelled.
-    pub(crate) fn serve_clients(&mut self, context: &mut Context) {
-        self.serve_waiting_clients(context);
-        self.serve_due_clients(context);
-        self.read_sockets(context);
-        self.serve_due_clients(context);
+    pub(crate) fn serve_clients(&mut self, core: &mut Core) {
+        self.serve_blocked_clients(core);
+        self.serve_due_clients(core);
+        self.read_sockets(core);
+        self.serve_due_clients(core);
         let timer_count = if self.readable_listeners.is_empty() {
             MAX_TIMER_COUNT
         } else {
             MAX_TIMER_COUNT_WITH_BACKLOG
         };
-        self.clients.expire_timers(context.now, timer_count);
+        self.clients.expire_timers(self.now, timer_count);
         if self.readable_listeners.is_empty() {
             self.ping_clients_after_pause();
         }
-        self.serve_due_clients(context);
+        self.serve_due_clients(core);
     }
 
     fn ping_clients_after_pause(&mut self) {
@@ -278,26 +247,30 @@ impl Frontend {
         }
     }
 
-    fn serve_due_clients(&mut self, context: &mut Context) {
+    fn serve_due_clients(&mut self, core: &mut Core) {
         while let Some(index) = self.clients.pop_due() {
-            self.serve_client(index, context);
+            self.serve_client(index, core);
         }
-        self.release_packets(&context.shared);
-        self.send_queued_packets(&context.shared);
+        self.release_packets();
+        self.send_queued_packets();
     }
 
-    fn send_queued_packets(&mut self, shared: &Shared) {
-        self.send_queue.send_packets(&mut self.clients, self.worker_index, &shared.metrics);
+    fn send_queued_packets(&mut self) {
+        self.send_queue.send_packets(
+            &mut self.clients,
+            self.worker_index,
+            &self.resources.recorder.metrics,
+        );
     }
 
-    /// Serves each service's waiting clients in rotation. A tunnel may refuse one connection only,
-    /// so one refusal does not end the service's turn.
-    fn serve_waiting_clients(&mut self, context: &mut Context) {
-        for (service, waiting_count) in self.clients.count_waiting_clients() {
+    /// Serves each tunnel's blocked clients in rotation. A tunnel may refuse one connection only,
+    /// so one refusal does not end the tunnel's turn.
+    fn serve_blocked_clients(&mut self, core: &mut Core) {
+        for (tunnel, blocked_count) in self.clients.count_blocked_clients() {
             let mut refusal_count = 0;
-            for _ in 0..waiting_count {
-                let Some(index) = self.clients.pop_waiting(service) else { break };
-                refusal_count += usize::from(!self.serve_client(index, context));
+            for _ in 0..blocked_count {
+                let Some(index) = self.clients.pop_blocked(tunnel) else { continue };
+                refusal_count += usize::from(!self.serve_client(index, core));
                 if refusal_count == MAX_REFUSAL_COUNT {
                     break;
                 }
@@ -305,8 +278,8 @@ impl Frontend {
         }
     }
 
-    /// Relays a client's input and queues its packets. Returns `false` if it waits for its tunnel.
-    fn serve_client(&mut self, index: usize, context: &mut Context) -> bool {
+    /// Relays a client's input and queues its packets. Returns `false` if its tunnel blocks it.
+    fn serve_client(&mut self, index: usize, core: &mut Core) -> bool {
         let handle = ConnectionHandle(index);
         let serve_entry = |entry: &mut Entry| {
             let client = &mut entry.client;
@@ -318,40 +291,45 @@ impl Frontend {
                     client.session.quic.handle_event(reply);
                 }
             }
-            let is_complete = client.relay_input(context);
+            let blocking_tunnel = client.relay_input(&self.resources, core);
             let segment_limit = entry.listener.get_socket(self.worker_index).get_segment_limit();
             self.send_buffer.clear();
             while let Some(transmit) =
-                client.session.poll_transmit(context.now, segment_limit, &mut self.send_buffer)
+                client.session.poll_transmit(self.now, segment_limit, &mut self.send_buffer)
             {
                 if !self.send_queue.try_push(index, &transmit, &self.send_buffer) {
-                    let metrics = &context.shared.metrics;
+                    let metrics = &self.resources.recorder.metrics;
                     entry.listener.send(self.worker_index, &transmit, &self.send_buffer, metrics);
                 }
                 self.send_buffer.clear();
             }
-            (is_complete, client.is_done())
+            (blocking_tunnel, client.is_done())
         };
-        let Some((is_complete, is_done)) = self.clients.update_entry(index, serve_entry) else {
+        let Some((blocking_tunnel, is_done)) = self.clients.update_entry(index, serve_entry) else {
             return true;
         };
         if is_done || self.send_queue.is_full() {
-            self.send_queued_packets(&context.shared);
+            self.send_queued_packets();
         }
         if is_done {
             self.clients.remove(index);
             self.endpoint.handle_event(handle, EndpointEvent::drained());
         }
         self.clients.update_timer(index);
-        if !is_complete {
-            self.clients.mark_waiting(index);
+        if let Some(tunnel) = blocking_tunnel {
+            self.clients.mark_blocked(index, tunnel);
         }
-        is_complete
+        blocking_tunnel.is_none()
     }
 
     /// Sends the endpoint's response, which is in `send_buffer`.
-    fn send_transmit(&mut self, listener: &Listener, transmit: &Transmit, shared: &Shared) {
-        listener.send(self.worker_index, transmit, &self.send_buffer, &shared.metrics);
+    fn send_transmit(&mut self, listener: &Listener, transmit: &Transmit) {
+        listener.send(
+            self.worker_index,
+            transmit,
+            &self.send_buffer,
+            &self.resources.recorder.metrics,
+        );
         self.send_buffer.clear();
     }
 }

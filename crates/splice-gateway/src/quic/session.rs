@@ -17,7 +17,7 @@ use super::{
     webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
     window::FlowControl,
 };
-use crate::QuicOptions;
+use crate::config::QuicOptions;
 
 /// What quinn reports as the space of an empty datagram queue.
 const EMPTY_DATAGRAM_QUEUE_SPACE: usize = DATAGRAM_QUEUE_LEN - size_of::<quinn_proto::Datagram>();

@@ -11,7 +11,7 @@ use super::{
     tls::TlsConfig,
     window::{BASE_WINDOW, STREAM_WINDOW},
 };
-use crate::{Config, shared::Shared};
+use crate::{config::Config, hello::TlsConfigs};
 
 /// Bytes of datagrams that a connection queues in each direction. Past it, the oldest are dropped.
 pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
@@ -40,9 +40,14 @@ pub(super) struct Settings {
 impl Settings {
     /// Derives the keys from `secret` and the group's name. They outlive a restart, so the new
     /// process can reset the clients of the old one.
-    pub(super) fn new(secret: u128, worker_index: usize, shared: &Shared) -> Self {
+    pub(super) fn new(
+        secret: u128,
+        worker_index: usize,
+        config: &Config,
+        tls_configs: &TlsConfigs,
+    ) -> Self {
         let derive_key = |purpose: &str| {
-            let salt = format!("splice quic {purpose} {}", shared.config.group);
+            let salt = format!("splice quic {purpose} {}", config.group);
             hkdf::Salt::new(hkdf::HKDF_SHA256, salt.as_bytes()).extract(&secret.to_be_bytes())
         };
         let derive_hmac_key = |purpose| {
@@ -51,9 +56,9 @@ impl Settings {
                 key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
             )
         };
-        let crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(None)));
+        let crypto = Arc::new(TlsConfig(tls_configs.get_config(None)));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
-        server_config.transport_config(Arc::new(build_transport_config(&shared.config)));
+        server_config.transport_config(Arc::new(build_transport_config(config)));
         server_config.retry_token_lifetime(RETRY_TOKEN_LIFETIME);
         let mut saturated_config = server_config.clone();
         saturated_config.max_incoming(0);
@@ -61,7 +66,7 @@ impl Settings {
             key: derive_hmac_key("connection-id"),
             gateway_id: Arc::default(),
             worker_index,
-            worker_count: shared.mailboxes.len(),
+            worker_count: config.get_worker_count(),
         };
         let (forwarding_key, reset_key) = (derive_hmac_key("forwarding"), derive_hmac_key("reset"));
         Self {
@@ -93,10 +98,10 @@ impl Settings {
     pub(super) fn build_server_config(
         &self,
         alpn: Option<&[u8]>,
-        shared: &Shared,
+        tls_configs: &TlsConfigs,
     ) -> Arc<ServerConfig> {
         let mut config = ServerConfig::clone(&self.server_config);
-        config.crypto = Arc::new(TlsConfig(shared.tls_configs.get_config(alpn)));
+        config.crypto = Arc::new(TlsConfig(tls_configs.get_config(alpn)));
         Arc::new(config)
     }
 }

@@ -9,24 +9,20 @@ use std::{
 
 use anyhow::Context as _;
 use parking_lot::RwLock;
-use splice_api::GatewayGroup;
 use splice_io::udp::create_udp_socket;
-use splice_proto::{budget::Pool, id::Incarnation};
+use splice_proto::{budget::Pool, listen::to_wildcard};
 
-use super::{Message, forwarding::Roster, handshake_limit::HandshakeCounts, listener::Listener};
-use crate::{Config, directory::to_wildcard, shared::Shared};
+use super::listener::Listener;
+use crate::config::Config;
 
-/// Further addresses get one socket instead of one for each worker, to save descriptors.
-const MAX_SHARDED_LISTENER_COUNT: usize = 16;
 /// Limit on the bytes of packets that are on their way between workers.
 const TRANSFER_LIMIT: usize = 8 << 20;
 
 pub(crate) struct Sockets {
-    listeners: RwLock<HashMap<SocketAddr, Weak<Listener>>>,
+    pub(super) listeners: RwLock<HashMap<SocketAddr, Weak<Listener>>>,
     /// Exchanges packets with other gateways. Worker 0 reads it.
     pub(super) forwarding_socket: UdpSocket,
     pub(super) transfer_pool: Pool,
-    pub(super) handshake_counts: HandshakeCounts,
 }
 
 impl Sockets {
@@ -36,7 +32,6 @@ impl Sockets {
             forwarding_socket: bind_forwarding_socket(config)
                 .context("cannot bind quic.forwarding_address")?,
             transfer_pool: Pool::new(TRANSFER_LIMIT),
-            handshake_counts: HandshakeCounts::default(),
         })
     }
 
@@ -50,37 +45,6 @@ impl Sockets {
         [public_address, to_wildcard(public_address)]
             .iter()
             .find_map(|address| listeners.get(address)?.upgrade())
-    }
-}
-
-/// Serves `address` for as long as the result or any of its connections exists.
-pub(crate) fn bind_listener(address: SocketAddr, shared: &Shared) -> io::Result<Arc<Listener>> {
-    let mut listeners = shared.quic_sockets.listeners.write();
-    listeners.retain(|_, listener| listener.strong_count() > 0);
-    if let Some(listener) = listeners.get(&address).and_then(Weak::upgrade) {
-        return Ok(listener);
-    }
-    let worker_count = shared.mailboxes.len();
-    let socket_count = if listeners.len() < MAX_SHARDED_LISTENER_COUNT { worker_count } else { 1 };
-    let listener = Arc::new(Listener::bind(
-        address,
-        socket_count,
-        shared.config.reuse_port,
-        &shared.descriptors,
-    )?);
-    for worker_index in (0..socket_count).map(|offset| (listeners.len() + offset) % worker_count) {
-        Message::Listen(Arc::downgrade(&listener)).send(worker_index, shared);
-    }
-    listeners.insert(address, Arc::downgrade(&listener));
-    Ok(listener)
-}
-
-/// Gives the workers the group's secret and gateways. It precedes the first [`bind_listener`].
-pub(crate) fn publish_group(group: &GatewayGroup, own_incarnation: Incarnation, shared: &Shared) {
-    let roster = Arc::new(Roster { own_incarnation, peers: group.peers.clone() });
-    for worker_index in 0..shared.mailboxes.len() {
-        Message::Group { secret: group.quic_secret.0, roster: roster.clone() }
-            .send(worker_index, shared);
     }
 }
 

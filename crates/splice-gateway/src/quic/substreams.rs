@@ -12,10 +12,10 @@ use splice_proto::{
 };
 
 use super::{
-    Leg, Tunnel,
     frame_scan::InputEnd,
     session::{Event, Session},
 };
+use crate::leg::{Leg, QuicClientKey, Tunnel};
 
 /// The application error code of a failure that has no code from the service.
 pub(super) const GATEWAY_ERROR_CODE: u64 = 0x5350;
@@ -90,14 +90,14 @@ impl Substreams {
     /// Opens the client's queued streams in the tunnel. Returns whether it accepted all.
     pub(super) fn open_client_streams(
         &mut self,
-        client_index: u32,
+        client: QuicClientKey,
         legs: &mut Legs,
         connection: StreamId,
     ) -> bool {
         while let Some(&id) = self.client_queue.front() {
             let is_bidirectional = id.dir() == Dir::Bi;
             let kind = StreamKind::Substream { connection, is_bidirectional };
-            let leg = Leg::for_substream(client_index, self.streams.vacant_key());
+            let leg = Leg::QuicStream(client, self.streams.vacant_key() as u32);
             let Ok(tunnel_id) = legs.tunnel.open_stream(kind, leg) else { return false };
             self.client_queue.pop_front();
             let key = self.streams.insert(Substream::new(tunnel_id, true, is_bidirectional));
@@ -114,13 +114,13 @@ impl Substreams {
     /// Adds a stream that the service opened. Returns `false` if too many are queued.
     pub(super) fn add_service_stream(
         &mut self,
-        client_index: u32,
+        client: QuicClientKey,
         legs: &mut Legs,
         tunnel_id: StreamId,
         is_bidirectional: bool,
     ) -> bool {
         let key = self.streams.insert(Substream::new(tunnel_id, is_bidirectional, true));
-        legs.tunnel.set_context(tunnel_id, Leg::for_substream(client_index, key));
+        legs.tunnel.set_context(tunnel_id, Leg::QuicStream(client, key as u32));
         // An earlier stream may be waiting for a raised limit whose event is not handled yet.
         self.service_queue.push_back(key);
         self.open_service_streams(legs);

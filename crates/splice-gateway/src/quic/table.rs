@@ -8,24 +8,25 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
+use splice_gateway_core::TunnelKey;
 use splice_io::prefetch::PrefetchBox;
 
 use super::{client::Client, listener::Listener, timers::Timers};
-use crate::backend::ServiceKey;
+use crate::leg::QuicClientKey;
 
-/// Other workers free budget without waking this one, so waiting clients are also polled.
+/// Other workers free budget without waking this one, so blocked clients are also polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 pub(super) struct Entry {
     pub(super) client: Client,
     pub(super) listener: Arc<Listener>,
     is_due: bool,
-    is_waiting: bool,
+    is_blocked: bool,
 }
 
 impl Entry {
     pub(super) fn new(client: Client, listener: Arc<Listener>) -> Self {
-        Self { client, listener, is_due: false, is_waiting: false }
+        Self { client, listener, is_due: false, is_blocked: false }
     }
 }
 
@@ -34,8 +35,8 @@ pub(super) struct ClientTable {
     /// Indexed by quinn's connection handle.
     entries: Vec<Option<PrefetchBox<Entry>>>,
     due_indexes: VecDeque<usize>,
-    /// Clients that wait for their service's tunnel, or for space in its log.
-    waiting_indexes: FxHashMap<ServiceKey, VecDeque<usize>>,
+    /// Clients with streams or datagrams that their tunnel has refused.
+    blocked_clients: FxHashMap<TunnelKey, VecDeque<QuicClientKey>>,
     timers: Timers,
 }
 
@@ -88,30 +89,27 @@ impl ClientTable {
         Some(index)
     }
 
-    pub(super) fn mark_waiting(&mut self, index: usize) {
+    pub(super) fn mark_blocked(&mut self, index: usize, tunnel: TunnelKey) {
         if let Some(entry) = self.entries[index].as_mut().map(PrefetchBox::get_mut)
-            && let Some(service) = entry.client.service
-            && !mem::replace(&mut entry.is_waiting, true)
+            && !mem::replace(&mut entry.is_blocked, true)
         {
-            self.waiting_indexes.entry(service).or_default().push_back(index);
+            self.blocked_clients.entry(tunnel).or_default().push_back(entry.client.key);
         }
     }
 
-    pub(super) fn count_waiting_clients(&self) -> Vec<(ServiceKey, usize)> {
-        self.waiting_indexes.iter().map(|(&service, indexes)| (service, indexes.len())).collect()
+    pub(super) fn count_blocked_clients(&self) -> Vec<(TunnelKey, usize)> {
+        self.blocked_clients.iter().map(|(&tunnel, keys)| (tunnel, keys.len())).collect()
     }
 
-    pub(super) fn pop_waiting(&mut self, service: ServiceKey) -> Option<usize> {
-        let indexes = self.waiting_indexes.get_mut(&service)?;
-        let index = indexes.pop_front()?;
-        if indexes.is_empty() {
-            self.waiting_indexes.remove(&service);
+    /// Returns the index of the tunnel's first blocked client, unless that is gone.
+    pub(super) fn pop_blocked(&mut self, tunnel: TunnelKey) -> Option<usize> {
+        let keys = self.blocked_clients.get_mut(&tunnel)?;
+        let key = keys.pop_front()?;
+        if keys.is_empty() {
+            self.blocked_clients.remove(&tunnel);
         }
-        if let Some(entry) =
-            self.get_entry(index).filter(|entry| entry.client.service == Some(service))
-        {
-            entry.is_waiting = false;
-        }
+        let index = key.index as usize;
+        self.get_entry(index).filter(|entry| entry.client.key == key)?.is_blocked = false;
         Some(index)
     }
 
@@ -134,7 +132,7 @@ impl ClientTable {
         if !self.due_indexes.is_empty() {
             return Some(now);
         }
-        let retry = (!self.waiting_indexes.is_empty()).then(|| now + RETRY_INTERVAL);
+        let retry = (!self.blocked_clients.is_empty()).then(|| now + RETRY_INTERVAL);
         self.timers.get_deadline().into_iter().chain(retry).min()
     }
 }

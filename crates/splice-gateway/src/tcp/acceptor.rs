@@ -1,200 +1,167 @@
-//! Accepts clients and distributes them over the workers.
+//! Accepts connections from a worker's listeners.
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::VecDeque,
     io::{self, ErrorKind},
-    net::SocketAddr,
     os::fd::AsRawFd,
+    rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use mio::{Interest, unix::SourceFd};
+use mio::{Interest, Registry, unix::SourceFd};
+use slotmap::SlotMap;
 use splice_api::Scheme;
+use splice_gateway_core::{Admission, CloseReason, CloseRecord, Destination, Directory};
 use splice_io::{Stream, socket::set_buffer_size};
 use splice_proto::listen::Preamble;
 
 use super::{
-    Clients, Handshakes, Listener, NewClient, client_stream::ClientStream, handshake_steps::Phase,
+    client_stream::ClientStream,
+    connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
+    handshake_steps::Phase,
+    listener::Listener,
     requests::HttpConnection,
 };
 use crate::{
-    close_log::{CloseReason, CloseRecord},
-    descriptors::DescriptorPermit,
-    directory::Destination,
-    mailbox::Message,
-    shared::Shared,
-    token::Source,
-    worker::Context,
+    recorder::Recorder,
+    token::{ListenerKey, Source},
 };
 
-/// The most accepts of one listener in one turn, so that a flood cannot starve traffic.
-const ACCEPT_BATCH_SIZE: usize = 64;
 /// The pause after `accept` has failed for lack of descriptors or memory.
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// A connection that has no service yet.
-pub(crate) struct AcceptedSocket {
-    pub(super) phase: Box<Phase>,
-    pub(super) origin: Origin,
-}
-
-/// What is known about a connection from its start.
-pub(super) struct Origin {
-    pub(super) client_address: SocketAddr,
-    pub(super) public_address: SocketAddr,
-    pub(super) _permit: DescriptorPermit,
-    /// It has served an HTTP request, and closes without a reset until the next is routed.
-    pub(super) is_reused: bool,
-}
-
-/// The listeners of one worker, by descriptor.
-#[derive(Default)]
+/// The listeners of one worker.
 pub(crate) struct Acceptor {
-    listeners: HashMap<usize, Arc<Listener>>,
-    ready_descriptors: BTreeSet<usize>,
+    registry: Rc<Registry>,
+    socket_buffer_size: usize,
+    admission: Arc<Admission>,
+    directory: Arc<Directory>,
+    recorder: Arc<Recorder>,
+    listeners: SlotMap<ListenerKey, Entry>,
+    /// Listeners that may have connections, served round-robin.
+    ready_queue: VecDeque<ListenerKey>,
     retry_time: Option<Instant>,
     failure_count: u64,
-    /// Spreads handshakes round-robin over the workers.
-    handshake_count: usize,
 }
 
-/// What an accepted connection needs next.
-enum Admission {
-    Client(NewClient),
-    Handshake(AcceptedSocket),
-    Refused,
+struct Entry {
+    listener: Arc<Listener>,
+    is_queued: bool,
 }
 
 impl Acceptor {
-    pub(crate) fn add_listener(&mut self, listener: Arc<Listener>, context: &Context) {
-        let descriptor = listener.socket.as_raw_fd();
-        let token = Source::Listener(descriptor as usize).into();
-        match context.registry.register(&mut SourceFd(&descriptor), token, Interest::READABLE) {
-            Ok(()) => drop(self.listeners.insert(descriptor as usize, listener)),
-            Err(error) => tracing::error!(%listener.address, %error, "cannot register a listener"),
+    pub(super) fn new(
+        registry: Rc<Registry>,
+        socket_buffer_size: usize,
+        admission: Arc<Admission>,
+        directory: Arc<Directory>,
+        recorder: Arc<Recorder>,
+    ) -> Self {
+        Self {
+            registry,
+            socket_buffer_size,
+            admission,
+            directory,
+            recorder,
+            listeners: SlotMap::with_key(),
+            ready_queue: VecDeque::new(),
+            retry_time: None,
+            failure_count: 0,
         }
     }
 
-    /// Accepts the connections that the kernel has completed, which closing would reset.
-    pub(crate) fn remove_listener(&mut self, listener: &Listener, context: &Context) {
-        let mailboxes = &context.shared.mailboxes;
-        for _ in 0..context.shared.descriptors.count_available() {
-            match accept_connection(listener, &context.shared) {
-                Ok(Admission::Client(client)) => {
-                    mailboxes[context.worker_index].send(Message::Client(client))
-                }
-                Ok(Admission::Handshake(socket)) => {
-                    mailboxes[context.worker_index].send(Message::Handshake(socket))
-                }
-                Ok(Admission::Refused) => {}
-                Err(_) => break,
-            }
+    pub(crate) fn handle_event(&mut self, key: ListenerKey) {
+        if let Some(entry) = self.listeners.get_mut(key).filter(|entry| !entry.is_queued) {
+            entry.is_queued = true;
+            self.ready_queue.push_back(key);
         }
+    }
+
+    pub(super) fn add_listener(&mut self, listener: Arc<Listener>) {
+        let (descriptor, address) = (listener.socket.as_raw_fd(), listener.address);
+        let token = Source::Listener(self.listeners.insert(Entry { listener, is_queued: false }));
+        let socket = &mut SourceFd(&descriptor);
+        if let Err(error) = self.registry.register(socket, token.into(), Interest::READABLE) {
+            tracing::error!(%address, %error, "cannot register a listener");
+        }
+    }
+
+    /// Returns the connections that the kernel has completed, which closing would reset.
+    pub(super) fn remove_listener(&mut self, listener: &Arc<Listener>) -> Vec<Connection> {
+        let attempts = 0..self.admission.count_available_descriptors();
+        let connections = attempts.map_while(|_| self.accept_connection(listener).ok());
+        let connections = connections.flatten().collect();
         listener.stop_listening();
-        let descriptor = listener.socket.as_raw_fd();
         // It fails only if the registration did.
-        let _ = context.registry.deregister(&mut SourceFd(&descriptor));
-        self.listeners.remove(&(descriptor as usize));
+        let _ = self.registry.deregister(&mut SourceFd(&listener.socket.as_raw_fd()));
+        self.listeners.retain(|_, entry| !Arc::ptr_eq(&entry.listener, listener));
+        connections
     }
 
-    pub(crate) fn handle_event(&mut self, descriptor: usize) {
-        self.ready_descriptors.insert(descriptor);
+    pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        (!self.ready_queue.is_empty()).then(|| self.retry_time.unwrap_or(now))
     }
 
-    pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        (!self.ready_descriptors.is_empty()).then(|| self.retry_time.unwrap_or(now))
+    pub(super) fn is_due(&self, now: Instant) -> bool {
+        self.get_deadline(now).is_some_and(|deadline| deadline <= now)
     }
 
-    pub(crate) fn accept_clients(
-        &mut self,
-        handshakes: &mut Handshakes,
-        clients: &mut Clients,
-        context: &mut Context,
-    ) {
-        if self.get_deadline(context.now).is_none_or(|deadline| context.now < deadline) {
-            return;
-        }
-        self.retry_time = None;
-        for descriptor in std::mem::take(&mut self.ready_descriptors) {
-            let Some(listener) = self.listeners.get(&descriptor).cloned() else { continue };
-            match self.accept_batch(&listener, handshakes, clients, context) {
-                Ok(()) => {}
-                // `InvalidInput` means that the control thread has stopped the listener.
-                Err(error)
-                    if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::InvalidInput) =>
-                {
-                    continue;
-                }
-                Err(error) => {
-                    self.retry_time = Some(context.now + RETRY_INTERVAL);
-                    self.failure_count += 1;
-                    if self.failure_count.is_power_of_two() {
-                        tracing::error!(%error, self.failure_count, "cannot accept clients");
-                    }
-                }
+    /// Calls `accept` on the next ready listener, if one is due.
+    pub(super) fn accept_next(&mut self, now: Instant) -> Option<Connection> {
+        let is_due = self.is_due(now);
+        let key = self.ready_queue.pop_front_if(|_| is_due)?;
+        self.listeners.get_mut(key)?.is_queued = false;
+        let result = self.accept_connection(&self.listeners[key].listener);
+        if let Err(error) = &result {
+            // `InvalidInput` means that the control thread has stopped the listener.
+            if matches!(error.kind(), ErrorKind::WouldBlock | ErrorKind::InvalidInput) {
+                return None;
             }
-            self.ready_descriptors.insert(descriptor);
-        }
-    }
-
-    fn accept_batch(
-        &mut self,
-        listener: &Listener,
-        handshakes: &mut Handshakes,
-        clients: &mut Clients,
-        context: &mut Context,
-    ) -> io::Result<()> {
-        for _ in 0..ACCEPT_BATCH_SIZE {
-            match accept_connection(listener, &context.shared)? {
-                Admission::Client(client) => clients.add_client(client, context),
-                Admission::Handshake(socket) => {
-                    self.handshake_count = self.handshake_count.wrapping_add(1);
-                    let mailboxes = &context.shared.mailboxes;
-                    match self.handshake_count % mailboxes.len() {
-                        index if index == context.worker_index => {
-                            handshakes.add_socket(socket, context)
-                        }
-                        index => mailboxes[index].send(Message::Handshake(socket)),
-                    }
-                }
-                Admission::Refused => {}
+            self.retry_time = Some(now + RETRY_INTERVAL);
+            self.failure_count += 1;
+            if self.failure_count.is_power_of_two() {
+                tracing::error!(%error, self.failure_count, "cannot accept clients");
             }
         }
-        Ok(())
+        self.handle_event(key);
+        result.ok().flatten()
     }
-}
 
-/// Accepts one connection. A refused client is reset at once, so that it can try another gateway.
-fn accept_connection(listener: &Listener, shared: &Shared) -> io::Result<Admission> {
-    let (socket, client_address) = match listener.socket.accept() {
-        Err(error) if error.kind() == ErrorKind::ConnectionAborted => {
-            return Ok(Admission::Refused);
-        }
-        result => result?,
-    };
-    let is_wildcard = listener.address.ip().is_unspecified();
-    let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
-    let Some(permit) = shared.descriptors.acquire_for_client() else {
-        shared.close_log.record(CloseRecord::new(CloseReason::DescriptorLimit, client_address));
-        return Ok(Admission::Refused);
-    };
-    set_buffer_size(&socket, shared.config.limits.client_socket_buffer_bytes)?;
-    let origin = Origin { client_address, public_address, _permit: permit, is_reused: false };
-    let phase = match shared.directory.get_preamble(public_address) {
-        Some(Preamble::ClientHello) => Phase::Hello { socket, is_closed: false },
-        Some(Preamble::HttpHead) => Phase::Request(HttpConnection::new(Stream::plain(socket))),
-        Some(Preamble::None) | None => {
-            let destination = Destination::from_address(Scheme::Tcp, public_address);
-            let Ok(found) = shared.directory.route_destination(&destination) else {
-                let record = CloseRecord::new(CloseReason::NoService, client_address);
-                shared.close_log.record(record.with_detail(public_address));
-                return Ok(Admission::Refused);
-            };
-            let stream = ClientStream::new(Stream::plain(socket));
-            let client = NewClient::new(stream, origin, destination, found, shared);
-            return Ok(Admission::Client(client));
-        }
-    };
-    Ok(Admission::Handshake(AcceptedSocket { phase: Box::new(phase), origin }))
+    /// Returns `None` for a refused client. It is reset at once, so that it can try another gateway.
+    fn accept_connection(&self, listener: &Listener) -> io::Result<Option<Connection>> {
+        let (socket, client_address) = match listener.socket.accept() {
+            Err(error) if error.kind() == ErrorKind::ConnectionAborted => return Ok(None),
+            result => result?,
+        };
+        let refuse_client = |reason, detail: String| {
+            self.recorder
+                .record_close(CloseRecord::new(reason, client_address).with_detail(detail));
+            Ok(None)
+        };
+        let _permit = match self.admission.admit_client(client_address.ip()) {
+            Ok(permit) => permit,
+            Err(refusal) => {
+                return refuse_client(CloseReason::DescriptorLimit, refusal.to_string());
+            }
+        };
+        let is_wildcard = listener.address.ip().is_unspecified();
+        let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
+        set_buffer_size(&socket, self.socket_buffer_size)?;
+        let origin = Box::new(Origin { client_address, public_address, _permit, is_reused: false });
+        let phase = Box::new(match self.directory.get_preamble(public_address) {
+            Some(Preamble::ClientHello) => Phase::Hello { socket, is_closed: false },
+            Some(Preamble::HttpHead) => Phase::Request(HttpConnection::new(Stream::plain(socket))),
+            Some(Preamble::None) | None => {
+                let destination = Destination::from_address(Scheme::Tcp, public_address);
+                let Ok(found) = self.directory.route_destination(&destination) else {
+                    return refuse_client(CloseReason::NoService, public_address.to_string());
+                };
+                let stream = ClientStream::new(Stream::plain(socket));
+                let connection = RoutedConnection::new(stream, origin, destination, found);
+                return Ok(Some(Connection::Routed(connection)));
+            }
+        });
+        Ok(Some(Connection::Unrouted(UnroutedConnection { phase, origin })))
+    }
 }

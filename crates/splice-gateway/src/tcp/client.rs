@@ -1,31 +1,30 @@
 //! Relays between one client's socket and its tunnel stream.
 
 use std::{
-    io::{self, IoSlice},
+    io::{self, ErrorKind, IoSlice},
     mem,
 };
 
+use splice_gateway_core::{Lease, StreamKey};
 use splice_io::{Read, ReadBuffer};
-use splice_proto::{frame::AbortReason, id::StreamId, tunnel::Tunnel};
+use splice_proto::{frame::AbortReason, id::StreamId};
 
 use super::{
-    NewClient,
     client_stream::ClientStream,
-    new_client::Details,
+    connection::Origin,
     output::{Backlog, Chain},
 };
-use crate::{backend::ServiceKey, worker::Leg};
+use crate::leg::{Core, Tunnel};
 
 /// The most that one client is read in one turn, so that a busy client cannot starve the others.
 const READ_QUANTUM: usize = 256 << 10;
 const MAX_BACKLOG_SLICE_COUNT: usize = 32;
 
-/// An established client leg.
+/// A routed client leg.
 pub(super) struct Client {
     pub(super) stream: ClientStream,
-    pub(super) service: ServiceKey,
-    /// `None` once the tunnel no longer has the stream.
-    pub(super) stream_id: Option<StreamId>,
+    /// `None` while the client waits for its tunnel.
+    pub(super) stream_key: Option<StreamKey>,
     /// Output from this turn's link input. It follows `backlog`.
     pub(super) staged: Option<Chain>,
     backlog: Option<Box<Backlog>>,
@@ -35,11 +34,14 @@ pub(super) struct Client {
     withheld_len: u32,
     /// Bytes relayed in either direction that `SocketBuffers` has not counted yet.
     pub(super) relayed_len: u32,
+    /// The last sample of the output that has not reached the client's kernel.
+    pub(super) undelivered_len: u32,
     pub(super) input_state: InputState,
     pub(super) output_state: OutputState,
     pub(super) has_error_event: bool,
     pub(super) is_queued: bool,
-    pub(super) details: Box<Details>,
+    pub(super) origin: Box<Origin>,
+    _lease: Lease,
 }
 
 /// The direction from the client to the service.
@@ -59,27 +61,28 @@ pub(super) enum OutputState {
     Finishing,
     Finished,
     /// The socket failed. Output is discarded while the remaining input is relayed.
-    Failed,
+    Failed(ErrorKind),
     /// A reset follows the output that the socket accepts at once.
     Aborted(AbortReason),
 }
 
 impl Client {
-    pub(super) fn new(client: NewClient, service: ServiceKey, stream_id: StreamId) -> Self {
+    pub(super) fn new(stream: ClientStream, origin: Box<Origin>, lease: Lease) -> Self {
         Self {
-            stream: client.stream,
-            service,
-            stream_id: Some(stream_id),
+            stream,
+            stream_key: None,
             staged: None,
             backlog: None,
             unflushed_len: 0,
             withheld_len: 0,
             relayed_len: 0,
+            undelivered_len: 0,
             input_state: InputState::Open,
             output_state: OutputState::Open,
             has_error_event: false,
             is_queued: false,
-            details: client.details,
+            origin,
+            _lease: lease,
         }
     }
 
@@ -88,19 +91,24 @@ impl Client {
     pub(super) fn relay_bytes(
         &mut self,
         staged: &mut [IoSlice],
-        tunnel: Option<&mut Tunnel<Leg>>,
+        core: &mut Core,
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
         self.withheld_len += staged.iter().map(|slice| slice.len() as u32).sum::<u32>();
-        let flushed_len = match self.write_output(staged) {
-            Err(_) if self.input_state == InputState::Open => self.discard_output(),
-            result => result?,
+        let consumed_len = match self.write_output(staged) {
+            Ok(flushed_len) => {
+                self.relayed_len += flushed_len;
+                flushed_len
+            }
+            Err(error) if self.input_state == InputState::Open => self.discard_output(error.kind()),
+            Err(error) => return Err(error),
         };
-        self.withheld_len -= flushed_len as u32;
-        self.relayed_len += flushed_len as u32;
-        if let Some((tunnel, id)) = tunnel.zip(self.stream_id) {
-            if flushed_len > 0 {
-                tunnel.consume_input(id, flushed_len);
+        self.withheld_len -= consumed_len;
+        if let Some(StreamKey { tunnel, id }) = self.stream_key
+            && let Some(tunnel) = core.get_tunnel(tunnel)
+        {
+            if consumed_len > 0 {
+                tunnel.consume_input(id, consumed_len as usize);
             }
             if self.input_state == InputState::Open && self.stream.is_readable() {
                 self.read_input(tunnel, id, buffer)?;
@@ -117,25 +125,27 @@ impl Client {
     }
 
     /// Returns the number of discarded bytes. A read reports the failure after the last input.
-    fn discard_output(&mut self) -> usize {
+    fn discard_output(&mut self, failure: ErrorKind) -> u32 {
         if !matches!(self.output_state, OutputState::Aborted(_)) {
-            self.output_state = OutputState::Failed;
+            self.output_state = OutputState::Failed(failure);
         }
         (self.backlog, self.unflushed_len) = (None, 0);
-        self.withheld_len as usize
+        self.withheld_len
     }
 
-    /// Returns the bytes that have not reached the client's kernel.
-    pub(super) fn count_undelivered_bytes(&self) -> usize {
+    /// Returns whether `undelivered_len` has fallen.
+    pub(super) fn update_undelivered_len(&mut self) -> bool {
         let chunks = self.backlog.iter().flat_map(|backlog| backlog.list_chunks());
-        chunks.map(<[u8]>::len).sum::<usize>() + self.stream.get_unacknowledged_len().unwrap_or(0)
+        let len = chunks.map(<[u8]>::len).sum::<usize>()
+            + self.stream.get_unacknowledged_len().unwrap_or(0);
+        mem::replace(&mut self.undelivered_len, len as u32) > len as u32
     }
 
     /// Reads no more than the stream's credit, so a stalled service pauses the client by TCP flow
     /// control. Sets `is_queued` if more can be read.
     fn read_input(
         &mut self,
-        tunnel: &mut Tunnel<Leg>,
+        tunnel: &mut Tunnel,
         id: StreamId,
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
@@ -156,7 +166,7 @@ impl Client {
     }
 
     /// Returns the number of payload bytes that have left this process.
-    fn write_output(&mut self, mut staged: &mut [IoSlice]) -> io::Result<usize> {
+    fn write_output(&mut self, mut staged: &mut [IoSlice]) -> io::Result<u32> {
         // A client that is not being read learns of a reset or a keepalive timeout only here.
         if mem::take(&mut self.has_error_event) {
             self.stream.check_error()?;
@@ -180,7 +190,7 @@ impl Client {
         {
             self.output_state = OutputState::Finished;
         }
-        Ok(if self.stream.flush()? { mem::take(&mut self.unflushed_len) as usize } else { 0 })
+        Ok(if self.stream.flush()? { mem::take(&mut self.unflushed_len) } else { 0 })
     }
 
     fn write_backlog(&mut self) -> io::Result<usize> {

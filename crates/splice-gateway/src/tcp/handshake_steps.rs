@@ -3,6 +3,7 @@
 use std::{
     io::{self, ErrorKind},
     net::SocketAddr,
+    sync::Arc,
 };
 
 use mio::{
@@ -10,18 +11,20 @@ use mio::{
     net::TcpStream,
 };
 use splice_api::Scheme;
+use splice_gateway_core::{CloseReason, Destination, Directory, Match};
 use splice_io::{Read, Stream};
 
 use super::{
     client_stream::ClientStream,
-    hello::{MAX_HELLO_LEN, parse_hello},
     requests::{HttpConnection, Progress, READ_LEN},
 };
-use crate::{
-    close_log::CloseReason,
-    directory::{Destination, Match},
-    shared::Shared,
-};
+use crate::hello::{MAX_HELLO_LEN, TlsConfigs, parse_hello};
+
+/// What selects a connection's service and TLS configuration.
+pub(super) struct Router {
+    pub(super) directory: Arc<Directory>,
+    pub(super) tls_configs: Arc<TlsConfigs>,
+}
 
 /// What a connection without a service waits for.
 pub(super) enum Phase {
@@ -83,20 +86,20 @@ impl Phase {
     }
 
     /// Advances a connection that dialled `address`.
-    pub(super) fn run_step(self, address: SocketAddr, shared: &Shared) -> io::Result<Step> {
+    pub(super) fn run_step(self, address: SocketAddr, router: &Router) -> io::Result<Step> {
         match self {
-            Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, shared),
+            Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, router),
             Self::Tls { mut stream, found } => match (stream.handshake()?, found) {
                 (false, found) => Ok(Step::Pending(Self::Tls { stream, found })),
                 (true, None) => {
-                    Self::Request(HttpConnection::new(stream)).run_step(address, shared)
+                    Self::Request(HttpConnection::new(stream)).run_step(address, router)
                 }
                 (true, Some(found)) => {
                     Ok(Step::Complete(ClientStream::new(stream), found.0, found.1))
                 }
             },
             Self::Request(connection) => {
-                Ok(match connection.read_request(address, &shared.directory)? {
+                Ok(match connection.read_request(address, &router.directory)? {
                     Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
                     Progress::Routed(stream, destination, found) => {
                         Step::Complete(stream, destination, found)
@@ -121,7 +124,7 @@ fn read_hello(
     socket: TcpStream,
     is_closed: bool,
     address: SocketAddr,
-    shared: &Shared,
+    router: &Router,
 ) -> io::Result<Step> {
     let mut buffer = [0; MAX_HELLO_LEN];
     let peeked_len = match socket.peek(&mut buffer) {
@@ -134,20 +137,20 @@ fn read_hello(
         }
         return Ok(Step::Pending(Phase::Hello { socket, is_closed }));
     };
-    let (hello, directory) = (accepted.client_hello(), &shared.directory);
+    let (hello, directory) = (accepted.client_hello(), &router.directory);
     let (name, alpn) = (hello.server_name(), Vec::from_iter(hello.alpn().into_iter().flatten()));
     let refuse_client =
         || Ok(Step::NoService(format!("{address} server_name={}", name.unwrap_or_default())));
     let Some((destination, found)) = directory.route_hello(false, address, name, &alpn) else {
         return refuse_client();
     };
-    let config = shared.tls_configs.get_config(destination.alpn.as_deref());
+    let config = router.tls_configs.get_config(destination.alpn.as_deref());
     let found = match found {
         _ if is_routed_by_request(&destination) => None,
         Ok(found) => Some(Box::new((destination, found))),
         Err(_) => return refuse_client(),
     };
-    Phase::Tls { stream: Stream::accept_tls(socket, config)?, found }.run_step(address, shared)
+    Phase::Tls { stream: Stream::accept_tls(socket, config)?, found }.run_step(address, router)
 }
 
 /// A `wss` URL may negotiate another protocol than HTTP/1, which the gateway does not read.

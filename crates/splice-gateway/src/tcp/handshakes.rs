@@ -1,130 +1,115 @@
 //! The connections that have no service yet: TLS handshakes and HTTP request heads, bounded in
-//! number, in duration and in their share of each turn, and HTTP connections between two requests.
+//! number and duration, and HTTP connections between two requests.
 
 use std::{
-    collections::BTreeSet,
+    rc::Rc,
+    sync::Arc,
     time::{Duration, Instant},
 };
 
-use mio::event::Event;
-use slab::Slab;
+use mio::{Registry, event::Event};
 use socket2::SockRef;
+use splice_gateway_core::{
+    Admission, CloseReason, CloseRecord, HandshakeKey, HandshakeQueue, Permit,
+};
 
 use super::{
-    AcceptedSocket, Clients, NewClient,
-    acceptor::Origin,
-    handshake_steps::{Phase, Step},
+    connection::{Origin, RoutedConnection, UnroutedConnection},
+    handshake_steps::{Phase, Router, Step},
 };
-use crate::{
-    close_log::{CloseReason, CloseRecord},
-    shared::Shared,
-    token::Source,
-    worker::Context,
-};
+use crate::{config::Config, recorder::Recorder, token::Source};
 
 /// How long an HTTP connection may wait for its next request. It exceeds the 60 s of nginx's
 /// upstream pool, so that the proxy closes first and no request meets a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// The unfinished handshakes of one worker.
-#[derive(Default)]
 pub(crate) struct Handshakes {
-    table: Slab<Handshake>,
-    /// The deadline and index of every handshake, so oldest first.
-    deadlines: BTreeSet<(Instant, usize)>,
-    /// The same for the idle connections, which are not counted or limited as handshakes.
-    idle_deadlines: BTreeSet<(Instant, usize)>,
-    /// Those that can advance. Oldest first finishes started handshakes before it starts new ones.
-    /// Keyed by `Handshake::queue_time`.
-    due: BTreeSet<(Instant, usize)>,
+    registry: Rc<Registry>,
+    timeout: Duration,
+    router: Router,
+    admission: Arc<Admission>,
+    recorder: Arc<Recorder>,
+    queue: HandshakeQueue<Handshake>,
 }
 
 struct Handshake {
     /// `None` only during a step.
     phase: Option<Phase>,
-    origin: Origin,
-    deadline: Instant,
-    /// Its start, or its last step that left input unread: a flood goes behind the other clients.
-    queue_time: Instant,
-    is_idle: bool,
+    origin: Box<Origin>,
+    /// `None` while the connection is idle.
+    permit: Option<Permit>,
     /// Its close is already logged.
     is_rejected: bool,
 }
 
 impl Handshakes {
-    pub(crate) fn add_socket(&mut self, accepted: AcceptedSocket, context: &Context) {
-        let AcceptedSocket { mut phase, origin } = accepted;
-        let (index, is_idle) = (self.table.vacant_key(), phase.is_idle());
-        let registration =
-            Source::Handshake(index).register_socket(&context.registry, phase.get_source());
-        let (deadline, queue_time) = (context.now, context.now);
-        self.table.insert(Handshake {
-            phase: None,
-            origin,
-            deadline,
-            queue_time,
-            is_idle,
-            is_rejected: false,
-        });
-        self.start_timer(index, &context.shared);
-        self.store_phase(index, *phase, &context.shared);
-        if let Err(error) = registration {
-            let detail = Some(error.to_string());
-            self.fail_handshake(index, CloseReason::DescriptorLimit, detail, &context.shared);
+    pub(super) fn new(
+        registry: Rc<Registry>,
+        config: &Config,
+        router: Router,
+        admission: Arc<Admission>,
+        recorder: Arc<Recorder>,
+    ) -> Self {
+        let max_count = config.limits.max_handshakes.div_ceil(config.get_worker_count());
+        let timeout = Duration::from_millis(config.timeouts.handshake_ms);
+        Self {
+            registry,
+            timeout,
+            router,
+            admission,
+            recorder,
+            queue: HandshakeQueue::new(max_count),
         }
     }
 
-    pub(crate) fn handle_event(&mut self, index: usize, event: &Event) {
-        if let Some(Handshake { phase: Some(phase), queue_time, .. }) = self.table.get_mut(index) {
+    pub(crate) fn handle_event(&mut self, key: HandshakeKey, event: &Event) {
+        if let Some(Handshake { phase: Some(phase), .. }) = self.queue.mark_due(key) {
             phase.handle_event(event);
-            self.due.insert((*queue_time, index));
         }
     }
 
-    pub(crate) fn has_due_handshakes(&self) -> bool {
-        !self.due.is_empty()
-    }
-
-    pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let (deadline, _) = self.get_next_timer()?;
-        Some(if self.due.is_empty() { deadline } else { now })
-    }
-
-    /// Runs one handshake step, and more until `end`.
-    pub(crate) fn advance_handshakes(
-        &mut self,
-        end: Instant,
-        clients: &mut Clients,
-        context: &mut Context,
-    ) {
-        while let Some((_, index)) = self.due.pop_first() {
-            if let Some(client) = self.advance_handshake(index, context) {
-                clients.add_client(client, context);
-            }
-            if Instant::now() >= end {
-                break;
-            }
-        }
-    }
-
-    pub(crate) fn expire_handshakes(&mut self, context: &Context) {
-        while let Some((deadline, index)) = self.get_next_timer()
-            && deadline <= context.now
+    pub(crate) fn expire_handshakes(&mut self, now: Instant) {
+        while let Some((deadline, key)) = self.queue.find_next_timer()
+            && deadline <= now
         {
-            self.fail_handshake(index, CloseReason::HandshakeTimeout, None, &context.shared);
+            self.fail_handshake(key, CloseReason::HandshakeTimeout, None);
         }
     }
 
-    fn get_next_timer(&self) -> Option<(Instant, usize)> {
-        self.deadlines.first().into_iter().chain(self.idle_deadlines.first()).min().copied()
+    pub(super) fn add_connection(&mut self, connection: UnroutedConnection, now: Instant) {
+        let UnroutedConnection { mut phase, origin } = connection;
+        let is_draining = origin.is_reused && !self.admission.is_accepting();
+        let client_ip = origin.client_address.ip();
+        let handshake = Handshake { phase: None, origin, permit: None, is_rejected: is_draining };
+        let key = self.queue.insert_idle(handshake, client_ip, now + IDLE_TIMEOUT);
+        let registration =
+            Source::Handshake(key).register_socket(&self.registry, phase.get_source());
+        self.store_phase(key, *phase, now);
+        if is_draining {
+            self.fail_handshake(key, CloseReason::Finished, None);
+        } else if let Err(error) = registration {
+            self.fail_handshake(key, CloseReason::DescriptorLimit, Some(error.to_string()));
+        }
     }
 
-    fn advance_handshake(&mut self, index: usize, context: &Context) -> Option<NewClient> {
-        let (handshake, shared) = (&mut self.table[index], &context.shared);
-        let step = handshake.phase.take()?.run_step(handshake.origin.public_address, shared);
+    pub(super) fn has_due_handshakes(&self) -> bool {
+        self.queue.has_due_handshakes()
+    }
+
+    pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let (deadline, _) = self.queue.find_next_timer()?;
+        Some(if self.has_due_handshakes() { now } else { deadline })
+    }
+
+    /// Runs the next step that is due, and returns the connection if that was its last.
+    pub(super) fn advance_handshake(&mut self, now: Instant) -> Option<RoutedConnection> {
+        let key = self.queue.pop_due()?;
+        let handshake = self.queue.get_mut(key)?;
+        let step = handshake.phase.take()?.run_step(handshake.origin.public_address, &self.router);
         let step = step.and_then(|mut step| {
             if let Step::Complete(stream, ..) = &mut step {
-                context.registry.deregister(stream)?;
+                self.registry.deregister(stream)?;
                 if handshake.origin.is_reused {
                     SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO))?;
                 }
@@ -132,87 +117,50 @@ impl Handshakes {
             Ok(step)
         });
         match step {
-            Ok(Step::Pending(phase)) => self.store_phase(index, phase, shared),
+            Ok(Step::Pending(phase)) => self.store_phase(key, phase, now),
             Ok(Step::Complete(stream, destination, found)) => {
-                let origin = self.remove_handshake(index, shared).origin;
-                return Some(NewClient::new(stream, origin, destination, found, shared));
+                let origin = self.queue.remove(key)?.origin;
+                return Some(RoutedConnection::new(stream, origin, destination, found));
             }
             Ok(Step::Rejected(stream, reason, detail)) => {
                 handshake.is_rejected = true;
                 let record = CloseRecord::new(reason, handshake.origin.client_address);
-                shared.close_log.record(record.with_detail(detail));
-                self.store_phase(index, Phase::Rejected(stream), shared);
+                self.recorder.record_close(record.with_detail(detail));
+                self.store_phase(key, Phase::Rejected(stream), now);
             }
             Ok(Step::NoService(detail)) => {
-                self.fail_handshake(index, CloseReason::NoService, Some(detail), shared);
+                self.fail_handshake(key, CloseReason::NoService, Some(detail))
             }
             Err(error) => {
-                let detail = Some(error.to_string());
-                self.fail_handshake(index, CloseReason::HandshakeFailed, detail, shared);
+                self.fail_handshake(key, CloseReason::HandshakeFailed, Some(error.to_string()))
             }
         }
         None
     }
 
-    fn store_phase(&mut self, index: usize, phase: Phase, shared: &Shared) {
-        if self.table[index].is_idle && !phase.is_idle() {
-            self.stop_timer(index, shared);
-            self.table[index].is_idle = false;
-            self.start_timer(index, shared);
+    fn store_phase(&mut self, key: HandshakeKey, phase: Phase, now: Instant) {
+        if !phase.is_idle()
+            && let Some(displaced) = self.queue.start_handshake(key, now + self.timeout)
+        {
+            self.fail_handshake(displaced, CloseReason::HandshakeLimit, None);
         }
-        let handshake = &mut self.table[index];
-        if phase.has_input() {
-            handshake.queue_time = Instant::now();
-            self.due.insert((handshake.queue_time, index));
+        let Some(handshake) = self.queue.get_mut(key) else { return };
+        if !phase.is_idle() {
+            handshake.permit.get_or_insert_with(|| self.admission.tcp_handshakes.acquire_permit());
         }
-        handshake.phase = Some(phase);
-    }
-
-    fn start_timer(&mut self, index: usize, shared: &Shared) {
-        let (deadlines, timeout) = if self.table[index].is_idle {
-            (&mut self.idle_deadlines, IDLE_TIMEOUT)
-        } else {
-            let limit = shared.config.limits.max_handshakes.div_ceil(shared.mailboxes.len());
-            if let Some(&(_, oldest)) = self.deadlines.first()
-                && self.deadlines.len() >= limit
-            {
-                self.fail_handshake(oldest, CloseReason::HandshakeLimit, None, shared);
-            }
-            shared.metrics.handshakes.inc();
-            (&mut self.deadlines, Duration::from_millis(shared.config.timeouts.handshake_ms))
-        };
-        self.table[index].deadline = Instant::now() + timeout;
-        deadlines.insert((self.table[index].deadline, index));
-    }
-
-    fn stop_timer(&mut self, index: usize, shared: &Shared) {
-        let key = (self.table[index].deadline, index);
-        self.idle_deadlines.remove(&key);
-        if self.deadlines.remove(&key) {
-            shared.metrics.handshakes.dec();
+        if handshake.phase.insert(phase).has_input() {
+            self.queue.requeue_last(key);
         }
     }
 
-    fn fail_handshake(
-        &mut self,
-        index: usize,
-        reason: CloseReason,
-        detail: Option<String>,
-        shared: &Shared,
-    ) {
-        let handshake = self.remove_handshake(index, shared);
-        if !handshake.is_idle && !handshake.is_rejected {
+    fn fail_handshake(&mut self, key: HandshakeKey, reason: CloseReason, detail: Option<String>) {
+        let Some(handshake) = self.queue.remove(key) else { return };
+        if handshake.permit.is_some() && !handshake.is_rejected {
             let record = CloseRecord::new(reason, handshake.origin.client_address);
-            shared.close_log.record(CloseRecord { detail, ..record });
+            self.recorder.record_close(CloseRecord { detail, ..record });
         } else if let Some(Phase::Request(mut connection)) = handshake.phase {
             // It fails only if the client has already gone.
             let _ = connection.stream.finish();
         }
-    }
-
-    fn remove_handshake(&mut self, index: usize, shared: &Shared) -> Handshake {
-        self.stop_timer(index, shared);
-        self.due.remove(&(self.table[index].queue_time, index));
-        self.table.remove(index)
     }
 }

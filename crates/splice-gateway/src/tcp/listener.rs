@@ -8,10 +8,11 @@ use std::{
 
 use mio::net::TcpListener;
 use socket2::{Domain, SockRef, Socket, Type};
+use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::{configure_client, limit_receive_window};
 
 use super::socket_buffers::MAX_BUFFER_SIZE;
-use crate::{descriptors::DescriptorPermit, shared::Shared};
+use crate::config::Config;
 
 /// The kernel lowers it to `net.core.somaxconn`.
 const BACKLOG: i32 = 65_535;
@@ -20,12 +21,15 @@ const BACKLOG: i32 = 65_535;
 pub(crate) struct Listener {
     pub(super) socket: TcpListener,
     pub(super) address: SocketAddr,
-    _permit: DescriptorPermit,
+    _permit: Permit,
 }
 
 impl Listener {
-    pub(crate) fn bind(address: SocketAddr, shared: &Shared) -> io::Result<Self> {
-        let config = &shared.config;
+    pub(crate) fn bind(
+        address: SocketAddr,
+        config: &Config,
+        descriptors: &Counter,
+    ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
         socket.set_reuse_port(config.reuse_port)?;
@@ -42,7 +46,7 @@ impl Listener {
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = TcpListener::from_std(socket.into());
-        Ok(Self { socket, address, _permit: shared.descriptors.acquire_reserved() })
+        Ok(Self { socket, address, _permit: descriptors.acquire_permit() })
     }
 
     /// Frees the address at once, before the worker has dropped the socket.

@@ -6,24 +6,20 @@ const MAX_CHUNK_LEN: usize = 16 << 10;
 
 /// Chains the payloads of one turn by client, so that each client gets one write, and a broadcast
 /// is never copied for a client that keeps up.
-pub(super) struct Staging {
-    /// The address of the link input, which contains every payload.
-    input_address: usize,
-    /// Index 0 is unused.
-    segments: Vec<Segment>,
+#[derive(Default)]
+pub(crate) struct Staging<'a> {
+    segments: Vec<Segment<'a>>,
 }
 
-/// One client's segments in the [`Staging`].
+/// One client's segments in the [`Staging`], numbered from 1.
 #[derive(Clone, Copy)]
 pub(super) struct Chain {
     first: NonZeroU32,
     last: NonZeroU32,
 }
 
-#[derive(Default)]
-struct Segment {
-    offset: u32,
-    len: u32,
+struct Segment<'a> {
+    payload: &'a [u8],
     next: Option<NonZeroU32>,
 }
 
@@ -36,41 +32,33 @@ pub(super) struct Backlog {
     front_offset: usize,
 }
 
-impl Staging {
-    pub(super) fn new(input: &[u8]) -> Self {
-        Self { input_address: input.as_ptr().addr(), segments: vec![Segment::default()] }
+impl<'a> Staging<'a> {
+    /// Invalidates every chain, and ends the borrow of the link input.
+    pub(crate) fn into_empty(mut self) -> Staging<'static> {
+        self.segments.clear();
+        // `collect` reuses the allocation.
+        let segments = self.segments.into_iter().map(|_| Segment { payload: &[], next: None });
+        Staging { segments: segments.collect() }
     }
 
-    /// Appends `payload`, a part of the link input, to `chain`.
     #[inline]
-    pub(super) fn stage_payload(&mut self, chain: &mut Option<Chain>, payload: &[u8]) {
-        let offset = u32::try_from(payload.as_ptr().addr().wrapping_sub(self.input_address))
-            .expect("tunnel events borrow the link input");
-        let index = NonZeroU32::new(self.segments.len() as u32).expect("index 0 is occupied");
-        self.segments.push(Segment { offset, len: payload.len() as u32, next: None });
+    pub(super) fn stage_payload(&mut self, chain: &mut Option<Chain>, payload: &'a [u8]) {
+        let number = NonZeroU32::MIN.saturating_add(self.segments.len() as u32);
+        self.segments.push(Segment { payload, next: None });
         match chain {
-            None => *chain = Some(Chain { first: index, last: index }),
+            None => *chain = Some(Chain { first: number, last: number }),
             Some(chain) => {
-                self.segments[chain.last.get() as usize].next = Some(index);
-                chain.last = index;
+                self.segments[chain.last.get() as usize - 1].next = Some(number);
+                chain.last = number;
             }
         }
     }
 
-    pub(super) fn list_payloads<'a>(
-        &self,
-        chain: Option<Chain>,
-        input: &'a [u8],
-    ) -> impl Iterator<Item = &'a [u8]> {
-        let get_segment = |index: NonZeroU32| &self.segments[index.get() as usize];
+    pub(super) fn list_payloads(&self, chain: Option<Chain>) -> impl Iterator<Item = &'a [u8]> {
+        let get_segment = |number: NonZeroU32| &self.segments[number.get() as usize - 1];
         let first = chain.map(|chain| get_segment(chain.first));
         iter::successors(first, move |segment| segment.next.map(get_segment))
-            .map(|segment| &input[segment.offset as usize..][..segment.len as usize])
-    }
-
-    /// Invalidates every chain.
-    pub(super) fn clear(&mut self) {
-        self.segments.truncate(1);
+            .map(|segment| segment.payload)
     }
 }
 
@@ -111,12 +99,11 @@ mod tests {
     #[test]
     fn chains_keep_their_order_and_share_payloads() {
         let input = b"abcdef".to_vec();
-        let (mut staging, mut chains) = (Staging::new(&input), [None; 2]);
+        let (mut staging, mut chains) = (Staging::default(), [None; 2]);
         for (client, range) in [(0, 0..2), (1, 0..2), (1, 2..3), (0, 4..6)] {
             staging.stage_payload(&mut chains[client], &input[range]);
         }
-        let outputs =
-            chains.map(|chain| staging.list_payloads(chain, &input).collect::<Vec<_>>().concat());
+        let outputs = chains.map(|chain| staging.list_payloads(chain).collect::<Vec<_>>().concat());
         assert_eq!(outputs, [&b"abef"[..], b"abc"]);
     }
 

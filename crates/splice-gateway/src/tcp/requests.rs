@@ -3,15 +3,12 @@
 use std::{io, net::SocketAddr};
 
 use splice_api::Scheme;
+use splice_gateway_core::{CloseReason, Destination, Directory, Match, Miss};
 use splice_io::{Read, Stream};
 use splice_proto::listen::HostName;
 
 use super::client_stream::ClientStream;
-use crate::{
-    close_log::CloseReason,
-    directory::{Destination, Directory, Match, Miss},
-    http::{Exchange, HeadBuffer, Rejection, RequestHead},
-};
+use crate::http::{Exchange, HeadBuffer, Rejection, RequestHead};
 
 pub(super) const READ_LEN: usize = 16 << 10;
 

@@ -4,13 +4,14 @@
 
 use std::time::{Duration, Instant};
 
+use mio::net::TcpStream;
 use rustc_hash::FxHashMap;
-use slab::Slab;
+use slotmap::SecondaryMap;
+use splice_gateway_core::ClientKey;
 use splice_io::socket::set_buffer_size;
-use splice_proto::budget::Reservation;
+use splice_proto::budget::{Pool, Reservation};
 
 use super::client::Client;
-use crate::worker::Context;
 
 /// Traffic is counted here in units of at least this size, which keeps messages off this path.
 const SAMPLE_LEN: u32 = 256 << 10;
@@ -23,14 +24,15 @@ const KERNEL_BYTES_PER_BYTE: usize = 4;
 /// One client takes at most this fraction of what the pool has available.
 const POOL_SHARE_DIVISOR: usize = 8;
 
-/// The clients of one worker that have recently relayed much data, by index.
-#[derive(Default)]
+/// The clients of one worker that have recently relayed much data.
 pub(super) struct SocketBuffers {
-    transfers: FxHashMap<u32, Transfer>,
+    base_size: usize,
+    pool: Pool,
+    transfers: FxHashMap<ClientKey, BulkTransfer>,
     interval_end: Option<Instant>,
 }
 
-struct Transfer {
+struct BulkTransfer {
     buffer_size: usize,
     /// Bytes relayed in the current interval.
     relayed_len: usize,
@@ -38,14 +40,18 @@ struct Transfer {
 }
 
 impl SocketBuffers {
+    pub(super) fn new(base_size: usize, pool: Pool) -> Self {
+        Self { base_size, pool, transfers: FxHashMap::default(), interval_end: None }
+    }
+
     #[inline]
-    pub(super) fn record_traffic(&mut self, index: u32, client: &mut Client, context: &Context) {
+    pub(super) fn record_traffic(&mut self, key: ClientKey, client: &mut Client) {
         if client.relayed_len < SAMPLE_LEN {
             return;
         }
-        let pool = &context.shared.socket_buffer_pool;
-        let transfer = self.transfers.entry(index).or_insert_with(|| Transfer {
-            buffer_size: context.shared.config.limits.client_socket_buffer_bytes,
+        let pool = &self.pool;
+        let transfer = self.transfers.entry(key).or_insert_with(|| BulkTransfer {
+            buffer_size: self.base_size,
             relayed_len: 0,
             reservation: pool.create_reservation(),
         });
@@ -63,14 +69,18 @@ impl SocketBuffers {
     }
 
     /// Restores the base size of buffers that are empty and have been idle for an interval.
-    pub(super) fn shrink_idle_buffers(&mut self, clients: &Slab<Client>, context: &Context) {
-        if self.interval_end.is_some_and(|end| context.now < end) {
+    pub(super) fn shrink_idle_buffers(
+        &mut self,
+        clients: &SecondaryMap<ClientKey, Client>,
+        now: Instant,
+    ) {
+        if self.interval_end.is_some_and(|end| now < end) {
             return;
         }
-        self.interval_end = Some(context.now + SAMPLE_INTERVAL);
-        let base_size = context.shared.config.limits.client_socket_buffer_bytes;
-        self.transfers.retain(|&index, transfer| {
-            let stream = &clients[index as usize].stream;
+        self.interval_end = Some(now + SAMPLE_INTERVAL);
+        let base_size = self.base_size;
+        self.transfers.retain(|&key, transfer| {
+            let stream = &clients[key].stream;
             let is_empty =
                 || !stream.is_readable() && matches!(stream.get_unacknowledged_len(), Ok(0));
             let shrink_buffers =
@@ -80,7 +90,10 @@ impl SocketBuffers {
         });
     }
 
-    pub(super) fn remove_client(&mut self, index: u32) {
-        self.transfers.remove(&index);
+    pub(super) fn remove_client(&mut self, key: ClientKey, socket: &TcpStream) {
+        if self.transfers.remove(&key).is_some() {
+            // It fails only on an invalid descriptor.
+            let _ = set_buffer_size(socket, self.base_size);
+        }
     }
 }

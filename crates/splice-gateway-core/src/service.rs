@@ -18,9 +18,9 @@ use splice_proto::{
 const CONNECTIONS_PER_TUNNEL: usize = 256;
 
 /// One service of this gateway's group.
-pub(crate) struct Service {
-    pub(crate) id: ServiceId,
-    pub(crate) name: String,
+pub struct Service {
+    pub id: ServiceId,
+    pub name: String,
     /// `None` once the service is deleted.
     route: Mutex<Option<Route>>,
     /// The latest holder that a worker has followed. It is ahead of `route` while the map is stale.
@@ -28,26 +28,27 @@ pub(crate) struct Service {
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
     connection_count: AtomicUsize,
+    balancer: Balancer,
     /// About when the holder last sent anything, unless its link has failed since.
     pub(crate) last_holder_input: Mutex<Option<Instant>>,
     /// Control asks whether the holder answers, so it needs a link even without clients.
-    pub(crate) is_holder_suspected: AtomicBool,
+    is_holder_suspected: AtomicBool,
 }
 
-/// Assigns connections to workers, and counts them.
-pub(crate) struct Balancer {
-    connection_counts: Vec<Arc<AtomicUsize>>,
+/// Counts the connections of each worker. Clones share the counts.
+#[derive(Clone)]
+pub struct Balancer {
+    connection_counts: Arc<[AtomicUsize]>,
 }
 
 /// One connection's assignment to a worker. It is counted until this is dropped.
-pub(crate) struct Lease {
-    pub(crate) service: Arc<Service>,
-    pub(crate) worker_index: usize,
-    worker_connection_count: Arc<AtomicUsize>,
+pub struct Lease {
+    pub service: Arc<Service>,
+    pub worker_index: usize,
 }
 
 impl Service {
-    pub(crate) fn new(name: String, route: Route) -> Self {
+    pub(crate) fn new(name: String, route: Route, balancer: Balancer) -> Self {
         Self {
             id: route.service_id,
             name,
@@ -55,6 +56,7 @@ impl Service {
             followed_holder: Mutex::default(),
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
+            balancer,
             last_holder_input: Mutex::default(),
             is_holder_suspected: AtomicBool::new(false),
         }
@@ -65,7 +67,8 @@ impl Service {
         self.connection_count.load(Relaxed) > 0
     }
 
-    pub(crate) fn get_route(&self) -> Option<Route> {
+    /// Returns `None` once the service is deleted.
+    pub fn get_route(&self) -> Option<Route> {
         self.route.lock().clone()
     }
 
@@ -91,86 +94,70 @@ impl Service {
     pub(crate) fn set_route(&self, route: Option<Route>) {
         *self.route.lock() = route;
     }
-}
 
-impl Balancer {
-    pub(crate) fn new(worker_count: usize) -> Self {
-        Self { connection_counts: (0..worker_count).map(|_| Arc::default()).collect() }
+    pub(crate) fn is_holder_suspected(&self) -> bool {
+        self.is_holder_suspected.load(Relaxed)
     }
 
-    pub(crate) fn count_connections(&self) -> usize {
-        self.connection_counts.iter().map(|count| count.load(Relaxed)).sum()
+    pub(crate) fn set_holder_suspected(&self, is_suspected: bool) {
+        self.is_holder_suspected.store(is_suspected, Relaxed);
     }
 
-    /// Selects the least loaded of the workers that `service` may use.
-    pub(crate) fn assign_worker(&self, service: &Arc<Service>) -> Lease {
-        let get_load = |index: &usize| self.connection_counts[*index].load(Relaxed);
-        let tunnel_limit = 1 + service.connection_count.load(Relaxed) / CONNECTIONS_PER_TUNNEL;
-        let mut indexes = service.worker_indexes.lock();
+    /// Assigns a connection to the least loaded of the workers that this service may use.
+    pub fn assign_worker(self: &Arc<Self>) -> Lease {
+        let worker_loads = &self.balancer.connection_counts;
+        let get_load = |index: &usize| worker_loads[*index].load(Relaxed);
+        let tunnel_limit = 1 + self.connection_count.load(Relaxed) / CONNECTIONS_PER_TUNNEL;
+        let mut indexes = self.worker_indexes.lock();
         if indexes.len() < tunnel_limit {
-            let unused = (0..self.connection_counts.len()).filter(|index| !indexes.contains(index));
+            let unused = (0..worker_loads.len()).filter(|index| !indexes.contains(index));
             let additional_index = unused.min_by_key(get_load);
             indexes.extend(additional_index);
         }
         let candidates = indexes.iter().copied().take(tunnel_limit);
         let worker_index = candidates.min_by_key(get_load).expect("worker_count is at least 1");
-        self.create_lease(service, worker_index)
+        self.create_lease(worker_index)
     }
 
     /// Counts a connection that is bound to `worker_index`.
-    pub(crate) fn create_lease(&self, service: &Arc<Service>, worker_index: usize) -> Lease {
-        service.connection_count.fetch_add(1, Relaxed);
-        let worker_connection_count = self.connection_counts[worker_index].clone();
-        worker_connection_count.fetch_add(1, Relaxed);
-        Lease { service: service.clone(), worker_index, worker_connection_count }
+    pub fn create_lease(self: &Arc<Self>, worker_index: usize) -> Lease {
+        self.connection_count.fetch_add(1, Relaxed);
+        self.balancer.connection_counts[worker_index].fetch_add(1, Relaxed);
+        Lease { service: self.clone(), worker_index }
+    }
+}
+
+impl Balancer {
+    pub fn new(worker_count: usize) -> Self {
+        Self { connection_counts: (0..worker_count).map(|_| AtomicUsize::new(0)).collect() }
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.connection_counts.iter().map(|count| count.load(Relaxed)).sum()
     }
 }
 
 impl Drop for Lease {
     fn drop(&mut self) {
         self.service.connection_count.fetch_sub(1, Relaxed);
-        self.worker_connection_count.fetch_sub(1, Relaxed);
+        self.service.balancer.connection_counts[self.worker_index].fetch_sub(1, Relaxed);
     }
 }
 
 #[cfg(test)]
-pub(crate) mod tests {
+mod tests {
     use std::collections::BTreeSet;
 
-    use splice_proto::id::{Epoch, InstanceId, LinkSecret};
-
     use super::*;
-
-    pub(crate) fn create_service(id: u128) -> Arc<Service> {
-        let route = Route {
-            service_id: ServiceId(id),
-            version: Default::default(),
-            generation: Default::default(),
-            holder: None,
-            pending: None,
-        };
-        Arc::new(Service::new(format!("service-{id}"), route))
-    }
+    use crate::test_support::{create_placement, create_route, create_service};
 
     #[test]
     fn additional_worker_starts_from_the_followed_holder_of_the_same_generation() {
-        let create_placement = |epoch| Placement {
-            epoch: Epoch(epoch),
-            instance_id: InstanceId(epoch.into()),
-            private_address: ([127, 0, 0, 1], 7000).into(),
-            link_secret: LinkSecret(0),
-        };
         let service = create_service(1);
         service.record_followed_holder(Generation(1), create_placement(3));
         service.record_followed_holder(Generation(1), create_placement(2));
         for (generation, mapped_epoch, expected_epoch) in [(1, 1, 3), (1, 4, 4), (2, 1, 1)] {
-            let (generation, holder) =
-                (Generation(generation), Some(create_placement(mapped_epoch)));
-            service.set_route(service.get_route().map(|route| Route {
-                generation,
-                holder,
-                ..route
-            }));
+            service.set_route(Some(create_route(1, generation, mapped_epoch)));
             assert_eq!(
                 service.get_initial_route().unwrap().holder,
                 Some(create_placement(expected_epoch))
@@ -181,13 +168,12 @@ pub(crate) mod tests {
     #[test]
     fn only_a_large_service_uses_several_workers() {
         for (connection_count, expected_worker_count) in [(256, 1), (257, 2), (10_000, 4)] {
-            let (balancer, service) = (Balancer::new(4), create_service(1));
-            let leases: Vec<_> =
-                (0..connection_count).map(|_| balancer.assign_worker(&service)).collect();
-            assert_eq!(balancer.count_connections(), connection_count);
+            let service = create_service(1);
+            let leases: Vec<_> = (0..connection_count).map(|_| service.assign_worker()).collect();
+            assert_eq!(service.balancer.count_connections(), connection_count);
             let indexes: BTreeSet<_> = leases.into_iter().map(|lease| lease.worker_index).collect();
             assert_eq!(indexes.len(), expected_worker_count);
-            assert_eq!(balancer.count_connections(), 0);
+            assert_eq!(service.balancer.count_connections(), 0);
         }
     }
 }

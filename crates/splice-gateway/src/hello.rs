@@ -12,7 +12,7 @@ use rustls::{
 use crate::certificates::{Certificates, PROVIDER};
 
 /// Limit on a ClientHello, record headers included.
-pub(super) const MAX_HELLO_LEN: usize = 16 << 10;
+pub(crate) const MAX_HELLO_LEN: usize = 16 << 10;
 
 /// The server configuration for each ALPN identifier that a listen URL selects.
 pub(crate) struct TlsConfigs {

@@ -14,12 +14,10 @@ use splice_proto::{
     listen::{Dial, HostName, ListenTable, Preamble, RoutePath},
 };
 
-pub(crate) use splice_proto::listen::to_wildcard;
-
 use crate::service::Service;
 
 /// The listen URLs of all services. The control thread writes it and the workers read it.
-pub(crate) struct Directory {
+pub struct Directory {
     public_ips: Vec<IpAddr>,
     entries: RwLock<Entries>,
 }
@@ -34,36 +32,36 @@ pub(crate) struct Entries {
 
 /// Everything that selects a client's service.
 #[derive(Clone)]
-pub(crate) struct Destination {
-    pub(crate) scheme: Scheme,
-    pub(crate) address: SocketAddr,
-    pub(crate) name: HostName,
+pub struct Destination {
+    pub scheme: Scheme,
+    pub address: SocketAddr,
+    pub name: HostName,
     /// The negotiated ALPN identifier.
-    pub(crate) alpn: Option<Vec<u8>>,
+    pub alpn: Option<Vec<u8>>,
     /// `None` until the client has sent a request.
-    pub(crate) path: Option<RoutePath>,
+    pub path: Option<RoutePath>,
 }
 
 /// The result of a lookup.
-pub(crate) struct Match {
-    pub(crate) service: Arc<Service>,
+pub struct Match {
+    pub service: Arc<Service>,
 }
 
 /// Why a lookup found no service.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum Miss {
+pub enum Miss {
     NoUrl,
     OwnerPending,
 }
 
 impl Directory {
-    pub(crate) fn new(public_ips: Vec<IpAddr>) -> Self {
+    pub fn new(public_ips: Vec<IpAddr>) -> Self {
         let ips = public_ips.iter().map(IpAddr::to_canonical).filter(|ip| !ip.is_unspecified());
         Self { public_ips: ips.collect(), entries: RwLock::default() }
     }
 
     /// Returns the addresses that the `address` of a listen URL stands for on this gateway.
-    pub(crate) fn resolve_address(&self, address: SocketAddr) -> Vec<SocketAddr> {
+    pub fn resolve_address(&self, address: SocketAddr) -> Vec<SocketAddr> {
         let own_ips = self.list_public_ips(address.ip()).filter(|_| address.ip().is_unspecified());
         let own_addresses: Vec<_> = own_ips.map(|ip| SocketAddr::new(ip, address.port())).collect();
         if own_addresses.is_empty() { vec![address] } else { own_addresses }
@@ -76,14 +74,14 @@ impl Directory {
     }
 
     /// Returns what the clients of the TCP `address` send first, or `None` if it has no URL.
-    pub(crate) fn get_preamble(&self, address: SocketAddr) -> Option<Preamble> {
+    pub fn get_preamble(&self, address: SocketAddr) -> Option<Preamble> {
         let name = HostName::default();
         self.entries.read().urls.get_preamble(&self.build_dial(false, address, &name, &[]))
     }
 
     /// Selects the scheme and the ALPN identifier for a ClientHello, and the service of a client
     /// that sends no request.
-    pub(crate) fn route_hello(
+    pub fn route_hello(
         &self,
         is_udp: bool,
         address: SocketAddr,
@@ -99,7 +97,7 @@ impl Directory {
         scheme.is_encrypted().then_some((destination, found))
     }
 
-    pub(crate) fn route_destination(&self, destination: &Destination) -> Result<Match, Miss> {
+    pub fn route_destination(&self, destination: &Destination) -> Result<Match, Miss> {
         self.find_in_entries(&self.entries.read(), destination)
     }
 
@@ -107,7 +105,7 @@ impl Directory {
     ///
     /// If `may_be_alias`, an `authority` that no URL names stands for the TLS server name: a CDN
     /// or a client that dials an IP address sends such a pair.
-    pub(crate) fn route_request(
+    pub fn route_request(
         &self,
         destination: &mut Destination,
         authority: &str,
@@ -154,12 +152,12 @@ impl Directory {
 
 impl Destination {
     /// Returns what is known of a plaintext client before its first byte.
-    pub(crate) fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
+    pub fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
         Self { scheme, address, name: HostName::default(), alpn: None, path: None }
     }
 
     /// Returns what the service learns about a client.
-    pub(crate) fn describe_connection(&self, client_address: SocketAddr) -> ConnectionInfo {
+    pub fn describe_connection(&self, client_address: SocketAddr) -> ConnectionInfo {
         ConnectionInfo {
             protocol: self.scheme,
             client_address,
@@ -182,7 +180,7 @@ impl std::fmt::Display for Destination {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::service::tests::create_service;
+    use crate::test_support::create_service;
 
     fn create_directory(urls: &[&str]) -> Directory {
         let directory = Directory::new(vec!["::ffff:192.0.2.1".parse().unwrap()]);

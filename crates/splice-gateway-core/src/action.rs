@@ -1,0 +1,69 @@
+//! What a worker's core asks of its drivers.
+
+use std::time::Duration;
+
+use splice_api::Scheme;
+use splice_proto::{frame::AbortReason, route::Placement};
+
+use crate::{
+    close::{CloseReason, CloseRecord},
+    key::{LinkKey, StreamKey},
+};
+
+/// Work for a driver. `L` is the drivers' name for a client leg.
+pub enum Action<L> {
+    /// Connect and authenticate, then call `handle_link_established` or `handle_link_failure`.
+    DialLink(LinkKey, Placement),
+    /// Close the link, and discard its unsent output.
+    CloseLink(LinkKey),
+    Client(L, ClientEvent),
+    /// Count or log this.
+    Record(Observation),
+}
+
+/// A step in a client's lifecycle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ClientEvent {
+    /// The client has its stream, so relaying can start.
+    Opened(StreamKey),
+    /// Reset the client, and call `close_client`.
+    Failed(CloseReason),
+    /// Like `Failed`, but a stream that has ended in both directions may deliver its last bytes.
+    TunnelLost(AbortReason),
+    /// Call `check_linger_timeout` again.
+    LingerCheckDue,
+}
+
+/// A fact for the metrics or the log.
+pub enum Observation {
+    ClientOpened(Scheme),
+    ClientClosed(Box<CloseRecord>),
+    LinkFailed(LinkFailure),
+    /// A tunnel followed a move or a readdress.
+    Moved,
+    /// The time from the source's freeze to the target's first input.
+    Stalled(Duration),
+}
+
+/// Why a link ended before it was obsolete.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LinkFailure {
+    Dial,
+    Identity,
+    Closed,
+    Timeout,
+    Protocol,
+}
+
+impl LinkFailure {
+    /// Returns the name used in logs and metric labels.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Dial => "dial",
+            Self::Identity => "identity",
+            Self::Closed => "closed",
+            Self::Timeout => "timeout",
+            Self::Protocol => "protocol",
+        }
+    }
+}

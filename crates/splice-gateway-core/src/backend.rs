@@ -1,0 +1,170 @@
+//! One worker's backend leg to one service.
+
+use std::{
+    collections::VecDeque,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use splice_proto::{
+    follower::Follower,
+    frame::{AbortReason, StreamKind},
+    id::{LinkId, MoveId},
+    tunnel::{Event, Tunnel},
+};
+
+use crate::{
+    close::BackendStatus,
+    key::{ClientKey, LinkKey},
+    service::Service,
+};
+
+/// Other workers free budget without waking this one, so clients that wait for it are retried.
+const OPEN_RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// The holder's input is reported to the control thread at most this often.
+const INPUT_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+const MAX_DELAYED_LEN: u64 = 4 << 10;
+
+pub(crate) struct Backend<L> {
+    pub(crate) service: Arc<Service>,
+    pub(crate) follower: Follower<L>,
+    /// The tunnels that were lost. See `TunnelKey`.
+    pub(crate) reset_count: u32,
+    pub(crate) links: Vec<(LinkId, LinkKey)>,
+    /// Clients without a stream, oldest first.
+    pub(crate) waiting_clients: VecDeque<ClientKey>,
+    pub(crate) is_dirty: bool,
+    pub(crate) is_delayed: bool,
+    pub(crate) timer_deadline: Option<Instant>,
+    pub(crate) last_use_time: Instant,
+    pub(crate) move_id: Option<MoveId>,
+    /// Link failures since the holder's last input. Only the first few are logged.
+    pub(crate) failure_count: u32,
+    move_time: Option<Instant>,
+    /// When the source froze, until the target's first input.
+    stall_start_time: Option<Instant>,
+    input_report_time: Option<Instant>,
+}
+
+/// The bytes that one link has to send.
+pub struct LinkOutput<'a, L> {
+    pub(crate) follower: &'a mut Follower<L>,
+    pub(crate) link: LinkId,
+}
+
+impl<L> LinkOutput<'_, L> {
+    /// Appends bytes to `buffer`, stopping soon after it has `max_len`. Returns whether any were due.
+    #[inline]
+    pub fn poll_batch(&mut self, buffer: &mut Vec<u8>, max_len: usize) -> bool {
+        let has_output = self.follower.has_output(self.link);
+        if has_output {
+            self.follower.write_output(self.link, buffer, max_len);
+        }
+        has_output
+    }
+}
+
+impl<L: Copy> Backend<L> {
+    pub(crate) fn new(service: Arc<Service>, follower: Follower<L>, now: Instant) -> Self {
+        Self {
+            service,
+            follower,
+            reset_count: 0,
+            links: Vec::new(),
+            waiting_clients: VecDeque::new(),
+            is_dirty: false,
+            is_delayed: false,
+            timer_deadline: None,
+            last_use_time: now,
+            move_id: None,
+            failure_count: 0,
+            move_time: None,
+            stall_start_time: None,
+            input_report_time: None,
+        }
+    }
+
+    /// Passes `event` to the leg of its stream. A new substream goes to the leg of its connection.
+    #[inline]
+    pub(crate) fn dispatch_event<'a>(
+        &mut self,
+        event: Event<'a>,
+        handle_event: &mut impl FnMut(L, Event<'a>, &mut Tunnel<L>),
+    ) {
+        let tunnel = self.follower.tunnel_mut().expect("only a tunnel yields events");
+        let (owner, opened) = match event {
+            Event::Opened { stream, kind: StreamKind::Substream { connection, .. } } => {
+                (connection, Some(stream))
+            }
+            Event::Opened { stream, .. } => (stream, Some(stream)),
+            Event::Data { stream, .. }
+            | Event::Datagram { connection: stream, .. }
+            | Event::Finished { stream, .. }
+            | Event::Reset { stream, .. }
+            | Event::Stopped { stream, .. }
+            | Event::Aborted { stream, .. }
+            | Event::Writable { stream } => (stream, None),
+        };
+        if let Some(&leg) = tunnel.context(owner) {
+            handle_event(leg, event, tunnel);
+        }
+        if let Some(stream) = opened.filter(|&stream| tunnel.context(stream).is_none()) {
+            tunnel.remove_stream(stream, AbortReason::LinkProtocol);
+        }
+    }
+
+    pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
+        if let Some(&holder) = self.follower.holder() {
+            self.service.record_followed_holder(self.follower.generation(), holder);
+        }
+        self.move_time = Some(now);
+        self.stall_start_time = freeze_duration.and_then(|duration| now.checked_sub(duration));
+    }
+
+    /// Returns the length of the stall, if this input ends one.
+    pub(crate) fn record_holder_input(&mut self, now: Instant) -> Option<Duration> {
+        self.failure_count = 0;
+        if self.input_report_time.is_none_or(|time| now >= time + INPUT_REPORT_INTERVAL) {
+            self.report_input_time(Some(now));
+        }
+        self.stall_start_time.take().map(|start_time| now - start_time)
+    }
+
+    pub(crate) fn record_link_failure(&mut self) {
+        self.failure_count += 1;
+        self.report_input_time(None);
+    }
+
+    /// Returns whether all output may wait to be merged with more.
+    pub(crate) fn can_delay_output(&self) -> bool {
+        let &[(link, _)] = &self.links[..] else { return false };
+        self.follower.delayable_size(link).is_some_and(|len| len < MAX_DELAYED_LEN)
+    }
+
+    pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
+        let should_retry = !self.waiting_clients.is_empty() && self.follower.has_holder_link();
+        let retry_time = should_retry.then(|| now + OPEN_RETRY_INTERVAL);
+        self.follower.next_timeout().into_iter().chain(retry_time).min()
+    }
+
+    pub(crate) fn get_status(&self, now: Instant) -> BackendStatus {
+        BackendStatus {
+            epoch: self.follower.holder().map(|holder| holder.epoch),
+            move_id: self.move_id,
+            time_since_move: self.move_time.map(|time| now - time),
+        }
+    }
+
+    pub(crate) fn is_needed(&self) -> bool {
+        // A follower that is ahead of the map is the only record of where the service is.
+        let mapped_holder = self.service.get_route().and_then(|route| route.holder);
+        self.service.is_holder_suspected()
+            || self.follower.holder() != mapped_holder.as_ref()
+            || !self.follower.tunnel().is_none_or(Tunnel::is_idle)
+    }
+
+    fn report_input_time(&mut self, time: Option<Instant>) {
+        self.input_report_time = time;
+        *self.service.last_holder_input.lock() = time;
+    }
+}

@@ -1,0 +1,121 @@
+//! Why and how a client's connection ended.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use splice_api::Scheme;
+use splice_proto::{
+    frame::AbortReason,
+    id::{Epoch, MoveId, StreamId},
+    tunnel::Offsets,
+};
+
+use crate::service::Service;
+
+/// Why a client's connection ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum CloseReason {
+    Finished,
+    Aborted(AbortReason),
+    /// No listen URL matches the address, server name and ALPN.
+    NoService,
+    HandshakeFailed,
+    HandshakeTimeout,
+    /// A newer handshake displaced this one.
+    HandshakeLimit,
+    DescriptorLimit,
+    /// No instance of the service accepted the connection in time.
+    ConnectTimeout,
+    /// The client stopped reading the last bytes of a connection that the service had closed.
+    LingerTimeout,
+}
+
+/// What is known about a connection when it ends.
+pub struct CloseRecord {
+    pub reason: CloseReason,
+    pub client_address: SocketAddr,
+    pub service: Option<Arc<Service>>,
+    pub scheme: Option<Scheme>,
+    pub stream: Option<StreamId>,
+    pub offsets: Option<Offsets>,
+    pub duration: Option<Duration>,
+    pub backend: BackendStatus,
+    pub detail: Option<String>,
+}
+
+/// Where a service was when one of its connections ended.
+#[derive(Debug, Default, Clone, Copy)]
+pub struct BackendStatus {
+    pub epoch: Option<Epoch>,
+    /// The latest move that was granted, finished or not.
+    pub move_id: Option<MoveId>,
+    pub time_since_move: Option<Duration>,
+}
+
+impl CloseReason {
+    /// Returns what the service learns of a stream that is still open.
+    pub fn to_abort_reason(self) -> AbortReason {
+        match self {
+            Self::Aborted(reason) => reason,
+            Self::DescriptorLimit => AbortReason::BudgetExhausted,
+            _ => AbortReason::ClientTimeout,
+        }
+    }
+
+    /// Returns whether the cluster lost the connection. No client can cause a flood of these.
+    pub fn is_caused_by_cluster(self) -> bool {
+        use AbortReason::*;
+        matches!(
+            self,
+            Self::Aborted(
+                Takeover
+                    | ServiceDeleted
+                    | UnknownTunnel
+                    | GatewayLost
+                    | GatewayShutdown
+                    | LinkProtocol
+                    | OffsetMismatch
+            )
+        )
+    }
+
+    /// Returns the name used in logs and metric labels.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Finished => "finished",
+            Self::Aborted(reason) => reason.as_str(),
+            Self::NoService => "no_service",
+            Self::HandshakeFailed => "handshake_failed",
+            Self::HandshakeTimeout => "handshake_timeout",
+            Self::HandshakeLimit => "handshake_limit",
+            Self::DescriptorLimit => "descriptor_limit",
+            Self::ConnectTimeout => "connect_timeout",
+            Self::LingerTimeout => "linger_timeout",
+        }
+    }
+}
+
+impl From<AbortReason> for CloseReason {
+    fn from(reason: AbortReason) -> Self {
+        Self::Aborted(reason)
+    }
+}
+
+impl CloseRecord {
+    pub fn new(reason: CloseReason, client_address: SocketAddr) -> Self {
+        Self {
+            reason,
+            client_address,
+            service: None,
+            scheme: None,
+            stream: None,
+            offsets: None,
+            duration: None,
+            backend: BackendStatus::default(),
+            detail: None,
+        }
+    }
+
+    pub fn with_detail(self, detail: impl ToString) -> Self {
+        Self { detail: Some(detail.to_string()), ..self }
+    }
+}

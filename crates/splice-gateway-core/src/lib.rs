@@ -1,0 +1,29 @@
+//! The logic of the Splice gateway. It opens no socket and reads no clock, so the gateway's
+//! drivers, the simulator and the unit tests all run the same code.
+//!
+//! A process has one [`ServiceTable`], which applies the route map and fills the [`Directory`], and
+//! one [`Admission`]. Each worker thread has a [`WorkerCore`] with its clients, tunnels and links.
+
+mod action;
+mod admission;
+mod backend;
+mod close;
+mod directory;
+mod handshake_queue;
+mod key;
+mod service;
+mod service_table;
+#[cfg(test)]
+mod test_support;
+mod worker;
+
+pub use action::{Action, ClientEvent, LinkFailure, Observation};
+pub use admission::{Admission, Counter, Permit, Refusal, SourceCounter, SourcePermit};
+pub use backend::LinkOutput;
+pub use close::{BackendStatus, CloseReason, CloseRecord};
+pub use directory::{Destination, Directory, Match, Miss};
+pub use handshake_queue::HandshakeQueue;
+pub use key::{ClientKey, HandshakeKey, LinkKey, StreamKey, TunnelKey};
+pub use service::{Balancer, Lease, Service};
+pub use service_table::{MapUpdate, ServiceTable, UrlChange};
+pub use worker::{Linger, WorkerCore, WorkerSettings};

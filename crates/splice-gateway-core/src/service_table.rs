@@ -1,0 +1,164 @@
+//! The gateway's copy of the route map. A delta costs time in proportion to its own size.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use ipnet::IpNet;
+use rustc_hash::FxHashSet;
+use splice_api::{GatewayService, GatewayView, ListenUrl, WatchEvent};
+use splice_proto::id::{Incarnation, MapVersion, ServiceId};
+
+use crate::{
+    directory::{Directory, Entries},
+    service::{Balancer, Service},
+};
+
+/// How much later than the ping interval a holder may answer and still count as reachable.
+const ANSWER_ALLOWANCE: Duration = Duration::from_millis(500);
+
+/// The services of this gateway's group.
+pub struct ServiceTable {
+    directory: Arc<Directory>,
+    balancer: Balancer,
+    services: BTreeMap<ServiceId, (Arc<Service>, Vec<ListenUrl>)>,
+    suspects: BTreeSet<ServiceId>,
+    private_networks: Arc<[IpNet]>,
+    url_changes: Vec<UrlChange>,
+}
+
+/// What every worker must apply before the gateway may confirm `version`.
+#[derive(Default)]
+pub struct MapUpdate {
+    pub version: MapVersion,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) private_networks: Arc<[IpNet]>,
+    /// The services whose route changed, deleted ones included.
+    pub(crate) changed_services: Vec<ServiceId>,
+    /// The changed services whose holder control suspects, each with the worker that dials it.
+    pub(crate) suspects: Vec<(Arc<Service>, usize)>,
+}
+
+/// A listen URL that needs a socket from now on, or no longer does.
+pub enum UrlChange {
+    Added(ListenUrl, ServiceId),
+    Removed(ListenUrl, ServiceId),
+}
+
+impl ServiceTable {
+    pub fn new(directory: Arc<Directory>, balancer: Balancer) -> Self {
+        let (services, suspects, private_networks, url_changes) = Default::default();
+        Self { directory, balancer, services, suspects, private_networks, url_changes }
+    }
+
+    /// Returns the view of `event` as a delta, which lists the services that a snapshot lacks.
+    pub fn convert_to_delta(&self, event: WatchEvent<GatewayView>) -> GatewayView {
+        match event {
+            WatchEvent::Snapshot { view, .. } => {
+                let listed: FxHashSet<_> =
+                    view.services.iter().map(|entry| entry.route.service_id).collect();
+                let removed = self.services.keys().filter(|id| !listed.contains(id));
+                GatewayView { removed_services: removed.copied().collect(), ..view }
+            }
+            WatchEvent::Delta { view, .. } => view,
+            WatchEvent::Keepalive { .. } => GatewayView::default(),
+        }
+    }
+
+    /// Applies a delta to the directory, and returns the update for the workers.
+    pub fn apply_delta(
+        &mut self,
+        view: GatewayView,
+        version: MapVersion,
+        incarnation: Incarnation,
+    ) -> Arc<MapUpdate> {
+        if let Some(group) =
+            view.group.filter(|group| *group.private_networks != *self.private_networks)
+        {
+            self.private_networks = group.private_networks.into();
+        }
+        let mut changed_services = view.removed_services;
+        let directory = self.directory.clone();
+        let mut entries = directory.lock_entries();
+        changed_services.iter().for_each(|id| self.remove_service(*id, &mut entries));
+        for entry in view.services {
+            changed_services.push(entry.route.service_id);
+            self.update_service(entry, &mut entries);
+        }
+        drop(entries);
+        let private_networks = self.private_networks.clone();
+        let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
+            .map(|id| self.services[id].0.assign_worker())
+            .map(|lease| (lease.service.clone(), lease.worker_index))
+            .collect();
+        Arc::new(MapUpdate { version, incarnation, private_networks, changed_services, suspects })
+    }
+
+    /// Returns the changes since the last call, in order.
+    pub fn take_url_changes(&mut self) -> Vec<UrlChange> {
+        std::mem::take(&mut self.url_changes)
+    }
+
+    pub fn count_services(&self) -> usize {
+        self.services.len()
+    }
+
+    /// Returns the services whose holder control suspects, although it answers on a link.
+    pub fn list_reachable_suspects(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
+        let is_reachable = |id: &ServiceId| {
+            let last_input = *self.services[id].0.last_holder_input.lock();
+            last_input.is_some_and(|time| now < time + ping_interval + ANSWER_ALLOWANCE)
+        };
+        self.suspects.iter().copied().filter(is_reachable).collect()
+    }
+
+    fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {
+        entries.services.remove(&id);
+        self.suspects.remove(&id);
+        if let Some((service, urls)) = self.services.remove(&id) {
+            service.set_route(None);
+            self.replace_urls(id, &urls, &[], entries);
+        }
+    }
+
+    fn update_service(&mut self, entry: GatewayService, entries: &mut Entries) {
+        let id = entry.route.service_id;
+        let (service, previous_urls) = (self.services.remove(&id)).unwrap_or_else(|| {
+            let service = Service::new(entry.name, entry.route.clone(), self.balancer.clone());
+            (Arc::new(service), Vec::new())
+        });
+        service.set_route(Some(entry.route));
+        service.set_holder_suspected(entry.is_holder_suspected);
+        self.replace_urls(id, &previous_urls, &entry.listen, entries);
+        entries.services.insert(id, service.clone());
+        self.services.insert(id, (service, entry.listen));
+        if entry.is_holder_suspected {
+            self.suspects.insert(id);
+        } else {
+            self.suspects.remove(&id);
+        }
+    }
+
+    fn replace_urls(
+        &mut self,
+        id: ServiceId,
+        previous: &[ListenUrl],
+        current: &[ListenUrl],
+        entries: &mut Entries,
+    ) {
+        if previous == current {
+            return;
+        }
+        let [previous, current] = [previous, current].map(FxHashSet::from_iter);
+        for &url in previous.difference(&current) {
+            entries.urls.remove(url, &Some(id));
+            self.url_changes.push(UrlChange::Removed(url.clone(), id));
+        }
+        for &url in current.difference(&previous) {
+            entries.urls.insert(url, Some(id));
+            self.url_changes.push(UrlChange::Added(url.clone(), id));
+        }
+    }
+}

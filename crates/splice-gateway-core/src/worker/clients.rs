@@ -1,0 +1,243 @@
+//! The lifecycle of a routed client, which is the same on every transport.
+
+use std::{
+    mem,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use splice_api::Scheme;
+use splice_proto::{
+    frame::{AbortReason, ConnectionInfo, StreamKind},
+    tunnel::OpenError,
+};
+
+use super::WorkerCore;
+use crate::{
+    action::{Action, ClientEvent, Observation},
+    close::{CloseReason, CloseRecord},
+    key::{ClientKey, ServiceKey, StreamKey, TunnelKey},
+    service::Service,
+};
+
+/// The longest that a client's reset waits for the service to take more of the input before it.
+const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
+
+/// What the last bytes of a closing client precede.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Linger {
+    BeforeCleanClose,
+    BeforeReset,
+}
+
+/// The part of a client that no message needs. Its driver has the rest.
+pub(super) struct Client<L> {
+    leg: L,
+    phase: Phase,
+    /// When the phase times out. An open client has one only while it lingers.
+    deadline: Option<Instant>,
+    /// `None` while only a later request can select it.
+    service: Option<Arc<Service>>,
+    scheme: Scheme,
+    address: SocketAddr,
+    start_time: Instant,
+}
+
+enum Phase {
+    Handshaking,
+    /// The service has no tunnel yet, no link, or no space for another stream.
+    Waiting(ServiceKey, Box<ConnectionInfo>),
+    Open(StreamKey),
+    /// The driver has been told to close a client that has no stream.
+    Failed,
+}
+
+impl<L: Copy> WorkerCore<L> {
+    /// Adds a client whose handshake may be unfinished, and dials its likely service meanwhile. The
+    /// driver keeps the client's `Lease`, and must call [`Self::close_client`] in the end.
+    pub fn add_client(
+        &mut self,
+        scheme: Scheme,
+        address: SocketAddr,
+        service: Option<&Arc<Service>>,
+        create_leg: impl FnOnce(ClientKey) -> L,
+    ) -> ClientKey {
+        service.and_then(|service| self.follow_service(service));
+        let key = self.clients.insert_with_key(|key| Client {
+            leg: create_leg(key),
+            phase: Phase::Handshaking,
+            deadline: None,
+            service: service.cloned(),
+            scheme,
+            address,
+            start_time: self.now,
+        });
+        self.set_client_timer(key, Some(self.settings.handshake_timeout));
+        key
+    }
+
+    /// Requests a stream for a client that has finished its handshake. [`ClientEvent::Opened`] or
+    /// [`ClientEvent::Failed`] follows within the connect timeout.
+    pub fn open_client(
+        &mut self,
+        key: ClientKey,
+        service: &Arc<Service>,
+        info: Box<ConnectionInfo>,
+    ) {
+        let Some(client @ Client { phase: Phase::Handshaking, .. }) = self.clients.get_mut(key)
+        else {
+            return;
+        };
+        client.service = Some(service.clone());
+        let Some(service) = self.follow_service(service) else {
+            return self.fail_client(key, AbortReason::ServiceDeleted.into());
+        };
+        self.clients[key].phase = Phase::Waiting(service, info);
+        self.set_client_timer(key, Some(self.settings.connect_timeout));
+        self.backends[service].waiting_clients.push_back(key);
+        self.open_waiting_clients(service);
+    }
+
+    /// Sets the address for the close log, after a client has migrated.
+    pub fn set_client_address(&mut self, key: ClientKey, address: SocketAddr) {
+        if let Some(client) = self.clients.get_mut(key) {
+            client.address = address;
+        }
+    }
+
+    /// Reports that an open client only waits for its last bytes to be delivered. Returns whether
+    /// it has made no progress for the whole timeout.
+    pub fn check_linger_timeout(
+        &mut self,
+        key: ClientKey,
+        linger: Linger,
+        has_progressed: bool,
+    ) -> bool {
+        let deadline = self.clients.get(key).and_then(|client| client.deadline);
+        if let Some(deadline) = deadline.filter(|_| !has_progressed) {
+            return deadline <= self.now;
+        }
+        let timeout = match linger {
+            Linger::BeforeCleanClose => self.settings.linger_timeout,
+            Linger::BeforeReset => self.settings.linger_timeout.min(MAX_RESET_DELAY),
+        };
+        self.set_client_timer(key, Some(timeout));
+        false
+    }
+
+    /// Removes a client and records why. Its stream is aborted unless both directions have ended.
+    pub fn close_client(&mut self, key: ClientKey, reason: CloseReason, detail: Option<String>) {
+        self.set_client_timer(key, None);
+        let Some(client) = self.clients.remove(key) else { return };
+        let service =
+            client.service.as_ref().and_then(|service| self.service_keys.get(&service.id));
+        let backend = service.and_then(|&key| self.backends.get(key));
+        let mut record = Box::new(CloseRecord {
+            service: client.service,
+            scheme: Some(client.scheme),
+            duration: Some(self.now - client.start_time),
+            backend: backend.map(|backend| backend.get_status(self.now)).unwrap_or_default(),
+            detail,
+            ..CloseRecord::new(reason, client.address)
+        });
+        if let Phase::Open(stream) = client.phase {
+            record.stream = Some(stream.id);
+            if let Some(tunnel) = self.get_tunnel(stream.tunnel) {
+                record.offsets = tunnel.offsets(stream.id);
+                tunnel.remove_stream(stream.id, reason.to_abort_reason());
+            }
+        }
+        self.actions.push_back(Action::Record(Observation::ClientClosed(record)));
+    }
+
+    /// Has the drivers reset every client.
+    pub fn fail_all_clients(&mut self, reason: AbortReason) {
+        for key in self.clients.keys().collect::<Vec<_>>() {
+            self.fail_client(key, reason.into());
+        }
+    }
+
+    pub(super) fn fail_client(&mut self, key: ClientKey, reason: CloseReason) {
+        self.set_client_timer(key, None);
+        let Some(client) = self.clients.get_mut(key) else { return };
+        if !matches!(client.phase, Phase::Open(_)) {
+            client.phase = Phase::Failed;
+        }
+        self.actions.push_back(Action::Client(client.leg, ClientEvent::Failed(reason)));
+    }
+
+    /// Opens the streams of a service's waiting clients in order, until one has to wait on.
+    #[inline]
+    pub(super) fn open_waiting_clients(&mut self, service: ServiceKey) {
+        while let Some(&key) = self.backends[service].waiting_clients.front()
+            && self.try_open_stream(key)
+        {
+            self.backends[service].waiting_clients.pop_front();
+        }
+    }
+
+    pub(super) fn run_client_timers(&mut self) {
+        while let Some(&(deadline, key)) = self.client_timers.first()
+            && deadline <= self.now
+        {
+            self.client_timers.pop_first();
+            let client = &self.clients[key];
+            match client.phase {
+                Phase::Handshaking => self.fail_client(key, CloseReason::HandshakeTimeout),
+                Phase::Waiting(..) => _ = self.try_open_stream(key),
+                Phase::Open(_) => {
+                    self.actions.push_back(Action::Client(client.leg, ClientEvent::LingerCheckDue));
+                }
+                Phase::Failed => {}
+            }
+        }
+    }
+
+    /// Returns whether the client has stopped waiting, which an overdue one always does.
+    fn try_open_stream(&mut self, key: ClientKey) -> bool {
+        let Some(&Client { leg, deadline, phase: Phase::Waiting(service, ref info), .. }) =
+            self.clients.get(key)
+        else {
+            return true;
+        };
+        let is_overdue = deadline.is_some_and(|deadline| deadline <= self.now);
+        let backend = &mut self.backends[service];
+        let tunnel_key = TunnelKey { service, reset_count: backend.reset_count };
+        // While the tunnel has no link, the holder may be lost, and a takeover resets every stream.
+        // So the client waits outside the tunnel for as long as it may.
+        let should_open = is_overdue || backend.follower.has_holder_link();
+        let tunnel = backend.follower.tunnel_mut().filter(|_| should_open);
+        let result = tunnel.map(|it| it.open_stream(StreamKind::Connection(info.clone()), leg));
+        self.mark_dirty(service);
+        let reason = match result {
+            Some(Ok(id)) => {
+                self.enter_open_phase(key, StreamKey { tunnel: tunnel_key, id });
+                return true;
+            }
+            Some(Err(OpenError::TextTooLong)) => CloseReason::HandshakeFailed,
+            _ if !is_overdue => return false,
+            Some(Err(OpenError::BudgetExhausted)) => AbortReason::BudgetExhausted.into(),
+            _ => CloseReason::ConnectTimeout,
+        };
+        self.fail_client(key, reason);
+        true
+    }
+
+    fn enter_open_phase(&mut self, key: ClientKey, stream: StreamKey) {
+        self.set_client_timer(key, None);
+        let client = &mut self.clients[key];
+        client.phase = Phase::Open(stream);
+        self.actions.push_back(Action::Record(Observation::ClientOpened(client.scheme)));
+        self.actions.push_back(Action::Client(client.leg, ClientEvent::Opened(stream)));
+    }
+
+    fn set_client_timer(&mut self, key: ClientKey, timeout: Option<Duration>) {
+        let Some(client) = self.clients.get_mut(key) else { return };
+        let deadline = timeout.map(|timeout| self.now + timeout);
+        if let Some(previous) = mem::replace(&mut client.deadline, deadline) {
+            self.client_timers.remove(&(previous, key));
+        }
+        self.client_timers.extend(deadline.map(|deadline| (deadline, key)));
+    }
+}

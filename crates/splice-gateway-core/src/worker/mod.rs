@@ -1,0 +1,285 @@
+//! The state of one worker: the services that it follows, their links and their clients.
+
+mod clients;
+mod links;
+#[cfg(test)]
+mod tests;
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, BinaryHeap, VecDeque},
+    mem,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use clients::Client;
+pub use clients::Linger;
+use links::Link;
+use rustc_hash::FxHashMap;
+use slotmap::SlotMap;
+use splice_proto::{
+    follower::Follower,
+    frame::{AbortReason, GatewayProcess},
+    id::ServiceId,
+    settings::Settings,
+    tunnel::Tunnel,
+};
+
+use crate::{
+    action::{Action, ClientEvent},
+    backend::Backend,
+    key::{ClientKey, LinkKey, ServiceKey, TunnelKey},
+    service::Service,
+    service_table::MapUpdate,
+};
+
+/// Timers that are not yet due wake the worker at most this often.
+const TIMER_GRANULARITY: Duration = Duration::from_millis(5);
+const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// What is constant for the life of a worker.
+#[derive(Debug, Clone)]
+pub struct WorkerSettings {
+    pub tunnel: Arc<Settings>,
+    pub boot_id: u64,
+    /// The limit on the time from [`WorkerCore::add_client`] to [`WorkerCore::open_client`].
+    pub handshake_timeout: Duration,
+    /// How long a client waits for its stream.
+    pub connect_timeout: Duration,
+    /// How long a closing client may make no progress.
+    pub linger_timeout: Duration,
+    /// A service without clients keeps its tunnel and link for this long.
+    pub idle_timeout: Duration,
+    /// How long a busy worker may hold small link writes, to merge them.
+    pub link_write_delay: Option<Duration>,
+}
+
+/// The logic of one worker. `L` is the drivers' name for a client leg, and each stream's context.
+///
+/// In each turn, the drivers:
+///
+/// 1. call [`Self::start_turn`];
+/// 2. pass on map updates, new clients and the input of links;
+/// 3. relay between their clients and [`Self::get_tunnel`];
+/// 4. call [`Self::end_turn`], and sleep until the next event or [`Self::get_deadline`].
+///
+/// After each step they drain [`Self::poll_action`]. A call with a stale key does nothing.
+pub struct WorkerCore<L> {
+    worker_index: usize,
+    settings: WorkerSettings,
+    now: Instant,
+    map: Arc<MapUpdate>,
+    backends: SlotMap<ServiceKey, Backend<L>>,
+    service_keys: FxHashMap<ServiceId, ServiceKey>,
+    links: SlotMap<LinkKey, Link>,
+    clients: SlotMap<ClientKey, Client<L>>,
+    actions: VecDeque<Action<L>>,
+    /// Services that may have events, actions or output.
+    dirty_services: VecDeque<ServiceKey>,
+    /// Services whose output waits for `delay_end_time`.
+    delayed_services: Vec<ServiceKey>,
+    delay_end_time: Option<Instant>,
+    /// An item counts only while it equals its backend's `timer_deadline`.
+    service_timers: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
+    client_timers: BTreeSet<(Instant, ClientKey)>,
+    next_sweep_time: Instant,
+    is_window_limited: bool,
+}
+
+impl<L: Copy> WorkerCore<L> {
+    pub fn new(worker_index: usize, settings: WorkerSettings, now: Instant) -> Self {
+        Self {
+            worker_index,
+            settings,
+            now,
+            map: Arc::default(),
+            backends: SlotMap::with_key(),
+            service_keys: FxHashMap::default(),
+            links: SlotMap::with_key(),
+            clients: SlotMap::with_key(),
+            actions: VecDeque::new(),
+            dirty_services: VecDeque::new(),
+            delayed_services: Vec::new(),
+            delay_end_time: None,
+            service_timers: BinaryHeap::new(),
+            client_timers: BTreeSet::new(),
+            next_sweep_time: now,
+            is_window_limited: false,
+        }
+    }
+
+    pub fn worker_index(&self) -> usize {
+        self.worker_index
+    }
+
+    /// Sets the time of all calls until the next turn.
+    pub fn start_turn(&mut self, now: Instant) {
+        self.now = now;
+    }
+
+    /// Returns the start of the current turn.
+    #[inline]
+    pub fn now(&self) -> Instant {
+        self.now
+    }
+
+    #[inline]
+    pub fn poll_action(&mut self) -> Option<Action<L>> {
+        self.actions.pop_front()
+    }
+
+    /// Returns when the next turn is due.
+    pub fn get_deadline(&self) -> Instant {
+        let service_timer = self.service_timers.peek().map(|Reverse((deadline, _))| *deadline);
+        let client_timer = self.client_timers.first().map(|(deadline, _)| *deadline);
+        let timer =
+            service_timer.into_iter().chain(client_timer).fold(self.next_sweep_time, Ord::min);
+        let has_work = timer <= self.now
+            || !self.actions.is_empty()
+            || !self.dirty_services.is_empty()
+            || !self.delayed_services.is_empty();
+        if has_work { self.now } else { timer.max(self.now + TIMER_GRANULARITY) }
+    }
+
+    /// Returns the tunnel unless it is lost, and writes its link at the end of the turn.
+    #[inline]
+    pub fn get_tunnel(&mut self, key: TunnelKey) -> Option<&mut Tunnel<L>> {
+        let backend = self.mark_dirty(key.service)?;
+        backend.follower.tunnel_mut().filter(|_| backend.reset_count == key.reset_count)
+    }
+
+    /// Returns whether no tunnel has a stream or an unacknowledged frame.
+    pub fn is_flushed(&self) -> bool {
+        self.backends.values().filter_map(|backend| backend.follower.tunnel()).all(Tunnel::is_idle)
+    }
+
+    /// Returns whether, since the last call, a tunnel has waited a round trip for credit.
+    pub fn take_window_limited(&mut self) -> bool {
+        mem::take(&mut self.is_window_limited)
+    }
+
+    /// Applies the changed routes. Once the resulting actions have run, no link to a fenced
+    /// generation is open, and the worker may confirm `update.version`.
+    pub fn handle_map_update(&mut self, update: Arc<MapUpdate>) {
+        for id in &update.changed_services {
+            if let Some(&key) = self.service_keys.get(id) {
+                self.refresh_route(key);
+            }
+        }
+        // The routes come first: a new incarnation must never dial a generation that was fenced
+        // while the gateway was not registered.
+        if update.incarnation != self.map.incarnation
+            || !Arc::ptr_eq(&update.private_networks, &self.map.private_networks)
+        {
+            for backend in self.backends.values_mut() {
+                backend.follower.set_incarnation(update.incarnation);
+                backend.follower.set_private_pools(update.private_networks.clone());
+            }
+        }
+        self.map = update.clone();
+        // Without a link, the gateway would report a healthy holder without clients as unreachable.
+        for (service, worker_index) in &update.suspects {
+            if *worker_index == self.worker_index {
+                self.follow_service(service);
+            }
+        }
+    }
+
+    /// Returns the key of `service` unless it is deleted, and dials it if it has no backend yet.
+    fn follow_service(&mut self, service: &Arc<Service>) -> Option<ServiceKey> {
+        let known_key = self.service_keys.get(&service.id).copied();
+        if let Some(backend) = known_key.and_then(|key| self.backends.get_mut(key))
+            && Arc::ptr_eq(&backend.service, service)
+        {
+            backend.last_use_time = self.now;
+            return known_key;
+        }
+        let route = service.get_initial_route()?;
+        // A restore creates a service with the id of a deleted one, and its first client can reach
+        // this worker before that deletion does.
+        if let Some(key) = known_key {
+            self.remove_backend(key);
+        }
+        let WorkerSettings { ref tunnel, boot_id, .. } = self.settings;
+        let gateway = GatewayProcess { boot_id, incarnation: self.map.incarnation };
+        let networks = self.map.private_networks.clone();
+        let follower = Follower::new(tunnel.clone(), gateway, networks, &route, self.now);
+        let key = self.backends.insert(Backend::new(service.clone(), follower, self.now));
+        self.service_keys.insert(service.id, key);
+        self.mark_dirty(key);
+        Some(key)
+    }
+
+    fn refresh_route(&mut self, key: ServiceKey) {
+        let now = self.now;
+        let Some(backend) = self.mark_dirty(key) else { return };
+        let Some(route) = backend.service.get_route() else { return self.remove_backend(key) };
+        backend.move_id = route.pending.map(|grant| grant.move_id).or(backend.move_id);
+        backend.follower.handle_route(&route, now);
+        self.run_follower_actions(key);
+    }
+
+    /// Closes a service's links. It has clients only if it was deleted.
+    fn remove_backend(&mut self, key: ServiceKey) {
+        self.run_follower_actions(key);
+        let Some(backend) = self.backends.remove(key) else { return };
+        self.service_keys.remove(&backend.service.id);
+        backend.links.iter().for_each(|&(_, link)| self.remove_link(link));
+        let reason = AbortReason::ServiceDeleted;
+        for (_, &leg) in backend.follower.tunnel().into_iter().flat_map(Tunnel::contexts) {
+            self.actions.push_back(Action::Client(leg, ClientEvent::TunnelLost(reason)));
+        }
+        for client in backend.waiting_clients {
+            self.fail_client(client, reason.into());
+        }
+    }
+
+    #[inline]
+    fn mark_dirty(&mut self, key: ServiceKey) -> Option<&mut Backend<L>> {
+        let backend = self.backends.get_mut(key)?;
+        if !mem::replace(&mut backend.is_dirty, true) {
+            self.dirty_services.push_back(key);
+        }
+        Some(backend)
+    }
+
+    /// A deadline that moves later keeps its earlier timer, because an early timeout is harmless.
+    fn arm_service_timer(&mut self, key: ServiceKey) {
+        if let Some(backend) = self.backends.get_mut(key)
+            && let Some(deadline) = backend.get_deadline(self.now)
+            && backend.timer_deadline.is_none_or(|armed| deadline < armed)
+        {
+            backend.timer_deadline = Some(deadline);
+            self.service_timers.push(Reverse((deadline, key)));
+        }
+    }
+
+    fn run_service_timers(&mut self) {
+        while let Some(&Reverse((deadline, key))) = self.service_timers.peek()
+            && deadline <= self.now
+        {
+            self.service_timers.pop();
+            if let Some(backend) = self.backends.get_mut(key)
+                && backend.timer_deadline.take_if(|armed| *armed == deadline).is_some()
+            {
+                backend.follower.handle_timeout(self.now);
+                self.mark_dirty(key);
+            }
+        }
+    }
+
+    fn remove_idle_backends(&mut self) {
+        self.next_sweep_time = self.now + SWEEP_INTERVAL;
+        let mut idle_keys = Vec::new();
+        for (key, backend) in &mut self.backends {
+            if backend.service.has_connections() {
+                backend.last_use_time = self.now;
+            } else if self.now >= backend.last_use_time + self.settings.idle_timeout {
+                backend.last_use_time = self.now;
+                idle_keys.extend((!backend.is_needed()).then_some(key));
+            }
+        }
+        idle_keys.into_iter().for_each(|key| self.remove_backend(key));
+    }
+}

@@ -1,0 +1,174 @@
+//! A worker's core on a fake clock, linked in memory to one holder for each instance.
+
+use std::{
+    collections::BTreeMap,
+    io::{self, ErrorKind},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use splice_api::Scheme;
+use splice_proto::{
+    budget::Budget,
+    frame::ConnectionInfo,
+    holder::Holder,
+    id::{Incarnation, InstanceId, LinkId, ServiceId},
+    route::Route,
+    settings::Settings,
+    tunnel::Event,
+};
+
+use crate::{
+    test_support::{create_route, get_start_time},
+    *,
+};
+
+pub(super) const HANDSHAKE_TIMEOUT_S: u64 = 3;
+pub(super) const CONNECT_TIMEOUT_S: u64 = 5;
+pub(super) const LINGER_TIMEOUT_S: u64 = 20;
+pub(super) const IDLE_TIMEOUT_S: u64 = 30;
+
+pub(super) struct Fixture {
+    pub(super) core: WorkerCore<ClientKey>,
+    pub(super) is_reachable: bool,
+    pub(super) links: BTreeMap<LinkKey, (InstanceId, LinkId)>,
+    /// The payload that each instance has received.
+    pub(super) received: BTreeMap<InstanceId, Vec<u8>>,
+    pub(super) close_records: Vec<CloseRecord>,
+    now: Instant,
+    holders: BTreeMap<InstanceId, Holder<()>>,
+    events: BTreeMap<ClientKey, Vec<ClientEvent>>,
+}
+
+pub(super) fn create_info() -> Box<ConnectionInfo> {
+    let address = ([192, 0, 2, 1], 1).into();
+    Box::new(Destination::from_address(Scheme::Tcp, address).describe_connection(address))
+}
+
+fn create_update(changed_services: Vec<ServiceId>) -> Arc<MapUpdate> {
+    Arc::new(MapUpdate { incarnation: Incarnation(1), changed_services, ..MapUpdate::default() })
+}
+
+impl Fixture {
+    pub(super) fn new() -> Self {
+        let settings = WorkerSettings {
+            tunnel: Arc::new(Settings::new(Budget::for_gateway(1 << 20))),
+            boot_id: 1,
+            handshake_timeout: Duration::from_secs(HANDSHAKE_TIMEOUT_S),
+            connect_timeout: Duration::from_secs(CONNECT_TIMEOUT_S),
+            linger_timeout: Duration::from_secs(LINGER_TIMEOUT_S),
+            idle_timeout: Duration::from_secs(IDLE_TIMEOUT_S),
+            link_write_delay: None,
+        };
+        let now = get_start_time();
+        let (links, received, close_records, holders, events) = Default::default();
+        let mut core = WorkerCore::new(0, settings, now);
+        core.handle_map_update(create_update(Vec::new()));
+        Self { core, is_reachable: true, links, received, close_records, now, holders, events }
+    }
+
+    /// Returns a service whose holder is the instance `epoch`.
+    pub(super) fn create_service(&mut self, id: u128, epoch: u64) -> Arc<Service> {
+        let route = self.start_holder(create_route(id, 1, epoch));
+        Arc::new(Service::new(String::new(), route, Balancer::new(1)))
+    }
+
+    pub(super) fn start_holder(&mut self, route: Route) -> Route {
+        let placement = route.holder.unwrap();
+        let settings = Arc::new(Settings::new(Budget::for_instance(1 << 20)));
+        let mut holder = Holder::new(settings, route.generation, placement, false, self.now);
+        holder.handle_route(&route);
+        self.holders.insert(placement.instance_id, holder);
+        route
+    }
+
+    pub(super) fn publish_route(&mut self, service: &Service, route: Option<Route>) {
+        service.set_route(route);
+        self.core.handle_map_update(create_update(vec![service.id]));
+    }
+
+    pub(super) fn start_handshake(&mut self, service: &Arc<Service>) -> ClientKey {
+        self.core.add_client(Scheme::Tcp, create_info().client_address, Some(service), |key| key)
+    }
+
+    pub(super) fn connect_client(&mut self, service: &Arc<Service>) -> ClientKey {
+        let key = self.start_handshake(service);
+        self.core.open_client(key, service, create_info());
+        key
+    }
+
+    /// Returns the events of a client since the last call.
+    pub(super) fn take_events(&mut self, key: ClientKey) -> Vec<ClientEvent> {
+        (0..4).for_each(|_| self.run_turn());
+        self.events.remove(&key).unwrap_or_default()
+    }
+
+    pub(super) fn expect_stream(&mut self, key: ClientKey) -> StreamKey {
+        match self.take_events(key)[..] {
+            [ClientEvent::Opened(stream)] => stream,
+            ref events => panic!("expected one Opened event, got {events:?}"),
+        }
+    }
+
+    pub(super) fn send_data(&mut self, stream: StreamKey, data: &[u8]) {
+        self.core.get_tunnel(stream.tunnel).unwrap().send_data(stream.id, data).unwrap();
+        self.run_turn();
+    }
+
+    pub(super) fn advance_time(&mut self, duration_s: u64) {
+        for _ in 0..10 * duration_s {
+            self.now += Duration::from_millis(100);
+            self.run_turn();
+        }
+    }
+
+    fn run_turn(&mut self) {
+        self.core.start_turn(self.now);
+        self.holders.values_mut().for_each(|holder| holder.handle_time(self.now));
+        for (&key, (instance_id, link)) in &self.links {
+            let (holder, mut input) = (self.holders.get_mut(instance_id).unwrap(), Vec::new());
+            if !self.is_reachable {
+                let error = io::Error::from(ErrorKind::ConnectionReset);
+                self.core.handle_link_failure(key, LinkFailure::Closed, &error);
+            } else if holder.has_output(*link) {
+                holder.write_output(*link, &mut input, usize::MAX);
+                self.core.handle_link_input(key, &mut &input[..], |_, _, _| {});
+            }
+        }
+        let write_link = |key, mut output: LinkOutput<_>| {
+            let mut batch = Vec::new();
+            if output.poll_batch(&mut batch, usize::MAX) {
+                let ((instance_id, link), input) = (self.links[&key], &mut &batch[..]);
+                let holder = self.holders.get_mut(&instance_id).unwrap();
+                while let Some((_, event)) = holder.poll_input(link, input) {
+                    if let Event::Data { data, .. } = event {
+                        self.received.entry(instance_id).or_default().extend(data);
+                    }
+                }
+            }
+            Ok(false)
+        };
+        self.core.end_turn(true, |_, _, _| {}, write_link);
+        self.run_actions();
+    }
+
+    fn run_actions(&mut self) {
+        while let Some(action) = self.core.poll_action() {
+            match action {
+                Action::DialLink(key, placement) => {
+                    let holder = self.holders.get_mut(&placement.instance_id).unwrap();
+                    self.links.insert(key, (placement.instance_id, holder.accept_link("a".into())));
+                    if self.is_reachable {
+                        self.core.handle_link_established(key, placement.instance_id);
+                    }
+                }
+                Action::CloseLink(key) => _ = self.links.remove(&key),
+                Action::Client(key, event) => self.events.entry(key).or_default().push(event),
+                Action::Record(Observation::ClientClosed(record)) => {
+                    self.close_records.push(*record)
+                }
+                Action::Record(_) => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,157 @@
+//! Builds the workers, and gives each driver the shared parts that it uses.
+
+use std::{
+    io, panic, process,
+    rc::Rc,
+    sync::Arc,
+    thread::{self, JoinHandle},
+    time::{Duration, Instant},
+};
+
+use anyhow::Result;
+use mio::{Poll, Waker};
+use splice_gateway_core::{Admission, Balancer, Directory, WorkerCore, WorkerSettings};
+use splice_identity::Credentials;
+use splice_io::Pacer;
+use splice_node::LogQueue;
+use splice_proto::{
+    budget::{Budget, Pool},
+    settings::Settings,
+};
+
+use crate::{
+    applied_versions::AppliedVersions,
+    config::Config,
+    hello::TlsConfigs,
+    links::LinkDriver,
+    mailbox::Mailboxes,
+    quic::{QuicDriver, QuicResources, Sockets},
+    recorder::Recorder,
+    tcp::{TcpDriver, TcpResources},
+    token::Source,
+    worker::{Message, Worker},
+};
+
+/// A silent link is pinged after this fraction of its timeout.
+const PING_INTERVAL_DIVISOR: u32 = 3;
+const SERVICE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The control thread's handle of the workers. The per-message path takes none of its locks.
+pub(crate) struct DataPath {
+    pub(crate) config: Arc<Config>,
+    pub(crate) credentials: Credentials,
+    pub(crate) settings: WorkerSettings,
+    pub(crate) admission: Arc<Admission>,
+    pub(crate) directory: Arc<Directory>,
+    pub(crate) balancer: Balancer,
+    pub(crate) recorder: Arc<Recorder>,
+    pub(crate) applied_versions: Arc<AppliedVersions>,
+    pub(crate) mailboxes: Arc<Mailboxes<Message>>,
+    pub(crate) tcp: TcpResources,
+    pub(crate) quic: Arc<QuicResources>,
+}
+
+impl DataPath {
+    /// Prepares one worker for each of `polls`.
+    pub(crate) fn new(
+        config: Arc<Config>,
+        credentials: Credentials,
+        tls_configs: Arc<TlsConfigs>,
+        recorder: Arc<Recorder>,
+        polls: &[Poll],
+    ) -> Result<Self> {
+        let (worker_count, descriptor_limit) = (polls.len(), splice_node::raise_descriptor_limit());
+        tracing::info!(worker_count, descriptor_limit, config.buffer_mib, "starting the gateway");
+        let wakers = polls.iter().map(|poll| Waker::new(poll.registry(), Source::Mailbox.into()));
+        let wakers: Arc<[Waker]> = wakers.collect::<io::Result<_>>()?;
+        let reserved_count = config.limits.reserved_descriptors;
+        let admission =
+            Arc::new(Admission::new(descriptor_limit as usize, reserved_count, worker_count));
+        let directory = Arc::new(Directory::new(config.public_ips.clone()));
+        let settings = build_settings(&config);
+        Ok(Self {
+            tcp: TcpResources {
+                admission: admission.clone(),
+                directory: directory.clone(),
+                tls_configs: tls_configs.clone(),
+                recorder: recorder.clone(),
+                mailboxes: Mailboxes::new(wakers.clone()),
+                socket_buffer_pool: Pool::new(config.buffer_mib << 20),
+            },
+            quic: Arc::new(QuicResources {
+                config: config.clone(),
+                admission: admission.clone(),
+                directory: directory.clone(),
+                tls_configs,
+                recorder: recorder.clone(),
+                mailboxes: Mailboxes::new(wakers.clone()),
+                sockets: Sockets::new(&config)?,
+                buffer_pool: settings.tunnel.budget.driver.clone(),
+            }),
+            balancer: Balancer::new(worker_count),
+            applied_versions: Arc::new(AppliedVersions::new(worker_count)),
+            mailboxes: Mailboxes::new(wakers),
+            config,
+            credentials,
+            settings,
+            admission,
+            directory,
+            recorder,
+        })
+    }
+
+    pub(crate) fn spawn_worker(
+        self: Arc<Self>,
+        index: usize,
+        poll: Poll,
+        log_queue: LogQueue,
+    ) -> io::Result<JoinHandle<()>> {
+        let run_worker = panic::AssertUnwindSafe(move || self.run_worker(index, poll));
+        thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
+            // Without this worker its clients would hang, and the gateway could confirm no fence.
+            match panic::catch_unwind(run_worker) {
+                Ok(Ok(())) => return,
+                Ok(Err(error)) => tracing::error!(%error, index, "a worker failed"),
+                Err(_) => tracing::error!(index, "a worker panicked"),
+            }
+            log_queue.wait_until_written();
+            process::exit(1);
+        })
+    }
+
+    fn run_worker(&self, index: usize, poll: Poll) -> io::Result<()> {
+        let (config, registry) = (&self.config, Rc::new(poll.registry().try_clone()?));
+        let (credentials, link_counter) = (self.credentials.clone(), self.admission.links.clone());
+        let worker = Worker {
+            index,
+            core: WorkerCore::new(index, self.settings.clone(), Instant::now()),
+            links: LinkDriver::new(registry.clone(), credentials, config.link_proxy, link_counter),
+            tcp: TcpDriver::new(index, registry.clone(), config, &self.tcp),
+            quic: QuicDriver::new(index, registry, self.quic.clone())?,
+            mailboxes: self.mailboxes.clone(),
+            applied_versions: self.applied_versions.clone(),
+            recorder: self.recorder.clone(),
+        };
+        worker
+            .run_loop(poll, Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())))
+    }
+}
+
+fn build_settings(config: &Config) -> WorkerSettings {
+    let timeouts = &config.timeouts;
+    let link_timeout = Duration::from_millis(timeouts.link_ms);
+    WorkerSettings {
+        tunnel: Arc::new(Settings {
+            link_timeout,
+            ping_interval: link_timeout / PING_INTERVAL_DIVISOR,
+            tunnel_timeout: Duration::from_millis(timeouts.tunnel_ms),
+            ..Settings::new(Budget::for_gateway(config.buffer_mib << 20))
+        }),
+        boot_id: rand::random(),
+        handshake_timeout: Duration::from_millis(timeouts.handshake_ms),
+        connect_timeout: Duration::from_millis(timeouts.connect_ms),
+        linger_timeout: Duration::from_millis(timeouts.linger_ms),
+        idle_timeout: SERVICE_IDLE_TIMEOUT,
+        link_write_delay: config.link_write_delay_us.map(u64::from).map(Duration::from_micros),
+    }
+}

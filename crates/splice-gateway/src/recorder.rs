@@ -1,0 +1,121 @@
+//! Counts what the core and the drivers observe, and logs closed connections.
+
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
+use splice_api::Scheme;
+use splice_gateway_core::{CloseRecord, Observation};
+use tokio::{sync::mpsc, time::sleep};
+
+use crate::metrics::Metrics;
+
+const RATE_WINDOW: Duration = Duration::from_secs(1);
+/// Resets that may wait for their log line, at about 250 bytes each.
+const MAX_QUEUED_RESET_COUNT: usize = 1 << 17;
+/// Their lines are written in batches that fit in the log's own queue.
+const RESET_BATCH_COUNT: usize = 256;
+const RESET_BATCH_INTERVAL: Duration = Duration::from_millis(10);
+
+/// The metrics and the close log of one process.
+pub(crate) struct Recorder {
+    pub(crate) metrics: Metrics,
+    lines_per_window: u32,
+    /// Start and line count of each reason's window. A flood of one reason hides no other.
+    windows: Mutex<FxHashMap<&'static str, (Instant, u32)>>,
+    resets: mpsc::Sender<CloseRecord>,
+}
+
+/// Logs every client that the cluster has reset. A takeover resets thousands at once, so a worker
+/// only queues them.
+pub(crate) struct ResetLog(mpsc::Receiver<CloseRecord>);
+
+impl Recorder {
+    pub(crate) fn new(metrics: Metrics, lines_per_window: u32) -> (Self, ResetLog) {
+        let (resets, receiver) = mpsc::channel(MAX_QUEUED_RESET_COUNT);
+        (Self { metrics, lines_per_window, windows: Mutex::default(), resets }, ResetLog(receiver))
+    }
+
+    pub(crate) fn record_observation(&self, observation: Observation) {
+        let Metrics { opens, link_failures, moves, stall_seconds, .. } = &self.metrics;
+        match observation {
+            Observation::ClientOpened(scheme) => {
+                opens.get_or_create(&[("protocol", scheme.as_str())]).inc();
+            }
+            Observation::ClientClosed(record) => self.record_close(*record),
+            Observation::LinkFailed(failure) => {
+                link_failures.get_or_create(&[("reason", failure.as_str())]).inc();
+            }
+            Observation::Moved => _ = moves.inc(),
+            Observation::Stalled(duration) => stall_seconds.observe(duration.as_secs_f64()),
+        }
+    }
+
+    pub(crate) fn record_close(&self, record: CloseRecord) {
+        let reason = record.reason.as_str();
+        self.metrics.closes.get_or_create(&[("reason", reason)]).inc();
+        if self.admit_line(reason, Instant::now()) {
+            write_line(&record);
+        } else if !record.reason.is_caused_by_cluster() || self.resets.try_send(record).is_err() {
+            self.metrics.suppressed_close_logs.inc();
+        }
+    }
+
+    fn admit_line(&self, reason: &'static str, now: Instant) -> bool {
+        let mut windows = self.windows.lock();
+        let (start, line_count) = windows.entry(reason).or_insert((now, 0));
+        if now >= *start + RATE_WINDOW {
+            (*start, *line_count) = (now, 0);
+        }
+        *line_count += 1;
+        *line_count <= self.lines_per_window
+    }
+}
+
+impl ResetLog {
+    /// Writes the lines as they are queued.
+    pub(crate) async fn write_lines(&mut self) {
+        let mut records = Vec::new();
+        while self.0.recv_many(&mut records, RESET_BATCH_COUNT).await > 0 {
+            records.drain(..).for_each(|record| write_line(&record));
+            sleep(RESET_BATCH_INTERVAL).await;
+        }
+    }
+
+    /// Writes the lines that are queued now.
+    pub(crate) async fn flush(mut self) {
+        self.0.close();
+        self.write_lines().await;
+    }
+}
+
+fn write_line(record: &CloseRecord) {
+    tracing::info!(
+        reason = record.reason.as_str(),
+        client_address = %record.client_address,
+        service = record.service.as_ref().map(|service| service.name.as_str()),
+        protocol = record.scheme.map(Scheme::as_str),
+        stream = record.stream.map(|stream| stream.0),
+        bytes_from_client = record.offsets.map(|offsets| offsets.sent),
+        bytes_from_service = record.offsets.map(|offsets| offsets.received),
+        duration_ms = record.duration.map(|duration| duration.as_millis() as u64),
+        epoch = record.backend.epoch.map(|epoch| epoch.0),
+        move_id = record.backend.move_id.map(|id| id.0),
+        since_move_ms = record.backend.time_since_move.map(|time| time.as_millis() as u64),
+        detail = record.detail,
+        "connection closed",
+    );
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_reason_has_its_own_rate_limit() {
+        let ((recorder, _), now) = (Recorder::new(Metrics::default(), 2), Instant::now());
+        assert_eq!((0..10).filter(|_| recorder.admit_line("finished", now)).count(), 2);
+        assert!(recorder.admit_line("takeover", now));
+        assert!(recorder.admit_line("finished", now + RATE_WINDOW));
+    }
+}

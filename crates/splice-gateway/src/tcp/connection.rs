@@ -1,0 +1,48 @@
+//! A connection between two stages. No event loop has its socket, so it can go to any worker.
+
+use std::net::SocketAddr;
+
+use splice_gateway_core::{Destination, Lease, Match, SourcePermit};
+use splice_proto::frame::ConnectionInfo;
+
+use super::{client_stream::ClientStream, handshake_steps::Phase};
+
+pub(crate) enum Connection {
+    Unrouted(UnroutedConnection),
+    Routed(RoutedConnection),
+}
+
+/// A connection that has no service yet.
+pub(crate) struct UnroutedConnection {
+    pub(super) phase: Box<Phase>,
+    pub(super) origin: Box<Origin>,
+}
+
+/// A connection that has its service and its worker.
+pub(crate) struct RoutedConnection {
+    pub(super) stream: ClientStream,
+    pub(super) origin: Box<Origin>,
+    pub(super) lease: Lease,
+    pub(super) info: Box<ConnectionInfo>,
+}
+
+/// What is known about a connection from its start.
+pub(super) struct Origin {
+    pub(super) client_address: SocketAddr,
+    pub(super) public_address: SocketAddr,
+    pub(super) _permit: SourcePermit,
+    /// It has served an HTTP request, and closes without a reset until the next is routed.
+    pub(super) is_reused: bool,
+}
+
+impl RoutedConnection {
+    pub(super) fn new(
+        stream: ClientStream,
+        origin: Box<Origin>,
+        destination: Destination,
+        found: Match,
+    ) -> Self {
+        let info = Box::new(destination.describe_connection(origin.client_address));
+        Self { stream, origin, lease: found.service.assign_worker(), info }
+    }
+}
