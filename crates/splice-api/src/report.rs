@@ -42,6 +42,8 @@ pub enum InstanceReport {
     Stopped { reason: String },
     /// Precedes `Ready`. While it is the holder, only a forced move starts a target.
     RefusesMoves { reason: String },
+    /// It refuses the new streams that `InstanceView::refusals` of `version` cover.
+    RefusalsApplied { version: MapVersion },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -70,7 +70,7 @@ pub struct Service {
     pub target: Option<Instance>,
     /// The move that is starting or granted.
     pub move_id: Option<MoveId>,
-    /// What a service without a holder waits for.
+    /// What a service without a holder, or with `pending_listen`, waits for.
     pub waiting_for: Option<String>,
     /// Consecutive instances that failed to start, or were lost soon after they started.
     pub failure_count: u32,
@@ -81,6 +81,12 @@ pub struct Service {
     pub group: String,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub working_directory: Option<String>,
+    /// The URLs of `listen` that have not taken effect. `waiting_for` says why.
+    #[serde(default)]
+    pub pending_listen: Vec<ListenUrl>,
+    /// A gateway serves the URLs that are not pending once it has applied this version and `version`.
+    #[serde(default)]
+    pub listen_version: MapVersion,
 }
 
 /// One instance at one private address.

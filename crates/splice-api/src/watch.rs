@@ -6,7 +6,8 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 use splice_proto::{
     id::{Epoch, Incarnation, InstanceId, LinkSecret, MapVersion, ServiceId},
-    route::{GatewayRoster, Route},
+    listen::Refusals,
+    route::{GatewayRoster, Placement, Route},
 };
 
 use crate::{AgentOrigin, ListenUrl};
@@ -66,6 +67,9 @@ pub struct GatewayView {
     pub services: Vec<GatewayService>,
     /// Applies before `services`, which may reuse the listen URLs. May list unknown services.
     pub removed_services: Vec<ServiceId>,
+    /// A service in `services` or `removed_services` has no fence unless it has one here.
+    #[serde(default)]
+    pub fences: Vec<RouteFence>,
 }
 
 /// What the gateways of a group share.
@@ -102,6 +106,21 @@ pub struct GatewayService {
     pub route: Route,
     /// Control doubts that the holder serves. `GatewayHeartbeat::reachable_suspects` averts a takeover.
     pub is_holder_suspected: bool,
+    /// The gateway refuses the clients of these URLs, also if `listen` has them.
+    #[serde(default)]
+    pub pending_listen: Vec<ListenUrl>,
+}
+
+/// A service that has lost clients, which a stale gateway could still deliver to it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct RouteFence {
+    pub service_id: ServiceId,
+    /// The gateway refuses the clients of these URLs, so that no less specific URL gets them yet.
+    pub released_urls: Vec<ListenUrl>,
+    /// The gateway relays these to `placements`, and reports `GatewayHeartbeat::relayed_refusals`.
+    pub refusals: Refusals,
+    pub placements: Vec<Placement>,
 }
 
 /// The instances of one host. The agent kills any instance of its own that is not in the view.
@@ -193,4 +212,7 @@ pub struct InstanceView {
     /// Moves queue for addresses, so the source of the granted one must not pace its state copy.
     #[serde(default)]
     pub is_move_urgent: bool,
+    /// Report `RefusalsApplied` for each new version.
+    #[serde(default)]
+    pub refusals: Refusals,
 }

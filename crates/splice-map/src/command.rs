@@ -14,7 +14,7 @@ use splice_api::{
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::{RecoveryStep, Stored};
+use crate::{OwnershipStep, RecoveryStep, Stored};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -191,6 +191,10 @@ pub enum Decision {
         due_at_ms: u64,
     },
     Recover(RecoveryStep),
+    ChangeOwnership {
+        service_id: ServiceId,
+        step: OwnershipStep,
+    },
 }
 
 /// The result of one proposal.

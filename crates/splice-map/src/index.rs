@@ -1,13 +1,12 @@
 //! Lookup tables that are derived from the service records, and are not part of a snapshot.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::discriminant,
-    net::SocketAddr,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
-use splice_api::{ListenUrl, MovePhase, OperationId, Scheme};
-use splice_proto::id::{InstanceId, MoveId, ServiceId};
+use splice_api::{MovePhase, OperationId};
+use splice_proto::{
+    id::{InstanceId, MoveId, ServiceId},
+    listen::ListenTable,
+};
 
 use crate::{TokenHash, service::ServiceRecord};
 
@@ -31,18 +30,11 @@ pub(crate) struct Index {
     pub in_transition: BTreeSet<ServiceId>,
     /// The services that have an instance whose exit no agent would report.
     pub unsupervised: BTreeSet<ServiceId>,
-    listeners: BTreeMap<Port, BTreeSet<(Handshake, ServiceId)>>,
-}
-
-/// Whether it is UDP, and its address.
-type Port = (bool, SocketAddr);
-
-/// What selects a service on a shared port. The listeners of one port have the same variant.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Handshake {
-    None,
-    Http { server_name: Option<String> },
-    Tls { server_name: Option<String>, alpn: Option<String> },
+    pub listen_urls: ListenTable<ServiceId>,
+    /// The services with a pending URL, or with a loss that some gateway may not have applied.
+    pub changing_ownership: BTreeSet<ServiceId>,
+    /// The services to which a stale gateway could deliver a client that they have lost.
+    pub unfenced: BTreeSet<ServiceId>,
 }
 
 /// The direction of an index update. Both visit the same entries, so they cannot disagree.
@@ -60,8 +52,10 @@ impl Index {
         }
         edit.apply_to_map(&mut self.names, service.spec.name.clone(), service.id());
         for url in &service.spec.listen {
-            let entry = (get_handshake(url), service.id());
-            edit.apply_to_multimap(&mut self.listeners, &get_port(url), entry);
+            match edit {
+                Edit::Insert => self.listen_urls.insert(url, service.id()),
+                Edit::Remove => self.listen_urls.remove(url, &service.id()),
+            }
         }
         for &token_hash in service.join_tokens.keys() {
             edit.apply_to_map(&mut self.join_tokens, token_hash, service.id());
@@ -87,31 +81,18 @@ impl Index {
                 edit.apply_to_multimap(&mut self.queues, &key, (record.queue_key(), id));
             }
         }
+        if service.ownership.is_changing() {
+            edit.apply_to_set(&mut self.changing_ownership, id);
+        }
+        if !service.ownership.is_fenced() {
+            edit.apply_to_set(&mut self.unfenced, id);
+        }
         if is_in_transition(service) {
             edit.apply_to_set(&mut self.in_transition, id);
         }
         if !has_agent || service.suspected_version.is_some() {
             edit.apply_to_set(&mut self.unsupervised, id);
         }
-    }
-
-    /// Returns a service other than `service_id` whose clients could not be told from `url`'s.
-    pub fn find_listen_conflict(
-        &self,
-        url: &ListenUrl,
-        service_id: ServiceId,
-    ) -> Option<ServiceId> {
-        let listeners = self.listeners.get(&get_port(url))?;
-        let handshake = get_handshake(url);
-        // Any listener of another service tells the port's variant.
-        let equal = listeners.range((handshake.clone(), ServiceId(0))..);
-        let candidates = (listeners.iter().find(|(_, owner)| *owner != service_id))
-            .into_iter()
-            .chain(equal.take_while(|(other, _)| is_ambiguous(&handshake, other)));
-        candidates
-            .filter(|(other, _)| is_ambiguous(&handshake, other))
-            .map(|(_, owner)| *owner)
-            .find(|&owner| owner != service_id)
     }
 
     pub fn count_instances(&self, host: &str) -> u32 {
@@ -121,12 +102,6 @@ impl Index {
     pub fn count_services(&self, host: &str) -> u32 {
         self.host_services.get(host).map_or(0, |services| services.len() as u32)
     }
-}
-
-/// Returns whether a gateway could not tell the clients of two listen URLs apart.
-pub(crate) fn is_listen_conflict(first: &ListenUrl, second: &ListenUrl) -> bool {
-    get_port(first) == get_port(second)
-        && is_ambiguous(&get_handshake(first), &get_handshake(second))
 }
 
 impl Edit {
@@ -167,22 +142,4 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
         .iter()
         .any(|record| record.status.phase != MovePhase::Queued || !service.has_agent());
     !service.is_deleted && (service.is_unavailable() || has_unindexed_move)
-}
-
-fn get_port(url: &ListenUrl) -> Port {
-    (url.scheme.is_multiplexed(), url.address)
-}
-
-fn get_handshake(url: &ListenUrl) -> Handshake {
-    let default_alpn = || (url.scheme == Scheme::WebTransport).then(|| "h3".to_owned());
-    let server_name = url.server_name.clone();
-    match url.scheme {
-        Scheme::Tcp => Handshake::None,
-        Scheme::Ws => Handshake::Http { server_name },
-        _ => Handshake::Tls { server_name, alpn: url.alpn.clone().or_else(default_alpn) },
-    }
-}
-
-fn is_ambiguous(first: &Handshake, second: &Handshake) -> bool {
-    discriminant(first) != discriminant(second) || first == second
 }

@@ -22,5 +22,5 @@ pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic}
 pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
-pub use service::HolderFault;
+pub use service::{HolderFault, OwnershipStep};
 pub use snapshot::SnapshotError;

@@ -10,6 +10,7 @@ use splice_proto::{
 
 use crate::{
     FormatVersion, Topic,
+    apply::PreviousOwnership,
     change_log::ChangeLogs,
     index::{Edit, Index},
     service::{ActivityQuery, InstanceRecord, MoveRecord, ServiceRecord},
@@ -122,6 +123,7 @@ impl RouteMap {
         self.index.edit_definition(Edit::Insert, &service);
         self.services.insert(service_id, service);
         self.publish_service(service_id, &PreviousView::default());
+        self.fence_listen_change(service_id, PreviousOwnership::default());
     }
 
     /// Changes a service's instances, moves or route. Returns `None` if it does not exist.
@@ -149,6 +151,7 @@ impl RouteMap {
         service_id: ServiceId,
         update: impl FnOnce(&mut ServiceRecord, &mut Cluster),
     ) {
+        let previous = PreviousOwnership::new(&self.services[&service_id]);
         self.index.edit_definition(Edit::Remove, &self.services[&service_id]);
         self.update_service(service_id, |service, cluster| {
             service.version = cluster.version;
@@ -159,6 +162,7 @@ impl RouteMap {
         if let Some(service) = self.services.get(&service_id) {
             self.index.edit_definition(Edit::Insert, service);
         }
+        self.fence_listen_change(service_id, previous);
     }
 
     /// Reconciles a changed record, then brings versions, indexes and change logs up to date.
@@ -171,7 +175,10 @@ impl RouteMap {
         if previous.route.as_ref() != Some(&service.route) {
             (service.route.version, service.version) = (version, version);
         }
-        if service.version == version || service.suspected_version != previous.suspected_version {
+        if service.version == version
+            || service.ownership.version == version
+            || service.suspected_version != previous.suspected_version
+        {
             service.view_version = version;
             let group = service.spec.group_name();
             self.group_changes.record_change(group, service_count, version, service_id);

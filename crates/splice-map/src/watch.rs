@@ -39,10 +39,15 @@ impl RouteMap {
                 .filter(|service| !service.is_deleted && service.spec.group_name() == group_name)
                 .map(|service| describe_gateway_service(service))
                 .collect();
+            view.fences = (self.index.unfenced.iter().map(|id| &self.services[id]))
+                .filter(|service| service.spec.group_name() == group_name)
+                .filter_map(|service| service.describe_fence())
+                .collect();
             return Ok(WatchEvent::Snapshot { version, view });
         };
         view.group = (Some(group.settings_version) > since).then(|| self.describe_group(group));
         for service_id in changes {
+            view.fences.extend(self.services.get(&service_id).and_then(|it| it.describe_fence()));
             match self.services.get(&service_id).filter(|service| !service.is_deleted) {
                 Some(service) => view.services.push(describe_gateway_service(service)),
                 None => view.removed_services.push(service_id),
@@ -87,6 +92,7 @@ impl RouteMap {
                 propagated_epoch: Epoch::default(),
                 should_send_heartbeats: false,
                 is_service_deleted: false,
+                refusals: Default::default(),
                 is_move_urgent: false,
             };
             return Ok(WatchEvent::Snapshot { version, view });
@@ -108,6 +114,7 @@ impl RouteMap {
             propagated_epoch: service.propagated_epoch,
             should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
             is_service_deleted: service.is_deleted,
+            refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),
         };
         Ok(WatchEvent::Snapshot { version, view })
@@ -163,7 +170,8 @@ impl RouteMap {
 fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
     GatewayService {
         name: service.spec.name.clone(),
-        listen: service.spec.listen.clone(),
+        listen: service.list_published_urls(),
+        pending_listen: service.ownership.list_pending_urls(),
         route: service.route.clone(),
         is_holder_suspected: service.suspected_version.is_some(),
     }

@@ -70,8 +70,8 @@ pub struct ServiceName {
 pub struct Definition {
     #[command(flatten)]
     service: ServiceName,
-    /// SCHEME://IP:PORT[?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic or
-    /// webtransport. The IP 0.0.0.0 means each gateway's own public address.
+    /// SCHEME://IP:PORT[/PATH][?server_name=NAME&alpn=ID], where SCHEME is tcp, tls, ws, wss, quic or
+    /// webtransport. The IP 0.0.0.0 means each gateway's own public address. NAME may be *.DOMAIN.
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_listen_url)]
     listen: Vec<ListenUrl>,
     /// An environment variable for the command.
@@ -221,6 +221,9 @@ async fn wait_for_start(session: &Session, name: &str) -> Result<Service> {
     let poll = async || {
         let service: Service = request.send().await?;
         Ok(match &service.waiting_for {
+            Some(_) if service.holder.is_some() && !service.pending_listen.is_empty() => {
+                Progress::Done(service)
+            }
             Some(reason) if service.failure_count < MAX_START_FAILURES => {
                 Progress::WaitingFor(reason.clone())
             }
@@ -240,8 +243,30 @@ fn check_started(service: &Service) -> Result<()> {
     Ok(())
 }
 
+/// Waits until the services that lose clients to the listen URLs of `service` are fenced from them.
+async fn wait_for_listen_urls(session: &Session, service: &Service) -> Result<Service> {
+    if service.pending_listen.is_empty() {
+        return Ok(service.clone());
+    }
+    let name = &service.name;
+    let request = session.client.get(fill_parameter(path::SERVICE, name)).wait(LONG_POLL_WAIT);
+    let poll = async || {
+        let service: Service = request.send().await?;
+        Ok(match &service.waiting_for {
+            Some(reason) if !service.pending_listen.is_empty() => {
+                Progress::WaitingFor(reason.clone())
+            }
+            _ => Progress::Done(service),
+        })
+    };
+    let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
+    result
+        .with_context(|| format!("a listen URL of service {name} is registered but still pending"))
+}
+
 /// Prints the service once every live gateway of its group has applied its version.
 async fn print_when_served(session: &Session, service: &Service) -> Result<()> {
+    let service = &wait_for_listen_urls(session, service).await?;
     let request = session.client.get(path::GATEWAYS);
     let poll = async || check_gateways(service, request.send().await?);
     let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
@@ -254,9 +279,10 @@ fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progr
     if gateways.is_empty() {
         eprintln!("warning: group {} has no live gateway, so no client can connect", service.group);
     }
+    let version = service.version.max(service.listen_version);
     for Gateway { name, load, .. } in gateways {
-        let Some(load) = load.filter(|load| load.applied_version >= service.version) else {
-            let reason = format!("gateway {name} to apply map version {}", service.version);
+        let Some(load) = load.filter(|load| load.applied_version >= version) else {
+            let reason = format!("gateway {name} to apply map version {version}");
             return Ok(Progress::WaitingFor(reason));
         };
         let mut errors = load.listen_errors.iter();

@@ -19,7 +19,10 @@ pub(super) async fn create_service(call: Call, spec: ServiceSpec) -> JsonResult<
 pub(super) async fn get_service(call: Call<WaitQuery>, _: NoBody) -> JsonResult<Service> {
     call.poll_value(
         |map| map.get_service(&call.parameter),
-        |service| service.holder.is_none().then_some(Topic::Service(service.service_id)),
+        |service| {
+            let is_waiting = service.holder.is_none() || !service.pending_listen.is_empty();
+            is_waiting.then_some(Topic::Service(service.service_id))
+        },
     )
     .await
 }

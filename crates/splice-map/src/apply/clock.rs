@@ -43,6 +43,7 @@ fn visit_service_timers(service: &mut ServiceRecord, visit: &impl Fn(&mut u64)) 
     visit(&mut recovery.launch_due_at_ms);
     visit(&mut recovery.generation_started_at_ms);
     recovery.query.iter_mut().for_each(|query| visit(&mut query.asked_at_ms));
+    service.ownership.pending_urls.iter_mut().for_each(|pending| visit(&mut pending.added_at_ms));
     service.join_tokens.values_mut().for_each(visit);
     service.instances.iter_mut().for_each(|instance| visit(&mut instance.launched_at_ms));
     for record in &mut service.moves {

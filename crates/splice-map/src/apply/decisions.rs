@@ -68,6 +68,11 @@ impl RouteMap {
                 }
             }
             Decision::StartPolicyRound { due_at_ms } => self.start_policy_round(due_at_ms),
+            Decision::ChangeOwnership { service_id, step } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.ownership.apply_step(step, cluster);
+                });
+            }
             Decision::Recover(step) => self.apply_recovery_step(step),
         }
     }

@@ -4,8 +4,10 @@ mod audit;
 mod clock;
 mod decisions;
 mod join;
+mod listen;
 mod nodes;
 mod operations;
+mod ownership;
 mod recovery;
 mod restore;
 mod services;
@@ -13,6 +15,7 @@ mod services;
 use splice_api::{ApiError, Committed, ErrorCode, OperationPlan};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
+pub(crate) use self::ownership::PreviousOwnership;
 pub use self::{clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep};
 use crate::{
     Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,

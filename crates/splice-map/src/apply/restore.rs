@@ -43,6 +43,7 @@ impl RouteMap {
         let result = self.set_policy(PolicyUpdate { policy, expected_version: None });
         self.record_if_skipped("the reshuffle policy", result.map(drop));
         if is_other_cluster {
+            self.fence_lost_history();
             self.invalidate_views();
         }
         Ok(())
@@ -106,6 +107,7 @@ impl RouteMap {
             return Ok(());
         }
         let cluster = &mut self.cluster;
+        service.ownership = Default::default();
         service.last_epoch = Epoch(cluster.version.0);
         service.last_generation = Generation(cluster.version.0);
         service.recovery = Recovery { has_unknown_instances: true, ..Recovery::default() };

@@ -4,10 +4,9 @@ use serde_with::ser::SerializeAsWrap;
 use splice_api::{ApiError, ErrorCode, MoveOutcome, ServiceSpec, ServiceUpdate, validate_name};
 use splice_proto::id::{MapVersion, ServiceId};
 
-use super::{check_range, check_version};
+use super::{check_range, check_version, listen::is_literal_conflict};
 use crate::{
-    FormatVersion, Reply, RouteMap, Stored, index::is_listen_conflict, query::describe_service,
-    service::ServiceRecord,
+    FormatVersion, Reply, RouteMap, Stored, query::describe_service, service::ServiceRecord,
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -17,6 +16,7 @@ impl RouteMap {
     pub(super) fn create_service(&mut self, spec: ServiceSpec) -> Result<Reply, ApiError> {
         let service_id = ServiceId(self.cluster.random.draw_id());
         self.check_spec(service_id, &spec)?;
+        self.validate_new_urls(&spec.listen, &[])?;
         if let Some(host) = &spec.host {
             self.cluster.check_schedulable(host)?;
         }
@@ -46,6 +46,7 @@ impl RouteMap {
             return Err(ApiError::new(ErrorCode::InvalidRequest, message));
         }
         self.check_spec(service_id, &spec)?;
+        self.validate_new_urls(&spec.listen, &service.spec.listen)?;
         self.update_definition(service_id, |service, _| {
             service.spec = spec;
             service.recovery.launch_due_at_ms = 0;
@@ -96,8 +97,9 @@ impl RouteMap {
             let message = format!("service {} already exists", spec.name);
             return Err(ApiError::new(ErrorCode::Conflict, message));
         }
-        for url in &spec.listen {
-            if let Some(owner) = self.index.find_listen_conflict(url, service_id) {
+        let current = self.services.get(&service_id).map_or(&[][..], |it| it.get_listen_urls());
+        for url in spec.listen.iter().filter(|url| !current.contains(url)) {
+            if let Some(owner) = self.find_listen_conflict(url, service_id) {
                 let owner = &self.services[&owner].spec.name;
                 let message = format!("listen URL {url} conflicts with service {owner}");
                 return Err(ApiError::new(ErrorCode::Conflict, message));
@@ -120,7 +122,7 @@ fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Result<(), ApiEr
     check_range("the definition's size in bytes", encoded.len(), 0..=MAX_SPEC_BYTES)?;
     for (index, url) in spec.listen.iter().enumerate() {
         if let Some(other) =
-            spec.listen[..index].iter().find(|other| is_listen_conflict(url, other))
+            spec.listen[..index].iter().find(|other| is_literal_conflict(url, other))
         {
             return reject(format!("listen URL {url} conflicts with {other}"));
         }

@@ -15,7 +15,7 @@ use std::{cell::Cell, marker::PhantomData};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 use serde_with::{DeserializeAs, Same, SerializeAs};
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, ListenUrl, ServiceSpec, ServiceUpdate};
 
 pub use self::documents::Stored;
 use crate::Command;
@@ -116,6 +116,12 @@ impl Command {
                 true
             }
             Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => true,
+            Self::CreateService(ServiceSpec { listen, .. })
+            | Self::UpdateService { update: ServiceUpdate { listen: Some(listen), .. }, .. }
+                if listen.iter().any(ListenUrl::has_extended_syntax) =>
+            {
+                false
+            }
             Self::Restore { backup } => crate::snapshot::read_version(backup) == Ok(version),
             _ => {
                 let decoded = version.decode_value::<Self>(&version.encode_value(&self));

@@ -6,6 +6,7 @@ mod config;
 mod gateway_expiry;
 mod liveness;
 mod loss;
+mod ownership;
 mod power_off;
 mod reachability;
 mod registration;
@@ -152,6 +153,7 @@ impl Scheduler {
             self.monitors.run_checks(observation, &mut decisions);
         }
         observation.check_transitions(&mut decisions);
+        observation.check_ownership(&mut decisions);
         let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;
         if (should_scan || now_ms.abs_diff(self.admitted_at_ms) >= admission_interval_ms)
             && admission::plan_admissions(

@@ -74,8 +74,14 @@ impl Scheduler {
         members: Vec<Member>,
     ) -> Status {
         let observation = self.observe(map, now_ms);
-        let unavailable: Vec<_> =
-            (map.iter_in_transition()).filter(|service| service.is_unavailable()).collect();
+        let pending =
+            (map.index.changing_ownership.iter().map(|id| &*map.services[id])).filter(|service| {
+                !service.ownership.pending_urls.is_empty() && !service.is_unavailable()
+            });
+        let unavailable: Vec<_> = (map.iter_in_transition())
+            .filter(|service| service.is_unavailable())
+            .chain(pending)
+            .collect();
         let moves = map.iter_in_transition().flat_map(|service| &service.moves);
         let mut admitted: Vec<_> = moves.filter(|record| record.attempt.is_some()).collect();
         admitted.sort_by_key(|record| record.id());

@@ -11,7 +11,7 @@ use splice_proto::{
 };
 
 use super::ServiceRecord;
-use crate::{Stored, state::Cluster};
+use crate::{Since2, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
@@ -32,6 +32,9 @@ pub(crate) struct InstanceRecord {
     /// It is or was the holder or a granted target, and has neither released nor stopped.
     pub may_be_active: bool,
     pub launched_at_ms: u64,
+    /// The version of the latest refusals that it has reported.
+    #[serde(with = "As::<Since2>")]
+    pub refusals_version: MapVersion,
 }
 
 /// Where a new instance runs.
@@ -88,6 +91,7 @@ impl ServiceRecord {
             move_refusal: None,
             roster_version: cluster.get_group(self.spec.group_name()).roster_version,
             may_be_active: false,
+            refusals_version: MapVersion(0),
             launched_at_ms: cluster.time_ms,
         });
         Some(placement)

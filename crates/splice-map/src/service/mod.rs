@@ -2,6 +2,7 @@
 
 mod instance;
 mod moves;
+mod ownership;
 mod reports;
 mod takeover;
 
@@ -15,13 +16,14 @@ use splice_proto::{
     route::Route,
 };
 
-pub use self::takeover::HolderFault;
 pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
+    ownership::{Loss, Ownership, PendingUrl},
     takeover::{ActivityQuery, Recovery},
 };
-use crate::{Stored, TokenHash, state::Cluster};
+pub use self::{ownership::OwnershipStep, takeover::HolderFault};
+use crate::{Since2, Stored, TokenHash, state::Cluster};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ServiceRecord {
@@ -56,6 +58,8 @@ pub(crate) struct ServiceRecord {
     pub join_tokens: BTreeMap<TokenHash, u64>,
     /// The record of a deleted service stays until its instances have exited.
     pub is_deleted: bool,
+    #[serde(with = "As::<Since2>")]
+    pub ownership: Ownership,
 }
 
 impl ServiceRecord {
@@ -78,6 +82,7 @@ impl ServiceRecord {
             recovery: Recovery::default(),
             join_tokens: BTreeMap::new(),
             is_deleted: false,
+            ownership: Ownership::default(),
         }
     }
 
@@ -161,6 +166,7 @@ impl ServiceRecord {
     pub fn reconcile(&mut self, cluster: &mut Cluster) {
         self.advance_takeover(cluster);
         self.finish_settled_moves(cluster);
+        self.advance_ownership(cluster);
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
                 || self.recovery.holder_fault.is_some()

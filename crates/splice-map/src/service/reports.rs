@@ -44,6 +44,9 @@ impl ServiceRecord {
                     instance.roster_version = instance.roster_version.max(version);
                 }
             }
+            InstanceReport::RefusalsApplied { version } => {
+                self.record_applied_refusals(instance_id, version);
+            }
             InstanceReport::MoveRequested => {
                 if self.is_holder(instance_id) {
                     self.ensure_move_requested(cluster);

@@ -170,14 +170,23 @@ impl ServiceRecord {
     }
 
     /// Iterates over the gateways that could reach the generation being fenced, or else the current.
-    ///
-    /// A gateway that first registered after the fence has never seen that generation. A removed
-    /// one counts until every instance that may be active has acknowledged its removal.
     pub fn iter_fence_gateways<'a>(
         &self,
         cluster: &'a Cluster,
     ) -> impl Iterator<Item = &'a GatewayRecord> + use<'a> {
         let fence_version = self.recovery.fence_version.unwrap_or(MapVersion(u64::MAX));
+        self.iter_reaching_gateways(cluster, fence_version)
+    }
+
+    /// Iterates over the gateways that could reach an instance by a map before `fence_version`.
+    ///
+    /// A gateway that first registered after the fence has never seen such a map. A removed one
+    /// counts until every instance that may be active has acknowledged its removal.
+    pub fn iter_reaching_gateways<'a>(
+        &self,
+        cluster: &'a Cluster,
+        fence_version: MapVersion,
+    ) -> impl Iterator<Item = &'a GatewayRecord> + use<'a> {
         let active_instances = self.instances.iter().filter(|instance| instance.may_be_active);
         let roster_version = active_instances
             .map(|instance| instance.roster_version)
@@ -205,7 +214,7 @@ impl ServiceRecord {
     pub fn is_forgettable(&self, instance: &InstanceRecord) -> bool {
         !self.has_agent()
             && instance.directive != Directive::Run
-            && (self.is_deleted || !instance.may_be_active)
+            && ((self.is_deleted && self.ownership.is_fenced()) || !instance.may_be_active)
     }
 
     pub(super) fn advance_takeover(&mut self, cluster: &mut Cluster) {

@@ -7,6 +7,7 @@ mod formats;
 mod handover;
 mod join;
 mod loss;
+mod ownership;
 mod random_faults;
 mod recovery;
 mod registration;

@@ -86,7 +86,9 @@ fn gateway_watch_gives_a_delta_and_after_a_gap_a_snapshot() {
     assert!(matches!(fleet.map.watch_gateway("g0", since), Ok(WatchEvent::Keepalive { .. })));
 
     fleet.apply(build_deletion("s0")).unwrap();
-    let view = GatewayView { removed_services: vec![service_id], ..GatewayView::default() };
+    let fences = unwrap_snapshot(fleet.map.watch_gateway("g0", None)).fences;
+    assert_eq!(Vec::from_iter(fences.iter().map(|fence| fence.service_id)), [service_id]);
+    let view = GatewayView { removed_services: vec![service_id], fences, ..GatewayView::default() };
     let expected = WatchEvent::Delta { version: fleet.map.version(), view };
     assert_eq!(fleet.map.watch_gateway("g0", since), Ok(expected));
 

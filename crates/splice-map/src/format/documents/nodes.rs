@@ -95,6 +95,9 @@ enum StoredInstanceReport {
     RefusesMoves {
         reason: String,
     },
+    RefusalsApplied {
+        version: MapVersion,
+    },
 }
 register_layout!(InstanceReport, StoredInstanceReport);
 
@@ -127,6 +130,10 @@ struct StoredGatewayHeartbeat {
     is_delayed: bool,
     #[serde(with = "As::<Since2>")]
     silent_services: Vec<ServiceId>,
+    #[serde(with = "As::<Since2>")]
+    supports_extended_urls: bool,
+    #[serde(with = "As::<Since2>")]
+    relayed_refusals: std::collections::BTreeMap<InstanceId, MapVersion>,
 }
 register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
 

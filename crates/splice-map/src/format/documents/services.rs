@@ -102,6 +102,10 @@ struct StoredService {
     group: String,
     #[serde(with = "As::<Since2>")]
     working_directory: Option<String>,
+    #[serde(with = "As::<Since2>")]
+    pending_listen: Vec<ListenUrl>,
+    #[serde(with = "As::<Since2>")]
+    listen_version: MapVersion,
 }
 register_layout!(Service, StoredService);
 

@@ -1,0 +1,107 @@
+//! Decides when a change of listen URLs takes effect. Only confirmations do that, never a timeout.
+
+use splice_proto::id::MapVersion;
+
+use super::Observation;
+use crate::{
+    Decision, OwnershipStep,
+    service::{InstanceRecord, PendingUrl, ServiceRecord},
+    state::GatewayRecord,
+};
+
+/// A URL that is pending for this long gets an explanation in the map.
+const EXPLANATION_DELAY_MS: u64 = 500;
+
+impl Observation<'_> {
+    pub fn check_ownership(&self, decisions: &mut Vec<Decision>) {
+        for &service_id in &self.map.index.changing_ownership {
+            let service = &self.map.services[&service_id];
+            let pending_urls = service.ownership.pending_urls.iter();
+            let steps = (self.check_losses(service).into_iter())
+                .chain(pending_urls.filter_map(|pending| self.check_pending_url(service, pending)));
+            decisions.extend(steps.map(|step| Decision::ChangeOwnership { service_id, step }));
+        }
+    }
+
+    /// Confirms as many losses as possible, so that a service which keeps losing clients advances.
+    fn check_losses(&self, service: &ServiceRecord) -> Option<OwnershipStep> {
+        let (ownership, last_version) = (&service.ownership, service.ownership.refusals.version);
+        let gateways = service.iter_reaching_gateways(&self.map.cluster, last_version);
+        let applied_version =
+            gateways.map(|gateway| self.get_applied_version(gateway)).fold(last_version, Ord::min);
+        let instances = service.iter_unfenced_instances();
+        let refused_version = (instances.map(|it| self.get_refusals_version(service, it)))
+            .chain(service.may_have_unlisted_holder().then_some(MapVersion(0)))
+            .fold(last_version, Ord::min);
+        let (version, is_propagated) = (applied_version, true).max((refused_version, false));
+        let next_version = ownership.losses.first().map_or(last_version, |loss| loss.version);
+        let is_progress = (!ownership.is_fenced() && version >= next_version)
+            || (applied_version == last_version
+                && ownership.refusals.propagated_version < last_version);
+        is_progress.then_some(OwnershipStep::ConfirmLosses { version, is_propagated })
+    }
+
+    fn check_pending_url(
+        &self,
+        service: &ServiceRecord,
+        pending: &PendingUrl,
+    ) -> Option<OwnershipStep> {
+        let waiting_for = match self.map.find_unfenced_owner(service, pending) {
+            Some(owner) => Some(self.describe_fence_wait(owner, pending.version)),
+            None if pending.url.has_extended_syntax() => self.describe_upgrade_wait(service),
+            None => None,
+        };
+        let url = pending.url.clone();
+        let Some(waiting_for) = waiting_for else {
+            return Some(OwnershipStep::ActivateUrl { version: pending.version, url });
+        };
+        let is_overdue = self.now_ms.abs_diff(pending.added_at_ms) >= EXPLANATION_DELAY_MS;
+        (is_overdue && pending.waiting_for.as_ref() != Some(&waiting_for))
+            .then_some(OwnershipStep::DeferUrl { url, waiting_for })
+    }
+
+    fn describe_fence_wait(&self, owner: &ServiceRecord, version: MapVersion) -> String {
+        let gateways: Vec<_> = (owner.iter_reaching_gateways(&self.map.cluster, version))
+            .filter(|gateway| self.get_applied_version(gateway) < version)
+            .map(|gateway| gateway.peer.name.as_str())
+            .collect();
+        let hosts: Vec<_> = owner.iter_unfenced_instances().map(|it| it.host.as_str()).collect();
+        let (name, gateways) = (&owner.spec.name, gateways.join(", "));
+        let alternative = match hosts.join(", ") {
+            hosts if hosts.is_empty() => format!("which fences service {name}"),
+            hosts => {
+                format!("or service {name} on host {hosts} to refuse the clients that it lost")
+            }
+        };
+        format!("gateway {gateways} to apply map version {version}, {alternative}")
+    }
+
+    /// Names a gateway that may be unable to parse a path or a wildcard name.
+    fn describe_upgrade_wait(&self, service: &ServiceRecord) -> Option<String> {
+        let mut gateways = self.map.cluster.get_group(service.spec.group_name()).iter_registered();
+        gateways.find_map(|gateway| {
+            let event = match self.get_gateway_load(gateway) {
+                None if self.is_gateway_live(gateway) => "send a heartbeat",
+                _ => return None,
+            };
+            Some(format!("gateway {} to {event}", gateway.peer.name))
+        })
+    }
+
+    fn get_applied_version(&self, gateway: &GatewayRecord) -> MapVersion {
+        self.get_gateway_load(gateway).map_or(MapVersion(0), |load| load.applied_version)
+    }
+
+    /// Returns the latest refusals that `instance` has acknowledged, to control or to a gateway.
+    fn get_refusals_version(
+        &self,
+        service: &ServiceRecord,
+        instance: &InstanceRecord,
+    ) -> MapVersion {
+        (self.map.cluster.get_group(service.spec.group_name()).iter_registered())
+            .filter_map(|gateway| {
+                self.get_gateway_load(gateway)?.relayed_refusals.get(&instance.id())
+            })
+            .fold(instance.refusals_version, |latest, &version| latest.max(version))
+    }
+}

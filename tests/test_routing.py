@@ -1,0 +1,130 @@
+"""A client reaches the service that owns the address, name and path that it dialled."""
+
+import http.client
+import io
+import socket
+import sys
+import zlib
+from pathlib import Path
+
+import pytest
+from websockets.sync.client import connect
+
+from cluster import SPLICE_BINARY, Cluster
+from payload import generate_payload
+from sidecar_commands import wrap_in_sidecar
+
+TIMEOUT_S = 30
+LEDGER_COMMAND = [SPLICE_BINARY, "example", "ledger"]
+SERVER_FILE = str(Path(__file__).with_name("named_http_server.py"))
+
+
+def create_ledger(cluster: Cluster, name: str, url: str) -> None:
+    cluster.run_command("service", "create", name, f"--listen={url}", "--", *LEDGER_COMMAND)
+
+
+def create_http_server(cluster: Cluster, name: str, url: str) -> None:
+    command = wrap_in_sidecar([sys.executable, SERVER_FILE, name], "--forward=127.0.0.1:0")
+    cluster.run_command("service", "create", name, f"--listen={url}", "--", *command)
+
+
+def open_socket(cluster: Cluster, scheme: str, port: int, server_name: str) -> socket.socket:
+    connection = socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S)
+    if scheme == "ws":
+        return connection
+    context = cluster.create_tls_context()
+    context.check_hostname = False
+    return context.wrap_socket(connection, server_hostname=server_name)
+
+
+def read_response(reader: io.BufferedIOBase) -> tuple[int, str]:
+    status = int(reader.readline().split()[1])
+    return status, reader.read(int(http.client.parse_headers(reader)["Content-Length"])).decode()
+
+
+@pytest.mark.parametrize("scheme", ["ws", "wss"])
+def test_most_specific_name_and_longest_path_win(cluster: Cluster, scheme: str) -> None:
+    port = cluster.allocate_port()
+    for name, suffix in {
+        "lobby": "?server_name=Play.Test.",
+        "match": "/match/1/?server_name=play.test",
+        "tenants": "?server_name=*.play.test",
+    }.items():
+        create_ledger(cluster, f"{scheme}-{name}", f"{scheme}://0.0.0.0:{port}{suffix}")
+
+    for host, path, expected in [
+        ("play.test", "/", "lobby"),
+        ("play.test", "/match/12", "lobby"),
+        ("play.test", "/match/1/../2", "lobby"),
+        ("PLAY.test.", "/match/1?token=x", "match"),
+        ("play.test", "/m%61tch//1/chat", "match"),
+        ("via--gateway-1.play.test", "/match/1", "match"),
+        ("a.b.play.test", "/match/1", "tenants"),
+    ]:
+        with connect(f"ws://{host}{path}", sock=open_socket(cluster, scheme, port, host)) as client:
+            client.send("request")
+            assert str(client.recv(TIMEOUT_S)).split()[3] == f"{scheme}-{expected}", (host, path)
+
+
+@pytest.mark.parametrize("ip_format", ["{}", "[::ffff:{}]"])
+def test_specific_ip_wins_over_the_wildcard(cluster: Cluster, ip_format: str) -> None:
+    port, ip = cluster.allocate_port(), ip_format.format(cluster.gateways[0].public_ip)
+    create_ledger(cluster, f"any-{port}", f"tcp://0.0.0.0:{port}")
+    # It fails in the end, because the second gateway cannot bind the first one's address.
+    arguments = [f"one-{port}", f"--listen=tcp://{ip}:{port}", "--", *LEDGER_COMMAND]
+    cluster.run_command("service", "create", *arguments, check=False)
+    for gateway, expected in zip(cluster.gateways, ["one", "any"], strict=True):
+        with socket.create_connection((gateway.public_ip, port), TIMEOUT_S) as client:
+            client.sendall(b"request\n")
+            assert client.makefile().readline().split()[3] == f"{expected}-{port}"
+
+
+@pytest.mark.parametrize("scheme", ["ws", "wss"])
+def test_each_request_of_a_pooled_connection_reaches_its_own_service(
+    cluster: Cluster, scheme: str
+) -> None:
+    port = cluster.allocate_port()
+    for name, path, host in [("a", "", "a.test"), ("b", "", "b.test"), ("c", "/c", "a.test")]:
+        url = f"{scheme}://0.0.0.0:{port}{path}?server_name={host}"
+        create_http_server(cluster, f"{scheme}-{name}", url)
+    create_ledger(cluster, f"{scheme}-d", f"{scheme}://0.0.0.0:{port}?server_name=d.test")
+    exchanges = []
+    for name, host, path, headers, body in [
+        ("a", "a.test", "/", "", b""),
+        ("b", "b.test", "/c", "", b"GET / HTTP/1.1\r\nHost: a.test\r\n\r\n"),
+        ("c", "a.test", "/c/1", "Connection: Upgrade\r\nUpgrade: websocket\r\n", b""),
+        ("a", "a.test", "/", f"Cookie: \xff{'x' * 40_000}\r\n", b""),
+        ("b", "b.test", "/", "", generate_payload(1 << 20)),
+    ]:
+        head = f"POST {path} HTTP/1.1\r\n{headers}Host: {host}\r\nContent-Length: {len(body)}\r\n"
+        request = f"{head}\r\n".encode("latin-1") + body
+        exchanges.append((request, (200, f"{scheme}-{name} {path} {zlib.crc32(body)}")))
+
+    with open_socket(cluster, scheme, port, "a.test") as client, client.makefile("rb") as reader:
+        for request, expected in exchanges:
+            client.sendall(request)
+            assert read_response(reader) == expected
+        client.sendall(b"".join(request for request, _ in exchanges))
+        for _, expected in exchanges:
+            assert read_response(reader) == expected
+        with connect("ws://d.test/", sock=client) as websocket:
+            websocket.send("request")
+            assert str(websocket.recv(TIMEOUT_S)).split()[3] == f"{scheme}-d"
+
+
+@pytest.mark.parametrize("scheme", ["ws", "wss"])
+def test_request_that_cannot_be_routed_gets_a_status(cluster: Cluster, scheme: str) -> None:
+    port = cluster.allocate_port()
+    create_http_server(cluster, f"{scheme}-only", f"{scheme}://0.0.0.0:{port}?server_name=a.test")
+    for headers, expected_status in [
+        ("Host: deleted.test", 404),
+        ("Host: a.test\r\nHost: b.test", 400),
+        (f"Host: a.test\r\nCookie: {'x' * 1_000_000}", 431),
+    ]:
+        with open_socket(cluster, scheme, port, "a.test") as client:
+            reader = client.makefile("rb")
+            client.sendall(b"GET / HTTP/1.1\r\nHost: a.test\r\n\r\n")
+            assert read_response(reader)[0] == 200
+            client.sendall(f"GET / HTTP/1.1\r\n{headers}\r\n\r\n".encode())
+            assert read_response(reader)[0] == expected_status
+            assert reader.read() == b""
