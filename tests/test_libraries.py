@@ -17,7 +17,7 @@ import pytest
 from websockets import ConnectionClosedError
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from sidecar_commands import LANGUAGES, build_node_command, build_python_command, wrap_in_sidecar
 
 T = TypeVar("T")
@@ -272,3 +272,40 @@ def test_version_1_program_is_served_and_moved(cluster: Cluster) -> None:
             client.send(message)
             cluster.run_command("move", "version-1")
             assert client.recv(TIMEOUT_S) == message
+
+
+def open_raw_websocket(service: Service, headers: bytes = b"") -> socket.socket:
+    client = socket.create_connection(service.address, TIMEOUT_S)
+    client.sendall(
+        b"GET / HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+        b"Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\nSec-WebSocket-Version: 13\r\n%b\r\n"
+        % headers
+    )
+    assert client.recv(4096).startswith(b"HTTP/1.1 101")
+    return client
+
+
+def test_client_that_left_differs_from_one_that_vanished(service: Service) -> None:
+    reasons = service.select_value("close_reasons", "closeReasons")
+    with service.connect_client() as observer:
+        with service.connect_client() as client:
+            client.close(4001, "forfait é")
+        wait_until(lambda: service.read_value(observer, reasons), "the first close")
+        open_raw_websocket(service).close()
+        wait_until(lambda: service.read_value(observer, reasons)[1:], "the second close")
+        assert service.read_value(observer, reasons) == [
+            {"name": "finished", "code": 4001, "reason": "forfait é"},
+            {"name": "client_reset", "code": 1006, "reason": ""},
+        ]
+
+
+def test_request_headers_are_complete(service: Service) -> None:
+    headers = [["Cookie", "a=1"], ["X-Name", "\xff\xfe"], ["__proto__", "x"], ["cookie", "b=2"]]
+    lines = "".join(f"{name}: {value}\r\n" for name, value in headers).encode("latin-1")
+    with service.connect_client() as observer, open_raw_websocket(service, lines):
+        request = service.read_value(observer, service.select_value("last_request", "lastRequest"))
+    assert request["raw_headers"][-len(headers) :] == headers
+    assert (
+        request["headers"].items()
+        >= {"cookie": "a=1; b=2", "x-name": "\xff\xfe", "__proto__": "x"}.items()
+    )
