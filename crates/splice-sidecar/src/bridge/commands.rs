@@ -193,4 +193,12 @@ mod tests {
             let _ = PendingAnswers::split_trailer(&[&bytes[..], &number.to_le_bytes(), &[TRAILER_VERSION]].concat());
         }
     }
+
+    #[test]
+    fn released_snapshot_trailer_decodes() {
+        let (snapshot, answers) =
+            PendingAnswers::split_trailer(splice_golden::SIDECAR_SNAPSHOT).unwrap();
+        assert_eq!((snapshot, &answers.events[..]), (&b"state"[..], &[1, 2, 3][..]));
+        assert_eq!(answers.writable_requests, [splice_sdk::StreamId(7)].into());
+    }
 }

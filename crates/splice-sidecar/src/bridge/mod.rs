@@ -5,10 +5,14 @@ mod commands;
 mod descriptions;
 mod event_window;
 mod frame;
-mod handover;
 mod input_quota;
+mod requests;
 
-use std::{os::fd::AsFd, task::Poll};
+use std::{
+    mem,
+    os::fd::AsFd,
+    task::{Poll, ready},
+};
 
 use anyhow::{Context as _, ensure};
 use serde_json::{Value, json};
@@ -23,8 +27,8 @@ use self::{
     descriptions::{describe_close, describe_request},
     event_window::{EventWindow, OPEN_BYTES},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
-    handover::Handover,
     input_quota::InputQuotas,
+    requests::Requests,
 };
 use crate::child::{Child, ChildArguments, EXIT_KEY};
 
@@ -38,7 +42,13 @@ pub(crate) struct Bridge {
     /// Declared before `child`, so that the child sees the socket close before it is waited for.
     channel: Channel,
     child: Child,
-    handover: Handover,
+    requests: Requests,
+    /// More `Copy` requests would not shorten the pause of the current move.
+    has_converged: bool,
+    /// Parts were sent to the service since the last `Sync`.
+    has_unsynced_parts: bool,
+    /// The answer to `Freeze`, from `poll_freeze` until `snapshot`.
+    snapshot: Vec<u8>,
     answers: PendingAnswers,
     quotas: InputQuotas,
     window: EventWindow,
@@ -54,12 +64,15 @@ impl Bridge {
         options: &Options,
     ) -> anyhow::Result<Self> {
         let (channel, child) = Channel::open(arguments)?;
-        let (handover, answers) = Default::default();
+        let (requests, answers) = Default::default();
         let quotas = InputQuotas::new(options);
         Ok(Self {
             channel,
             child,
-            handover,
+            requests,
+            has_converged: false,
+            has_unsynced_parts: false,
+            snapshot: Vec::new(),
             answers,
             quotas,
             window: EventWindow::default(),
@@ -73,7 +86,7 @@ impl Bridge {
         self.channel.read_frames(|Frame { frame_type, id, payload }| {
             if let Some(command) = Command::from_repr(frame_type) {
                 ensure!(
-                    self.handover.accepts_commands(),
+                    self.requests.accepts_commands(),
                     "the service sent {command:?} while it was not active"
                 );
                 // A fenced instance is inactive before its service knows.
@@ -103,8 +116,13 @@ impl Bridge {
                 self.quotas.renew_quota(context, StreamId(id));
                 return Ok(());
             }
-            if self.handover.handle_reply(reply, id, payload)? {
-                context.copy_part(id, (reply == Reply::Part).then_some(payload));
+            if self.requests.handle_reply(reply, payload)? {
+                match reply {
+                    Reply::Part => context.copy_part(id, Some(payload)),
+                    Reply::PartRemoved => context.copy_part(id, None),
+                    Reply::Copied => self.has_converged = context.end_copy_slice(id),
+                    _ => {}
+                }
             }
             Ok(())
         })?;
@@ -112,8 +130,14 @@ impl Bridge {
         Ok(())
     }
 
+    fn send_request(&mut self, request: Event, payload: &[u8]) {
+        if self.requests.start_request(request) {
+            self.channel.push_event(request, 0, payload);
+        }
+    }
+
     fn send_answers(&mut self) {
-        if self.handover.accepts_events() {
+        if self.requests.accepts_events() {
             self.channel.push_encoded_events(&self.answers.events);
             self.answers.events.clear();
         }
@@ -151,7 +175,7 @@ impl Bridge {
     }
 
     fn send_batch_ping(&mut self, context: &Context, is_turn_end: bool) {
-        if self.handover.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
+        if self.requests.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
             self.channel.push_event(Event::Ping, 0, &[]);
         }
     }
@@ -193,7 +217,7 @@ impl Service for Bridge {
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(Event::Activate, 0, &payload);
-        self.handover.resume();
+        self.requests.record_resumption();
         self.send_answers();
     }
 
@@ -290,50 +314,58 @@ impl Service for Bridge {
 
     fn handle_prepare(&mut self, _: &mut Context) {
         self.channel.push_event(Event::Prepare, 0, &[]);
-        self.handover.start_copy();
+        self.has_converged = false;
     }
 
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
-        let has_capacity = context.copy_backlog_bytes() < MAX_COPY_BACKLOG_BYTES;
-        self.handover
-            .poll_copy(has_capacity, |event| self.channel.push_event(event, 0, &[]))
-            .map_err(Into::into)
+        ready!(self.requests.poll_answer())?;
+        if self.has_converged {
+            return Poll::Ready(Ok(()));
+        }
+        if context.copy_backlog_bytes() < MAX_COPY_BACKLOG_BYTES {
+            self.send_request(Event::Copy, &[]);
+        }
+        Poll::Pending
     }
 
     fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
-        self.handover.poll_freeze(|event| self.channel.push_event(event, 0, &[])).map(Ok)
+        self.send_request(Event::Freeze, &[]);
+        self.snapshot = ready!(self.requests.poll_answer())?;
+        Poll::Ready(Ok(()))
     }
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
-        let mut snapshot = self.handover.take_snapshot()?;
+        let mut snapshot = mem::take(&mut self.snapshot);
         self.answers.append_trailer(&mut snapshot, self.channel.version)?;
         Ok(snapshot)
     }
 
     fn handle_abort(&mut self, _: &mut Context) {
         self.channel.push_event(Event::Resume, 0, &[]);
-        self.handover.resume();
+        self.requests.record_resumption();
         self.send_answers();
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
         let event = if part.is_some() { Event::Part } else { Event::PartRemoved };
         self.channel.push_event(event, key, part.unwrap_or_default());
-        self.handover.record_sent_part();
+        self.has_unsynced_parts = true;
         Ok(())
     }
 
     fn restore(&mut self, checkpoint: &[u8]) -> Result {
         let (snapshot, answers) = PendingAnswers::split_trailer(checkpoint)?;
         self.answers = answers;
-        self.channel.push_event(Event::Restore, 0, snapshot);
-        self.handover.start_restore();
+        self.has_unsynced_parts = false;
+        self.send_request(Event::Restore, snapshot);
         Ok(())
     }
 
+    /// A part that is only in the socket is not applied, and the pause would wait behind it.
     fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
-        self.handover
-            .poll_restore(|event| self.channel.push_event(event, 0, &[]))
-            .map_err(Into::into)
+        if mem::take(&mut self.has_unsynced_parts) {
+            self.send_request(Event::Sync, &[]);
+        }
+        self.requests.poll_answer().map_ok(drop).map_err(Into::into)
     }
 }

@@ -1,0 +1,130 @@
+//! Matches the service's replies to the requests of a handover. The SDK decides which one is due.
+//!
+//! The socket is ordered in both directions. So `Freeze` reaches the service after every earlier
+//! event, and `Snapshot` reaches the sidecar after every command that those events caused.
+
+use std::{mem, task::Poll};
+
+use anyhow::{Result, ensure};
+
+use super::frame::{Event, Reply};
+
+/// The payload of the reply that ends a request, or the reason of `Failed`.
+type Answer = Result<Vec<u8>, String>;
+
+#[derive(Default)]
+pub(super) struct Requests {
+    /// The service runs: it was activated or resumed, and has not answered `Freeze` since.
+    is_active: bool,
+    /// The `Copy`, `Freeze`, `Sync` or `Restore` that the service has yet to answer.
+    pending: Option<Event>,
+    /// Kept until the SDK polls for it.
+    answer: Option<Answer>,
+    /// Requests of aborted moves that the service has yet to answer. Those answers are ignored.
+    stale_request_count: usize,
+}
+
+impl Requests {
+    /// Returns whether the service may send commands now.
+    pub fn accepts_commands(&self) -> bool {
+        self.is_active
+    }
+
+    /// Returns whether an event sent now would reach an active service.
+    pub fn accepts_events(&self) -> bool {
+        self.is_active && self.pending != Some(Event::Freeze)
+    }
+
+    /// Records an activation, or the abort of a move.
+    pub fn record_resumption(&mut self) {
+        self.stale_request_count += usize::from(self.pending.take().is_some());
+        (self.is_active, self.answer) = (true, None);
+    }
+
+    /// Records `request` and returns true, unless an earlier one has not been polled to its end.
+    pub fn start_request(&mut self, request: Event) -> bool {
+        let is_idle = self.pending.is_none() && self.answer.is_none();
+        if is_idle {
+            self.pending = Some(request);
+        }
+        is_idle
+    }
+
+    /// Returns the answer to the last request, or an empty one if there was no request.
+    pub fn poll_answer(&mut self) -> Poll<Answer> {
+        match self.pending {
+            Some(_) => Poll::Pending,
+            None => Poll::Ready(self.answer.take().unwrap_or(Ok(Vec::new()))),
+        }
+    }
+
+    /// Returns whether `reply` belongs to the current move.
+    pub fn handle_reply(&mut self, reply: Reply, payload: &[u8]) -> Result<bool> {
+        let is_part = matches!(reply, Reply::Part | Reply::PartRemoved);
+        if self.stale_request_count > 0 {
+            self.stale_request_count -= usize::from(!is_part);
+            return Ok(false);
+        }
+        let is_expected = matches!(
+            (self.pending, reply),
+            (Some(Event::Copy | Event::Freeze), Reply::Part | Reply::PartRemoved)
+                | (Some(Event::Copy), Reply::Copied)
+                | (Some(Event::Freeze), Reply::Snapshot)
+                | (Some(Event::Sync), Reply::Synced)
+                | (Some(Event::Restore), Reply::Restored)
+                | (Some(_), Reply::Failed)
+        );
+        ensure!(
+            is_expected,
+            "the service sent {reply:?}, but the pending request is {:?}",
+            self.pending
+        );
+        if !is_part {
+            self.is_active &= mem::take(&mut self.pending) != Some(Event::Freeze);
+            self.answer = Some(match reply {
+                Reply::Failed => Err(String::from_utf8_lossy(payload).into_owned()),
+                _ => Ok(payload.to_vec()),
+            });
+        }
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_answer_to_an_aborted_freeze_is_not_the_next_snapshot() {
+        let mut requests = Requests::default();
+        for _ in 0..2 {
+            requests.record_resumption();
+            assert!(requests.start_request(Event::Freeze));
+        }
+        assert!(!requests.handle_reply(Reply::Part, b"old").unwrap());
+        requests.handle_reply(Reply::Snapshot, b"old").unwrap();
+        assert!(!requests.start_request(Event::Freeze) && requests.poll_answer().is_pending());
+        assert!(requests.accepts_commands() && !requests.accepts_events());
+
+        assert!(requests.handle_reply(Reply::Part, b"new").unwrap());
+        requests.handle_reply(Reply::Snapshot, b"new").unwrap();
+        assert!(!requests.accepts_commands() && !requests.start_request(Event::Freeze));
+        assert_eq!(requests.poll_answer(), Poll::Ready(Ok(b"new".to_vec())));
+    }
+
+    #[test]
+    fn target_is_busy_until_the_service_confirms_its_parts() {
+        let mut requests = Requests::default();
+        assert!(requests.start_request(Event::Sync));
+        assert!(!requests.start_request(Event::Sync) && requests.poll_answer().is_pending());
+        requests.handle_reply(Reply::Synced, b"").unwrap();
+        assert_eq!(requests.poll_answer(), Poll::Ready(Ok(Vec::new())));
+    }
+
+    #[test]
+    fn unrequested_reply_is_an_error() {
+        for reply in (0..=u8::MAX).filter_map(Reply::from_repr) {
+            assert!(Requests::default().handle_reply(reply, b"").is_err(), "{reply:?}");
+        }
+    }
+}
