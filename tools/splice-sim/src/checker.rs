@@ -13,12 +13,6 @@ pub enum Side {
     Service,
 }
 
-impl Side {
-    pub fn peer(self) -> Self {
-        if self == Self::Client { Self::Service } else { Self::Client }
-    }
-}
-
 #[derive(Default)]
 pub struct Checker {
     pub connections: Vec<Connection>,

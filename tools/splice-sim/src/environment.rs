@@ -7,7 +7,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use rand::{RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
+use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use splice_api::ApiError;
 use splice_map::{Command, Decision, RecoveryStep, Reply};
 use splice_proto::{budget::Budget, settings::Settings};
@@ -62,6 +62,13 @@ impl Environment {
 
     pub fn draw_index(&mut self, length: usize) -> usize {
         self.random.random_range(0..length)
+    }
+
+    pub fn draw_payload(&mut self, max_bytes: usize) -> Vec<u8> {
+        let scale = 1 << self.draw_index(12);
+        let mut data = vec![0; max_bytes.min(1 + self.draw_index(scale))];
+        self.random.fill_bytes(&mut data);
+        data
     }
 
     pub fn count_event(&mut self, name: &'static str) {

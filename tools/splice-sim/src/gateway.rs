@@ -15,7 +15,6 @@ use splice_proto::{
 };
 
 use crate::{
-    checker::Side,
     control::Watch,
     environment::Environment,
     fault::Health,
@@ -247,6 +246,6 @@ impl Backend {
 
     fn create_traffic<'a>(&'a mut self, environment: &'a mut Environment) -> Option<Traffic<'a>> {
         let tunnel = self.follower.tunnel_mut()?;
-        Some(Traffic { side: Side::Client, lineage: self.lineage, tunnel, environment })
+        Some(Traffic { lineage: self.lineage, tunnel, environment })
     }
 }

@@ -91,6 +91,7 @@ mod tests {
             "permanent host losses",
             "reclaimed addresses",
             "clean ends",
+            "datagrams",
             "resets",
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");

@@ -64,8 +64,4 @@ impl Socket {
             write(&mut outgoing, Self::BUFFER_SIZE);
         }
     }
-
-    pub fn send_bytes(&self, bytes: &[u8]) {
-        self.outgoing.borrow_mut().extend_from_slice(bytes);
-    }
 }

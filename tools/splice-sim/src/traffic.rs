@@ -1,7 +1,5 @@
-//! The behaviour of a client or a service on its end of a tunnel.
+//! The behaviour of clients on the gateway's end of a tunnel.
 
-use rand::Rng;
-use serde::{Deserialize, Serialize};
 use splice_proto::{
     frame::{AbortReason, ConnectionInfo, Protocol, StreamKind},
     id::{Generation, ServiceId, StreamId},
@@ -10,11 +8,12 @@ use splice_proto::{
 
 use crate::{checker::Side, environment::Environment};
 
-/// One side's state of a connection. The service's travels in checkpoints.
-#[derive(Debug, Default, Serialize, Deserialize)]
+/// The client's state of a connection.
+#[derive(Debug, Default)]
 pub struct Endpoint {
     pub connection_index: usize,
-    received_count: usize,
+    /// It carries datagrams instead of bytes, and ends only after the service has finished it.
+    is_multiplexed: bool,
     unconsumed_count: usize,
     /// A client sends again only after `Writable`, so a lost event stops it for good.
     is_blocked: bool,
@@ -24,7 +23,6 @@ pub struct Endpoint {
 
 /// Drives one end of one tunnel for one step.
 pub struct Traffic<'a> {
-    pub side: Side,
     pub lineage: (ServiceId, Generation),
     pub tunnel: &'a mut Tunnel<Endpoint>,
     pub environment: &'a mut Environment,
@@ -36,8 +34,9 @@ impl Traffic<'_> {
         let connection_index =
             self.environment.checker.add_connection(self.lineage.0, self.lineage.1);
         let address = ([127, 0, 0, 1], connection_index as u16).into();
+        let is_multiplexed = self.environment.draw_bool(0.25);
         let kind = StreamKind::Connection(Box::new(ConnectionInfo {
-            protocol: Protocol::Tcp,
+            protocol: if is_multiplexed { Protocol::Quic } else { Protocol::Tcp },
             client_address: address,
             public_address: address,
             server_name: None,
@@ -45,29 +44,20 @@ impl Traffic<'_> {
             path: None,
             origin: None,
         }));
-        self.tunnel.open_stream(kind, Endpoint { connection_index, ..Endpoint::default() }).ok()?;
+        self.tunnel
+            .open_stream(kind, Endpoint { connection_index, is_multiplexed, ..Endpoint::default() })
+            .ok()?;
         Some(connection_index)
     }
 
     pub fn handle_event(&mut self, event: Event) {
-        let sender = self.side.peer();
+        let sender = Side::Service;
         let connections = &mut self.environment.checker.connections;
         match event {
-            Event::Opened { stream, kind: StreamKind::Connection(info) } => {
-                let connection_index = usize::from(info.client_address.port());
-                let connection = &connections[connection_index];
-                let lineage = (connection.service_id, connection.generation);
-                assert_eq!(lineage, self.lineage, "P1: a connection reached another lineage");
-                self.tunnel
-                    .set_context(stream, Endpoint { connection_index, ..Endpoint::default() });
-            }
             Event::Data { stream, data } => {
                 let endpoint = get_endpoint(self.tunnel, stream);
                 let connection = &mut connections[endpoint.connection_index];
-                let expected = connection.direction_from(sender).received_count;
-                assert_eq!(endpoint.received_count, expected, "P2: the moved state is stale");
                 connection.check_data(sender, data);
-                endpoint.received_count += data.len();
                 endpoint.unconsumed_count += data.len();
             }
             Event::Datagram { connection, data } => {
@@ -92,17 +82,14 @@ impl Traffic<'_> {
     /// Lets each connection read, write, finish or abort at random.
     pub fn run_connections(&mut self) {
         let streams: Vec<_> = self.tunnel.contexts().map(|(stream, _)| stream).collect();
-        if self.side == Side::Service && self.environment.draw_bool(0.05) {
-            let data = self.draw_payload(usize::MAX);
-            self.tunnel.broadcast_data(streams.iter().copied(), &data);
-            streams.iter().for_each(|stream| self.record_sent(*stream, &data));
-        }
         for stream in streams {
             match self.environment.draw_index(if self.environment.is_draining { 4 } else { 200 }) {
                 0 => self.finish_connection(stream),
                 1..70 => self.read_input(stream),
+                70..110 if get_endpoint(self.tunnel, stream).is_multiplexed => {
+                    self.send_datagram(stream)
+                }
                 70..100 => self.send_data(stream),
-                100..110 => self.send_datagram(stream),
                 110 if self.environment.draw_bool(0.2) => self.abort_connection(stream),
                 _ => {}
             }
@@ -127,19 +114,15 @@ impl Traffic<'_> {
         if endpoint.has_sent_end || endpoint.is_blocked {
             return;
         }
-        let capacity = match self.side {
-            Side::Client => self.tunnel.poll_send_capacity(stream),
-            Side::Service if self.tunnel.backlog_size(stream) > 2000 => return,
-            Side::Service => usize::MAX,
-        };
+        let capacity = self.tunnel.poll_send_capacity(stream);
         get_endpoint(self.tunnel, stream).is_blocked = capacity == 0;
-        let data = self.draw_payload(capacity);
+        let data = self.environment.draw_payload(capacity);
         self.tunnel.send_data(stream, &data).expect("the stream is open");
-        self.record_sent(stream, &data);
+        self.get_direction(stream).sent.extend(data);
     }
 
     fn send_datagram(&mut self, stream: StreamId) {
-        let data = self.draw_payload(100);
+        let data = self.environment.draw_payload(100);
         if self.tunnel.send_datagram(stream, &data) {
             self.get_direction(stream).datagrams.push_back(data);
         }
@@ -147,7 +130,7 @@ impl Traffic<'_> {
 
     fn finish_connection(&mut self, stream: StreamId) {
         let endpoint = get_endpoint(self.tunnel, stream);
-        if !endpoint.is_blocked {
+        if !endpoint.is_blocked && (endpoint.has_received_end || !endpoint.is_multiplexed) {
             endpoint.has_sent_end = true;
             self.tunnel.finish_stream(stream);
             self.get_direction(stream).is_finished = true;
@@ -161,23 +144,9 @@ impl Traffic<'_> {
         }
     }
 
-    fn record_sent(&mut self, stream: StreamId, data: &[u8]) {
-        let direction = self.get_direction(stream);
-        if !direction.is_finished {
-            direction.sent.extend_from_slice(data);
-        }
-    }
-
     fn get_direction(&mut self, stream: StreamId) -> &mut crate::checker::Direction {
         let index = get_endpoint(self.tunnel, stream).connection_index;
-        self.environment.checker.connections[index].direction_from(self.side)
-    }
-
-    fn draw_payload(&mut self, max_size: usize) -> Vec<u8> {
-        let scale = 1 << self.environment.draw_index(12);
-        let mut data = vec![0; max_size.min(1 + self.environment.draw_index(scale))];
-        self.environment.random.fill_bytes(&mut data);
-        data
+        self.environment.checker.connections[index].direction_from(Side::Client)
     }
 }
 

@@ -1,0 +1,123 @@
+//! Gives the SDK's core the simulated network and control plane.
+
+use std::io;
+
+use splice_api::{InstanceReport, Launch};
+use splice_proto::{id::Incarnation, route::Placement};
+use splice_sdk::instance::{self, Driver};
+
+use super::Outbox;
+use crate::{
+    environment::Environment,
+    fault::Health,
+    network::{Listener, Socket},
+};
+
+pub(super) struct InstanceDriver<'a> {
+    pub launch: &'a Launch,
+    pub outbox: &'a mut Outbox,
+    pub environment: &'a mut Environment,
+}
+
+impl Driver for InstanceDriver<'_> {
+    type Socket = InstanceSocket;
+
+    fn bind_address(&mut self, placement: &Placement) -> splice_sdk::Result {
+        let (instance_id, service_id) = (placement.instance_id, self.launch.service_id);
+        let listener = Listener { instance_id, service_id, accept_queue: Vec::new() };
+        let previous = self.environment.network.insert(placement.private_address, listener);
+        assert!(previous.is_none(), "control assigned an address that is still bound");
+        Ok(())
+    }
+
+    fn unbind_address(&mut self, placement: &Placement) {
+        // Control may have given the address of a silent instance to another one.
+        self.environment.network.retain(|address, listener| {
+            (*address, listener.instance_id) != (placement.private_address, placement.instance_id)
+        });
+    }
+
+    fn connect_target(&mut self, target: &Placement) -> io::Result<InstanceSocket> {
+        let listener = self.environment.network.get_mut(&target.private_address);
+        let listener = listener.filter(|listener| listener.instance_id == target.instance_id);
+        Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
+    }
+
+    fn queue_report(&mut self, report: InstanceReport) {
+        self.environment.print_trace(self.launch.placement.instance_id, &report);
+        match &report {
+            InstanceReport::Aborted { reason, .. } => {
+                assert!(!reason.contains("cannot restore"), "P2: {reason}");
+                self.environment.count_event("aborts");
+            }
+            InstanceReport::Released { statistics, .. } if statistics.state_bytes == 0 => {
+                self.environment.count_event("readdresses");
+            }
+            InstanceReport::Released { epoch, .. } => {
+                let lineage = (self.launch.service_id, self.launch.generation);
+                self.environment.checker.record_release(lineage, *epoch);
+                self.environment.count_event("releases");
+            }
+            _ => {}
+        }
+        self.outbox.reports.push(report);
+    }
+
+    fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>) {
+        self.outbox.heartbeat.linked_gateways = incarnations;
+    }
+}
+
+pub(super) struct InstanceSocket {
+    socket: Socket,
+    is_open: bool,
+    is_cut_off: bool,
+}
+
+impl InstanceSocket {
+    pub fn poll_network(&mut self, health: &Health, environment: &mut Environment) {
+        self.is_cut_off = environment.now_ms < health.data_cut_until_ms;
+        if self.is_open && !self.is_cut_off {
+            self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;
+        }
+    }
+}
+
+impl From<Socket> for InstanceSocket {
+    fn from(socket: Socket) -> Self {
+        Self { socket, is_open: true, is_cut_off: false }
+    }
+}
+
+impl instance::Socket for InstanceSocket {
+    type Buffer = Vec<u8>;
+
+    fn is_readable(&self) -> bool {
+        !(self.is_open && self.socket.input.is_empty())
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.is_cut_off
+    }
+
+    fn read<'a>(&mut self, buffer: &'a mut Vec<u8>, _: usize) -> io::Result<&'a [u8]> {
+        *buffer = std::mem::take(&mut self.socket.input);
+        if buffer.is_empty() && !self.is_open {
+            return Err(io::ErrorKind::ConnectionReset.into());
+        }
+        Ok(buffer)
+    }
+
+    fn flush(&mut self) -> io::Result<bool> {
+        Ok(self.is_open && !self.is_cut_off)
+    }
+
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        let mut byte_count = 0;
+        self.socket.write_if_ready(|output, limit_bytes| {
+            byte_count = data.len().min(limit_bytes);
+            output.extend_from_slice(&data[..byte_count]);
+        });
+        Ok(byte_count)
+    }
+}

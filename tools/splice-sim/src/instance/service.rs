@@ -1,0 +1,271 @@
+//! A service that reads, writes, finishes and aborts at random.
+
+use std::{collections::BTreeMap, task::Poll};
+
+use serde::{Deserialize, Serialize};
+use splice_api::Launch;
+use splice_sdk::{
+    Activation, ClientInfo, CloseReason, ConnectionId, Context, Result, Service, StreamId,
+};
+
+use crate::{checker::Side, environment::Environment};
+
+#[derive(Default)]
+pub(super) struct RandomService {
+    /// By stream or connection id. They travel as keyed parts, or else in the snapshot.
+    endpoints: BTreeMap<u64, Endpoint>,
+    has_parts: bool,
+    /// The pause of a move waits while this is set.
+    is_busy: bool,
+    /// True from activation or abort until the freeze, according to the checked calls.
+    is_active: bool,
+    /// The SDK contains a handler's panic, so handlers only record what the checker must see.
+    calls: Vec<Call>,
+}
+
+#[derive(Debug, Default, Clone, Copy, Serialize, Deserialize)]
+struct Endpoint {
+    connection_index: usize,
+    /// It carries datagrams instead of bytes.
+    is_multiplexed: bool,
+    received_count: usize,
+    has_sent_end: bool,
+}
+
+enum Call {
+    Activate,
+    Freeze,
+    Abort,
+    Client(Option<Endpoint>, ClientEvent),
+}
+
+enum ClientEvent {
+    Open,
+    Data(Vec<u8>),
+    Datagram(Vec<u8>),
+    Finish,
+    Close(CloseReason),
+}
+
+impl RandomService {
+    pub fn new(has_parts: bool) -> Self {
+        Self { has_parts, ..Self::default() }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.endpoints.is_empty()
+    }
+
+    /// Checks the SDK's calls since the last check against the promises.
+    pub fn check_calls(&mut self, launch: &Launch, environment: &mut Environment) {
+        let lineage = (launch.service_id, launch.generation);
+        for call in self.calls.drain(..) {
+            match call {
+                Call::Activate => {
+                    self.is_active = true;
+                    let is_first =
+                        environment.checker.check_activation(lineage, launch.placement.epoch);
+                    if is_first && launch.generation.0 > 1 {
+                        environment.count_event("takeovers");
+                    }
+                }
+                Call::Freeze => self.is_active = false,
+                Call::Abort => self.is_active = true,
+                Call::Client(endpoint, event) => {
+                    assert!(self.is_active, "P1: an inactive or frozen service got an event");
+                    let endpoint = endpoint.expect("P2: an event for a client that is not open");
+                    check_event(endpoint, event, launch, environment);
+                }
+            }
+        }
+    }
+
+    pub fn run_connections(&mut self, context: &mut Context, environment: &mut Environment) {
+        self.is_busy = environment.draw_bool(0.3);
+        if environment.draw_bool(0.05) {
+            let data = environment.draw_payload(usize::MAX);
+            context.broadcast(self.endpoints.keys().copied().map(StreamId), &data);
+            for endpoint in
+                self.endpoints.values().filter(|it| !(it.is_multiplexed || it.has_sent_end))
+            {
+                let connection = &mut environment.checker.connections[endpoint.connection_index];
+                connection.direction_from(Side::Service).sent.extend_from_slice(&data);
+            }
+        }
+        for (&id, endpoint) in &mut self.endpoints {
+            endpoint.run_random_action(id, context, environment);
+        }
+    }
+
+    fn record_event(&mut self, id: u64, event: ClientEvent) {
+        self.calls.push(Call::Client(self.endpoints.get(&id).copied(), event));
+    }
+
+    fn add_endpoint(&mut self, context: &mut Context, id: u64, client: Option<ClientInfo>) {
+        self.endpoints.extend(client.map(|client| {
+            let connection_index = client.client_address.port().into();
+            let is_multiplexed = client.protocol.is_multiplexed();
+            (id, Endpoint { connection_index, is_multiplexed, ..Endpoint::default() })
+        }));
+        context.mark_dirty(id);
+        self.record_event(id, ClientEvent::Open);
+    }
+}
+
+impl Endpoint {
+    fn run_random_action(&mut self, id: u64, context: &mut Context, environment: &mut Environment) {
+        let action = environment.draw_index(if environment.is_draining { 4 } else { 200 });
+        let can_send = !self.has_sent_end && context.backlog_bytes(StreamId(id)) <= 2000;
+        let max_bytes = if self.is_multiplexed { 100 } else { usize::MAX };
+        let data = (can_send && action >= 170).then(|| environment.draw_payload(max_bytes));
+        let connection = &mut environment.checker.connections[self.connection_index];
+        let direction = connection.direction_from(Side::Service);
+        match (action, data) {
+            (_, Some(data)) if self.is_multiplexed => {
+                direction
+                    .datagrams
+                    .extend(context.send_datagram(ConnectionId(id), &data).then_some(data));
+            }
+            (_, Some(data)) => {
+                context.send(StreamId(id), &data);
+                direction.sent.extend(data);
+            }
+            (0, _) => {
+                (self.has_sent_end, direction.is_finished) = (true, true);
+                context.mark_dirty(id);
+                context.finish(StreamId(id));
+                context.finish_connection(ConnectionId(id));
+            }
+            (1..70, _) => context.resume_reading(StreamId(id)),
+            (70..110, _) => context.pause_reading(StreamId(id)),
+            (110, _) if id.is_multiple_of(5) => {
+                connection.is_reset_planned = true;
+                context.reset(StreamId(id), 0);
+                context.close_connection(ConnectionId(id), 0);
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Service for RandomService {
+    fn snapshot(&mut self) -> Result<Vec<u8>> {
+        Ok(postcard::to_vec(&(!self.has_parts).then_some(&self.endpoints))?)
+    }
+
+    fn restore(&mut self, snapshot: &[u8]) -> Result {
+        if let Some(endpoints) = postcard::from_bytes(snapshot)? {
+            self.endpoints = endpoints;
+        }
+        Ok(())
+    }
+
+    fn list_parts(&self) -> Vec<u64> {
+        self.endpoints.keys().copied().filter(|_| self.has_parts).collect()
+    }
+
+    fn snapshot_part(&mut self, key: u64, output: &mut Vec<u8>) -> Result<bool> {
+        let Some(endpoint) = self.endpoints.get(&key) else { return Ok(false) };
+        output.extend(postcard::to_vec(endpoint)?);
+        Ok(true)
+    }
+
+    fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {
+        match part {
+            Some(part) => self.endpoints.insert(key, postcard::from_bytes(part)?),
+            None => self.endpoints.remove(&key),
+        };
+        Ok(())
+    }
+
+    fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
+        if self.is_busy {
+            return Poll::Pending;
+        }
+        self.calls.push(Call::Freeze);
+        Poll::Ready(Ok(()))
+    }
+
+    fn handle_activate(&mut self, _: &mut Context, _: Activation) {
+        self.calls.push(Call::Activate);
+    }
+
+    fn handle_abort(&mut self, _: &mut Context) {
+        self.calls.push(Call::Abort);
+    }
+
+    fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
+        self.add_endpoint(context, stream.0, context.stream_info(stream).map(|info| info.client));
+    }
+
+    fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {
+        self.add_endpoint(context, connection.0, context.connection_info(connection));
+    }
+
+    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+        self.record_event(stream.0, ClientEvent::Data(data.to_vec()));
+        self.endpoints.entry(stream.0).and_modify(|it| it.received_count += data.len());
+        context.mark_dirty(stream.0);
+    }
+
+    fn handle_datagram(&mut self, _: &mut Context, connection: ConnectionId, data: &[u8]) {
+        self.record_event(connection.0, ClientEvent::Datagram(data.to_vec()));
+    }
+
+    fn handle_finish(&mut self, _: &mut Context, stream: StreamId) {
+        self.record_event(stream.0, ClientEvent::Finish);
+    }
+
+    fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.record_event(stream.0, ClientEvent::Close(reason));
+        self.endpoints.remove(&stream.0);
+        context.mark_dirty(stream.0);
+    }
+
+    fn handle_connection_close(
+        &mut self,
+        context: &mut Context,
+        id: ConnectionId,
+        reason: CloseReason,
+    ) {
+        if reason == CloseReason::Finished {
+            self.record_event(id.0, ClientEvent::Finish);
+        }
+        self.handle_close(context, StreamId(id.0), reason);
+    }
+}
+
+fn check_event(
+    endpoint: Endpoint,
+    event: ClientEvent,
+    launch: &Launch,
+    environment: &mut Environment,
+) {
+    let connection = &mut environment.checker.connections[endpoint.connection_index];
+    match event {
+        ClientEvent::Open => assert_eq!(
+            (connection.service_id, connection.generation),
+            (launch.service_id, launch.generation),
+            "P1: a connection reached another lineage"
+        ),
+        ClientEvent::Data(data) => {
+            let expected = connection.direction_from(Side::Client).received_count;
+            assert_eq!(endpoint.received_count, expected, "P2: the moved state is stale");
+            connection.check_data(Side::Client, &data);
+        }
+        ClientEvent::Datagram(data) => {
+            connection.check_datagram(Side::Client, &data);
+            environment.count_event("datagrams");
+        }
+        ClientEvent::Finish => {
+            connection.check_end(Side::Client);
+            environment.count_event("clean ends");
+        }
+        ClientEvent::Close(CloseReason::Finished) => connection.check_end(Side::Client),
+        ClientEvent::Close(reason) => {
+            let is_allowed = reason == CloseReason::GatewayLost && environment.has_short_timeouts;
+            assert!(is_allowed || connection.is_reset_planned, "P2: unplanned reset: {reason:?}");
+            environment.count_event("resets");
+        }
+    }
+}
