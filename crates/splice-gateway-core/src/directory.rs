@@ -10,11 +10,14 @@ use parking_lot::{RwLock, RwLockWriteGuard};
 use splice_api::Scheme;
 use splice_proto::{
     frame::ConnectionInfo,
-    id::ServiceId,
-    listen::{Dial, HostName, ListenTable, Preamble, RoutePath},
+    id::{MapVersion, ServiceId},
+    listen::{Dial, HostName, ListenTable, Preamble, RoutePath, RouteStamp},
 };
 
 use crate::service::Service;
+
+/// Further ALPN identifiers of a ClientHello are ignored, which bounds a [`Destination`].
+const MAX_ALPN_COUNT: usize = 64;
 
 /// The listen URLs of all services. The control thread writes it and the workers read it.
 pub struct Directory {
@@ -25,6 +28,7 @@ pub struct Directory {
 /// The content of a [`Directory`] at one map version.
 #[derive(Default)]
 pub(crate) struct Entries {
+    pub(crate) map_version: MapVersion,
     /// `None` refuses the clients of a URL whose owner is changing.
     pub(crate) urls: ListenTable<Option<ServiceId>>,
     pub(crate) services: HashMap<ServiceId, Arc<Service>>,
@@ -40,6 +44,9 @@ pub struct Destination {
     pub alpn: Option<Vec<u8>>,
     /// `None` until the client has sent a request.
     pub path: Option<RoutePath>,
+    offered_alpn: Vec<Box<[u8]>>,
+    /// The version of the map that the last lookup read.
+    map_version: MapVersion,
 }
 
 /// The result of a lookup.
@@ -89,15 +96,18 @@ impl Directory {
         offered_alpn: &[&[u8]],
     ) -> Option<(Destination, Result<Match, Miss>)> {
         let (entries, name) = (self.entries.read(), HostName::new(server_name.unwrap_or_default()));
+        let offered_alpn = &offered_alpn[..offered_alpn.len().min(MAX_ALPN_COUNT)];
         let dial = self.build_dial(is_udp, address, &name, offered_alpn);
         let negotiation = entries.urls.negotiate(&dial)?;
         let (scheme, alpn) = (negotiation.scheme, negotiation.alpn.map(Vec::from));
-        let destination = Destination { scheme, address, name, alpn, path: None };
-        let found = self.find_in_entries(&entries, &destination);
+        let offered_alpn = offered_alpn.iter().map(|&alpn| alpn.into()).collect();
+        let mut destination =
+            Destination { name, alpn, offered_alpn, ..Destination::from_address(scheme, address) };
+        let found = self.find_in_entries(&entries, &mut destination);
         scheme.is_encrypted().then_some((destination, found))
     }
 
-    pub fn route_destination(&self, destination: &Destination) -> Result<Match, Miss> {
+    pub fn route_destination(&self, destination: &mut Destination) -> Result<Match, Miss> {
         self.find_in_entries(&self.entries.read(), destination)
     }
 
@@ -122,9 +132,15 @@ impl Directory {
         self.find_in_entries(&entries, destination)
     }
 
-    fn find_in_entries(&self, entries: &Entries, destination: &Destination) -> Result<Match, Miss> {
-        let Destination { scheme, address, name, alpn, path } = destination;
-        let (alpn, root) = (alpn.as_deref(), RoutePath::default());
+    fn find_in_entries(
+        &self,
+        entries: &Entries,
+        destination: &mut Destination,
+    ) -> Result<Match, Miss> {
+        destination.map_version = entries.map_version;
+        let Destination { scheme, address, name, offered_alpn, path, .. } = &*destination;
+        let (alpn, root) =
+            (Vec::from_iter(offered_alpn.iter().map(Box::as_ref)), RoutePath::default());
         let dial = self.build_dial(scheme.is_multiplexed(), *address, name, alpn.as_slice());
         let owner = entries.urls.find(&dial, *scheme, path.as_ref().unwrap_or(&root));
         let service = owner.ok_or(Miss::NoUrl)?.and_then(|id| entries.services.get(&id));
@@ -153,7 +169,14 @@ impl Directory {
 impl Destination {
     /// Returns what is known of a plaintext client before its first byte.
     pub fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
-        Self { scheme, address, name: HostName::default(), alpn: None, path: None }
+        let (name, alpn, path, offered_alpn, map_version) = Default::default();
+        Self { scheme, address, name, alpn, path, offered_alpn, map_version }
+    }
+
+    /// Returns how the last lookup, which found `service_id`, routed the client.
+    pub fn create_stamp(&self, service_id: ServiceId) -> Box<RouteStamp> {
+        let (name, path) = (self.name.clone(), self.path.clone());
+        Box::new(RouteStamp { service_id, map_version: self.map_version, name, path })
     }
 
     /// Returns what the service learns about a client.
@@ -202,8 +225,8 @@ mod tests {
             ("[2001:db8::1]:1", Some(1)),
             ("192.0.2.1:2", Some(3)),
         ] {
-            let destination = Destination::from_address(Scheme::Tcp, address.parse().unwrap());
-            let found = directory.route_destination(&destination).ok();
+            let mut destination = Destination::from_address(Scheme::Tcp, address.parse().unwrap());
+            let found = directory.route_destination(&mut destination).ok();
             assert_eq!(found.map(|found| found.service.id.0), expected_id, "{address}");
         }
     }

@@ -9,6 +9,7 @@ mod admission;
 mod backend;
 mod close;
 mod directory;
+mod fences;
 mod handshake_queue;
 mod key;
 mod service;
@@ -22,6 +23,7 @@ pub use admission::{Admission, Counter, Permit, Refusal, SourceCounter, SourcePe
 pub use backend::LinkOutput;
 pub use close::{BackendStatus, CloseReason, CloseRecord};
 pub use directory::{Destination, Directory, Match, Miss};
+pub use fences::{Fences, Relay};
 pub use handshake_queue::HandshakeQueue;
 pub use key::{ClientKey, HandshakeKey, LinkKey, StreamKey, TunnelKey};
 pub use service::{Balancer, Lease, Service};

@@ -13,6 +13,7 @@ use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 use crate::{
     directory::{Directory, Entries},
+    fences::Fences,
     service::{Balancer, Service},
 };
 
@@ -27,6 +28,7 @@ pub struct ServiceTable {
     suspects: BTreeSet<ServiceId>,
     private_networks: Arc<[IpNet]>,
     url_changes: Vec<UrlChange>,
+    pub fences: Fences,
 }
 
 /// What every worker must apply before the gateway may confirm `version`.
@@ -49,8 +51,8 @@ pub enum UrlChange {
 
 impl ServiceTable {
     pub fn new(directory: Arc<Directory>, balancer: Balancer) -> Self {
-        let (services, suspects, private_networks, url_changes) = Default::default();
-        Self { directory, balancer, services, suspects, private_networks, url_changes }
+        let (services, suspects, private_networks, url_changes, fences) = Default::default();
+        Self { directory, balancer, services, suspects, private_networks, url_changes, fences }
     }
 
     /// Returns the view of `event` as a delta, which lists the services that a snapshot lacks.
@@ -59,7 +61,9 @@ impl ServiceTable {
             WatchEvent::Snapshot { view, .. } => {
                 let listed: FxHashSet<_> =
                     view.services.iter().map(|entry| entry.route.service_id).collect();
-                let removed = self.services.keys().filter(|id| !listed.contains(id));
+                let known: BTreeSet<_> =
+                    self.services.keys().chain(self.fences.iter_service_ids()).collect();
+                let removed = known.into_iter().filter(|id| !listed.contains(id));
                 GatewayView { removed_services: removed.copied().collect(), ..view }
             }
             WatchEvent::Delta { view, .. } => view,
@@ -75,13 +79,15 @@ impl ServiceTable {
         incarnation: Incarnation,
     ) -> Arc<MapUpdate> {
         if let Some(group) =
-            view.group.filter(|group| *group.private_networks != *self.private_networks)
+            view.group.as_ref().filter(|group| *group.private_networks != *self.private_networks)
         {
-            self.private_networks = group.private_networks.into();
+            self.private_networks = group.private_networks.as_slice().into();
         }
-        let mut changed_services = view.removed_services;
         let directory = self.directory.clone();
         let mut entries = directory.lock_entries();
+        entries.map_version = version;
+        self.fences.apply_delta(&view, &mut entries);
+        let mut changed_services = view.removed_services;
         changed_services.iter().for_each(|id| self.remove_service(*id, &mut entries));
         for entry in view.services {
             changed_services.push(entry.route.service_id);

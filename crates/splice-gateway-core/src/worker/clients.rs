@@ -10,6 +10,7 @@ use std::{
 use splice_api::Scheme;
 use splice_proto::{
     frame::{AbortReason, ConnectionInfo, StreamKind},
+    listen::RouteStamp,
     tunnel::OpenError,
 };
 
@@ -47,7 +48,7 @@ pub(super) struct Client<L> {
 enum Phase {
     Handshaking,
     /// The service has no tunnel yet, no link, or no space for another stream.
-    Waiting(ServiceKey, Box<ConnectionInfo>),
+    Waiting(ServiceKey, Box<ConnectionInfo>, Box<RouteStamp>),
     Open(StreamKey),
     /// The driver has been told to close a client that has no stream.
     Failed,
@@ -84,6 +85,7 @@ impl<L: Copy> WorkerCore<L> {
         key: ClientKey,
         service: &Arc<Service>,
         info: Box<ConnectionInfo>,
+        stamp: Box<RouteStamp>,
     ) {
         let Some(client @ Client { phase: Phase::Handshaking, .. }) = self.clients.get_mut(key)
         else {
@@ -93,7 +95,7 @@ impl<L: Copy> WorkerCore<L> {
         let Some(service) = self.follow_service(service) else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
         };
-        self.clients[key].phase = Phase::Waiting(service, info);
+        self.clients[key].phase = Phase::Waiting(service, info, stamp);
         self.set_client_timer(key, Some(self.settings.connect_timeout));
         self.backends[service].waiting_clients.push_back(key);
         self.open_waiting_clients(service);
@@ -196,8 +198,12 @@ impl<L: Copy> WorkerCore<L> {
 
     /// Returns whether the client has stopped waiting, which an overdue one always does.
     fn try_open_stream(&mut self, key: ClientKey) -> bool {
-        let Some(&Client { leg, deadline, phase: Phase::Waiting(service, ref info), .. }) =
-            self.clients.get(key)
+        let Some(&Client {
+            leg,
+            deadline,
+            phase: Phase::Waiting(service, ref info, ref stamp),
+            ..
+        }) = self.clients.get(key)
         else {
             return true;
         };
@@ -208,7 +214,9 @@ impl<L: Copy> WorkerCore<L> {
         // So the client waits outside the tunnel for as long as it may.
         let should_open = is_overdue || backend.follower.has_holder_link();
         let tunnel = backend.follower.tunnel_mut().filter(|_| should_open);
-        let result = tunnel.map(|it| it.open_stream(StreamKind::Connection(info.clone()), leg));
+        let result = tunnel.map(|it| {
+            it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)
+        });
         self.mark_dirty(service);
         let reason = match result {
             Some(Ok(id)) => {

@@ -1,7 +1,7 @@
 //! Keeps one socket bound for each public address that a listen URL needs.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashMap},
     net::SocketAddr,
     sync::Arc,
 };
@@ -27,17 +27,25 @@ pub(super) struct Listeners {
     directory: Arc<Directory>,
     tcp_mailboxes: Arc<Mailboxes<Message>>,
     quic: Arc<QuicResources>,
-    sockets: HashMap<SocketKey, Socket>,
+    sockets: BTreeMap<SocketKey, Socket>,
     /// The sockets that changed, or that could not be bound.
-    unsettled_keys: HashSet<SocketKey>,
+    unsettled_keys: BTreeSet<SocketKey>,
     /// Spreads listeners round-robin over the workers.
     bind_count: usize,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+/// A wildcard address is ordered just before the addresses that it covers.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct SocketKey {
-    address: SocketAddr,
     is_udp: bool,
+    port: u16,
+    address: SocketAddr,
+}
+
+impl SocketKey {
+    fn to_wildcard(self) -> Self {
+        Self { address: to_wildcard(self.address), ..self }
+    }
 }
 
 #[derive(Default)]
@@ -119,16 +127,25 @@ impl Listeners {
     /// Binds and unbinds the sockets that changed, and retries those that failed. Returns the number
     /// of failures.
     pub(super) fn reconcile_sockets(&mut self) -> usize {
-        for key in std::mem::take(&mut self.unsettled_keys) {
+        let mut keys = std::mem::take(&mut self.unsettled_keys);
+        while let Some(key) = keys.pop_first() {
             let Some(mut socket) = self.sockets.remove(&key) else { continue };
-            if socket.url_counts.is_empty() {
-                if let State::Tcp { listener, .. } = &socket.state {
-                    listener.stop_listening();
+            // The kernel refuses a wildcard socket beside a specific one. So the specific ones
+            // close before its first bind, and are bound again if that fails or once it closes.
+            for covered_key in self.list_covered_keys(key) {
+                if matches!(socket.state, State::Unbound)
+                    && let Some(covered) = self.sockets.get_mut(&covered_key)
+                {
+                    let state = std::mem::take(&mut covered.state);
+                    self.free_address(state);
                 }
-                self.unbind_socket(socket.state);
+                keys.insert(covered_key);
+            }
+            if socket.url_counts.is_empty() {
+                self.free_address(socket.state);
                 continue;
             }
-            if !key.is_udp && !self.admission.is_accepting() {
+            if self.is_bound(key.to_wildcard()) || (!key.is_udp && !self.admission.is_accepting()) {
                 self.unbind_socket(std::mem::take(&mut socket.state));
             } else if matches!(socket.state, State::Unbound | State::Failed(_)) {
                 socket.state = self.bind_socket(key).unwrap_or_else(|error| {
@@ -159,6 +176,24 @@ impl Listeners {
         errors.take(MAX_REPORTED_ERROR_COUNT).collect()
     }
 
+    fn list_covered_keys(&self, wildcard: SocketKey) -> Vec<SocketKey> {
+        let later_keys = self.sockets.range(wildcard..).map(|(key, _)| *key);
+        later_keys.take_while(|key| key.to_wildcard() == wildcard).collect()
+    }
+
+    fn is_bound(&self, key: SocketKey) -> bool {
+        let state = self.sockets.get(&key).map(|socket| &socket.state);
+        matches!(state, Some(State::Tcp { .. } | State::Udp { .. }))
+    }
+
+    /// Unbinds a socket without waiting for its worker.
+    fn free_address(&mut self, state: State) {
+        if let State::Tcp { listener, .. } = &state {
+            listener.stop_listening();
+        }
+        self.unbind_socket(state);
+    }
+
     fn bind_socket(&mut self, key: SocketKey) -> std::io::Result<State> {
         if key.is_udp {
             return Ok(State::Udp { _listener: self.quic.bind_listener(key.address)? });
@@ -185,7 +220,11 @@ impl Listeners {
         };
         addresses
             .into_iter()
-            .map(|address| SocketKey { address, is_udp: url.scheme.is_multiplexed() })
+            .map(|address| SocketKey {
+                address,
+                port: address.port(),
+                is_udp: url.scheme.is_multiplexed(),
+            })
             .collect()
     }
 }

@@ -2,6 +2,7 @@
 
 mod listeners;
 mod process_lock;
+mod relay;
 mod session;
 
 use std::{
@@ -80,6 +81,7 @@ pub(crate) async fn run_control_thread(
     let result = tokio::select! {
         result = session.follow_map(lock.id) => result,
         () = session.send_heartbeats() => Ok(()),
+        () = session.relay_refusals() => Ok(()),
         () = reset_log.write_lines() => Ok(()),
         () = sample_gauges(&session, &data_path) => Ok(()),
         () = drain_after_signal(&mut signal, &session, &data_path) => Ok(()),

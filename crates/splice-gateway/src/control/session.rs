@@ -7,6 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use futures_util::{StreamExt, stream};
 use splice_api::{
     Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayStop,
     GatewayView, HEARTBEAT_INTERVAL, path,
@@ -21,7 +22,10 @@ use splice_proto::{
 };
 use tokio::time::{sleep, timeout};
 
-use super::listeners::Listeners;
+use super::{
+    listeners::Listeners,
+    relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
+};
 use crate::{data_path::DataPath, worker::Message};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -123,6 +127,22 @@ impl Session {
                 () = async { while !self.send_heartbeat_and_wait().await {} } => {}
                 () = self.send_delayed_heartbeats() => {}
             }
+        }
+    }
+
+    /// Relays refusals until their instances acknowledge them. Heartbeats report that to control.
+    pub(super) async fn relay_refusals(&self) {
+        loop {
+            sleep(RELAY_INTERVAL).await;
+            let Some(incarnation) = self.incarnation.get() else { continue };
+            let relays = self.services.borrow_mut().fences.poll_relays();
+            let run_relay = |relay| async move {
+                match send_relay(&relay, incarnation, &self.data_path).await {
+                    Ok(()) => self.services.borrow_mut().fences.confirm_relay(&relay),
+                    Err(error) => tracing::debug!(%error, "cannot relay refusals"),
+                }
+            };
+            stream::iter(relays).for_each_concurrent(MAX_CONCURRENT_RELAYS, run_relay).await;
         }
     }
 
@@ -251,6 +271,8 @@ impl Session {
             listen_errors: self.listeners.borrow().list_errors(),
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
+            supports_extended_urls: true,
+            relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
         })
     }

@@ -288,7 +288,8 @@ impl Client {
             self.session.raise_stream_limit(direction, &resources.config.quic);
         }
         if let Some(lease) = &self.lease {
-            core.open_client(self.key.client, &lease.service, info.into());
+            let stamp = destination.create_stamp(lease.service.id);
+            core.open_client(self.key.client, &lease.service, info.into(), stamp);
         }
     }
 

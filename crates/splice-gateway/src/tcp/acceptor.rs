@@ -151,10 +151,13 @@ impl Acceptor {
         let origin = Box::new(Origin { client_address, public_address, _permit, is_reused: false });
         let phase = Box::new(match self.directory.get_preamble(public_address) {
             Some(Preamble::ClientHello) => Phase::Hello { socket, is_closed: false },
-            Some(Preamble::HttpHead) => Phase::Request(HttpConnection::new(Stream::plain(socket))),
+            Some(Preamble::HttpHead) => {
+                let destination = Destination::from_address(Scheme::Ws, public_address);
+                Phase::Request(HttpConnection::new(Stream::plain(socket), destination.into()))
+            }
             Some(Preamble::None) | None => {
-                let destination = Destination::from_address(Scheme::Tcp, public_address);
-                let Ok(found) = self.directory.route_destination(&destination) else {
+                let mut destination = Destination::from_address(Scheme::Tcp, public_address);
+                let Ok(found) = self.directory.route_destination(&mut destination) else {
                     return refuse_client(CloseReason::NoService, public_address.to_string());
                 };
                 let stream = ClientStream::new(Stream::plain(socket));

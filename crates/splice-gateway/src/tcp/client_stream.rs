@@ -9,7 +9,7 @@ use mio::{
 };
 use splice_io::{Read, ReadBuffer, Stream};
 
-use super::requests::HttpConnection;
+use super::requests::{HttpConnection, RequestContext};
 use crate::http::Exchange;
 
 /// Bounds the bytes of later requests that one read can bring.
@@ -24,7 +24,7 @@ pub(crate) struct ClientStream {
 
 struct HttpState {
     exchange: Exchange,
-    first_authority: String,
+    context: RequestContext,
 }
 
 impl ClientStream {
@@ -35,16 +35,16 @@ impl ClientStream {
     pub(super) fn with_exchange(
         stream: Stream,
         exchange: Exchange,
-        first_authority: String,
+        context: RequestContext,
     ) -> Self {
-        Self { stream, http: Some(Box::new(HttpState { exchange, first_authority })) }
+        Self { stream, http: Some(Box::new(HttpState { exchange, context })) }
     }
 
     /// Returns the connection if it can carry another request.
     pub(super) fn into_reusable(self) -> Option<HttpConnection> {
         let http = self.http.filter(|http| http.exchange.is_reusable())?;
-        let (head, first_authority) = (http.exchange.into_next_head(), Some(http.first_authority));
-        Some(HttpConnection { stream: self.stream, head, first_authority })
+        let (head, context) = (http.exchange.into_next_head(), http.context);
+        Some(HttpConnection { stream: self.stream, head, context })
     }
 
     pub(super) fn socket(&self) -> &TcpStream {

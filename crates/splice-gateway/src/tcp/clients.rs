@@ -103,9 +103,9 @@ impl Clients {
     }
 
     pub(super) fn add_client(&mut self, connection: RoutedConnection, core: &mut Core) {
-        let RoutedConnection { stream, origin, lease, info } = connection;
+        let RoutedConnection { stream, origin, lease, info, stamp } = connection;
         let key = core.add_client(info.protocol, info.client_address, None, Leg::Tcp);
-        core.open_client(key, &lease.service, info);
+        core.open_client(key, &lease.service, info, stamp);
         self.table.insert(key, Client::new(stream, origin, lease));
     }
 

@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use splice_gateway_core::{Destination, Lease, Match, SourcePermit};
-use splice_proto::frame::ConnectionInfo;
+use splice_proto::{frame::ConnectionInfo, listen::RouteStamp};
 
 use super::{client_stream::ClientStream, handshake_steps::Phase};
 
@@ -24,6 +24,7 @@ pub(crate) struct RoutedConnection {
     pub(super) origin: Box<Origin>,
     pub(super) lease: Lease,
     pub(super) info: Box<ConnectionInfo>,
+    pub(super) stamp: Box<RouteStamp>,
 }
 
 /// What is known about a connection from its start.
@@ -43,6 +44,7 @@ impl RoutedConnection {
         found: Match,
     ) -> Self {
         let info = Box::new(destination.describe_connection(origin.client_address));
-        Self { stream, origin, lease: found.service.assign_worker(), info }
+        let stamp = destination.create_stamp(found.service.id);
+        Self { stream, origin, lease: found.service.assign_worker(), info, stamp }
     }
 }

@@ -36,7 +36,8 @@ pub(super) enum Phase {
     /// `found` is `None` if each request selects its own service.
     Tls {
         stream: Stream,
-        found: Option<Box<(Destination, Match)>>,
+        destination: Box<Destination>,
+        found: Option<Match>,
     },
     Request(HttpConnection),
     /// Discards input until the client closes, because a reset could destroy its error response.
@@ -89,26 +90,24 @@ impl Phase {
     pub(super) fn run_step(self, address: SocketAddr, router: &Router) -> io::Result<Step> {
         match self {
             Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, router),
-            Self::Tls { mut stream, found } => match (stream.handshake()?, found) {
-                (false, found) => Ok(Step::Pending(Self::Tls { stream, found })),
+            Self::Tls { mut stream, destination, found } => match (stream.handshake()?, found) {
+                (false, found) => Ok(Step::Pending(Self::Tls { stream, destination, found })),
                 (true, None) => {
-                    Self::Request(HttpConnection::new(stream)).run_step(address, router)
+                    Ok(Step::Pending(Self::Request(HttpConnection::new(stream, destination))))
                 }
                 (true, Some(found)) => {
-                    Ok(Step::Complete(ClientStream::new(stream), found.0, found.1))
+                    Ok(Step::Complete(ClientStream::new(stream), *destination, found))
                 }
             },
-            Self::Request(connection) => {
-                Ok(match connection.read_request(address, &router.directory)? {
-                    Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
-                    Progress::Routed(stream, destination, found) => {
-                        Step::Complete(stream, destination, found)
-                    }
-                    Progress::Rejected(stream, reason, detail) => {
-                        Step::Rejected(stream, reason, detail)
-                    }
-                })
-            }
+            Self::Request(connection) => Ok(match connection.read_request(&router.directory)? {
+                Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
+                Progress::Routed(stream, destination, found) => {
+                    Step::Complete(stream, destination, found)
+                }
+                Progress::Rejected(stream, reason, detail) => {
+                    Step::Rejected(stream, reason, detail)
+                }
+            }),
             Self::Rejected(mut stream) => {
                 stream.flush()?;
                 match stream.read_into(&mut [0; READ_LEN])? {
@@ -147,10 +146,15 @@ fn read_hello(
     let config = router.tls_configs.get_config(destination.alpn.as_deref());
     let found = match found {
         _ if is_routed_by_request(&destination) => None,
-        Ok(found) => Some(Box::new((destination, found))),
+        Ok(found) => Some(found),
         Err(_) => return refuse_client(),
     };
-    Phase::Tls { stream: Stream::accept_tls(socket, config)?, found }.run_step(address, router)
+    Phase::Tls {
+        stream: Stream::accept_tls(socket, config)?,
+        destination: destination.into(),
+        found,
+    }
+    .run_step(address, router)
 }
 
 /// A `wss` URL may negotiate another protocol than HTTP/1, which the gateway does not read.

@@ -1,11 +1,9 @@
 //! Reads the next HTTP request of a `ws` or `wss` connection, and routes it.
 
-use std::{io, net::SocketAddr};
+use std::io;
 
-use splice_api::Scheme;
 use splice_gateway_core::{CloseReason, Destination, Directory, Match, Miss};
 use splice_io::{Read, Stream};
-use splice_proto::listen::HostName;
 
 use super::client_stream::ClientStream;
 use crate::http::{Exchange, HeadBuffer, Rejection, RequestHead};
@@ -16,8 +14,15 @@ pub(super) const READ_LEN: usize = 16 << 10;
 pub(super) struct HttpConnection {
     pub(super) stream: Stream,
     pub(super) head: HeadBuffer,
+    pub(super) context: RequestContext,
+}
+
+/// What routes a connection's requests, besides their heads.
+pub(super) struct RequestContext {
+    /// What the client dialled before its first request.
+    destination: Box<Destination>,
     /// The authority of the connection's first request, once that is routed.
-    pub(super) first_authority: Option<String>,
+    first_authority: Option<String>,
 }
 
 /// The result of one read of an [`HttpConnection`].
@@ -29,21 +34,18 @@ pub(super) enum Progress {
 }
 
 impl HttpConnection {
-    pub(super) fn new(stream: Stream) -> Self {
-        Self { stream, head: HeadBuffer::default(), first_authority: None }
+    pub(super) fn new(stream: Stream, destination: Box<Destination>) -> Self {
+        let context = RequestContext { destination, first_authority: None };
+        Self { stream, head: HeadBuffer::default(), context }
     }
 
     /// Returns whether it has served a request, and nothing of the next has arrived.
     pub(super) fn is_idle(&self) -> bool {
-        self.first_authority.is_some() && self.head.is_empty()
+        self.context.first_authority.is_some() && self.head.is_empty()
     }
 
     /// Reads at most once, so that a client cannot occupy its worker.
-    pub(super) fn read_request(
-        mut self,
-        address: SocketAddr,
-        directory: &Directory,
-    ) -> io::Result<Progress> {
+    pub(super) fn read_request(mut self, directory: &Directory) -> io::Result<Progress> {
         self.stream.flush()?;
         let mut parsed = self.head.parse_request();
         if matches!(parsed, Ok(None)) {
@@ -59,7 +61,7 @@ impl HttpConnection {
         }
         match parsed {
             Ok(None) => Ok(Progress::Incomplete(self)),
-            Ok(Some(request)) => self.route_request(request, address, directory),
+            Ok(Some(request)) => self.route_request(request, directory),
             Err(rejection) => {
                 self.reject_request(&rejection, CloseReason::HandshakeFailed, rejection.to_string())
             }
@@ -69,26 +71,18 @@ impl HttpConnection {
     fn route_request(
         mut self,
         request: RequestHead,
-        address: SocketAddr,
         directory: &Directory,
     ) -> io::Result<Progress> {
-        let mut destination = Destination {
-            scheme: if self.stream.is_encrypted() { Scheme::Wss } else { Scheme::Ws },
-            address,
-            name: HostName::new(self.stream.server_name().unwrap_or_default()),
-            alpn: self.stream.alpn_protocol().map(Vec::from),
-            path: None,
-        };
-        let RequestHead { authority, path, .. } = &request;
-        let first_authority = self.first_authority.take().unwrap_or_else(|| authority.clone());
+        let (RequestHead { authority, path, .. }, context) = (&request, &mut self.context);
+        let mut destination = *context.destination.clone();
         // The client chose the server name for its first request only.
-        let may_be_alias = *authority == first_authority;
+        let may_be_alias =
+            authority == context.first_authority.get_or_insert_with(|| authority.clone());
         let rejection =
             match directory.route_request(&mut destination, authority, path, may_be_alias) {
                 Ok(found) => {
                     let exchange = Exchange::new(request, self.head);
-                    let stream =
-                        ClientStream::with_exchange(self.stream, exchange, first_authority);
+                    let stream = ClientStream::with_exchange(self.stream, exchange, self.context);
                     return Ok(Progress::Routed(stream, destination, found));
                 }
                 Err(Miss::NoUrl) => Rejection::NoService,

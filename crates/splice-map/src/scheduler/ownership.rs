@@ -81,6 +81,7 @@ impl Observation<'_> {
         let mut gateways = self.map.cluster.get_group(service.spec.group_name()).iter_registered();
         gateways.find_map(|gateway| {
             let event = match self.get_gateway_load(gateway) {
+                Some(load) if !load.supports_extended_urls => "be upgraded from release 0.1.0",
                 None if self.is_gateway_live(gateway) => "send a heartbeat",
                 _ => return None,
             };

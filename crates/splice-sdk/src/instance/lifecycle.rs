@@ -18,6 +18,7 @@ pub(super) struct Lifecycle {
     pub(super) termination_deadline: Option<Instant>,
     next_move_request: Option<Instant>,
     roster_version: MapVersion,
+    refusals_version: MapVersion,
     answered_query: Option<MapVersion>,
     /// `None` until control has told the instance to stop.
     is_service_deleted: Option<bool>,
@@ -47,6 +48,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         };
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
+        self.context.holder.handle_refusals(&view.refusals);
         self.context.holder.handle_route(route);
         self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions(driver);
@@ -54,6 +56,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.lifecycle.roster_version = view.roster.version;
             driver.report_linked_gateways(self.context.holder.linked_gateways().collect());
             driver.queue_report(InstanceReport::RosterApplied { version: view.roster.version });
+        }
+        if view.refusals.version > self.lifecycle.refusals_version {
+            self.lifecycle.refusals_version = view.refusals.version;
+            driver.queue_report(InstanceReport::RefusalsApplied { version: view.refusals.version });
         }
         if let Some(query) = view.activity_query
             && self.lifecycle.answered_query.replace(query) != Some(query)
@@ -89,8 +95,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// `query_deletion` is called to learn whether the service is deleted.
     pub fn shut_down(&mut self, reason: StopReason, query_deletion: impl FnOnce() -> bool) {
         if self.context.is_active() {
+            let relayed_deletion =
+                self.context.holder.refusals().is_service_deleted.then_some(true);
             self.context.abort_all(
-                match self.lifecycle.is_service_deleted.unwrap_or_else(query_deletion) {
+                match relayed_deletion
+                    .or(self.lifecycle.is_service_deleted)
+                    .unwrap_or_else(query_deletion)
+                {
                     true => AbortReason::ServiceDeleted,
                     false => AbortReason::Takeover,
                 },

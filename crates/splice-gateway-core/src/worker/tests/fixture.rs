@@ -10,7 +10,6 @@ use std::{
 use splice_api::Scheme;
 use splice_proto::{
     budget::Budget,
-    frame::ConnectionInfo,
     holder::Holder,
     id::{Incarnation, InstanceId, LinkId, ServiceId},
     route::Route,
@@ -38,11 +37,6 @@ pub(super) struct Fixture {
     now: Instant,
     holders: BTreeMap<InstanceId, Holder<()>>,
     events: BTreeMap<ClientKey, Vec<ClientEvent>>,
-}
-
-pub(super) fn create_info() -> Box<ConnectionInfo> {
-    let address = ([192, 0, 2, 1], 1).into();
-    Box::new(Destination::from_address(Scheme::Tcp, address).describe_connection(address))
 }
 
 fn create_update(changed_services: Vec<ServiceId>) -> Arc<MapUpdate> {
@@ -88,13 +82,19 @@ impl Fixture {
     }
 
     pub(super) fn start_handshake(&mut self, service: &Arc<Service>) -> ClientKey {
-        self.core.add_client(Scheme::Tcp, create_info().client_address, Some(service), |key| key)
+        self.core.add_client(Scheme::Tcp, ([192, 0, 2, 1], 1).into(), Some(service), |key| key)
     }
 
     pub(super) fn connect_client(&mut self, service: &Arc<Service>) -> ClientKey {
         let key = self.start_handshake(service);
-        self.core.open_client(key, service, create_info());
+        self.open_client(key, service);
         key
+    }
+
+    pub(super) fn open_client(&mut self, key: ClientKey, service: &Arc<Service>) {
+        let destination = Destination::from_address(Scheme::Tcp, ([192, 0, 2, 1], 1).into());
+        let info = destination.describe_connection(destination.address).into();
+        self.core.open_client(key, service, info, destination.create_stamp(service.id));
     }
 
     /// Returns the events of a client since the last call.

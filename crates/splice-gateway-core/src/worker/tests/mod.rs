@@ -83,7 +83,7 @@ fn deletion_ends_clients_in_every_phase_and_closes_the_link() {
     let waiting = fixture.connect_client(&service);
     let handshaking = fixture.start_handshake(&service);
     fixture.publish_route(&service, None);
-    fixture.core.open_client(handshaking, &service, create_info());
+    fixture.open_client(handshaking, &service);
     assert_eq!(fixture.take_events(open), [TunnelLost(reason)]);
     for key in [waiting, handshaking] {
         assert_eq!(fixture.take_events(key), [Failed(reason.into())]);
