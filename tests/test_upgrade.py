@@ -1,0 +1,170 @@
+"""Release 0.1.0's data opens, and its cluster upgrades under load as docs/deployment.md says."""
+
+import asyncio
+import contextlib
+import json
+import os
+import shutil
+import signal
+import tarfile
+from collections.abc import AsyncIterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from cluster import (
+    REPOSITORY_ROOT,
+    SPLICE_BINARY,
+    Cluster,
+    Node,
+    is_process_running,
+    run_dev_cluster,
+    run_splice,
+    wait_until,
+)
+from ledger_clients import SCHEMES, Ledger, ReplyChecker, open_channel
+from sidecar_commands import build_example_command
+
+GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
+PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/previous-release"
+DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
+
+
+def test_released_control_disk_opens_whole(tmp_path: Path) -> None:
+    with tarfile.open(GOLDEN_DIRECTORY / "control-v1.tar.xz") as archive:
+        archive.extractall(tmp_path / "golden", filter="data")
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
+        for node in cluster.nodes:
+            node.kill()
+        [control] = cluster.control_nodes
+        shutil.rmtree(control.data_directory)
+        (tmp_path / "golden/data").rename(control.data_directory)
+        # The disk names another address, so this replays its snapshot and log into a new cluster.
+        run_splice("control", f"--config={control.config_file}", "--force-new-cluster")
+        [replayed_file] = Path(control.data_directory).glob("replaced-*.backup")
+        assert replayed_file.read_bytes() == (tmp_path / "golden/backup").read_bytes()
+
+        cluster.restart_node(control)
+        wait_until(control.is_ready, "the control node")
+        expected = json.loads((tmp_path / "golden/services.json").read_text())
+        assert list_definitions(cluster.run_json("service", "list")) == list_definitions(expected)
+
+
+def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
+    return [[service[key] for key in DEFINITION_KEYS] for service in services]
+
+
+@contextlib.asynccontextmanager
+async def run_clients(ledgers: list[Ledger], gateway: Node) -> AsyncIterator[None]:
+    """Keep a verified client of each scheme and service busy on `gateway`."""
+    is_stopping = False
+
+    async def run_client(ledger: Ledger, scheme: str) -> None:
+        checker = ReplyChecker(ledger)
+        async with open_channel(ledger, gateway.public_ip, scheme) as channel:
+            await started.wait()
+            while not is_stopping or checker.sequence == 0:
+                request = b"x" * (1 + checker.sequence * 37 % 3000)
+                await channel.send_request(request)
+                checker.check_reply(request, await asyncio.wait_for(channel.receive_reply(), 30))
+            await channel.close_cleanly(checker.sequence)
+
+    started = asyncio.Barrier(len(ledgers) * len(SCHEMES) + 1)
+    async with asyncio.TaskGroup() as tasks:
+        for ledger in ledgers:
+            for scheme in SCHEMES:
+                tasks.create_task(run_client(ledger, scheme))
+        await started.wait()
+        yield
+        is_stopping = True
+
+
+def restart_node(cluster: Cluster, node: Node, should_erase_disk: bool = False) -> None:
+    os.kill(node.pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(node.pid), f"{node.name} to exit")
+    if should_erase_disk:
+        shutil.rmtree(node.data_directory)
+    cluster.restart_node(node)
+    wait_until(node.is_ready, f"{node.name} to be ready")
+
+
+def upgrade_node(cluster: Cluster, node: Node) -> None:
+    node.command[0] = SPLICE_BINARY
+    restart_node(cluster, node)
+
+
+def move_services(cluster: Cluster) -> None:
+    cluster.run_command("reshuffle")
+    cluster.run_command("reshuffle", "--mode=readdress")
+
+
+def read_format_version(cluster: Cluster) -> int:
+    cluster.run_command("backup", str(cluster.directory / "backup"))
+    return (cluster.directory / "backup").read_bytes()[len("SPLICEMAP")]
+
+
+def upgrade_control_and_agents(cluster: Cluster) -> None:
+    leader = cluster.get_leader()
+    for follower in (node for node in cluster.control_nodes if node is not leader):
+        upgrade_node(cluster, follower)
+        move_services(cluster)
+    # The last old node now follows a new leader, and catches up from that leader's snapshot.
+    restart_node(cluster, leader, should_erase_disk=True)
+    move_services(cluster)
+    assert leader.is_ready()
+    assert read_format_version(cluster) == 1
+    result = cluster.run_command("service", "update", "rust", "--working-directory=/", check=False)
+    assert result.returncode != 0
+
+    upgrade_node(cluster, leader)
+    wait_until(lambda: read_format_version(cluster) == 2, "the upgrade of the format")
+    move_services(cluster)
+    for agent in cluster.agents:
+        upgrade_node(cluster, agent)
+    move_services(cluster)
+
+
+async def upgrade_cluster(cluster: Cluster, ledgers: list[Ledger], program: Path) -> None:
+    first, second = cluster.gateways
+    async with run_clients(ledgers, second):
+        async with run_clients(ledgers, first):
+            await asyncio.to_thread(upgrade_control_and_agents, cluster)
+        await asyncio.to_thread(upgrade_node, cluster, first)
+        async with run_clients(ledgers, first):
+            await asyncio.to_thread(move_services, cluster)
+            program.unlink()
+            program.symlink_to(SPLICE_BINARY)
+            # From old instances to new ones, and on, behind one new and one old gateway.
+            for _ in range(2):
+                await asyncio.to_thread(move_services, cluster)
+            for gateway in cluster.gateways:
+                async with run_clients(ledgers, gateway):
+                    pass
+
+
+@pytest.mark.upgrade
+def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(tmp_path: Path) -> None:
+    previous_binary = PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice"
+    program = tmp_path / "bin/splice"
+    program.parent.mkdir()
+    program.symlink_to(previous_binary)
+    old_library_service = [
+        argument.replace(f"{REPOSITORY_ROOT}/sdk", f"{PREVIOUS_RELEASE_DIRECTORY}/sdk")
+        for argument in build_example_command("python", "ledger")
+    ]
+    commands = {
+        "rust": [str(program), "example", "ledger"],
+        "python": [str(program), "sidecar", "--", *old_library_service],
+    }
+    setting = "--set=control.snapshot_interval_entries=20"
+    with run_dev_cluster(tmp_path / "cluster", setting, binary=str(previous_binary)) as cluster:
+        ledgers = [
+            Ledger(name, cluster.create_service(name, *SCHEMES, command=command), cluster.ca_file)
+            for name, command in commands.items()
+        ]
+        asyncio.run(upgrade_cluster(cluster, ledgers, program))
+        for ledger in ledgers:
+            assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
+            executable = Path(f"/proc/{cluster.get_holder(ledger.name)['pid']}/exe")
+            assert executable.samefile(SPLICE_BINARY)
