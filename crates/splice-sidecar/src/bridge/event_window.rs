@@ -33,6 +33,9 @@ struct Limits {
 }
 
 pub(super) struct EventWindow {
+    /// Nothing pauses until this is known. A service of protocol version 1 that has little input
+    /// needs no `Pong` otherwise, and may not implement it.
+    is_ping_answered: bool,
     size_units: usize,
     /// The units of `current_batch` and `unanswered_batches`.
     used_units: usize,
@@ -71,9 +74,10 @@ impl Limits {
     }
 }
 
-impl Default for EventWindow {
-    fn default() -> Self {
+impl EventWindow {
+    pub fn new(protocol_version: u64) -> Self {
         Self {
+            is_ping_answered: protocol_version > 1,
             size_units: WINDOW.initial_units,
             used_units: 0,
             current_batch: Batch::default(),
@@ -83,12 +87,14 @@ impl Default for EventWindow {
             last_contention_time: None,
         }
     }
-}
 
-impl EventWindow {
     /// Counts an event, and returns whether `client` must pause until [`Self::handle_pong`].
     #[must_use]
     pub fn record_event(&mut self, client: ClientId, byte_count: usize, now: Instant) -> bool {
+        if !self.is_ping_answered {
+            self.last_client = Some(client);
+            return false;
+        }
         if self.last_client.replace(client).is_some_and(|last_client| last_client != client) {
             self.last_contention_time = Some(now);
         }
@@ -115,6 +121,10 @@ impl EventWindow {
         let batch = &self.current_batch;
         let is_due =
             batch.units >= self.size_units / 2 || is_turn_end && !batch.paused_clients.is_empty();
+        let is_probe_due = !self.is_ping_answered
+            && self.last_client.is_some()
+            && self.unanswered_batches.is_empty();
+        let is_due = is_due || is_probe_due;
         if is_due {
             self.unanswered_batches.push_back((now, std::mem::take(&mut self.current_batch)));
         }
@@ -126,6 +136,7 @@ impl EventWindow {
         let Some((ping_time, batch)) = self.unanswered_batches.pop_front() else {
             return Vec::new();
         };
+        self.is_ping_answered = true;
         let duration = now - ping_time;
         self.used_units -= batch.units;
         if batch.has_filled_window {
@@ -159,7 +170,7 @@ mod tests {
     /// Lets `client_count` clients send without limit to a service that needs `event_duration` for
     /// each event. Returns the number of events in the socket in each round.
     fn simulate_flood(client_count: u64, event_duration: Duration) -> Vec<u32> {
-        let (mut window, mut now) = (EventWindow::default(), Instant::now());
+        let (mut window, mut now) = (EventWindow::new(2), Instant::now());
         let mut ready_clients: VecDeque<_> = (1..=client_count).map(ClientId).collect();
         assert!(!window.record_event(ClientId(0), 0, now));
         let run_round = |_| {
@@ -176,6 +187,15 @@ mod tests {
             event_count
         };
         (0..10).map(run_round).collect()
+    }
+
+    #[test]
+    fn version_1_service_is_limited_only_after_its_first_pong() {
+        let (mut window, now) = (EventWindow::new(1), Instant::now());
+        assert!(!(0..1000).any(|_| window.record_event(ClientId(1), 0, now) || window.is_full()));
+        assert!(window.poll_ping(true, now) && !window.poll_ping(true, now));
+        window.handle_pong(now);
+        assert!((0..1000).any(|_| window.record_event(ClientId(1), 0, now)));
     }
 
     #[test]

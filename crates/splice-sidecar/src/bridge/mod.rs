@@ -67,6 +67,7 @@ impl Bridge {
         let (requests, answers) = Default::default();
         let quotas = InputQuotas::new(options);
         Ok(Self {
+            window: EventWindow::new(channel.version),
             channel,
             child,
             requests,
@@ -75,7 +76,6 @@ impl Bridge {
             snapshot: Vec::new(),
             answers,
             quotas,
-            window: EventWindow::default(),
             subprotocols,
             upgrade_request: None,
         })
