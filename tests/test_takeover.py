@@ -88,11 +88,12 @@ def test_connection_survives_the_loss_of_every_control_disk(
     cluster: Cluster, tmp_path: Path
 ) -> None:
     port = cluster.create_service("ledger", "tcp")["tcp"]
-    cluster.create_service("moved", "tcp")
+    cluster.create_service("deleted", "tcp")
     backup_file = str(tmp_path / "backup")
     cluster.run_command("backup", backup_file)
-    cluster.run_command("move", "moved")
-    before = cluster.run_json("service", "get", "moved")
+    cluster.run_command("move", "deleted")
+    before = cluster.run_json("service", "get", "deleted")
+    cluster.run_command("service", "delete", "deleted")
 
     with connect_client(cluster, port) as client:
         assert request_total(client) == 1
@@ -112,7 +113,7 @@ def test_connection_survives_the_loss_of_every_control_disk(
         cluster.run_command("move", "ledger")
         assert request_total(client) == 2
 
-    wait_until(lambda: cluster.get_holder("moved"), "a new generation of the moved service")
-    after = cluster.run_json("service", "get", "moved")
+    wait_until(lambda: cluster.get_holder("deleted"), "a new generation of the deleted service")
+    after = cluster.run_json("service", "get", "deleted")
     assert all(after[field] > before[field] for field in ("version", "generation", "epoch"))
     wait_until(lambda: not is_process_running(before["holder"]["pid"]), "its last holder to exit")

@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, AgentOrigin, AgentView, Committed, ErrorCode, HostRegistration, WatchEvent, path,
+    AgentInstance, AgentInventory, AgentOrigin, AgentView, Committed, ErrorCode, HostRegistration,
+    InventoryInstance, WatchEvent, path,
 };
 use splice_client::ControlClient;
 use splice_identity::Credentials;
@@ -126,6 +127,13 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                 register_host(client, &host).await?;
             }
             Ok(Err(error)) => {
+                if error.code() == Some(ErrorCode::Conflict) {
+                    let request =
+                        client.post(path::AGENT_INVENTORY).json(&supervisors.build_inventory()?);
+                    if let Err(error) = request.send::<()>().await {
+                        tracing::warn!(%error, "cannot list the instances for a restore");
+                    }
+                }
                 readiness.set_not_ready(format!("control refused the watch: {error}"))
             }
             Err(_) => readiness.set_not_ready("no control node with a quorum is reachable"),
@@ -160,6 +168,18 @@ impl Supervisors {
             self.host.directory.remove_instance(instance_id);
         }
         Ok(())
+    }
+
+    fn build_inventory(&self) -> Result<AgentInventory> {
+        let mut instance_ids = HashSet::<_>::from_iter(self.host.directory.list_instances()?);
+        instance_ids.extend(self.assignments.keys());
+        let instances = instance_ids.into_iter().map(|instance_id| {
+            let assignment = self.assignments.get(&instance_id).map(|it| it.borrow().clone());
+            let (pid, command, environment) =
+                assignment.map(|it| (it.pid, it.command, it.environment)).unwrap_or_default();
+            InventoryInstance { instance_id, pid, command, environment }
+        });
+        Ok(AgentInventory { origin: Some(self.host.origin), instances: instances.collect() })
     }
 
     fn apply_snapshot(&mut self, view: AgentView) {

@@ -8,6 +8,7 @@ pub mod path;
 
 mod cluster;
 mod error;
+mod inventory;
 mod launch;
 mod moves;
 mod node;
@@ -20,6 +21,7 @@ mod watch;
 
 pub use cluster::*;
 pub use error::*;
+pub use inventory::*;
 pub use launch::*;
 pub use moves::*;
 pub use node::*;

@@ -77,6 +77,8 @@ pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
 /// Gateway role. POST `GatewayStop`: `Committed`.
 pub const GATEWAY_STOP: &str = "/v1/gateway/stop";
+/// Gateway role. POST `GatewayInventory`: `null`.
+pub const GATEWAY_INVENTORY: &str = "/v1/gateway/inventory";
 
 /// Agent role. POST `HostRegistration`: `Committed`.
 pub const AGENT_REGISTER: &str = "/v1/agent/register";
@@ -88,6 +90,8 @@ pub const AGENT_HEARTBEAT: &str = "/v1/agent/heartbeat";
 pub const AGENT_REPORTS: &str = "/v1/agent/reports";
 /// Agent role. POST `LaunchRequest`: `LaunchResponse`.
 pub const AGENT_LAUNCH: &str = "/v1/agent/launch";
+/// Agent role. POST `AgentInventory`: `null`.
+pub const AGENT_INVENTORY: &str = "/v1/agent/inventory";
 /// `POST` a list of service ids: returns those that the map does not list.
 pub const AGENT_UNKNOWN_SERVICES: &str = "/v1/agent/unknown-services";
 

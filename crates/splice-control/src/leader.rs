@@ -170,6 +170,7 @@ impl Consensus {
     ) -> Result<Vec<u8>, ApiError> {
         let version = self.get_format_version().await?;
         let command = command.restrict_to_version(version)?;
+        self.replica.map.read().await.check_command(&command)?;
         if matches!(command, Command::RegisterGateway { .. } | Command::RegisterHost { .. }) {
             self.confirm_leadership().await?;
             let mut scheduler = self.lock_scheduler().await?;

@@ -113,11 +113,17 @@ impl ServiceTable {
 
     /// Returns the services whose holder control suspects, although it answers on a link.
     pub fn list_reachable_suspects(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
-        let is_reachable = |id: &ServiceId| {
-            let last_input = *self.services[id].0.last_holder_input.lock();
-            last_input.is_some_and(|time| now < time + ping_interval + ANSWER_ALLOWANCE)
-        };
+        let is_reachable = |id: &ServiceId| is_answering(&self.services[id].0, ping_interval, now);
         self.suspects.iter().copied().filter(is_reachable).collect()
+    }
+
+    /// Returns the services that the gateway dials, and whose holder does not answer.
+    pub fn list_silent_services(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
+        (self.services.values().map(|entry| &entry.0))
+            .filter(|service| service.has_connections() || self.suspects.contains(&service.id))
+            .filter(|service| !is_answering(service, ping_interval, now))
+            .map(|service| service.id)
+            .collect()
     }
 
     fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {
@@ -167,4 +173,11 @@ impl ServiceTable {
             self.url_changes.push(UrlChange::Added(url.clone(), id));
         }
     }
+}
+
+fn is_answering(service: &Service, ping_interval: Duration, now: Instant) -> bool {
+    service
+        .last_holder_input
+        .lock()
+        .is_some_and(|time| now < time + ping_interval + ANSWER_ALLOWANCE)
 }

@@ -18,6 +18,7 @@ impl RouteMap {
     /// Returns a service. One from a backup is unavailable until its holder is verified, because
     /// its epoch and generation may be out of date.
     pub fn get_service(&self, name: &str) -> Result<Service, ApiError> {
+        self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
         let service = self.find_service(name)?;
         if service.recovery.is_unverified {
             let message = format!("the restored holder of service {name} is not yet verified");
@@ -28,6 +29,19 @@ impl RouteMap {
 
     /// Returns all services, ordered by name.
     pub fn list_services(&self) -> Vec<Service> {
+        if let Some(adoption) = &self.cluster.adoption {
+            let waiting_for = self.cluster.describe_adoption_wait();
+            let mut services: Vec<_> = (adoption.services.values())
+                .map(|service| Service {
+                    holder: None,
+                    target: None,
+                    waiting_for: waiting_for.clone(),
+                    ..describe_service(service)
+                })
+                .collect();
+            services.sort_by(|first, second| first.name.cmp(&second.name));
+            return services;
+        }
         self.index.names.values().map(|id| describe_service(&self.services[id])).collect()
     }
 

@@ -29,6 +29,7 @@ impl RouteMap {
     ) -> Result<WatchEvent<GatewayView>, ApiError> {
         let version = self.check_not_behind(since)?;
         let group_name = self.get_gateway_group(name)?;
+        self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
         let group = self.cluster.get_group(group_name);
         let mut view = GatewayView::default();
         let Some(changes) =
@@ -64,6 +65,7 @@ impl RouteMap {
     ) -> Result<WatchEvent<AgentView>, ApiError> {
         let version = self.check_not_behind(since)?;
         let origin = self.cluster.get_host(host)?.registration.origin;
+        self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
         Ok(match since.and_then(|since| self.host_changes.get_changes(host, since)) {
             Some(changes) if changes.is_empty() => WatchEvent::Keepalive { version },
             Some(changes) => {
@@ -83,6 +85,7 @@ impl RouteMap {
         since: Option<MapVersion>,
     ) -> Result<WatchEvent<InstanceView>, ApiError> {
         let version = self.check_not_behind(since)?;
+        self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
         let Some((service, instance)) = self.find_instance(instance_id) else {
             let view = InstanceView {
                 route: None,

@@ -127,9 +127,11 @@ fn register_endpoints() -> Registry {
             Get GATEWAY_WATCH watch::watch_gateway, "Watch the routes of the gateway's group";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
             Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
+            Post GATEWAY_INVENTORY nodes::record_gateway_inventory, "List routes after a restore";
         }
         Access::Role(Role::Agent) => {
             Post AGENT_REGISTER nodes::register_host, "Register the host";
+            Post AGENT_INVENTORY nodes::record_agent_inventory, "List instances after a restore";
             Get AGENT_WATCH watch::watch_agent, "Watch the host's instances";
             Post AGENT_HEARTBEAT nodes::record_agent_heartbeat, "Report liveness and load";
             Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";

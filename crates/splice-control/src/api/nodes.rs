@@ -1,8 +1,9 @@
 //! Calls about hosts, gateways and instances: by operators, and by those nodes themselves.
 
 use splice_api::{
-    AgentHeartbeat, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
-    GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat, InstanceReport,
+    AgentHeartbeat, AgentInventory, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
+    GatewayInventory, GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat,
+    InstanceReport,
 };
 use splice_map::{Command, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -62,6 +63,30 @@ pub(super) async fn register_host(
     registration: HostRegistration,
 ) -> JsonResult<Committed> {
     call.write(Command::RegisterHost { name: call.caller.get_name()?, registration }).await
+}
+
+pub(super) async fn record_gateway_inventory(
+    call: Call,
+    inventory: GatewayInventory,
+) -> JsonResult<()> {
+    let name = call.caller.get_name()?;
+    if call.consensus.read_map().await?.needs_gateway_inventory(&name) {
+        let step = RecoveryStep::RecordGatewayInventory { name, inventory };
+        call.propose_command::<Committed>(step.into(), None).await?;
+    }
+    Ok(Json::new(&()))
+}
+
+pub(super) async fn record_agent_inventory(
+    call: Call,
+    inventory: AgentInventory,
+) -> JsonResult<()> {
+    let host = call.caller.get_name()?;
+    if call.consensus.read_map().await?.needs_agent_inventory(&host) {
+        let step = RecoveryStep::RecordAgentInventory { host, inventory };
+        call.propose_command::<Committed>(step.into(), None).await?;
+    }
+    Ok(Json::new(&()))
 }
 
 pub(super) async fn record_gateway_heartbeat(

@@ -4,6 +4,7 @@ mod listeners;
 mod process_lock;
 mod relay;
 mod session;
+mod view_copy;
 
 use std::{
     io,
@@ -129,6 +130,9 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         let map_age = session.last_event_time.get().elapsed();
         metrics.map_age_seconds.set(map_age.as_secs_f64());
         let is_stale = map_age > STALE_MAP_AGE;
+        if is_stale {
+            session.dial_witnesses();
+        }
         match (metrics.map_stale.set(is_stale.into()) != 0, is_stale) {
             (false, true) => tracing::warn!("the route map is stale; traffic continues on it"),
             (true, false) => tracing::info!("the route map is current again"),

@@ -25,6 +25,7 @@ use tokio::time::{sleep, timeout};
 use super::{
     listeners::Listeners,
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
+    view_copy::ViewCopy,
 };
 use crate::{data_path::DataPath, worker::Message};
 
@@ -49,6 +50,7 @@ pub(super) struct Session {
     readiness: Readiness,
     services: RefCell<ServiceTable>,
     listeners: RefCell<Listeners>,
+    view_copy: RefCell<ViewCopy>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
@@ -74,6 +76,7 @@ impl Session {
                 tcp.mailboxes.clone(),
                 quic.clone(),
             )),
+            view_copy: RefCell::default(),
             data_path,
             client,
             readiness,
@@ -116,6 +119,16 @@ impl Session {
         let request = self.client.post(path::GATEWAY_STOP).json(&GatewayStop { incarnation });
         if let Err(error) = request.timeout(STOP_TIMEOUT).send::<Committed>().await {
             tracing::warn!(%error, "cannot confirm the stop: control treats it as a crash");
+        }
+    }
+
+    /// Keeps links to a few holders until the next watch event, so that they report this gateway.
+    pub(super) fn dial_witnesses(&self) {
+        let mut view_copy = self.view_copy.borrow_mut();
+        if let Some(incarnation) = self.incarnation.get()
+            && let Some(delta) = view_copy.dial_witnesses()
+        {
+            self.apply_delta(delta, view_copy.version, incarnation);
         }
     }
 
@@ -185,17 +198,21 @@ impl Session {
                 Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(()),
                 Err(error) => {
                     tracing::warn!(%error, "the control plane refused the watch");
+                    if error.code() == Some(ErrorCode::Conflict) {
+                        self.send_inventory().await;
+                    }
                     continue;
                 }
             };
             self.last_event_time.set(Instant::now());
             let version = event.version();
-            let delta = self.services.borrow().convert_to_delta(event);
+            let mut delta = self.services.borrow().convert_to_delta(event);
             if let Some(group) = &delta.group
                 && !self.apply_group(group, incarnation)?
             {
                 return Ok(());
             }
+            self.view_copy.borrow_mut().record_delta(&mut delta, version);
             self.apply_delta(delta, version, incarnation);
             self.incarnation.set(Some(incarnation));
             self.update_admission();
@@ -209,6 +226,15 @@ impl Session {
         services.take_url_changes().into_iter().for_each(|change| listeners.apply_change(change));
         self.data_path.recorder.metrics.services.set(services.count_services() as i64);
         self.data_path.mailboxes.broadcast(|| Message::MapUpdate(update.clone()));
+    }
+
+    async fn send_inventory(&self) {
+        let inventory = self.view_copy.borrow().build_inventory();
+        if let Err(error) =
+            self.client.post(path::GATEWAY_INVENTORY).json(&inventory).send::<()>().await
+        {
+            tracing::warn!(%error, "cannot list the routes for a restore");
+        }
     }
 
     /// Returns whether `incarnation` is still registered.
@@ -269,6 +295,7 @@ impl Session {
             budget_limit_bytes: settings.budget.limit() as u64,
             pressure_percent: compute_pressure_percent(&settings.budget),
             listen_errors: self.listeners.borrow().list_errors(),
+            silent_services: services.list_silent_services(settings.ping_interval, Instant::now()),
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
             supports_extended_urls: true,

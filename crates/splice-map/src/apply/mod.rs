@@ -1,5 +1,6 @@
 //! Applies proposals. Each command validates first, so one that fails changes nothing.
 
+mod adoption;
 mod audit;
 mod clock;
 mod decisions;
@@ -43,6 +44,10 @@ impl RouteMap {
             && let Some(reply) = self.cluster.history.get_reply(key, &proposal.command)
         {
             return Applied { reply, topics: Vec::new() };
+        }
+        // The caller retries with the same key, so this failure must not be cached.
+        if let Err(error) = self.check_command(&proposal.command) {
+            return Applied { reply: Err(error), topics: Vec::new() };
         }
         let cache_entry = cache_key
             .map(|key| (key, CommandDigest::new(&proposal.command, self.format_version())));

@@ -147,6 +147,9 @@ impl RouteMap {
     /// Deletes the replaced or expired incarnations of `name` or, if there are none, the current
     /// one. An operator's word about a lost machine thus does not extend to its replacement.
     pub(super) fn remove_gateway(&mut self, name: &str) -> Result<(), ApiError> {
+        if self.skip_gateway_inventory(name) && self.cluster.get_gateway(name).is_err() {
+            return Ok(());
+        }
         let is_removed = |gateway: &GatewayRecord| {
             gateway.peer.name == name && gateway.removed_version.is_some()
         };

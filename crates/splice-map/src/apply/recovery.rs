@@ -1,9 +1,11 @@
 //! The steps of unattended recovery. Version 1 has none of them.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::{AgentInventory, GatewayInventory};
 use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
 
-use crate::{Command, Decision, HolderFault, RouteMap};
+use crate::{Command, Decision, HolderFault, RouteMap, Stored};
 
 /// A decision that concerns a failed node or holder. The log stores the variants by position.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,6 +28,20 @@ pub enum RecoveryStep {
     ConfirmPowerOff { host: String, instance_ids: Vec<InstanceId> },
     /// The leader's clock stepped from `previous_time_ms` to the time of this proposal.
     StepClock { previous_time_ms: u64 },
+    /// The answer of the gateway `name` after a restore.
+    RecordGatewayInventory {
+        name: String,
+        #[serde(with = "As::<Stored>")]
+        inventory: GatewayInventory,
+    },
+    /// The answer of the agent of `host` after a restore.
+    RecordAgentInventory {
+        host: String,
+        #[serde(with = "As::<Stored>")]
+        inventory: AgentInventory,
+    },
+    /// Restores the services with the holders that the inventories name.
+    FinishAdoption,
 }
 
 impl From<RecoveryStep> for Decision {
@@ -50,6 +66,7 @@ impl RecoveryStep {
             Self::ConfirmGatewayStop { name, .. } => format!("stop gateway {name}"),
             Self::BeginPowerOff { host } => format!("run the fence command for host {host}"),
             Self::ConfirmPowerOff { host, .. } => format!("confirm the power-off of host {host}"),
+            Self::FinishAdoption => "adopt the live holders after a restore".to_owned(),
             _ => return None,
         })
     }
@@ -130,6 +147,13 @@ impl RouteMap {
                     });
                 }
             }
+            RecoveryStep::RecordGatewayInventory { name, inventory } => {
+                self.record_gateway_inventory(name, inventory)
+            }
+            RecoveryStep::RecordAgentInventory { host, inventory } => {
+                self.record_agent_inventory(host, inventory)
+            }
+            RecoveryStep::FinishAdoption => self.finish_adoption(),
             // `Self::set_time` has applied it.
             RecoveryStep::StepClock { .. } => {}
         }

@@ -2,9 +2,11 @@
 //!
 //! A restore merges. A service that the map still has gets the backup's definition and keeps its
 //! route. One that it lacks is added, and keeps its holder only if that holder confirms that it is
-//! still active at the same epoch.
+//! still active at the same epoch. An empty map first learns the current holders from the nodes.
 
-use splice_api::{ApiError, ErrorCode, MovePhase, PolicyUpdate, RESTORE_ACTOR};
+use splice_api::{
+    ApiError, ErrorCode, HostRegistration, MovePhase, PolicyUpdate, RESTORE_ACTOR, ReshufflePolicy,
+};
 use splice_proto::id::{Epoch, Generation, MapVersion, MoveId};
 
 use super::check_range;
@@ -12,7 +14,7 @@ use crate::{
     RouteMap, Topic,
     service::{ActivityQuery, Recovery, ServiceRecord},
     snapshot::decode_parts,
-    state::{Cluster, Group},
+    state::{Adoption, Cluster, Group},
 };
 
 /// Exceeds the versions that a cluster commits between a backup and its restore.
@@ -22,26 +24,38 @@ const MAX_VERSION: u64 = 1 << 53;
 
 impl RouteMap {
     pub(super) fn restore_backup(&mut self, bytes: &[u8]) -> Result<(), ApiError> {
-        let (mut backup, services) = decode_parts(bytes)
+        let (mut backup, mut services) = decode_parts(bytes)
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
 
-        let policy = backup.policy.policy.take();
+        let mut adoption = backup.adoption.take().unwrap_or_else(|| {
+            services.retain(|_, service| !service.is_deleted);
+            let (backup_version, quic_secret, policy) =
+                (backup.version, backup.quic_secret, backup.policy.clone());
+            Box::new(Adoption {
+                backup_version,
+                quic_secret,
+                services,
+                policy,
+                ..Adoption::default()
+            })
+        });
         let is_other_cluster =
             backup.quic_secret != self.cluster.quic_secret || backup.version >= self.version();
         if is_other_cluster {
             self.skip_lost_versions(backup.version);
             self.restore_nodes(backup);
         }
-        for mut service in services.into_values().filter(|service| !service.is_deleted) {
-            // This cluster would still have the record if one of its instances could be running.
-            service.instances.retain(|_| is_other_cluster);
-            let subject = format!("service {}", service.spec.name);
-            let result = self.restore_service(service);
-            self.record_if_skipped(&subject, result);
+        if is_other_cluster && self.services.is_empty() && !self.cluster.is_version_1() {
+            self.cluster.adoption = Some(adoption);
+        } else {
+            for mut service in adoption.services.into_values() {
+                // This cluster would still have the record if one of its instances could be running.
+                service.instances.retain(|_| is_other_cluster);
+                self.restore_or_skip_service(service);
+            }
+            self.restore_policy(adoption.policy.policy.take());
         }
-        let result = self.set_policy(PolicyUpdate { policy, expected_version: None });
-        self.record_if_skipped("the reshuffle policy", result.map(drop));
         if is_other_cluster {
             self.fence_lost_history();
             self.invalidate_views();
@@ -49,8 +63,19 @@ impl RouteMap {
         Ok(())
     }
 
+    pub(super) fn restore_or_skip_service(&mut self, service: Box<ServiceRecord>) {
+        let subject = format!("service {}", service.spec.name);
+        let result = self.restore_service(service);
+        self.record_if_skipped(&subject, result);
+    }
+
+    pub(super) fn restore_policy(&mut self, policy: Option<ReshufflePolicy>) {
+        let result = self.set_policy(PolicyUpdate { policy, expected_version: None });
+        self.record_if_skipped("the reshuffle policy", result.map(drop));
+    }
+
     /// Watchers may have applied changes that this map never had, so each needs a snapshot.
-    fn invalidate_views(&mut self) {
+    pub(super) fn invalidate_views(&mut self) {
         let version = self.version();
         self.update_groups(|group| {
             group.roster_version = version;
@@ -78,8 +103,12 @@ impl RouteMap {
         }
         for (name, host) in backup.hosts {
             if !self.cluster.hosts.contains_key(&name) {
+                // The machine may have rebooted since the backup.
                 let result = self
-                    .register_host(name.clone(), host.registration)
+                    .register_host(
+                        name.clone(),
+                        HostRegistration { origin: None, ..host.registration },
+                    )
                     .and_then(|()| self.cordon_host(&name, host.is_cordoned));
                 self.record_if_skipped(&format!("host {name}"), result);
             }
@@ -91,7 +120,10 @@ impl RouteMap {
         }
     }
 
-    fn restore_service(&mut self, mut service: Box<ServiceRecord>) -> Result<(), ApiError> {
+    pub(super) fn restore_service(
+        &mut self,
+        mut service: Box<ServiceRecord>,
+    ) -> Result<(), ApiError> {
         let current = self.services.get(&service.id());
         if current.is_some_and(|current| !current.is_deleted && current.spec == service.spec) {
             return Ok(());
@@ -126,7 +158,7 @@ impl RouteMap {
         Ok(())
     }
 
-    fn record_if_skipped(&mut self, subject: &str, result: Result<(), ApiError>) {
+    pub(super) fn record_if_skipped(&mut self, subject: &str, result: Result<(), ApiError>) {
         if let Err(error) = result {
             self.cluster.record_audit(RESTORE_ACTOR, format!("skip {subject}: {error}"));
         }

@@ -27,7 +27,7 @@ use self::{
     reachability::ReachabilityMonitor,
     registration::PendingRegistrations,
 };
-use crate::{Command, Decision, RouteMap};
+use crate::{Command, Decision, RecoveryStep, RouteMap};
 
 /// A longer gap between two plans means that this node was paused or had no quorum. Silence
 /// during it says nothing about other nodes.
@@ -51,6 +51,8 @@ pub struct Scheduler {
     monitors: Monitors,
     random: ChaCha12Rng,
     planned_at_ms: u64,
+    /// The time of the last plan outside an adoption.
+    adoption_started_at_ms: u64,
     liveness_checked_at_ms: u64,
     admitted_at_ms: u64,
     queue_scanned_at_ms: u64,
@@ -87,6 +89,7 @@ impl Scheduler {
             monitors: Monitors::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
             planned_at_ms: now_ms,
+            adoption_started_at_ms: now_ms,
             liveness_checked_at_ms: now_ms,
             admitted_at_ms: now_ms,
             queue_scanned_at_ms: now_ms,
@@ -148,6 +151,14 @@ impl Scheduler {
 
         let observation =
             Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms };
+        if let Some(adoption) = &map.cluster.adoption {
+            let is_due = adoption.list_awaited_gateways(&map.cluster).is_empty()
+                && (adoption.has_all_instances(&map.cluster)
+                    || observation
+                        .has_elapsed(self.adoption_started_at_ms, self.config.outage_timeout_ms));
+            return is_due.then(|| RecoveryStep::FinishAdoption.into()).into_iter().collect();
+        }
+        self.adoption_started_at_ms = now_ms;
         let mut decisions = Vec::new();
         if should_check_liveness {
             self.monitors.run_checks(observation, &mut decisions);

@@ -87,6 +87,7 @@ impl Scheduler {
         admitted.sort_by_key(|record| record.id());
         let queued = map.iter_unfinished_moves().filter(|record| record.attempt.is_none());
         let listed_moves = admitted.iter().copied().chain(queued).take(MAX_LISTED_MOVES);
+        let restored = map.cluster.adoption.as_ref().map_or(Vec::new(), |_| map.list_services());
         let operations = map.cluster.operations.values();
         Status {
             leader,
@@ -94,10 +95,13 @@ impl Scheduler {
             members,
             gateways: self.list_gateways(map, now_ms),
             hosts: self.list_hosts(map, now_ms),
-            service_count: map.index.names.len() as u32,
-            unavailable_service_count: unavailable.len() as u32,
-            unavailable_services: (unavailable.iter().take(MAX_LISTED_SERVICES))
+            service_count: (map.index.names.len() + restored.len()) as u32,
+            unavailable_service_count: (unavailable.len() + restored.len()) as u32,
+            unavailable_services: unavailable
+                .iter()
                 .map(|service| describe_unavailable_service(observation, service))
+                .chain(restored)
+                .take(MAX_LISTED_SERVICES)
                 .collect(),
             queued_move_count: (map.index.moves.len() - admitted.len()) as u32,
             active_move_count: admitted.iter().filter(|record| record.is_active()).count() as u32,

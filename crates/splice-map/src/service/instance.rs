@@ -10,7 +10,7 @@ use splice_proto::{
     route::Placement,
 };
 
-use super::ServiceRecord;
+use super::{ServiceRecord, adoption::UNKNOWN_PID};
 use crate::{Since2, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,9 +80,19 @@ impl ServiceRecord {
         };
         let instance_id = InstanceId(cluster.random.draw_id());
         let placement = self.issue_placement(instance_id, address, cluster);
-        let state = AddressState::Assigned;
         self.instances.reserve_exact(1);
-        self.instances.push(InstanceRecord {
+        self.instances.push(self.build_instance(placement, host, cluster));
+        Some(placement)
+    }
+
+    pub(super) fn build_instance(
+        &self,
+        placement: Placement,
+        host: &str,
+        cluster: &Cluster,
+    ) -> InstanceRecord {
+        let (address, state) = (placement.private_address, AddressState::Assigned);
+        InstanceRecord {
             first_placement: placement,
             host: host.to_owned(),
             addresses: vec![AssignedAddress { epoch: placement.epoch, address, state }],
@@ -93,8 +103,7 @@ impl ServiceRecord {
             may_be_active: false,
             refusals_version: MapVersion(0),
             launched_at_ms: cluster.time_ms,
-        });
-        Some(placement)
+        }
     }
 
     /// Gives the holder a second address. Returns `None` if its host has no free address.
@@ -150,7 +159,7 @@ impl ServiceRecord {
             instance_id: placement.instance_id,
             host: instance.host.clone(),
             private_address: placement.private_address,
-            pid: instance.pid,
+            pid: instance.pid.filter(|&pid| pid != UNKNOWN_PID),
         })
     }
 

@@ -1,5 +1,6 @@
 //! One service's replicated record, and the transitions that involve no other service.
 
+mod adoption;
 mod instance;
 mod moves;
 mod ownership;

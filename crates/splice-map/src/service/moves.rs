@@ -179,6 +179,16 @@ impl ServiceRecord {
             MoveMode::Move => self.add_instance(location, request.address, cluster)?,
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
+        self.start_attempt(move_id, source, target, cluster)
+    }
+
+    pub(super) fn start_attempt(
+        &mut self,
+        move_id: MoveId,
+        source: Placement,
+        target: Placement,
+        cluster: &Cluster,
+    ) -> Option<Placement> {
         let instances = (self.describe_placement(source), self.describe_placement(target));
         let MoveRecord { status, attempt, .. } = self.get_move_mut(move_id)?;
         *attempt = Some(Attempt { source, target, target_failure: None });

@@ -160,7 +160,11 @@ impl ServiceRecord {
         let target = self.route.pending.map(|grant| (grant.target.instance_id, grant.target.epoch));
         if target == Some((instance_id, epoch)) {
             self.complete_move(epoch, cluster);
-        } else if self.recovery.is_unverified && self.is_holder(instance_id) {
+            if cluster.is_version_1() {
+                return;
+            }
+        }
+        if self.recovery.is_unverified && self.is_holder(instance_id) {
             (self.recovery.query, self.recovery.is_unverified) = (None, false);
             if epoch != self.holder_epoch {
                 let reason = format!("the restored backup lacks the holder's epoch {epoch}");

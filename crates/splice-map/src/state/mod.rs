@@ -1,5 +1,6 @@
 //! The replicated state that belongs to no single service.
 
+mod adoption;
 mod allocator;
 mod group;
 mod history;
@@ -20,6 +21,7 @@ use splice_proto::{
 };
 
 pub(crate) use self::{
+    adoption::Adoption,
     allocator::Allocator,
     group::{GatewayRecord, Group},
     history::{CommandDigest, History},
@@ -47,6 +49,8 @@ pub(crate) struct Cluster {
     #[serde(with = "As::<Stored>")]
     pub policy: PolicyStatus,
     pub history: History,
+    #[serde(with = "As::<Since2>")]
+    pub adoption: Option<Box<Adoption>>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::*;
-use splice_map::{Command, Proposal, Reply, RouteMap, Scheduler, SchedulerConfig};
+use splice_map::{Command, Proposal, RecoveryStep, Reply, RouteMap, Scheduler, SchedulerConfig};
 use splice_proto::{
     id::{InstanceId, MapVersion, MoveId},
     route::Grant,
@@ -156,6 +156,15 @@ impl Fleet {
             ..Default::default()
         };
         self.gateway_loads.insert(gateway.to_owned(), load);
+    }
+
+    /// Ends a restore into an empty map, with gateways that remember no routes.
+    pub fn finish_restore(&mut self) {
+        for Gateway { name, .. } in self.get_status().gateways {
+            let inventory = GatewayInventory::default();
+            self.apply(RecoveryStep::RecordGatewayInventory { name, inventory }.into()).unwrap();
+        }
+        self.apply(RecoveryStep::FinishAdoption.into()).unwrap();
     }
 
     pub fn count_takeovers(&self) -> u64 {

@@ -127,6 +127,7 @@ fn restore_into_another_cluster_fences_its_services_and_keeps_their_urls_in_effe
     let (backup, lost_version) = (fleet.map.encode_snapshot(), fleet.map.version());
     fleet.map = RouteMap::default();
     fleet.apply(Command::Restore { backup }).unwrap();
+    fleet.finish_restore();
     let GatewayView { services, fences, .. } = get_view(&fleet);
     assert!(services.iter().all(|service| service.pending_listen.is_empty()));
     assert_eq!(fences.iter().filter(|fence| fence.refusals.version > lost_version).count(), 2);

@@ -1,19 +1,124 @@
 //! Restoring a backup, into the same control cluster and into an empty one.
 
 use splice_api::*;
-use splice_map::{Command, RouteMap};
+use splice_map::{Command, RecoveryStep, RouteMap};
 
 use crate::fleet::*;
 
+/// Restores while no gateway remembers a route, as after their restart.
 fn restore_into_empty_map(fleet: &mut Fleet, backup: Vec<u8>) {
+    let last_version = fleet.map.version();
+    start_restore(fleet, backup);
+    fleet.finish_restore();
+    unwrap_snapshot(fleet.map.watch_agent("h0", Some(last_version)));
+    unwrap_snapshot(fleet.map.watch_gateway("g0", Some(last_version)));
+}
+
+/// Replaces the map with an empty one, restores `backup`, and lets the agents answer.
+fn start_restore(fleet: &mut Fleet, backup: Vec<u8>) {
+    let instances = fleet.list_instances();
     let last_version = fleet.map.version();
     fleet.map = RouteMap::default();
     fleet.replace_leader();
     let error = fleet.map.watch_agent("h0", Some(last_version)).unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
     fleet.apply(Command::Restore { backup }).unwrap();
-    unwrap_snapshot(fleet.map.watch_agent("h0", Some(last_version)));
-    unwrap_snapshot(fleet.map.watch_gateway("g0", Some(last_version)));
+    for Host { name, .. } in fleet.get_status().hosts {
+        let instances = (instances.iter().filter(|(host, _)| *host == name).cloned())
+            .map(|(_, AgentInstance { instance_id, pid, command, environment, .. })| {
+                InventoryInstance { instance_id, pid, command, environment }
+            })
+            .collect();
+        let inventory = AgentInventory { origin: None, instances };
+        fleet.apply(RecoveryStep::RecordAgentInventory { host: name, inventory }.into()).unwrap();
+    }
+}
+
+fn build_inventory(fleet: &Fleet) -> GatewayInventory {
+    let GatewayView { group, services, .. } = unwrap_snapshot(fleet.map.watch_gateway("g0", None));
+    let group = group.unwrap();
+    GatewayInventory {
+        version: fleet.map.version(),
+        quic_secret: Some(group.quic_secret),
+        peers: group.peers.into_iter().map(|peer| peer.name).collect(),
+        services: (services.into_iter())
+            .map(|GatewayService { name, listen, route, .. }| InventoryService {
+                name,
+                listen,
+                route,
+            })
+            .collect(),
+    }
+}
+
+fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory) {
+    fleet
+        .apply(RecoveryStep::RecordGatewayInventory { name: name.into(), inventory }.into())
+        .unwrap();
+}
+
+#[test]
+fn restore_adopts_the_latest_view_once_every_gateway_has_answered_or_is_removed() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    fleet.run_move(build_move("s0"));
+    let stale_inventory = build_inventory(&fleet);
+    fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+    fleet.apply(Command::CreateService(build_spec("new", "tcp://0.0.0.0:9"))).unwrap();
+    fleet.register_gateway("g2", 2);
+    fleet.run_move(build_readdress("s0"));
+    let (before, inventory) = (fleet.map.list_services(), build_inventory(&fleet));
+
+    start_restore(&mut fleet, backup);
+    send_inventory(&mut fleet, "g0", inventory);
+    send_inventory(&mut fleet, "g1", stale_inventory);
+    fleet.replace_leader();
+    fleet.tick_for(400_000);
+    assert_contains(fleet.get_status().unavailable_services.remove(0).waiting_for, "gateway g2");
+    fleet.apply(Command::RemoveGateway { name: "g2".to_owned() }).unwrap();
+    fleet.tick();
+    for service in before {
+        let holder = service.holder.unwrap();
+        fleet.report(holder.instance_id, InstanceReport::Active { epoch: service.epoch });
+        let adopted = fleet.get_service(&service.name);
+        assert_eq!((adopted.holder, adopted.command), (Some(holder), service.command));
+        assert_eq!(adopted.generation, service.generation);
+    }
+}
+
+#[test]
+fn restore_adopts_no_holder_that_a_gateway_knows_as_fenced_or_deleted() {
+    for command in [Command::RestartService { name: "s0".to_owned() }, build_deletion("s0")] {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        fleet.register_gateway("g0", 0);
+        let (before, stale_inventory) = (fleet.get_service("s0"), build_inventory(&fleet));
+        fleet.apply(command).unwrap();
+        let inventory = build_inventory(&fleet);
+        start_restore(&mut fleet, backup);
+        send_inventory(&mut fleet, "g0", stale_inventory);
+        send_inventory(&mut fleet, "g1", inventory);
+        fleet.tick();
+        let holder_id = before.holder.unwrap().instance_id;
+        fleet.report(holder_id, InstanceReport::Active { epoch: before.epoch });
+        assert_eq!(fleet.get_instance_view(holder_id).directive, Directive::Stop);
+        fleet.run_until_idle();
+        assert!(fleet.get_service("s0").generation.0 > before.generation.0 + 1);
+    }
+}
+
+#[test]
+fn restore_continues_a_move_that_was_granted_after_the_backup() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    let (_, grant) = fleet.grant_move();
+    let inventory = build_inventory(&fleet);
+    start_restore(&mut fleet, backup);
+    send_inventory(&mut fleet, "g0", inventory);
+    send_inventory(&mut fleet, "g1", GatewayInventory::default());
+    fleet.tick();
+    fleet.run_until_idle();
+    assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
 }
 
 #[test]

@@ -149,6 +149,7 @@ proptest! {
         snapshot[10..14].copy_from_slice(&checksum.to_le_bytes());
         let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
         let _ = fleet.apply(Command::Restore { backup: snapshot });
+        fleet.finish_restore();
         fleet.run_for(500);
     }
 }

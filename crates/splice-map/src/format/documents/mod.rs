@@ -3,6 +3,7 @@
 //! The serde code of an API type never reaches the disk, so its order and attributes are free to
 //! change. A new field or variant of an API type does not compile until its layout here has it.
 
+mod inventories;
 mod moves;
 mod nodes;
 mod replies;

@@ -1,0 +1,51 @@
+//! The stored layouts of what nodes send after a restore.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::*;
+use splice_proto::{id::*, route::Route};
+
+use super::{Stored, register_layout};
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "GatewayInventory")]
+struct StoredGatewayInventory {
+    version: MapVersion,
+    quic_secret: Option<LinkSecret>,
+    peers: Vec<String>,
+    #[serde(with = "As::<Vec<Stored>>")]
+    services: Vec<InventoryService>,
+}
+register_layout!(GatewayInventory, StoredGatewayInventory);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "InventoryService")]
+struct StoredInventoryService {
+    name: String,
+    listen: Vec<ListenUrl>,
+    #[serde(with = "As::<Stored>")]
+    route: Route,
+}
+register_layout!(InventoryService, StoredInventoryService);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "AgentInventory")]
+struct StoredAgentInventory {
+    #[serde(with = "As::<Option<Stored>>")]
+    origin: Option<AgentOrigin>,
+    #[serde(with = "As::<Vec<Stored>>")]
+    instances: Vec<InventoryInstance>,
+}
+register_layout!(AgentInventory, StoredAgentInventory);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "InventoryInstance")]
+struct StoredInventoryInstance {
+    instance_id: InstanceId,
+    pid: Option<u32>,
+    command: Vec<String>,
+    environment: BTreeMap<String, String>,
+}
+register_layout!(InventoryInstance, StoredInventoryInstance);

@@ -1,0 +1,95 @@
+//! Brings a record from a backup up to a route that the lost control cluster committed later.
+
+use splice_api::{AddressState, AssignedAddress, Directive, MoveMode, MoveRequest};
+use splice_proto::route::{Grant, Placement, Route};
+
+use super::{InstanceRecord, MoveSchedule, ServiceRecord};
+use crate::state::{Adoption, Cluster};
+
+/// The label of an instance without an agent that joined after the backup.
+const UNKNOWN_HOST: &str = "unknown";
+/// The `pid` of a running instance whose agent no longer knows it.
+pub(super) const UNKNOWN_PID: u32 = 0;
+
+impl ServiceRecord {
+    /// Replaces the instances with the holder and the target of `route`. Returns `None` if it has
+    /// no holder, or if the host of one of them is unknown.
+    pub fn adopt_route(
+        &mut self,
+        route: &Route,
+        adoption: &Adoption,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let previous_instances = std::mem::take(&mut self.instances);
+        self.moves.clear();
+        self.route = Route { pending: None, ..route.clone() };
+        let holder = route.holder?;
+        self.holder_epoch = holder.epoch;
+        for placement in [holder].into_iter().chain(route.pending.map(|grant| grant.target)) {
+            self.adopt_placement(placement, &previous_instances, adoption, cluster)?;
+        }
+        route.pending.map_or(Some(()), |grant| self.adopt_grant(holder, grant, cluster))
+    }
+
+    fn adopt_placement(
+        &mut self,
+        placement: Placement,
+        previous_instances: &[InstanceRecord],
+        adoption: &Adoption,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        let Placement { instance_id, epoch, private_address: address, .. } = placement;
+        if self.get_instance(instance_id).is_none() {
+            let listed = adoption.instances.get(&instance_id);
+            let record =
+                match previous_instances.iter().find(|previous| previous.id() == instance_id) {
+                    Some(previous) => previous.clone(),
+                    None => {
+                        let host = listed.map(|(host, _)| host.as_str());
+                        let host = host.or_else(|| self.infer_host(placement, cluster))?;
+                        self.build_instance(placement, host, cluster)
+                    }
+                };
+            let pid = record.pid.or(listed.and_then(|(_, instance)| instance.pid));
+            self.instances.push(InstanceRecord {
+                addresses: Vec::new(),
+                directive: Directive::Run,
+                pid: pid.or(Some(UNKNOWN_PID)),
+                may_be_active: true,
+                ..record
+            });
+        }
+        let assigned = AssignedAddress { epoch, address, state: AddressState::Assigned };
+        self.get_instance_mut(instance_id)?.addresses.push(assigned);
+        Some(())
+    }
+
+    /// An address names its host unless hosts share its pool.
+    fn infer_host<'a>(&self, placement: Placement, cluster: &'a Cluster) -> Option<&'a str> {
+        if !self.has_agent() {
+            return Some(UNKNOWN_HOST);
+        }
+        let mut hosts = (cluster.hosts.iter())
+            .filter(|(_, host)| host.registration.pool.contains(placement.private_address));
+        hosts.next().filter(|_| hosts.next().is_none()).map(|(name, _)| name.as_str())
+    }
+
+    fn adopt_grant(
+        &mut self,
+        source: Placement,
+        grant: Grant,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let Grant { target, force, .. } = grant;
+        let mode = if target.instance_id == source.instance_id {
+            MoveMode::Readdress
+        } else {
+            MoveMode::Move
+        };
+        let request =
+            MoveRequest { service: self.spec.name.clone(), mode, force, ..MoveRequest::default() };
+        let move_id = self.enqueue_move(request, MoveSchedule::default(), cluster);
+        self.start_attempt(move_id, source, target, cluster)?;
+        self.grant_move(target.epoch, cluster)
+    }
+}
