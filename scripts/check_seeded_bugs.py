@@ -21,7 +21,8 @@ SELECTOR_SOURCE = """({{
 class Bug:
     """A replacement in one file under crates/, and the promise that it must break.
 
-    `IS_ENABLED` in `replacement` stands for whether the bug is selected.
+    `IS_ENABLED` in `replacement` stands for whether the bug is selected. Replacements with the same
+    `name` form one bug.
     """
 
     name: str
@@ -63,6 +64,31 @@ BUGS = [
         "std::mem::take(&mut start_index)",
         "std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into())",
         "P2",
+    ),
+    # The wrong service refuses the stream, so its client is reset instead of misrouted.
+    Bug(
+        "use a stale service key",
+        "splice-gateway-core/src/worker/mod.rs",
+        "self.service_keys.remove(&backend.service.id);",
+        "if !IS_ENABLED { self.service_keys.remove(&backend.service.id); }",
+        "P2",
+    ),
+    Bug(
+        "use a stale service key",
+        "splice-gateway-core/src/worker/mod.rs",
+        "let route = service.get_initial_route()?;",
+        """let get_slot = |key: ServiceKey| slotmap::Key::data(&key).as_ffi() as u32;
+        let has_slot = |key: &ServiceKey| known_key.map(get_slot) == Some(get_slot(*key));
+        if IS_ENABLED && let key @ Some(_) = self.backends.keys().find(has_slot) { return key; }
+        let route = service.get_initial_route()?;""",
+        "P2",
+    ),
+    Bug(
+        "confirm a fence without applying it",
+        "splice-gateway-core/src/worker/mod.rs",
+        "backend.follower.handle_route(&route, now);",
+        "if !IS_ENABLED { backend.follower.handle_route(&route, now); }",
+        "P1",
     ),
     Bug(
         "fence a holder that a gateway hears",
@@ -128,8 +154,9 @@ def find_violation(simulator: Path, bug: Bug) -> str | None:
 def main() -> int:
     """Return 0 if the simulator catches every bug."""
     simulator = build_simulator(ROOT / "target/seeded-bugs")
-    violations = [find_violation(simulator, bug) for bug in BUGS]
-    for bug, violation in zip(BUGS, violations, strict=True):
+    bugs = {bug.name: bug for bug in BUGS}.values()
+    violations = [find_violation(simulator, bug) for bug in bugs]
+    for bug, violation in zip(bugs, violations, strict=True):
         print(f"{bug.name}: {violation or 'NOT CAUGHT'}")
     return int(None in violations)
 

@@ -73,17 +73,23 @@ impl Connection {
 
 impl Checker {
     /// Returns the index of a new connection.
-    pub fn add_connection(&mut self, service_id: ServiceId, generation: Generation) -> usize {
-        let is_fenced =
-            self.generations.keys().any(|key| key.0 == service_id && key.1 > generation);
+    pub fn add_connection(&mut self, service_id: ServiceId) -> usize {
         self.connections.push(Connection {
             service_id,
-            generation,
+            generation: Generation(0),
             is_reset_planned: false,
             directions: Default::default(),
-            fence_offset: is_fenced.then_some(0),
+            fence_offset: None,
         });
         self.connections.len() - 1
+    }
+
+    /// Records the generation that a connection's gateway followed when it opened the stream.
+    pub fn record_open(&mut self, connection_index: usize, generation: Generation) {
+        let connection = &mut self.connections[connection_index];
+        let is_fenced =
+            self.generations.keys().any(|key| key.0 == connection.service_id && key.1 > generation);
+        (connection.generation, connection.fence_offset) = (generation, is_fenced.then_some(0));
     }
 
     /// Returns whether the activation starts a generation.

@@ -58,16 +58,24 @@ impl<View> Watch<View> {
         Self { in_flight: None, version: None }
     }
 
+    /// Returns the event that arrives now.
+    pub fn poll_event(
+        &mut self,
+        read_event: impl FnOnce(Option<MapVersion>) -> Result<WatchEvent<View>, ApiError>,
+    ) -> Result<Option<WatchEvent<View>>, ApiError> {
+        let event = self.in_flight.take();
+        let version = event.as_ref().map(WatchEvent::version);
+        self.in_flight = Some(read_event(version)?);
+        self.version = self.version.max(version);
+        Ok(event)
+    }
+
     /// Returns the view that arrives now, and whether it is a snapshot.
     pub fn poll_view(
         &mut self,
         read_event: impl FnOnce(Option<MapVersion>) -> Result<WatchEvent<View>, ApiError>,
     ) -> Result<Option<(View, bool)>, ApiError> {
-        let event = self.in_flight.take();
-        let version = event.as_ref().map(WatchEvent::version);
-        self.in_flight = Some(read_event(version)?);
-        self.version = self.version.max(version);
-        Ok(match event {
+        Ok(match self.poll_event(read_event)? {
             Some(WatchEvent::Snapshot { view, .. }) => Some((view, true)),
             Some(WatchEvent::Delta { view, .. }) => Some((view, false)),
             _ => None,

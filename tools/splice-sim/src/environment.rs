@@ -10,7 +10,7 @@ use std::{
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use splice_api::ApiError;
 use splice_map::{Command, Decision, RecoveryStep, Reply};
-use splice_proto::{budget::Budget, settings::Settings};
+use splice_proto::{budget::Budget, frame::AbortReason, settings::Settings};
 
 use crate::{checker::Checker, control::Control, fault::Health, network::Network};
 
@@ -28,6 +28,8 @@ pub struct Environment {
     pub is_draining: bool,
     /// Tunnels and gateway registrations expire within a fault, so such resets are allowed.
     pub has_short_timeouts: bool,
+    /// Connections are rare and short, so gateways drop and rebuild their services' entries.
+    pub has_sparse_clients: bool,
     budget_size: usize,
     origin: Instant,
     is_traced: bool,
@@ -45,6 +47,7 @@ impl Environment {
             coverage: Coverage::new(),
             is_draining: false,
             has_short_timeouts,
+            has_sparse_clients: has_short_timeouts && random.random_bool(0.5),
             budget_size: 1 << random.random_range(18..24),
             origin: Instant::now(),
             is_traced,
@@ -69,6 +72,15 @@ impl Environment {
         let mut data = vec![0; max_bytes.min(1 + self.draw_index(scale))];
         self.random.fill_bytes(&mut data);
         data
+    }
+
+    /// Checks that the promises allow `reason` to reset a connection.
+    pub fn check_reset(&mut self, connection_index: usize, reason: AbortReason) {
+        let is_expiry = matches!(reason, AbortReason::UnknownTunnel | AbortReason::GatewayLost);
+        let is_allowed = reason == AbortReason::Takeover || is_expiry && self.has_short_timeouts;
+        let connection = &self.checker.connections[connection_index];
+        assert!(is_allowed || connection.is_reset_planned, "P2: unplanned reset: {reason:?}");
+        self.count_event("resets");
     }
 
     pub fn count_event(&mut self, name: &'static str) {

@@ -3,6 +3,7 @@
 
 mod agent;
 mod checker;
+mod clients;
 mod control;
 mod environment;
 mod fault;
@@ -10,7 +11,6 @@ mod gateway;
 mod instance;
 mod loss_oracle;
 mod network;
-mod traffic;
 mod world;
 
 use std::{num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode, sync::Mutex, thread};

@@ -2,7 +2,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, net::SocketAddr, rc::Rc};
 
-use splice_proto::id::{InstanceId, ServiceId};
+use splice_proto::id::InstanceId;
 
 use crate::environment::Environment;
 
@@ -11,7 +11,6 @@ pub type Network = BTreeMap<SocketAddr, Listener>;
 /// It accepts any server name, so that only the identity check protects a reused address.
 pub struct Listener {
     pub instance_id: InstanceId,
-    pub service_id: ServiceId,
     /// Sockets with the dialling gateway's name, or `None` for a source instance.
     pub accept_queue: Vec<(Option<String>, Socket)>,
 }

@@ -23,8 +23,7 @@ impl Driver for InstanceDriver<'_> {
     type Socket = InstanceSocket;
 
     fn bind_address(&mut self, placement: &Placement) -> splice_sdk::Result {
-        let (instance_id, service_id) = (placement.instance_id, self.launch.service_id);
-        let listener = Listener { instance_id, service_id, accept_queue: Vec::new() };
+        let listener = Listener { instance_id: placement.instance_id, accept_queue: Vec::new() };
         let previous = self.environment.network.insert(placement.private_address, listener);
         assert!(previous.is_none(), "control assigned an address that is still bound");
         Ok(())
