@@ -1,0 +1,62 @@
+# The gateway's core
+
+## Problem
+
+Release 0.1.0 could send a client to the wrong service. A client finished its TLS handshake after its
+service was deleted. The worker created an entry for the deleted service and stored its slab index
+under the service's id. The idle sweep freed the slot but kept the index, another service took the
+slot, and a restore brought the id back.
+
+A million simulator seeds had passed, because the simulator had its own small gateway. The real
+service table and client lifecycle were tied to sockets and had no unit test. Waiting, opening,
+lingering and close logging also existed twice, and had drifted: a client that the budget refused
+was logged as `budget_exhausted` on TCP and as `connect_timeout` on QUIC.
+
+## Keys
+
+| option | result |
+|---|---|
+| Remove the stale index in the sweep | Fixes one path. A restore before the sweep still met the deleted entry, and its clients were reset. |
+| Generational keys for services | A stale key names nothing. That early restore still failed, because the key was valid and its entry was the wrong one. |
+| Generational keys everywhere, and an identity check on the service record | Chosen. A service id is not an identity inside one process, since a restore repeats it. |
+
+Tunnels needed a generation too. Stream ids start again in each tunnel, and TCP clients were safe
+only because they cleared their id before anyone served them. A `TunnelKey` now counts the service's
+lost tunnels, so that order no longer matters. quinn picks and reuses connection indexes, so a QUIC
+key pairs the index with the core's client key. The comparison reads the entry that is about to be
+used anyway.
+
+## Shape
+
+| option | why not, or why |
+|---|---|
+| A core that is generic over a socket trait | It fixes the readiness model in the core. A completion-based driver would have to imitate it. |
+| A lifecycle struct inside each driver's client | The waiting queues and timers would stay in the drivers, twice. |
+| The core owns a client table, and drivers own the per-message state | Chosen. No message touches the core's client entry, and all route, tunnel and lifecycle state of a worker is in one value without descriptors. |
+
+Rare outputs (dials, opens, closes) go through an action queue. Tunnel events go to a closure,
+because a queue would cost a store and a load for each message. The closure's lifetime lets a turn
+keep plain slices of the link input, which replaced recovering offsets by pointer subtraction.
+
+## Input before a reset
+
+Linux keeps a socket's receive queue readable after a RST, but the gateway closed the client at the
+first error event or failed write. A client that sent 8,000 bytes and reset lost everything past
+the stream's credit. The stream now reports a failure after the input that preceded it.
+
+The first version waited for credit up to the linger timeout of 60 s. A service that has paused the
+stream would then learn of the reset a minute late, so that wait ends after 10 s without progress,
+which outlasts a freeze and a link timeout.
+
+## Tunnel timeout
+
+Only instances timed tunnels out, so the clients of an unreachable holder hung forever. The gateway
+now does too, and sends its value in `Hello`. A timer that fires more than 2 s late shows that the
+gateway itself was paused, so it first dials again: the holder may have been paused with it.
+
+## What the simulator showed
+
+The seeded stale key needs entries to be removed, so an eighth of the seeds have rare, short
+connections and an idle timeout of 1 s. With that timeout in every seed, runs failed to drain: a
+gateway dropped an idle tunnel, and the instance kept memory for it until its tunnel timeout of 60 s.
+That is allowed, so the idle timeout now equals the seed's tunnel timeout, as the defaults do.
