@@ -54,7 +54,7 @@ def test_cost_per_message_is_measured_for_other_binaries(tmp_path: Path) -> None
 
     result = run_splice("bench", "run", str(workload_file), "--quick", "--json", *options)
 
-    assert set(node_log.read_text().split()) == {"control", "gateway", "agent"}
+    assert set(node_log.read_text().split()) == {"init", "control", "gateway", "agent"}
     assert set(service_log.read_text().split()) == {"bench"}
     report = json.loads(result.stdout)
     message_count = report["runs"][0]["traffic"]["measured_message_count"]

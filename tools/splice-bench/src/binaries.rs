@@ -1,10 +1,19 @@
 //! The builds of Splice that a benchmark measures. The generator always runs from this binary.
 
-use std::path::{self, Path, PathBuf};
+use std::{
+    fs,
+    path::{self, Path, PathBuf},
+    process::{Command, Stdio},
+};
 
-use anyhow::Result;
+use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
+use splice_init::{
+    Purpose,
+    topology::{Role, Topology},
+};
 use splice_lab::process::get_binary_path;
+use tempfile::NamedTempFile;
 
 /// The options `--node-binary` and `--service-binary`.
 #[derive(Debug, Default, Clone, clap::Args, Serialize, Deserialize)]
@@ -18,6 +27,22 @@ pub struct Binaries {
 }
 
 impl Binaries {
+    /// Writes the files of a test cluster. The node binary creates the control nodes' data, since it
+    /// may not read this binary's format.
+    pub fn initialize_cluster(&self, directory: &Path, topology: &Topology) -> Result<()> {
+        if let Some(binary) = &self.node_binary {
+            let nodes = topology.list_nodes(Role::Control).cloned().collect();
+            let topology_file = NamedTempFile::new()?;
+            fs::write(&topology_file, toml::to_string(&Topology { nodes })?)?;
+            let mut command = Command::new(binary);
+            command.args(["init", "--directory"]).arg(directory);
+            command.arg("--topology").arg(topology_file.path()).stdout(Stdio::null());
+            let status = command.status().with_context(|| format!("cannot start {command:?}"))?;
+            ensure!(status.success(), "{command:?} failed ({status})");
+        }
+        splice_init::initialize_cluster(directory, topology, Purpose::Test).map(drop)
+    }
+
     pub fn get_node_binary(&self) -> Result<String> {
         select_binary(self.node_binary.as_deref())
     }

@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::Result;
-use splice_init::{Purpose, initialize_cluster, setting::Setting, topology::Topology};
+use splice_init::{setting::Setting, topology::Topology};
 use splice_lab::{
     cleanup::ClusterGuard,
     loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
@@ -48,7 +48,7 @@ impl LocalBenchmark {
         let size = self.workload.get_size(self.size_name)?;
         let (network, mut topology) = self.create_network(guard.directory(), size)?;
         configure_nodes(&mut topology, size, &self.settings)?;
-        initialize_cluster(directory, &topology, Purpose::Test)?;
+        self.binaries.initialize_cluster(directory, &topology)?;
         let mut scenario =
             Scenario::new(&self.workload, self.size_name, seed, &topology, directory)?;
         scenario.binaries = self.binaries.clone();

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use splice_init::{
-    Purpose, initialize_cluster, layout,
+    layout,
     setting::SettingArguments,
     topology::{DEFAULT_CONTROL_PORT, NodeSpec, Role, Topology, create_port_pool},
 };
@@ -82,7 +82,7 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
     let size = workload.get_size(arguments.size)?;
     let mut topology = assign_nodes(arguments, size)?;
     configure_nodes(&mut topology, size, &arguments.overrides.settings)?;
-    initialize_cluster(directory, &topology, Purpose::Test)?;
+    arguments.binaries.initialize_cluster(directory, &topology)?;
 
     let scenario = Scenario::new(&workload, arguments.size, workload.seed, &topology, directory)?;
     let process_count =

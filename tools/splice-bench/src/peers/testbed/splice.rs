@@ -9,7 +9,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use splice_api::{Service, ServiceSpec, path};
 use splice_init::{
-    Purpose, create_operator_client, initialize_cluster,
+    create_operator_client,
     layout::DEVELOPMENT_CA_FILE,
     setting::Setting,
     topology::{NodeCounts, Role},
@@ -49,7 +49,7 @@ impl SpliceCluster {
         gateway.config.insert("worker_count".into(), (cores.proxy.len() as i64).into());
         let gateway_name = gateway.name.clone();
         topology.apply_settings(settings)?;
-        initialize_cluster(guard.directory(), &topology, Purpose::Test)?;
+        binaries.initialize_cluster(guard.directory(), &topology)?;
         let mut cluster = run_on_cores(&cores.backends, || {
             LocalCluster::start(guard, &topology.nodes, &binaries.get_node_binary()?)
         })?;
