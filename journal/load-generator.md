@@ -82,3 +82,29 @@ with 100,000 connections:
 | Nice -15 | 222 ms | 126 ms, no reset | 7.9 s |
 
 So the benchmark now raises the priority of gateways as well as clients, where it is allowed to.
+
+## At production traffic
+
+At a fifth of `production.toml` (85,000 messages a second), the clients took 2.1 cores, or 25 µs a message.
+The gateways took 36 µs and the instances 21. Both profiles were flat again.
+
+- **Clients:** 48% kernel. UDP sends took 16% and TCP sends 8%, half of which is the gateway's input on
+  loopback. Reads took 13%. The largest function was the prefetch of QUIC state, with 4.5%, and none of
+  the generator's own was above 2%.
+- **Instances:** 44% kernel, with 21% in sends and 14% in task switches. No function of the test service
+  was above 1.5%. What can be saved there is in the SDK's sends and wake-ups, which are the product's.
+
+Three changes to the clients were tried at a tenth of the size. All four variants ran at the same time,
+three times, on a machine with a load average near 90.
+
+| Variant | Client cores | Lag p99, ms |
+|---|---|---|
+| Unchanged, three processes | 1.09, 1.16, 1.08 | 5.1, 6.1, 7.0 |
+| Every turn lasts at least 1 ms | 1.10, 1.13, 0.85 | 4.7, 4.9, 5.3 |
+| 4 UDP sockets instead of 32, for fuller `recvmmsg` batches | 0.99, 1.36, 1.08 | 5.6, 5.1, 5.9 |
+| Two processes, for fuller turns | 0.84, 1.05, 1.10 | 8.8, 12.1, 49.2 |
+
+None was kept, so the cost per message is unchanged. In the run with 0.85 cores the gateways were a third
+cheaper too, so that was probably the machine. A fixed turn had slightly less lag, but adds up to 1 ms to
+every measured lateness even on an idle machine. Fewer processes make the run invalid. The first two
+variants are in `experiments/generator-variants.patch`.
