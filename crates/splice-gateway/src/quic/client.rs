@@ -20,7 +20,8 @@ use super::{
     connect_request::{Rejection, Request},
     message::Attempt,
     resources::QuicResources,
-    session::{Event, Session, SessionEnd},
+    session::Session,
+    session_event::{Event, SessionEnd},
     substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
 };
 use crate::leg::{Core, Leg, QuicClientKey, Tunnel};

@@ -23,6 +23,7 @@ mod resources;
 mod router;
 mod send_queue;
 mod session;
+mod session_event;
 mod session_parser;
 mod settings;
 mod sockets;

@@ -21,14 +21,14 @@ const MAX_ASSIGNMENT_COUNT: usize = 32 * 1024;
 
 /// The attempts whose client-chosen connection ID names this worker.
 pub(super) struct Router {
-    incomplete_hellos: ExpiringMap<Attempt>,
+    incomplete_hellos: ExpiringMap<AttemptState>,
     /// Where retransmitted Initial packets go.
     assigned_workers: ExpiringMap<usize>,
     timeout: Duration,
 }
 
 #[derive(Default)]
-struct Attempt {
+struct AttemptState {
     assembler: HelloAssembler,
     datagrams: Vec<Vec<u8>>,
 }

@@ -6,13 +6,13 @@ use bytes::Bytes;
 use quinn_proto::{
     ConnectionError, Dir, StreamEvent, StreamId, Transmit, TransportErrorCode, VarInt,
 };
-use splice_proto::frame::AbortReason;
 use web_transport_proto::{error_from_http3, error_to_http3, http::StatusCode};
 
 use super::{
-    connect_request::{Rejection, Request},
+    connect_request::Request,
     connection::Connection,
     frame_scan::InputEnd,
+    session_event::{Event, SessionEnd},
     settings::DATAGRAM_QUEUE_LEN,
     webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
     window::FlowControl,
@@ -21,56 +21,6 @@ use crate::config::QuicOptions;
 
 /// What quinn reports as the space of an empty datagram queue.
 const EMPTY_DATAGRAM_QUEUE_SPACE: usize = DATAGRAM_QUEUE_LEN - size_of::<quinn_proto::Datagram>();
-
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Event {
-    /// The handshake is complete, including WebTransport's request.
-    Connected,
-    /// The client opened a stream. It may already be readable or stopped.
-    Opened(StreamId),
-    Readable(StreamId),
-    Writable(StreamId),
-    /// The client acknowledged a stream's last byte and its FIN.
-    Delivered(StreamId),
-    /// The client sent `STOP_SENDING`.
-    Stopped(StreamId),
-    /// The client allows more streams.
-    StreamsAvailable,
-    DatagramReceived,
-    /// The WebTransport request cannot be served.
-    Rejected(Rejection),
-    Ended(SessionEnd),
-}
-
-/// How the client ended its session.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(super) enum SessionEnd {
-    /// A `code` of zero is a clean close.
-    Closed {
-        code: u64,
-        reason: Bytes,
-    },
-    TimedOut,
-    Failed(String),
-}
-
-impl SessionEnd {
-    pub(super) const CLEAN: Self = Self::Closed { code: 0, reason: Bytes::new() };
-
-    /// Returns `None` for a clean close.
-    pub(super) fn get_abort_reason(&self) -> Option<AbortReason> {
-        match *self {
-            Self::Closed { code: 0, .. } => None,
-            Self::Closed { code, .. } => Some(AbortReason::Client(code)),
-            Self::TimedOut => Some(AbortReason::ClientTimeout),
-            Self::Failed(_) => Some(AbortReason::ClientProtocol),
-        }
-    }
-
-    pub(super) fn into_detail(self) -> Option<String> {
-        if let Self::Failed(detail) = self { Some(detail) } else { None }
-    }
-}
 
 pub(super) struct Session {
     pub(super) quic: Connection,

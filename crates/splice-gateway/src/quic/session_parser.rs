@@ -7,7 +7,7 @@ use web_transport_proto::{Capsule, CapsuleError, Frame, VarInt};
 use super::{
     connect_request::{MAX_HEADERS_LEN, Rejection, Request, parse_request},
     frame_scan::InputEnd,
-    session::{Event, SessionEnd},
+    session_event::{Event, SessionEnd},
 };
 
 /// Limit on an incomplete frame or capsule.

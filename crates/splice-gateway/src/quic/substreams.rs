@@ -11,10 +11,7 @@ use splice_proto::{
     tunnel::Event as TunnelEvent,
 };
 
-use super::{
-    frame_scan::InputEnd,
-    session::{Event, Session},
-};
+use super::{frame_scan::InputEnd, session::Session, session_event::Event};
 use crate::leg::{Leg, QuicClientKey, Tunnel};
 
 /// The application error code of a failure that has no code from the service.

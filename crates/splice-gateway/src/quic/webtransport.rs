@@ -10,7 +10,8 @@ use quinn_proto::{Dir, StreamId, WriteError};
 use web_transport_proto::{ConnectResponse, Frame, Settings, StreamUni, VarInt, http::StatusCode};
 
 use super::{
-    connect_request::Request, connection::Connection, session::Event, session_parser::SessionParser,
+    connect_request::Request, connection::Connection, session_event::Event,
+    session_parser::SessionParser,
 };
 
 // HTTP/3 error codes (RFC 9114 section 8.1).

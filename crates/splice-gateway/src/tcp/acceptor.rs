@@ -17,11 +17,10 @@ use splice_io::{Stream, socket::set_buffer_size};
 use splice_proto::listen::Preamble;
 
 use super::{
-    client_stream::ClientStream,
+    client_stream::{ClientStream, HttpConnection},
     connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
     handshake_steps::Phase,
     listener::Listener,
-    requests::HttpConnection,
 };
 use crate::{
     recorder::Recorder,

@@ -7,10 +7,10 @@ use mio::{
     event::{Event, Source},
     net::TcpStream,
 };
+use splice_gateway_core::Destination;
 use splice_io::{Read, ReadBuffer, Stream};
 
-use super::requests::{HttpConnection, RequestContext};
-use crate::http::Exchange;
+use crate::http::{Exchange, HeadBuffer};
 
 /// Bounds the bytes of later requests that one read can bring.
 const MAX_HTTP_READ_LEN: usize = 32 << 10;
@@ -20,6 +20,21 @@ pub(crate) struct ClientStream {
     stream: Stream,
     /// `None` if the client does not speak HTTP, or no longer does.
     http: Option<Box<HttpState>>,
+}
+
+/// A connection that waits for the head of a request.
+pub(super) struct HttpConnection {
+    pub(super) stream: Stream,
+    pub(super) head: HeadBuffer,
+    pub(super) context: RequestContext,
+}
+
+/// What routes a connection's requests, besides their heads.
+pub(super) struct RequestContext {
+    /// What the client dialled before its first request.
+    pub(super) destination: Box<Destination>,
+    /// The authority of the connection's first request, once that is routed.
+    pub(super) first_authority: Option<String>,
 }
 
 struct HttpState {

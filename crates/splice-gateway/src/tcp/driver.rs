@@ -7,7 +7,7 @@ use splice_gateway_core::{Admission, Directory};
 use splice_proto::budget::Pool;
 
 use super::{
-    acceptor::Acceptor, clients::Clients, connection::Connection, handshake_steps::Router,
+    acceptor::Acceptor, clients::Clients, connection::Connection, handshake_steps::ServiceSelector,
     handshakes::Handshakes, listener::Listener, output::Staging, socket_buffers::SocketBuffers,
 };
 use crate::{config::Config, hello::TlsConfigs, leg::Core, mailbox::Mailboxes, recorder::Recorder};
@@ -54,7 +54,8 @@ impl TcpDriver {
     ) -> Self {
         let TcpResources { admission, directory, tls_configs, recorder, .. } = resources;
         let buffer_size = config.limits.client_socket_buffer_bytes;
-        let router = Router { directory: directory.clone(), tls_configs: tls_configs.clone() };
+        let selector =
+            ServiceSelector { directory: directory.clone(), tls_configs: tls_configs.clone() };
         let socket_buffers = SocketBuffers::new(buffer_size, resources.socket_buffer_pool.clone());
         Self {
             acceptor: Acceptor::new(
@@ -67,7 +68,7 @@ impl TcpDriver {
             handshakes: Handshakes::new(
                 registry.clone(),
                 config,
-                router,
+                selector,
                 admission.clone(),
                 recorder.clone(),
             ),

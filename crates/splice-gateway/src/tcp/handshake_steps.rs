@@ -15,13 +15,13 @@ use splice_gateway_core::{CloseReason, Destination, Directory, Match};
 use splice_io::{Read, Stream};
 
 use super::{
-    client_stream::ClientStream,
-    requests::{HttpConnection, Progress, READ_LEN},
+    client_stream::{ClientStream, HttpConnection},
+    requests::{Progress, READ_LEN},
 };
 use crate::hello::{MAX_HELLO_LEN, TlsConfigs, parse_hello};
 
 /// What selects a connection's service and TLS configuration.
-pub(super) struct Router {
+pub(super) struct ServiceSelector {
     pub(super) directory: Arc<Directory>,
     pub(super) tls_configs: Arc<TlsConfigs>,
 }
@@ -87,9 +87,13 @@ impl Phase {
     }
 
     /// Advances a connection that dialled `address`.
-    pub(super) fn run_step(self, address: SocketAddr, router: &Router) -> io::Result<Step> {
+    pub(super) fn run_step(
+        self,
+        address: SocketAddr,
+        selector: &ServiceSelector,
+    ) -> io::Result<Step> {
         match self {
-            Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, router),
+            Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, selector),
             Self::Tls { mut stream, destination, found } => match (stream.handshake()?, found) {
                 (false, found) => Ok(Step::Pending(Self::Tls { stream, destination, found })),
                 (true, None) => {
@@ -99,15 +103,17 @@ impl Phase {
                     Ok(Step::Complete(ClientStream::new(stream), *destination, found))
                 }
             },
-            Self::Request(connection) => Ok(match connection.read_request(&router.directory)? {
-                Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
-                Progress::Routed(stream, destination, found) => {
-                    Step::Complete(stream, destination, found)
-                }
-                Progress::Rejected(stream, reason, detail) => {
-                    Step::Rejected(stream, reason, detail)
-                }
-            }),
+            Self::Request(connection) => {
+                Ok(match connection.read_request(&selector.directory)? {
+                    Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
+                    Progress::Routed(stream, destination, found) => {
+                        Step::Complete(stream, destination, found)
+                    }
+                    Progress::Rejected(stream, reason, detail) => {
+                        Step::Rejected(stream, reason, detail)
+                    }
+                })
+            }
             Self::Rejected(mut stream) => {
                 stream.flush()?;
                 match stream.read_into(&mut [0; READ_LEN])? {
@@ -123,7 +129,7 @@ fn read_hello(
     socket: TcpStream,
     is_closed: bool,
     address: SocketAddr,
-    router: &Router,
+    selector: &ServiceSelector,
 ) -> io::Result<Step> {
     let mut buffer = [0; MAX_HELLO_LEN];
     let peeked_len = match socket.peek(&mut buffer) {
@@ -136,14 +142,14 @@ fn read_hello(
         }
         return Ok(Step::Pending(Phase::Hello { socket, is_closed }));
     };
-    let (hello, directory) = (accepted.client_hello(), &router.directory);
+    let (hello, directory) = (accepted.client_hello(), &selector.directory);
     let (name, alpn) = (hello.server_name(), Vec::from_iter(hello.alpn().into_iter().flatten()));
     let refuse_client =
         || Ok(Step::NoService(format!("{address} server_name={}", name.unwrap_or_default())));
     let Some((destination, found)) = directory.route_hello(false, address, name, &alpn) else {
         return refuse_client();
     };
-    let config = router.tls_configs.get_config(destination.alpn.as_deref());
+    let config = selector.tls_configs.get_config(destination.alpn.as_deref());
     let found = match found {
         _ if is_routed_by_request(&destination) => None,
         Ok(found) => Some(found),
@@ -154,7 +160,7 @@ fn read_hello(
         destination: destination.into(),
         found,
     }
-    .run_step(address, router)
+    .run_step(address, selector)
 }
 
 /// A `wss` URL may negotiate another protocol than HTTP/1, which the gateway does not read.

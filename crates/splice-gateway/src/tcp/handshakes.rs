@@ -15,7 +15,7 @@ use splice_gateway_core::{
 
 use super::{
     connection::{Origin, RoutedConnection, UnroutedConnection},
-    handshake_steps::{Phase, Router, Step},
+    handshake_steps::{Phase, ServiceSelector, Step},
 };
 use crate::{config::Config, recorder::Recorder, token::Source};
 
@@ -27,7 +27,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 pub(crate) struct Handshakes {
     registry: Rc<Registry>,
     timeout: Duration,
-    router: Router,
+    selector: ServiceSelector,
     admission: Arc<Admission>,
     recorder: Arc<Recorder>,
     queue: HandshakeQueue<Handshake>,
@@ -47,7 +47,7 @@ impl Handshakes {
     pub(super) fn new(
         registry: Rc<Registry>,
         config: &Config,
-        router: Router,
+        selector: ServiceSelector,
         admission: Arc<Admission>,
         recorder: Arc<Recorder>,
     ) -> Self {
@@ -56,7 +56,7 @@ impl Handshakes {
         Self {
             registry,
             timeout,
-            router,
+            selector,
             admission,
             recorder,
             queue: HandshakeQueue::new(max_count),
@@ -106,7 +106,8 @@ impl Handshakes {
     pub(super) fn advance_handshake(&mut self, now: Instant) -> Option<RoutedConnection> {
         let key = self.queue.pop_due()?;
         let handshake = self.queue.get_mut(key)?;
-        let step = handshake.phase.take()?.run_step(handshake.origin.public_address, &self.router);
+        let step =
+            handshake.phase.take()?.run_step(handshake.origin.public_address, &self.selector);
         let step = step.and_then(|mut step| {
             if let Step::Complete(stream, ..) = &mut step {
                 self.registry.deregister(stream)?;

@@ -5,25 +5,10 @@ use std::io;
 use splice_gateway_core::{CloseReason, Destination, Directory, Match, Miss};
 use splice_io::{Read, Stream};
 
-use super::client_stream::ClientStream;
+use super::client_stream::{ClientStream, HttpConnection, RequestContext};
 use crate::http::{Exchange, HeadBuffer, Rejection, RequestHead};
 
 pub(super) const READ_LEN: usize = 16 << 10;
-
-/// A connection that waits for the head of a request.
-pub(super) struct HttpConnection {
-    pub(super) stream: Stream,
-    pub(super) head: HeadBuffer,
-    pub(super) context: RequestContext,
-}
-
-/// What routes a connection's requests, besides their heads.
-pub(super) struct RequestContext {
-    /// What the client dialled before its first request.
-    destination: Box<Destination>,
-    /// The authority of the connection's first request, once that is routed.
-    first_authority: Option<String>,
-}
 
 /// The result of one read of an [`HttpConnection`].
 pub(super) enum Progress {
