@@ -38,6 +38,23 @@ Rare outputs (dials, opens, closes) go through an action queue. Tunnel events go
 because a queue would cost a store and a load for each message. The closure's lifetime lets a turn
 keep plain slices of the link input, which replaced recovering offsets by pointer subtraction.
 
+## Cost
+
+`splice bench peers --proxies splice --rate 30000 --connections 1000` ran alternately, on a machine
+with a load average above 130. Each build used its own generator and instances, and the figures of
+0.1.0 are its CPU share divided by the rate. They are microseconds of gateway CPU per message.
+
+| case | 0.1.0 | with the core |
+|---|---|---|
+| `room_broadcast` | 16.7, 17.7, 12.7 | 15.4, 16.3, 13.7 |
+| `hot_echo` | 14.7, 17.3, 18.7 | 11.9, 19.9, 23.8 |
+
+The noise exceeds any difference: batching alone varied from 0.14 to 0.74 link packets per echo.
+
+The guess that one lifecycle would shrink the source was wrong. Without tests, the gateway went from
+9,999 to 10,766 lines. Fair admission and the reset log came in the same step, but most of the growth
+is the core's interface and the constructors that replaced two shared structs.
+
 ## Input before a reset
 
 Linux keeps a socket's receive queue readable after a RST, but the gateway closed the client at the
