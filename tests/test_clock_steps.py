@@ -57,3 +57,21 @@ def test_certificates_from_a_wrong_clock_work_after_its_correction(
             client.sendall(b"request\n")
             assert client.recv(100).startswith(b"%d " % sequence)
             cluster.run_command("move", "ledger")
+
+
+def test_policy_keeps_its_interval_across_clock_steps(cluster: Cluster) -> None:
+    cluster.create_service("ledger", "tcp")
+    cluster.run_command("reshuffle", "policy", "--interval=1", "--mode=readdress")
+
+    def wait_for_moves(count: int) -> None:
+        epoch = cluster.run_json("service", "get", "ledger")["epoch"]
+        wait_until(
+            lambda: cluster.run_json("service", "get", "ledger")["epoch"] >= epoch + count,
+            f"{count} moves",
+        )
+
+    for offset_s in (1_800, 0):
+        set_clock_offset(cluster, offset_s)
+        wait_for_moves(2)
+    assert {move["outcome"] for move in cluster.run_json("moves", "list")} <= {"completed", None}
+    assert cluster.run_command("audit").stdout.count("follow a clock step") == 2
