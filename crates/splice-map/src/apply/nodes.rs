@@ -55,7 +55,10 @@ impl RouteMap {
     pub(super) fn set_host_silent(&mut self, name: &str, is_silent: bool) {
         let Some(host) = self.cluster.hosts.get_mut(name) else { return };
         host.is_silent = is_silent;
+        // A start that failed because the agent was silent says nothing about later ones.
+        self.cluster.end_quarantine(name);
         self.update_host_instances(name, |service, _, cluster| {
+            service.recovery.start_failure_hosts.retain(|host| host != name);
             service.view_version = cluster.version;
         });
     }

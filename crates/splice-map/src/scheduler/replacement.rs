@@ -53,7 +53,7 @@ impl<'a> ReplacementCapacity<'a> {
             return successor.is_some() || observation.has_standby(service);
         }
         // The fence stops a target, and its agent then frees what the replacement needs.
-        if successor.is_some_and(|target| !service.is_unsupervised(target, cluster)) {
+        if successor.is_some_and(|target| observation.is_host_healthy(&target.host)) {
             return true;
         }
         let mut own_pools = (service.instances.iter().filter(|instance| instance.may_be_active))
@@ -75,12 +75,16 @@ impl<'a> ReplacementCapacity<'a> {
 }
 
 impl<'a> Observation<'a> {
-    /// Iterates over the hosts on which a start is likely to succeed. A host that has missed half
-    /// of its timeout may be falling silent too.
     pub fn iter_healthy_hosts(self) -> impl Iterator<Item = (&'a String, &'a HostRecord)> {
-        self.map.cluster.hosts.iter().filter(move |(name, host)| {
-            let received = self.heartbeats.agents.get(*name);
-            received.is_some_and(|it| self.is_recent(it.at_ms, self.config.node_timeout_ms / 2))
+        self.map.cluster.hosts.iter().filter(move |(name, _)| self.is_host_healthy(name))
+    }
+
+    /// Returns whether a start on the host is likely to succeed. A host that has missed half of its
+    /// timeout may be falling silent too.
+    fn is_host_healthy(&self, name: &str) -> bool {
+        let record = self.map.cluster.hosts.get(name);
+        record.zip(self.heartbeats.agents.get(name)).is_some_and(|(host, received)| {
+            self.is_recent(received.at_ms, self.config.node_timeout_ms / 2)
                 && !host.is_cordoned
                 && host.health.get_quarantine_reason(self.now_ms).is_none()
         })
