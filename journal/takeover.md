@@ -27,6 +27,8 @@ in 2 of 5 runs when an agent died during a control outage: an instance starts it
 after it has reopened its watch, and the retry gate can delay that past both timeouts. Gateways now
 dial every suspected holder. The cost is a permanent link to each service that has no agent.
 
+These rules still lost state in network faults. [One policy](loss-policy.md) replaced them later.
+
 ## When a restarted gateway may confirm
 
 Counting a registration as proof that the last incarnation exited is unsafe: a paused machine and
@@ -45,8 +47,8 @@ number transfers the duty to confirm, and another leaves the old incarnation to 
 The first version dropped pending grants. A granted move finishes without control, so recovery from
 a surviving disk would have stopped the real holder. Grants are now kept.
 
-A service that moved after the backup still loses its state if every control disk is lost, because
-the map cannot verify an instance that it never committed. Adopting such instances is not built.
+A service that moved after the backup still lost its state if every control disk was lost, because
+the map could not verify an instance that it never committed. [Adoption](restore-adoption.md) fixed that later.
 
 ## Evidence
 

@@ -1,0 +1,70 @@
+# One policy for deciding that a holder is lost
+
+## Problem
+
+Release 0.1.0 destroyed healthy services in three network faults, each in the namespace lab with default timeouts
+except where stated.
+
+| fault | loss | cause |
+|---|---|---|
+| All 20 hosts cut off for 9 s, four times | 20 of 160 holders | The timeout was 15 s while most hosts were silent. When the eleventh returned it fell to 3 s, which had long passed for the rest. |
+| All hosts cut off for 22 s | Every service | Nothing asked whether a replacement could start. |
+| Gateways cut off from control for longer than their removal timeout | Every connection | Expiry makes instances refuse a gateway, although its links were fine. |
+
+Reading the code for more of the kind found three others. A holder that was isolated together with a gateway was
+fenced, although the fence could not finish before the partition healed. An active target was fenced 1 s after its
+source's exit if it was cut off from control, even while gateways heard it. And a holder that returned while its target
+was being queried was fenced all the same.
+
+## Options for holders
+
+| option | result |
+|---|---|
+| Longer timeouts | Not built. Every real crash would pay, and a longer partition loses the same state. |
+| A rule for each of the six cases | Not built. The timeouts of holders and of queries were separate paths already, and that is how the fifth case arose. |
+| One timer per service that runs only while the evidence holds, then a check that a takeover would help | Chosen. See `scheduler/loss.rs`. |
+
+The timer is compared with the time of the witnesses' latest reports, not with the leader's clock. A gateway that has
+just died therefore cannot vouch for seconds that it did not see. That adds up to one heartbeat, 0.5 s.
+
+Two nodes of one role that fall silent within 3 s count as an outage. A majority, as before, misses one rack's switch.
+The price is that two hosts that really die together are replaced after 18 s instead of 6 s. A host with a gateway is no
+outage, because that is the case for the [fence command](fence-command.md).
+
+Restarting every timer whenever any node returns is simpler, but in a fleet of 600 hosts two flapping ones would then
+prevent all takeovers. So a return restarts only the timers of holders that fell silent no earlier than about that node, and
+those that are already waiting.
+
+Not fencing while a gateway is silent has a cost. Clients of a dead holder on the other gateways now wait for the tunnel
+timeout instead of being reset after 6 s. They had nothing to reconnect to, so we accept that.
+
+## Options for gateways
+
+Expiry is useful only before a host dies, because the holder must acknowledge it.
+
+| option | result |
+|---|---|
+| Never expire | Rejected. One crashed gateway would block every later takeover. |
+| Expire when a takeover is blocked | Rejected. The holder is gone by then, so a timeout would decide who holds the service. |
+| Expire only while another gateway reports | Not enough. It covers the observed fault, but not one gateway that is cut off alone. |
+| That, and ask the instances which gateways they hear | Chosen. |
+
+The question is a republished roster, which every instance already answers, so it costs what one gateway registration
+costs, every 100 s while a gateway is silent. A gateway without clients has no links, so one with a stale map dials eight holders.
+
+## Evidence
+
+The simulator's oracle, `loss_oracle.rs`, sees the injected faults and not the heartbeats. Each of four seeded bugs fails it
+within 2,000 seeds: ignoring gateways that hear the holder, ignoring blockers, treating an outage as a crash, and
+reclaiming no address.
+
+With outages as rare as a twentieth of the other faults, 4,000 seeds had only 22 fences of a live holder. Drawing them by
+simulated time raised that to 30 in 2,000.
+
+Its first failure was the simulator's own: its gateway counted answers on a standby link as the holder's, so a dead source
+stayed "heard". No earlier run had noticed, because every host returned in the end.
+
+Beyond the first 2,000 seeds it found two faults in the new policy. A pending target counted as proof that a replacement could
+start until its host was marked silent, so a holder was fenced as a second outage began (seed 9,234). And starts that failed only because
+their hosts were cut off put those hosts in quarantine, which then blocked a takeover for 30 s (seed 12,471). A host's
+silence or return now clears that blame.
