@@ -165,6 +165,11 @@ impl ServiceRecord {
 
     /// Confirms the losses of a service that has no instance which a stale gateway could reach.
     pub(super) fn advance_ownership(&mut self, cluster: &Cluster) {
+        let refusals = &self.ownership.refusals;
+        if refusals.is_service_deleted && refusals.propagated_version >= refusals.version {
+            // As after a takeover's fence, a dead host's addresses can now be reclaimed.
+            self.instances.iter_mut().for_each(|instance| instance.may_be_active = false);
+        }
         if !self.ownership.is_fenced()
             && !self.may_have_unlisted_holder()
             && self.iter_unfenced_instances().next().is_none()
