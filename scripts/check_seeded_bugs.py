@@ -30,6 +30,7 @@ class Bug:
     original: str
     replacement: str
     promise: str
+    simulator_options: tuple[str, ...] = ()
 
 
 BUGS = [
@@ -118,6 +119,38 @@ BUGS = [
         "if waiting_count == 0 || IS_ENABLED {",
         "P7",
     ),
+    Bug(
+        "activate a listen URL before its fence",
+        "splice-map/src/apply/ownership.rs",
+        "other.id() != service.id()",
+        "other.id() != service.id() && !IS_ENABLED",
+        "P1",
+        ("--change-routes",),
+    ),
+    Bug(
+        "acknowledge relayed refusals without applying them",
+        "splice-proto/src/holder/refusals.rs",
+        "self.handle_refusals(refusals);",
+        "if !IS_ENABLED { self.handle_refusals(refusals); }",
+        "P1",
+        ("--change-routes",),
+    ),
+    Bug(
+        "leave refusals out of the checkpoint",
+        "splice-proto/src/holder/checkpoint.rs",
+        "self.handle_refusals(&header.refusals);",
+        "if !IS_ENABLED { self.handle_refusals(&header.refusals); }",
+        "P1",
+        ("--change-routes",),
+    ),
+    Bug(
+        "give a released URL's clients to a wider URL at once",
+        "splice-gateway-core/src/fences.rs",
+        "&fence.released_urls,",
+        "if !IS_ENABLED { &fence.released_urls } else { &[] },",
+        "P1",
+        ("--change-routes",),
+    ),
 ]
 
 
@@ -145,7 +178,7 @@ def insert_bug(path: Path, bug: Bug) -> None:
 
 def find_violation(simulator: Path, bug: Bug) -> str | None:
     """Return the simulator's message about `bug.promise`, if it prints one."""
-    command = [str(simulator), "--count", str(SEED_COUNT)]
+    command = [str(simulator), "--count", str(SEED_COUNT), *bug.simulator_options]
     environment = os.environ | {"SEEDED_BUG": bug.name}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
     return next((line for line in result.stderr.splitlines() if f"{bug.promise}: " in line), None)

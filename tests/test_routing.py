@@ -11,6 +11,7 @@ import pytest
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster
+from lab import run_lab
 from payload import generate_payload
 from sidecar_commands import wrap_in_sidecar
 
@@ -128,3 +129,24 @@ def test_request_that_cannot_be_routed_gets_a_status(cluster: Cluster, scheme: s
             client.sendall(f"GET / HTTP/1.1\r\n{headers}\r\n\r\n".encode())
             assert read_response(reader)[0] == expected_status
             assert reader.read() == b""
+
+
+def test_gateway_without_public_ips_serves_a_specific_ip_beside_the_wildcard(
+    tmp_path: Path,
+) -> None:
+    with run_lab(tmp_path / "lab", "--gateways=1", "--set=gateway.public_ips=[]") as lab:
+
+        def fetch_service_name(ip: str) -> str:
+            with lab.enter_namespace("gateway-1"):
+                client = socket.create_connection((ip, 1000), TIMEOUT_S)
+            with client:
+                client.sendall(b"request\n")
+                return client.makefile().readline().split()[3]
+
+        create_ledger(lab, "earlier", "tcp://127.0.0.2:1000")
+        create_ledger(lab, "wildcard", "tcp://0.0.0.0:1000")
+        create_ledger(lab, "later", "tcp://127.0.0.3:1000")
+        names = [fetch_service_name(f"127.0.0.{number}") for number in (1, 2, 3)]
+        assert names == ["wildcard", "earlier", "later"]
+        lab.run_command("service", "update", "wildcard", "--listen=tcp://0.0.0.0:1001")
+        assert [fetch_service_name(f"127.0.0.{number}") for number in (2, 3)] == names[1:]

@@ -20,6 +20,7 @@ use splice_proto::{
 use crate::{
     checker::{Connection, Side},
     environment::Environment,
+    routes::REQUESTS,
 };
 
 const MAX_CLIENT_COUNT_PER_URL: usize = 3;
@@ -148,21 +149,40 @@ impl Clients {
         }
     }
 
-    /// Dials the listen URL of a random service. The checker expects the owner in control's map.
+    /// Dials the listen URL of a random service. The checker expects the owner in control's map,
+    /// unless routes change. Then half of the clients dial one of [`REQUESTS`].
     fn connect_client(&mut self, core: &mut Core, environment: &mut Environment) {
         let services = environment.control.map.list_services();
         let owner = &services[environment.draw_index(services.len())];
-        let address = owner.listen[0].get_address();
-        let mut destination = Destination::from_address(Scheme::Tcp, address);
+        let has_route_changes = environment.options.has_route_changes;
+        let request_index =
+            (has_route_changes && !environment.is_draining && environment.draw_bool(0.5))
+                .then(|| environment.draw_index(REQUESTS.len()));
+        let request = request_index.map(|index| &REQUESTS[index]);
+        let address = request.map_or(owner.listen[0].get_address(), |it| it.get_address());
+        let mut destination =
+            Destination::from_address(request.map_or(Scheme::Tcp, |_| Scheme::Ws), address);
         let peers = self.clients.values().filter(|client| client.info.public_address == address);
         if peers.count() >= MAX_CLIENT_COUNT_PER_URL || self.served_addresses.contains(&address) {
             return;
         }
-        let Ok(found) = self.directory.route_destination(&mut destination) else { return };
-        let connection_index = environment.checker.add_connection(owner.service_id);
+        let found = match request {
+            Some(request) => {
+                self.directory.route_request(&mut destination, request.host, request.path, true)
+            }
+            None => self.directory.route_destination(&mut destination),
+        };
+        let Ok(found) = found else { return };
+        let stamp = destination.create_stamp(found.service.id);
+        let expected_id = if has_route_changes { found.service.id } else { owner.service_id };
+        let connection_index = environment.checker.add_connection(expected_id);
+        environment.routes.map_versions.insert(connection_index, stamp.map_version);
+        if let Some(request_index) = request_index {
+            environment.routes.record_dial(connection_index, request_index);
+        }
         let mut info =
             destination.describe_connection(([127, 0, 0, 1], connection_index as u16).into());
-        if environment.draw_bool(0.25) {
+        if request.is_none() && environment.draw_bool(0.25) {
             info.protocol = Scheme::Quic;
         }
         let key =
@@ -171,7 +191,7 @@ impl Clients {
         let client = Client {
             connection_index,
             info,
-            stamp: destination.create_stamp(found.service.id),
+            stamp,
             lease: found.service.assign_worker(),
             stream: None,
             unconsumed_len: 0,

@@ -1,7 +1,7 @@
 //! What all simulated nodes share.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     sync::Arc,
     time::{Duration, Instant},
@@ -10,18 +10,35 @@ use std::{
 use rand::{Rng, RngExt, SeedableRng, rngs::Xoshiro256PlusPlus};
 use splice_api::ApiError;
 use splice_map::{Command, Decision, RecoveryStep, Reply};
-use splice_proto::{budget::Budget, frame::AbortReason, settings::Settings};
+use splice_proto::{budget::Budget, frame::AbortReason, id::InstanceId, settings::Settings};
 
-use crate::{checker::Checker, control::Control, fault::Health, network::Network};
+use crate::{
+    checker::Checker, control::Control, fault::Health, network::Network, routes::RouteChecker,
+};
 
 /// How often each noteworthy thing happened.
 pub type Coverage = BTreeMap<&'static str, u64>;
 
+/// What a run does besides its seed.
+#[derive(Default, Clone, Copy, clap::Args)]
+pub struct Options {
+    /// Print every fault, action and control command.
+    #[arg(long = "trace")]
+    pub is_traced: bool,
+    /// Also change listen URLs, delete services and restore backups.
+    #[arg(long = "change-routes")]
+    pub has_route_changes: bool,
+}
+
 pub struct Environment {
+    pub options: Options,
+    pub routes: RouteChecker,
     pub random: Xoshiro256PlusPlus,
     pub now_ms: u64,
     pub control: Control,
     pub network: Network,
+    /// Fenced instances whose addresses other hosts may have taken.
+    pub reclaimed_instances: BTreeSet<InstanceId>,
     pub checker: Checker,
     pub coverage: Coverage,
     /// Faults, moves and new connections have stopped.
@@ -32,17 +49,17 @@ pub struct Environment {
     pub has_sparse_clients: bool,
     budget_size: usize,
     origin: Instant,
-    is_traced: bool,
 }
 
 impl Environment {
-    pub fn new(seed: u64, is_traced: bool) -> Self {
+    pub fn new(seed: u64, options: Options) -> Self {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let has_short_timeouts = random.random_bool(0.25);
         Self {
             now_ms: 0,
             control: Control::new(has_short_timeouts),
             network: Network::default(),
+            reclaimed_instances: BTreeSet::new(),
             checker: Checker::default(),
             coverage: Coverage::new(),
             is_draining: false,
@@ -50,7 +67,8 @@ impl Environment {
             has_sparse_clients: has_short_timeouts && random.random_bool(0.5),
             budget_size: 1 << random.random_range(18..24),
             origin: Instant::now(),
-            is_traced,
+            options,
+            routes: RouteChecker::default(),
             random,
         }
     }
@@ -79,8 +97,14 @@ impl Environment {
         let is_expiry = matches!(reason, AbortReason::UnknownTunnel | AbortReason::GatewayLost);
         let is_allowed = reason == AbortReason::Takeover || is_expiry && self.has_short_timeouts;
         let connection = &self.checker.connections[connection_index];
+        let is_allowed = is_allowed
+            || self.routes.is_reset_allowed(connection_index, connection.service_id, reason);
         assert!(is_allowed || connection.is_reset_planned, "P2: unplanned reset: {reason:?}");
-        self.count_event("resets");
+        self.count_event(if reason == AbortReason::WrongService {
+            "refused stale clients"
+        } else {
+            "resets"
+        });
     }
 
     pub fn count_event(&mut self, name: &'static str) {
@@ -88,7 +112,7 @@ impl Environment {
     }
 
     pub fn print_trace(&self, node: impl fmt::Display, event: impl fmt::Debug) {
-        if self.is_traced {
+        if self.options.is_traced {
             println!("{:>6} ms {node}: {event:?}", self.now_ms);
         }
     }
@@ -116,8 +140,13 @@ impl Environment {
         {
             // The address's next host announces it, which takes its traffic from the silent one.
             self.network.retain(|_, listener| listener.instance_id != instance_id);
+            self.reclaimed_instances.insert(instance_id);
             self.count_event("reclaimed addresses");
         }
-        self.control.apply_command(command, self.now_ms, self.random.random())
+        let reply = self.control.apply_command(command, self.now_ms, self.random.random());
+        if self.options.has_route_changes {
+            self.routes.record_services(&self.control.map.list_services());
+        }
+        reply
     }
 }

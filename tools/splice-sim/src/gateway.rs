@@ -9,10 +9,13 @@ use std::{
 
 use splice_api::{GatewayHeartbeat, GatewayRegistration, GatewayView, WatchEvent};
 use splice_gateway_core::{
-    Action, Balancer, Directory, LinkFailure, LinkKey, LinkOutput, ServiceTable, WorkerSettings,
+    Action, Balancer, Directory, LinkFailure, LinkKey, LinkOutput, Relay, ServiceTable,
+    WorkerSettings,
 };
 use splice_map::Command;
-use splice_proto::{budget::Budget, id::Incarnation, route::Placement, settings::Settings};
+use splice_proto::{
+    budget::Budget, frame::Message, id::Incarnation, route::Placement, settings::Settings,
+};
 
 use crate::{
     clients::{Clients, Core},
@@ -34,6 +37,8 @@ pub struct Gateway {
     dials: BTreeMap<LinkKey, Placement>,
     /// Each socket, and whether its other end is the instance that was dialled.
     links: BTreeMap<LinkKey, (Socket, bool)>,
+    relays: Vec<(Relay, Socket)>,
+    relayed_at_ms: u64,
 }
 
 impl Gateway {
@@ -60,6 +65,8 @@ impl Gateway {
             clients: Clients::new(directory),
             dials: BTreeMap::new(),
             links: BTreeMap::new(),
+            relays: Vec::new(),
+            relayed_at_ms: 0,
         }
     }
 
@@ -82,6 +89,7 @@ impl Gateway {
         if is_connected {
             self.complete_dials(environment);
             self.read_links(environment);
+            self.relay_refusals(environment);
         }
         self.run_actions(environment);
         self.clients.run_step(&mut self.core, environment);
@@ -129,6 +137,7 @@ impl Gateway {
             applied_version: self.watch.version.unwrap_or_default(),
             reachable_suspects: self.services.list_reachable_suspects(ping_interval, now),
             supports_extended_urls: true,
+            relayed_refusals: self.services.fences.list_acknowledged_versions(),
             budget_limit_bytes: self.settings.budget.limit() as u64,
             ..GatewayHeartbeat::default()
         };
@@ -190,6 +199,35 @@ impl Gateway {
             self.core.handle_link_established(key, listener.instance_id);
             if !is_dialled_instance {
                 environment.count_event("dials to a reused address");
+            }
+        }
+    }
+
+    fn relay_refusals(&mut self, environment: &mut Environment) {
+        let elapsed = Duration::from_millis(environment.now_ms - self.relayed_at_ms);
+        self.relays.retain_mut(|(relay, socket)| {
+            let is_open = socket.receive_bytes(environment) && elapsed < self.settings.link_timeout;
+            let is_answered = Message::decode(&socket.input).is_ok_and(|answer| answer.is_some());
+            if is_answered {
+                self.services.fences.confirm_relay(relay);
+                environment.count_event("relayed refusals");
+            }
+            is_open && !is_answered
+        });
+        if !self.relays.is_empty() || elapsed < Duration::from_millis(250) {
+            return;
+        }
+        self.relayed_at_ms = environment.now_ms;
+        for relay in self.services.fences.poll_relays() {
+            let listener = environment.network.get_mut(&relay.placement.private_address);
+            if let Some(listener) =
+                listener.filter(|it| it.instance_id == relay.placement.instance_id)
+            {
+                let socket = listener.connect_socket(Some(self.name.clone()));
+                socket.write_if_ready(|output, _| {
+                    output.extend(relay.refusals.encode_relay(self.incarnation))
+                });
+                self.relays.push((relay, socket));
             }
         }
     }

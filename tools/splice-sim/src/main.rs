@@ -11,12 +11,13 @@ mod gateway;
 mod instance;
 mod loss_oracle;
 mod network;
+mod routes;
 mod world;
 
 use std::{num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode, sync::Mutex, thread};
 
 use clap::Parser;
-use environment::Coverage;
+use environment::{Coverage, Options};
 
 /// Deterministic simulation of a Splice cluster under faults.
 #[derive(Parser)]
@@ -27,32 +28,33 @@ struct Arguments {
     /// The number of seeds.
     #[arg(long, default_value_t = 1)]
     count: u64,
-    /// Print every fault, action and control command.
-    #[arg(long)]
-    trace: bool,
+    #[command(flatten)]
+    options: Options,
 }
 
 fn main() -> ExitCode {
-    let Arguments { seed, count, trace } = Arguments::parse();
-    match run_seeds(seed..seed.saturating_add(count), trace) {
+    let Arguments { seed, count, options } = Arguments::parse();
+    match run_seeds(seed..seed.saturating_add(count), options) {
         Ok(coverage) => {
             println!("{count} seeds passed: {coverage:#?}");
             ExitCode::SUCCESS
         }
         Err(seed) => {
-            println!("seed {seed} failed; replay it with --seed {seed} --trace");
+            println!(
+                "seed {seed} failed; replay it with the same options and --seed {seed} --trace"
+            );
             ExitCode::FAILURE
         }
     }
 }
 
 /// Runs `seeds` on all cores, and returns their summed coverage or a seed that failed.
-fn run_seeds(seeds: Range<u64>, is_traced: bool) -> Result<Coverage, u64> {
+fn run_seeds(seeds: Range<u64>, options: Options) -> Result<Coverage, u64> {
     let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
     let total = Mutex::new(Ok(Coverage::new()));
     let run_share = |thread_index| {
         for seed in seeds.clone().skip(thread_index).step_by(thread_count) {
-            let result = catch_unwind(|| world::run_simulation(seed, is_traced));
+            let result = catch_unwind(|| world::run_simulation(seed, options));
             match (&mut *total.lock().expect("no thread panics with the lock"), result) {
                 (Ok(total), Ok(coverage)) => {
                     coverage
@@ -74,11 +76,11 @@ fn run_seeds(seeds: Range<u64>, is_traced: bool) -> Result<Coverage, u64> {
 
 #[cfg(test)]
 mod tests {
-    use super::{run_seeds, world::run_simulation};
+    use super::{Options, run_seeds, world::run_simulation};
 
     #[test]
     fn promises_hold_for_two_thousand_seeds() {
-        let coverage = run_seeds(0..2000, false).expect("seed failed");
+        let coverage = run_seeds(0..2000, Options::default()).expect("seed failed");
         for name in [
             "releases",
             "readdresses",
@@ -99,9 +101,21 @@ mod tests {
     }
 
     #[test]
+    fn each_request_has_one_owner_while_routes_change() {
+        let options = Options { has_route_changes: true, ..Options::default() };
+        let coverage = run_seeds(0..500, options).expect("seed failed");
+        for name in ["deletions", "relayed refusals", "refused stale clients", "releases"] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
     fn seed_determines_the_run() {
         for seed in 0..20 {
-            assert_eq!(run_simulation(seed, false), run_simulation(seed, false));
+            assert_eq!(
+                run_simulation(seed, Options::default()),
+                run_simulation(seed, Options::default())
+            );
         }
     }
 }

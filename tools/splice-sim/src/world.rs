@@ -10,14 +10,14 @@ use splice_proto::id::{Generation, InstanceId, ServiceId};
 
 use crate::{
     agent::Agent,
-    environment::{Coverage, Environment},
+    environment::{Coverage, Environment, Options},
     fault::Health,
     gateway::Gateway,
     instance::Instance,
     loss_oracle::LossOracle,
 };
 
-const SERVICE_COUNT: usize = 2;
+pub const SERVICE_COUNT: usize = 2;
 const FAULT_STEP_COUNT: usize = 400;
 /// P7: every service serves through every gateway within this time after the last fault.
 const DRAIN_TIMEOUT_MS: u64 = 25_000;
@@ -36,13 +36,16 @@ pub struct World {
 ///
 /// # Panics
 /// If a promise is broken.
-pub fn run_simulation(seed: u64, is_traced: bool) -> Coverage {
-    let mut world = World::new(Environment::new(seed, is_traced));
+pub fn run_simulation(seed: u64, options: Options) -> Coverage {
+    let mut world = World::new(Environment::new(seed, options));
     let max_step_ms = [3, 20, 60, 150][world.environment.draw_index(4)];
     let fault_probability = [0.005, 0.02, 0.06][world.environment.draw_index(3)];
     for _ in 0..FAULT_STEP_COUNT {
         if world.environment.draw_bool(0.1) {
             world.request_move();
+        }
+        if options.has_route_changes && world.environment.draw_bool(0.04) {
+            world.change_routes();
         }
         if world.environment.draw_bool(fault_probability) {
             world.inject_fault();
@@ -77,6 +80,15 @@ pub fn run_simulation(seed: u64, is_traced: bool) -> Coverage {
     world.environment.coverage
 }
 
+pub fn build_service_spec(index: usize) -> ServiceSpec {
+    ServiceSpec {
+        name: format!("service{index}"),
+        listen: vec![format!("tcp://127.0.0.1:{}", 80 + index).parse().expect("valid URL")],
+        command: vec!["simulated".into()],
+        ..ServiceSpec::default()
+    }
+}
+
 impl World {
     fn new(mut environment: Environment) -> Self {
         let agents: Vec<_> = (0..3).map(|index| Agent::new(format!("host{index}"))).collect();
@@ -92,14 +104,7 @@ impl World {
                 origin: None,
             },
         });
-        let services = (0..SERVICE_COUNT).map(|index| {
-            Command::CreateService(ServiceSpec {
-                name: format!("service{index}"),
-                listen: vec![format!("tcp://127.0.0.1:{}", 80 + index).parse().expect("valid URL")],
-                command: vec!["simulated".into()],
-                ..ServiceSpec::default()
-            })
-        });
+        let services = (0..SERVICE_COUNT).map(build_service_spec).map(Command::CreateService);
         for command in hosts.chain(services) {
             environment.commit_command(command).expect("the set-up is valid");
         }
@@ -183,6 +188,13 @@ impl World {
             && self.instances.values().all(Instance::is_drained)
             && self.environment.network.len() == SERVICE_COUNT
             && self.list_unfinished_moves().is_empty()
+            && self
+                .environment
+                .control
+                .map
+                .list_services()
+                .iter()
+                .all(|it| it.pending_listen.is_empty())
     }
 
     fn list_unfinished_moves(&self) -> Vec<Move> {

@@ -23,6 +23,10 @@ impl Driver for InstanceDriver<'_> {
     type Socket = InstanceSocket;
 
     fn bind_address(&mut self, placement: &Placement) -> splice_sdk::Result {
+        // A delayed grant can make it bind a reclaimed address, whose traffic goes to another host.
+        if self.environment.reclaimed_instances.contains(&placement.instance_id) {
+            return Ok(());
+        }
         let listener = Listener { instance_id: placement.instance_id, accept_queue: Vec::new() };
         let previous = self.environment.network.insert(placement.private_address, listener);
         assert!(previous.is_none(), "control assigned an address that is still bound");

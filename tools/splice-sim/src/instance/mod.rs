@@ -35,8 +35,11 @@ impl Instance {
         let settings = environment.create_settings(|size| Budget::for_instance(4 * size));
         let budget = settings.budget.clone();
         let service = RandomService::new(environment.draw_bool(0.5));
-        let options =
-            Options { chunk_differences: environment.draw_bool(0.2), ..Options::default() };
+        let options = Options {
+            chunk_differences: environment.draw_bool(0.2),
+            raw_websocket: true,
+            ..Options::default()
+        };
         let mut core = splice_sdk::instance::Instance::new(
             service,
             &launch,

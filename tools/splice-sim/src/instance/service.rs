@@ -241,6 +241,9 @@ fn check_event(
     launch: &Launch,
     environment: &mut Environment,
 ) {
+    if matches!(event, ClientEvent::Open) {
+        environment.routes.check_delivery(endpoint.connection_index, launch.service_id);
+    }
     let connection = &mut environment.checker.connections[endpoint.connection_index];
     match event {
         ClientEvent::Open => assert_eq!(
