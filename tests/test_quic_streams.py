@@ -194,6 +194,7 @@ def test_input_precedes_the_code_and_reason_of_a_close(connect: Connect, code: i
     wait_for_event(
         observer, observer_id, f"connection {'client_reset' if code else 'finished'} {code}"
     )
+    wait_for_event(observer, observer_id, "reason adiós")
 
 
 def test_input_precedes_the_reset_of_its_stream(connect: Connect) -> None:
