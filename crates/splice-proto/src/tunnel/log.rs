@@ -68,6 +68,22 @@ impl Log {
         self.end = chunk.end();
     }
 
+    /// Appends `payload` to the last frame, which starts at `position`. Returns `false` if the frame
+    /// would exceed its chunk or `max_size`.
+    pub fn extend_last_frame(&mut self, position: u64, payload: &[u8], max_size: usize) -> bool {
+        let Some(chunk) = self.chunks.back_mut() else { return false };
+        let has_space = (self.end - position) as usize + payload.len() <= max_size
+            && payload.len() <= chunk.bytes.capacity() - chunk.bytes.len();
+        if has_space {
+            let frame = &mut chunk.bytes[(position - chunk.position) as usize..];
+            let length = frame.first_chunk_mut().expect("a frame starts with its length");
+            *length = (u16::from_le_bytes(*length) + payload.len() as u16).to_le_bytes();
+            chunk.bytes.extend_from_slice(payload);
+            self.end = chunk.end();
+        }
+        has_space
+    }
+
     /// Drops the frames before `position`. Returns whether there were any.
     pub fn truncate_before(&mut self, position: u64) -> Result<bool, ProtocolError> {
         if position > self.end {

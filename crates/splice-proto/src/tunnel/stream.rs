@@ -94,7 +94,7 @@ impl<T> Stream<T> {
     #[inline]
     pub fn log_data(&mut self, id: StreamId, data: &[u8], writer: &mut Writer) {
         for part in data.chunks(MAX_PAYLOAD_SIZE) {
-            writer.send_frame(id, StreamFrame::Data { offset: self.send_offset }, part);
+            writer.send_data(id, self.send_offset, part);
             self.advance_send_offset(part.len());
         }
     }

@@ -43,6 +43,24 @@ fn stalled_tunnels_leave_log_space_for_a_flowing_one() {
 }
 
 #[test]
+fn consecutive_writes_share_a_frame_until_a_link_reads_it() {
+    let mut tunnel = create_tunnel(&create_settings());
+    let (mut cursor, mut output) = (0, Vec::new());
+    for (stream, offset, data) in [(0, 0, b"a"), (0, 1, b"b"), (2, 0, b"c"), (0, 2, b"d")] {
+        tunnel.writer.send_data(StreamId(stream), offset, data);
+    }
+    tunnel.write_output(&mut cursor, &mut output, usize::MAX);
+    tunnel.writer.send_data(StreamId(0), 3, b"e");
+    tunnel.write_output(&mut cursor, &mut output, usize::MAX);
+    let mut expected = Vec::new();
+    for (stream, offset, data) in [(0, 0, "ab"), (2, 0, "c"), (0, 2, "d"), (0, 3, "e")] {
+        let frame = Frame::Stream(StreamId(stream), StreamFrame::Data { offset });
+        Message::Logged(frame).encode(data.as_bytes(), &mut expected);
+    }
+    assert_eq!(output, expected);
+}
+
+#[test]
 fn one_connection_has_a_bounded_share_of_the_log() {
     let mut tunnel = create_tunnel(&create_settings());
     for _ in 0..CONNECTION_BATCH_EVENT_COUNT {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::log::Log;
 use crate::{
     budget::{Budget, Reservation},
-    frame::{Frame, LinkMessage, Message, ProtocolError, StreamFrame},
+    frame::{Frame, LinkMessage, MAX_PAYLOAD_SIZE, Message, ProtocolError, StreamFrame},
     id::StreamId,
     settings::Settings,
 };
@@ -28,6 +28,8 @@ pub(super) struct Writer {
     acknowledged: u64,
     /// Frames before this position are sent without delay.
     urgent_end: u64,
+    /// The stream and position of the last frame, if it is `Data` and no link has read it yet.
+    unsent_data: Option<(StreamId, u64)>,
     is_acknowledgement_due: bool,
     /// A ping asked the peer to free log space, and no acknowledgement has done so yet.
     is_ping_outstanding: bool,
@@ -54,6 +56,7 @@ impl Writer {
             received,
             acknowledged: received,
             urgent_end: 0,
+            unsent_data: None,
             is_acknowledgement_due: false,
             is_ping_outstanding: false,
             is_acknowledgement_requested: false,
@@ -83,6 +86,22 @@ impl Writer {
         self.urgent_end = self.log.end();
     }
 
+    /// Consecutive writes to one stream share a frame. Otherwise a flood of tiny replies would cost
+    /// the peer more than this end, and queue on the link ahead of other streams.
+    #[inline]
+    pub fn send_data(&mut self, stream: StreamId, offset: u64, payload: &[u8]) {
+        if let Some((last_stream, position)) = self.unsent_data
+            && last_stream == stream
+            && self.log.extend_last_frame(position, payload, MAX_PAYLOAD_SIZE)
+        {
+            self.urgent_end = self.log.end();
+        } else {
+            let position = self.log.end();
+            self.send_frame(stream, StreamFrame::Data { offset }, payload);
+            self.unsent_data = Some((stream, position));
+        }
+    }
+
     pub fn send_delayed_frame(&mut self, stream: StreamId, frame: StreamFrame) {
         self.append_frame(Frame::Stream(stream, frame), &[]);
         let deadline = self.now + CREDIT_DELAY;
@@ -95,6 +114,7 @@ impl Writer {
     }
 
     pub fn send_encoded(&mut self, frames: &[u8]) {
+        self.unsent_data = None;
         self.log.append_frames(frames.len(), |chunk| chunk.extend_from_slice(frames));
         self.urgent_end = self.log.end();
     }
@@ -151,6 +171,7 @@ impl Writer {
             *cursor = self.log.start();
         }
         self.flush();
+        self.unsent_data = None;
         for frames in self.log.read_from(*cursor) {
             output.extend_from_slice(frames);
             *cursor += frames.len() as u64;
@@ -173,6 +194,7 @@ impl Writer {
 
     #[inline]
     fn append_frame(&mut self, frame: Frame, payload: &[u8]) {
+        self.unsent_data = None;
         let max_size = MAX_HEADER_SIZE + payload.len();
         self.log.append_frames(max_size, |chunk| Message::Logged(frame).encode(payload, chunk));
     }
