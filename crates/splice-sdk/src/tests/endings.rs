@@ -56,7 +56,7 @@ fn service_that_never_resumes_gets_the_input_and_the_reset_after_a_timeout() {
     assert_eq!((harness.service.received_bytes, harness.service.events.len()), (0, 0));
     harness.advance_time(40);
     assert_eq!(harness.service.received_bytes, 4);
-    assert_eq!(harness.service.events, ["stream 1 client_reset"]);
+    assert_eq!(harness.service.events, ["stream 2 client_reset"]);
 }
 
 #[test]
