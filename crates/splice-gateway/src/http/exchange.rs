@@ -2,10 +2,9 @@
 
 use std::{io, mem};
 
-use super::{
-    body::Body,
-    head::{HeadBuffer, RequestHead},
-};
+use splice_http::Body;
+
+use super::head::{HeadBuffer, RequestHead};
 
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
 pub(crate) struct Exchange {

@@ -3,8 +3,9 @@
 use std::fmt;
 
 use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
-
-use super::body::Body;
+use splice_http::{
+    Body, has_token, is_persistent, list_values, parse_body_headers, parse_request_body,
+};
 
 /// Limit on a head, whatever its number of headers.
 pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
@@ -183,13 +184,7 @@ fn describe_request(
     if !authority.iter().all(|byte| byte.is_ascii_alphanumeric() || b"-._~:[]%".contains(byte)) {
         return Err("the host is not a name or address with an optional port");
     }
-    let body = match parse_body_headers(headers)? {
-        Some(Body::UntilClose) => return Err("the last Transfer-Encoding is not chunked"),
-        Some(Body::Line(..)) if request.version == Some(0) => {
-            return Err("HTTP/1.0 has no Transfer-Encoding");
-        }
-        body => body.unwrap_or(Body::Length(0)),
-    };
+    let body = parse_request_body(request.version, headers)?;
     Ok(RequestHead {
         authority: String::from_utf8_lossy(authority).into(),
         path: path.to_owned(),
@@ -200,46 +195,9 @@ fn describe_request(
     })
 }
 
-/// Returns the body that `Transfer-Encoding` or `Content-Length` describes, if either is present.
-fn parse_body_headers(headers: &[Header]) -> Result<Option<Body>, &'static str> {
-    let mut lengths = list_tokens(headers, "content-length").map(|token| {
-        let digits = str::from_utf8(token).ok().filter(|text| !text.starts_with('+'))?;
-        digits.parse::<u64>().ok()
-    });
-    match (list_tokens(headers, "transfer-encoding").last(), lengths.next()) {
-        (None, None) => Ok(None),
-        (Some(_), Some(_)) => Err("both Transfer-Encoding and Content-Length are present"),
-        (Some(coding), None) if coding.eq_ignore_ascii_case(b"chunked") => Ok(Some(Body::CHUNKED)),
-        (Some(_), None) => Ok(Some(Body::UntilClose)),
-        (None, Some(Some(length))) if lengths.all(|other| other == Some(length)) => {
-            Ok(Some(Body::Length(length)))
-        }
-        (None, Some(_)) => Err("Content-Length is not one number"),
-    }
-}
-
-fn is_persistent(minor_version: Option<u8>, headers: &[Header]) -> bool {
-    !has_token(headers, "connection", "close")
-        && (minor_version == Some(1) || has_token(headers, "connection", "keep-alive"))
-}
-
 /// Returns whether the third word of `input` is an HTTP version.
 fn has_version(input: &[u8]) -> bool {
     input.split(|&byte| byte == b' ').nth(2).is_some_and(|word| word.starts_with(b"HTTP/"))
-}
-
-fn has_token(headers: &[Header], name: &str, expected: &str) -> bool {
-    list_tokens(headers, name).any(|token| token.eq_ignore_ascii_case(expected.as_bytes()))
-}
-
-fn list_tokens<'a>(headers: &'a [Header], name: &str) -> impl Iterator<Item = &'a [u8]> {
-    let tokens = list_values(headers, name).flat_map(|value| value.split(|&byte| byte == b','));
-    tokens.map(<[u8]>::trim_ascii)
-}
-
-fn list_values<'a>(headers: &'a [Header], name: &str) -> impl Iterator<Item = &'a [u8]> {
-    let named = headers.iter().filter(move |header| header.name.eq_ignore_ascii_case(name));
-    named.map(|header| header.value)
 }
 
 fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {

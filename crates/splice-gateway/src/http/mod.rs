@@ -3,7 +3,6 @@
 //! A proxy reuses one connection for requests to different services. So each request is routed by
 //! itself, and a tunnel stream carries one [`Exchange`].
 
-mod body;
 mod exchange;
 mod head;
 #[cfg(test)]

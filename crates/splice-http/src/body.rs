@@ -2,12 +2,14 @@
 
 use std::mem;
 
+use serde::{Deserialize, Serialize};
+
 /// Limit on a chunk's size line and on a trailer line.
 const MAX_LINE_LEN: usize = 16 << 10;
 
-/// What remains of a body.
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Body {
+/// What remains of a body. Variant order is part of the checkpoint format.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
     Length(u64),
     ChunkData(u64),
     /// A line of the chunked coding, with its bytes so far.
@@ -15,8 +17,8 @@ pub(super) enum Body {
     UntilClose,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum LineKind {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum LineKind {
     ChunkSize,
     ChunkEnd,
     Trailer,
@@ -24,25 +26,35 @@ pub(super) enum LineKind {
 
 /// The chunked coding is malformed, so the end of the body is unknown.
 #[derive(Debug)]
-pub(super) struct InvalidChunk;
+pub struct InvalidChunk;
 
 impl Body {
-    pub(super) const CHUNKED: Self = Self::Line(LineKind::ChunkSize, Vec::new());
+    pub const CHUNKED: Self = Self::Line(LineKind::ChunkSize, Vec::new());
 
-    pub(super) fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         *self == Self::Length(0)
     }
 
     /// Returns how many bytes at the start of `data` belong to the body.
-    pub(super) fn consume_bytes(&mut self, data: &[u8]) -> Result<usize, InvalidChunk> {
+    pub fn consume_bytes(&mut self, data: &[u8]) -> Result<usize, InvalidChunk> {
+        self.decode_bytes(data, |_| {})
+    }
+
+    /// Like [`Self::consume_bytes`], and passes the bytes without their coding to `handle_content`.
+    pub fn decode_bytes(
+        &mut self,
+        data: &[u8],
+        mut handle_content: impl FnMut(&[u8]),
+    ) -> Result<usize, InvalidChunk> {
         let mut rest = data;
         while !rest.is_empty() && !self.is_complete() {
             match self {
-                Self::UntilClose => rest = &[],
+                Self::UntilClose => handle_content(mem::take(&mut rest)),
                 Self::ChunkData(0) => *self = Self::Line(LineKind::ChunkEnd, Vec::new()),
                 Self::Length(remaining_len) | Self::ChunkData(remaining_len) => {
                     let consumed_len = (*remaining_len).min(rest.len() as u64);
                     *remaining_len -= consumed_len;
+                    handle_content(&rest[..consumed_len as usize]);
                     rest = &rest[consumed_len as usize..];
                 }
                 Self::Line(kind, line) => {
