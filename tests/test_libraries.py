@@ -3,6 +3,7 @@
 Each message is an expression that the service's message handler evaluates and returns.
 """
 
+import contextlib
 import itertools
 import json
 import socket
@@ -14,7 +15,7 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 import pytest
-from websockets import ConnectionClosedError
+from websockets import ConnectionClosed, ConnectionClosedError, InvalidStatus
 from websockets.sync.client import ClientConnection, connect
 
 from cluster import Cluster, wait_until
@@ -62,6 +63,8 @@ INVALID_PAYLOADS = {
         "new Blob(['a'])",
         "(function* () {})()",
         "Buffer.from('a').buffer",
+        "Array.from({ length: 9 }, () => Buffer.allocUnsafe(4000))[0].buffer",
+        "Buffer.from(Buffer.from('a').buffer)",
         f"{DETACH}(Buffer.alloc(4))",
         f"{DETACH}(new Float32Array(4))",
         f"{DETACH}(new Uint8Array(4)).buffer",
@@ -79,9 +82,13 @@ class Service:
     def select_value(self, python: T, typescript: T) -> T:
         return python if self.language == "python" else typescript
 
-    def connect_client(self) -> ClientConnection:
+    def connect_client(self, **options: Any) -> ClientConnection:
         return connect(
-            "ws://{}:{}".format(*self.address), proxy=None, close_timeout=1, max_queue=None
+            "ws://{}:{}".format(*self.address),
+            proxy=None,
+            close_timeout=1,
+            max_queue=None,
+            **options,
         )
 
     def read_value(self, client: ClientConnection, expression: str) -> Any:
@@ -163,6 +170,8 @@ def test_failing_handler_resets_only_its_stream(service: Service) -> None:
             "(async function* () {})()",
             "context.send(stream, data.buffer)",
             "context.send(stream, new Uint8Array(data.buffer))",
+            "context.send(stream, Buffer.from(data.buffer))",
+            "context.send(stream, new Uint8Array(data.buffer, 0, data.length))".ljust(100),
             "context.setTimer(1, null)",
         ],
     )
@@ -261,6 +270,30 @@ def test_unfinished_handler_holds_input_at_its_client(service: Service) -> None:
                 raw_socket.sendall(frame * 1000)
             raw_socket.shutdown(socket.SHUT_RDWR)
         assert service.read_value(bystander, "state.count") == 0
+
+
+def test_connection_churn_leaves_bounded_work(service: Service) -> None:
+    with service.connect_client() as bystander:
+        with pytest.raises(InvalidStatus, match="503"):
+            leave_queued_messages(service, 200)
+        with service.connect_client(source_address=("127.0.0.2", 0)) as newcomer:
+            for client in (bystander, newcomer):
+                assert service.read_value(client, "state.count") == 0
+
+
+def leave_queued_messages(service: Service, connection_count: int) -> None:
+    for _ in range(connection_count):
+        with service.connect_client() as client:
+            client.send(
+                service.select_value(
+                    "asyncio.get_running_loop().call_later(0.05, context.close, stream) "
+                    "and asyncio.Future()",
+                    "setTimeout(() => context.close(stream), 50) && new Promise(() => {})",
+                )
+            )
+            with contextlib.suppress(ConnectionClosed):
+                client.send(bytes(1 << 20))
+                client.recv(TIMEOUT_S)
 
 
 def test_version_1_program_is_served_and_moved(cluster: Cluster) -> None:

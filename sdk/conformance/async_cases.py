@@ -1,7 +1,6 @@
 """Cases for asynchronous handlers and snapshots, and for background tasks."""
 
 import json
-import struct
 import time
 
 from fake_sidecar import TIMEOUT_S, FakeSidecar, Frame, build_instruction
@@ -13,6 +12,7 @@ from fixtures import (
     STREAM,
     activate_service,
     build_json_event,
+    build_snapshot,
     copy_ahead,
 )
 
@@ -153,11 +153,10 @@ def check_queued_events_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
         queued[1],
         Frame("Freeze"),
     )
-    events = b"".join(frame.encode() for frame in queued)
     sidecar.expect_frames(
         Frame("Reset", 7, bytes(8)),
         Frame("Pong", 5),
-        Frame("Snapshot", 0, b"state" + events + struct.pack("<Q", len(events))),
+        build_snapshot(b"state", queued),
     )
     sidecar.expect_silence()
     sidecar.send_frames(Frame("Resume"))
@@ -165,20 +164,21 @@ def check_queued_events_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
     sidecar.expect_report("close", 5, CLOSE_REASON)
 
 
-def check_connection_close_finishes_its_streams_in_a_freeze(sidecar: FakeSidecar) -> None:
+def check_queues_of_a_closed_connection_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
     sidecar.send_frames(Frame("Version", 2))
     activate_service(sidecar)
     copy_ahead(sidecar, {})
-    sidecar.send_frames(
+    queued = [
         build_delayed_send(5, DELAY_S),
         build_json_event("Close", 5, CLOSE_REASON),
         build_json_event("ConnectionClose", 6, CLOSE_REASON),
-        Frame("Freeze"),
-    )
+    ]
+    sidecar.send_frames(build_delayed_send(5, DELAY_S), *queued, Frame("Freeze"))
+    sidecar.expect_frames(Frame("SendText", 5, b"delayed"), build_snapshot(b"", queued))
+    sidecar.send_frames(Frame("Resume"))
     sidecar.expect_frames(Frame("SendText", 5, b"delayed"))
     sidecar.expect_report("close", 5, CLOSE_REASON)
     sidecar.expect_report("connection_close", 6, CLOSE_REASON)
-    sidecar.expect_frames(Frame("Snapshot", 0, bytes(8)))
 
 
 def check_resume_ends_a_freeze_that_cannot_finish(sidecar: FakeSidecar) -> None:

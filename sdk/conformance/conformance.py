@@ -4,12 +4,13 @@ import sys
 import traceback
 
 import async_cases
+import http_cases
 import protocol_cases
 from fake_sidecar import start_service
 
 CASES = [
     case
-    for module in (protocol_cases, async_cases)
+    for module in (protocol_cases, async_cases, http_cases)
     for name, case in vars(module).items()
     if name.startswith("check_")
 ]
@@ -20,7 +21,7 @@ def run_cases(command: list[str]) -> int:
     failure_count = 0
     for case in CASES:
         try:
-            with start_service(command) as sidecar:
+            with start_service(command, case.__module__ == http_cases.__name__) as sidecar:
                 case(sidecar)
             print("ok    ", case.__name__)
         except Exception:

@@ -31,9 +31,15 @@ GOLDEN_EVENTS = read_golden_frames("sidecar")
 GOLDEN_SERVICE_FRAMES = read_golden_frames("service")
 EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {
     "Version": 17,
+    "WebSocketUpgrade": 18,
+    "HttpRequest": 19,
+    "HttpClose": 20,
     "Unassigned": 63,
 }
-SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()}
+SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()} | {
+    82: "Respond",
+    83: "StartResponse",
+}
 
 
 class Frame(NamedTuple):
@@ -104,14 +110,17 @@ class FakeSidecar:
 
 
 @contextlib.contextmanager
-def start_service(command: list[str]) -> Iterator[FakeSidecar]:
+def start_service(command: list[str], answers_http: bool = False) -> Iterator[FakeSidecar]:
     """Run `command` until the context ends. Its hello is already checked."""
     with contextlib.ExitStack() as stack:
         path = os.path.join(stack.enter_context(tempfile.TemporaryDirectory()), "socket")
         listener = stack.enter_context(socket.create_server(path, family=socket.AF_UNIX))
         listener.settimeout(TIMEOUT_S)
         output = stack.enter_context(tempfile.TemporaryFile())
-        environment = os.environ | {"SPLICE_SIDECAR_SOCKET": path}
+        environment = os.environ | {
+            "SPLICE_SIDECAR_SOCKET": path,
+            "CONFORMANCE_HTTP": "1" if answers_http else "",
+        }
         process = stack.enter_context(subprocess.Popen(command, env=environment, stderr=output))
         stack.callback(process.kill)
         try:
@@ -119,8 +128,11 @@ def start_service(command: list[str]) -> Iterator[FakeSidecar]:
             connection.settimeout(TIMEOUT_S)
             sidecar = FakeSidecar(connection, process)
             hello = sidecar.read_frame()
-            assert hello[:2] == ("Hello", 1), hello
-            sidecar.offered_version = struct.unpack("<Q", hello.payload)[0] if hello.payload else 1
+            assert hello[:2] == ("Hello", 2 if answers_http else 1), hello
+            assert len(hello.payload) in (0, 8, 16), hello
+            highest_version, flags = struct.unpack("<QQ", hello.payload.ljust(16, b"\0"))
+            assert flags == (3 if answers_http else 0), hello
+            sidecar.offered_version = max(hello.id, highest_version)
             yield sidecar
         except Exception as error:
             output.seek(0)

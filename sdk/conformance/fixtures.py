@@ -30,6 +30,12 @@ def build_json_event(event: str, frame_id: int, value: object) -> Frame:
     return Frame(event, frame_id, json.dumps(value, ensure_ascii=False).encode())
 
 
+def build_snapshot(state: bytes, unhandled_events: list[Frame]) -> Frame:
+    """Return the `Snapshot` frame of protocol version 2."""
+    events = b"".join(frame.encode() for frame in unhandled_events)
+    return Frame("Snapshot", 0, state + events + len(events).to_bytes(8, "little"))
+
+
 def activate_service(sidecar: FakeSidecar) -> None:
     sidecar.send_frames(build_json_event("Activate", 0, INSTANCE))
     sidecar.expect_report("activate", INSTANCE)

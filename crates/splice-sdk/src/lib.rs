@@ -31,6 +31,7 @@
 
 mod context;
 mod hold;
+mod http;
 // Public for the simulator.
 #[doc(hidden)]
 pub mod instance;
@@ -47,6 +48,7 @@ mod websocket;
 
 pub use context::Context;
 pub use hold::MoveHold;
+pub use http::{request::HttpRequest, response::HttpResponse};
 pub use mailbox::{Mailbox, MailboxClosed};
 pub use options::Options;
 pub use runtime::{RunError, Runtime, run};
@@ -56,4 +58,3 @@ pub use types::{
     Activation, ClientId, ClientInfo, CloseReason, CloseStatus, ConnectionId, Direction, Error,
     InstanceInfo, Message, Offsets, Protocol, Result, StopReason, StreamId, StreamInfo,
 };
-pub use websocket::handshake::{HttpRequest, HttpResponse};

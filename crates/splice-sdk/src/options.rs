@@ -13,6 +13,8 @@ pub struct Options {
     pub backlog_limit_bytes: usize,
     /// The largest WebSocket message that a client may send.
     pub message_limit_bytes: usize,
+    /// An HTTP request with a larger body gets status 413.
+    pub request_body_limit_bytes: usize,
     /// Bounds the payload that the SDK buffers for all streams together.
     pub memory_budget_bytes: usize,
     /// A move is aborted when its pause lasts this long.
@@ -47,6 +49,7 @@ impl Default for Options {
         Self {
             backlog_limit_bytes: (4 << 20) + (64 << 10),
             message_limit_bytes: 1 << 20,
+            request_body_limit_bytes: 1 << 20,
             memory_budget_bytes: 1 << 30,
             freeze_timeout: Duration::from_secs(1),
             copy_ahead_duration: Duration::from_millis(1500),

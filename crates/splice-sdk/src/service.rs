@@ -31,8 +31,9 @@ pub trait Service {
     /// This instance will never serve again. It is the last call.
     fn handle_stop(&mut self, reason: StopReason) {}
 
-    /// Answers the HTTP request that starts a `ws` or `wss` connection. An upgrade is followed by
-    /// [`handle_open`](Self::handle_open); any other response closes the connection.
+    /// Answers an HTTP request on a `ws` or `wss` address, once its body has arrived. Return
+    /// [`HttpResponse::Deferred`] to answer later. Exactly one of [`handle_open`](Self::handle_open),
+    /// after an upgrade, and [`handle_http_close`](Self::handle_http_close) follows.
     fn handle_request(
         &mut self,
         context: &mut Context,
@@ -41,6 +42,10 @@ pub trait Service {
     ) -> HttpResponse {
         HttpResponse::upgrade()
     }
+
+    /// The request on `stream` ended without an upgrade. `reason` is `Finished` if its response is
+    /// complete, and `ClientReset` if the client left before that.
+    fn handle_http_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {}
 
     /// A client opened `stream`.
     fn handle_open(&mut self, context: &mut Context, stream: StreamId) {}

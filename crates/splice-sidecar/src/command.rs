@@ -36,6 +36,9 @@ pub struct SidecarArguments {
     /// The limit for one incoming WebSocket message.
     #[arg(long, value_name = "BYTES", default_value_t = Options::default().message_limit_bytes)]
     message_limit_bytes: usize,
+    /// The limit for the body of one HTTP request.
+    #[arg(long, value_name = "BYTES", default_value_t = Options::default().request_body_limit_bytes)]
+    request_body_limit_bytes: usize,
     /// Reset a stream with more unsent output than this.
     #[arg(long, value_name = "BYTES", default_value_t = Options::default().backlog_limit_bytes)]
     backlog_limit_bytes: usize,
@@ -57,6 +60,7 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),
         termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
         message_limit_bytes: arguments.message_limit_bytes,
+        request_body_limit_bytes: arguments.request_body_limit_bytes,
         backlog_limit_bytes: arguments.backlog_limit_bytes,
         memory_budget_bytes: arguments.memory_budget_bytes,
         // A reply comes from another process, so it would wait for a whole further interval.

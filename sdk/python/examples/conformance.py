@@ -3,11 +3,12 @@
 import asyncio
 import contextlib
 import json
+import os
 from collections.abc import Callable, Iterable
 from functools import partial
 from typing import Any
 
-from splice_sdk import Context, Message, NotActiveError, Service, run
+from splice_sdk import Context, HttpRequest, Message, NotActiveError, Service, run
 
 REPORT_STREAM = 1
 FAILING_ID = 13
@@ -129,6 +130,21 @@ class ConformanceService(Service):
             await self.context.call(lambda: self.context.send(stream, text))
 
 
+class HttpConformanceService(ConformanceService):
+    handle_websocket_upgrade = create_reporter("websocket_upgrade")
+    report_request = create_reporter("http_request")
+    handle_http_close = create_reporter("http_close")
+
+    def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> Any:
+        if request["path"] == "/wait":
+            return self.run_long_poll(stream, json.loads(body))
+        return self.report_request(stream, request, body)
+
+    async def run_long_poll(self, stream: int, instruction: list[Any]) -> Any:
+        await self.context.wait_restartable(stream, self.continuation.wait())
+        return self.run_instruction(instruction)
+
+
 async def call_later(delay_s: float, function: Callable[[], Any]) -> Any:
     await asyncio.sleep(delay_s)
     return function()
@@ -145,4 +161,4 @@ def transfer_value(value: bytes, consume_value: Callable[[bytes], Any]) -> Any:
 
 
 if __name__ == "__main__":
-    run(ConformanceService)
+    run(HttpConformanceService if os.environ.get("CONFORMANCE_HTTP") else ConformanceService)

@@ -3,7 +3,7 @@
 import { EventEmitter, once } from "node:events";
 import { setTimeout } from "node:timers/promises";
 
-import { type Context, type InstanceInfo, serve } from "splice-sdk";
+import { type Context, type InstanceInfo, type Service, serve } from "splice-sdk";
 
 const REPORT_STREAM = 1;
 const FAILING_ID = 13;
@@ -33,7 +33,7 @@ function deferCallback(context: Context, mode: string, delayMs: number, callback
 }
 
 function runInstruction(context: Context, instruction: string): unknown {
-  const [operation, target, argument, extra] = JSON.parse(instruction);
+  const [operation, target, argument, extra, headers] = JSON.parse(instruction);
   const value = Array.isArray(argument) ? Buffer.from(argument) : argument;
   const operations: Record<string, () => unknown> = {
     send: () => context.send(target, value),
@@ -52,6 +52,9 @@ function runInstruction(context: Context, instruction: string): unknown {
     close_connection: () => context.closeConnection(target, value),
     set_timer: () => context.setTimer(target, value * 1000),
     cancel_timer: () => context.cancelTimer(target),
+    respond: () => context.respond(target, value, extra, headers),
+    start_response: () => context.startResponse(target, value, extra),
+    accept_websocket: () => context.acceptWebSocket(target, value, extra),
     defer: () =>
       deferCallback(context, target, value * 1000, () =>
         runInstruction(context, JSON.stringify(extra)),
@@ -91,7 +94,17 @@ await serve((context) => {
       return isSlow ? setTimeout(DELAYS_MS.slow).then(sendReport) : sendReport();
     };
   const saveValue = (value: Buffer) => transferValue(value, () => value);
+  const httpHandlers: Partial<Service> = {
+    handleWebSocketUpgrade: createReporter("websocket_upgrade"),
+    handleHttpClose: createReporter("http_close"),
+    async handleHttpRequest(stream, request, body) {
+      if (request.path !== "/wait") return createReporter("http_request")(stream, request, body);
+      await context.waitRestartable(stream, once(signals, "continue"));
+      await runInstruction(context, body.toString());
+    },
+  };
   return {
+    ...(process.env.CONFORMANCE_HTTP ? httpHandlers : {}),
     snapshot() {
       const instruction = snapshotInstructions.pop();
       if (instruction) setTimeout(1).then(() => runInstruction(context, instruction));

@@ -4,8 +4,9 @@ import { isPending } from "./awaiting.js";
 import { parseJson, readUint64 } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event, Reply } from "./frames.js";
+import { HttpEvents } from "./http.js";
 import { Scheduler } from "./scheduler.js";
-import type { CloseReason, Service, StreamInfo } from "./service.js";
+import type { Service, StreamInfo } from "./service.js";
 import type { InstanceState } from "./state.js";
 
 /** A closed stream no longer counts against its connection's limit, but its handlers remain. */
@@ -18,6 +19,7 @@ const FIRST_TIMER_KEY = -2;
 /** Also keeps the handlers of a QUIC connection's streams between its open and its close. */
 export class ClientEvents {
   readonly scheduler: Scheduler;
+  #http: HttpEvents;
   #streamConnections = new Map<number, number>();
   /** The unfinished open handler of each connection. */
   #openingHandlers = new Map<number, Promise<unknown>>();
@@ -29,7 +31,12 @@ export class ClientEvents {
     private readonly context: Context,
     state: InstanceState,
   ) {
+    this.#http = new HttpEvents(service, context, state, (id) => this.scheduler.failStream(id));
     this.scheduler = new Scheduler(state, context, {
+      [Event.WebSocketUpgrade]: (id, data) =>
+        this.#http.handleRequest(Event.WebSocketUpgrade, id, data),
+      [Event.HttpRequest]: (id, data) => this.#http.handleRequest(Event.HttpRequest, id, data),
+      [Event.HttpClose]: (stream, reason) => this.#http.handleClose(stream, reason),
       [Event.Open]: (stream, info) => this.#handleOpen(stream, parseJson(info)),
       [Event.Data]: (stream, data) => service.handleData?.(stream, data),
       [Event.BinaryMessage]: (stream, data) => service.handleMessage?.(stream, data),
@@ -44,7 +51,8 @@ export class ClientEvents {
       [Event.Ping]: (stream) => state.writer.writeFrame(Reply.Pong, stream),
       [Event.ConnectionOpen]: (id, info) => this.#handleConnectionOpen(id, info),
       [Event.Datagram]: (id, data) => service.handleDatagram?.(id, data),
-      [Event.ConnectionClose]: (id, reason) => this.#handleConnectionClose(id, parseJson(reason)),
+      [Event.ConnectionClose]: (id, reason) =>
+        service.handleConnectionClose?.(id, parseJson(reason)),
       [Event.Timer]: (key) => service.handleTimer?.(key),
     });
   }
@@ -54,7 +62,8 @@ export class ClientEvents {
     let key = id;
     if (type === Event.Timer) key = FIRST_TIMER_KEY - id;
     else if (type === Event.StreamOpened && id === 0) key = FAILED_OPEN_KEY;
-    this.scheduler.scheduleEvent(key, type, id, payload);
+    if (type === Event.ConnectionClose) this.#scheduleConnectionClose(id, payload);
+    else this.scheduler.scheduleEvent(key, type, id, payload);
     if (type === Event.Close) this.#trackClosingStream(id);
   }
 
@@ -67,6 +76,7 @@ export class ClientEvents {
   }
 
   #handleOpen(stream: number, info: StreamInfo): unknown {
+    this.#http.endRequest(stream);
     const callHandler = () => this.service.handleOpen?.(stream, info);
     if (!info.connection) return callHandler();
     this.#streamConnections.set(stream, info.connection);
@@ -90,14 +100,11 @@ export class ClientEvents {
     }
   }
 
-  #handleConnectionClose(connection: number, reason: CloseReason): unknown {
-    const callHandler = () => this.service.handleConnectionClose?.(connection, reason);
+  #scheduleConnectionClose(connection: number, reason: Buffer): void {
     const handlers = [connection, UNKNOWN_CONNECTION].flatMap((id) => [
       ...(this.#closingHandlers.get(id) ?? []),
     ]);
     this.#closingHandlers.delete(connection);
-    return handlers.length > 0
-      ? this.scheduler.waitForCompletions(handlers).then(callHandler)
-      : callHandler();
+    void this.scheduler.scheduleConnectionClose(connection, reason, handlers);
   }
 }

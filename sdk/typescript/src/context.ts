@@ -2,6 +2,7 @@
 
 import { encodeUint64s } from "./codec.js";
 import { Command } from "./frames.js";
+import { checkStatus, encodeResponseHead, type ResponseHeaders } from "./response-head.js";
 import { type InstanceState, NotActiveError } from "./state.js";
 import { checkCloseCode, checkType, normalizePayload, type Payload } from "./values.js";
 
@@ -39,6 +40,40 @@ export class Context {
   hold(): Hold {
     if (!this.isActive) throw new NotActiveError("the service is not active");
     return { release: this.state.acquireHold() };
+  }
+
+  /**
+   * Awaits `promise` in the handler of the request on `stream`, without delaying a move.
+   *
+   * If the service moves meanwhile, the target calls the handler again with the same request. So the
+   * code before the wait must be safe to repeat. Rejects with `RequestEndedError`, which the handler
+   * need not catch, if the request ends meanwhile, as when its client leaves.
+   */
+  async waitRestartable<T>(stream: number, promise: PromiseLike<T>): Promise<T> {
+    const handler = this.state.requestHandlers.get(stream);
+    if (!handler) throw new Error(`stream ${stream} has no unfinished request handler`);
+    return handler.waitRestartable(promise);
+  }
+
+  /** Upgrades a request. The service may send at once, and `handleOpen` follows. */
+  acceptWebSocket(
+    stream: number,
+    subprotocol?: string | null,
+    headers: ResponseHeaders = {},
+  ): void {
+    this.#sendCommand(Command.Respond, stream, encodeResponseHead(101, headers, subprotocol));
+  }
+
+  /** Answers a request, or refuses an upgrade. A second answer has no effect. */
+  respond(stream: number, status: number, body: Payload = "", headers: ResponseHeaders = {}): void {
+    const head = encodeResponseHead(checkStatus(status), headers);
+    this.#sendCommand(Command.Respond, stream, normalizePayload(body), head);
+  }
+
+  /** Sends the head of a response. `send` adds to its body, and `finish` ends it. */
+  startResponse(stream: number, status: number, headers: ResponseHeaders = {}): void {
+    const head = encodeResponseHead(checkStatus(status), headers);
+    this.#sendCommand(Command.StartResponse, stream, head);
   }
 
   /** Sends one message on a WebSocket, or bytes on any other stream. */

@@ -30,7 +30,7 @@ export class Dispatcher {
 
   /** Returns a promise if later frames must wait for this one. */
   dispatchEvent(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
-    if (type >= Event.Open && type <= Event.Ping) {
+    if (type >= Event.Open && type <= Event.HttpClose && type !== Event.Version) {
       this.#clients.dispatchEvent(type, id, payload);
       return;
     }

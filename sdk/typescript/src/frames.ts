@@ -2,6 +2,8 @@
 
 export const MIN_PROTOCOL_VERSION = 1;
 export const MAX_PROTOCOL_VERSION = 2;
+export const ANSWERS_UPGRADES_FLAG = 1;
+export const ANSWERS_REQUESTS_FLAG = 2;
 
 /** The type of a frame from the sidecar to the service. */
 export enum Event {
@@ -22,6 +24,9 @@ export enum Event {
   Timer = 15,
   Ping = 16,
   Version = 17,
+  WebSocketUpgrade = 18,
+  HttpRequest = 19,
+  HttpClose = 20,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,
@@ -52,6 +57,8 @@ export enum Command {
   SetTimer = 79,
   CancelTimer = 80,
   FinishConnection = 81,
+  Respond = 82,
+  StartResponse = 83,
 }
 
 /** The type of a frame by which the service takes part in the start or in a handover. */

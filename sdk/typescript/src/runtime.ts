@@ -5,7 +5,13 @@ import { Socket } from "node:net";
 import { encodeUint64s, FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
-import { MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION, Reply } from "./frames.js";
+import {
+  ANSWERS_REQUESTS_FLAG,
+  ANSWERS_UPGRADES_FLAG,
+  MAX_PROTOCOL_VERSION,
+  MIN_PROTOCOL_VERSION,
+  Reply,
+} from "./frames.js";
 import type { Awaitable, Service } from "./service.js";
 import { InstanceState } from "./state.js";
 import { describeValue } from "./values.js";
@@ -27,7 +33,7 @@ export async function serve(
   await warmUpLibrary();
   const dispatcher = new Dispatcher(service, context, state);
   socket.connect(path);
-  state.writer.writeFrame(Reply.Hello, MIN_PROTOCOL_VERSION, encodeUint64s([MAX_PROTOCOL_VERSION]));
+  sendHello(service, state.writer);
   try {
     await dispatchUntilStopped(socket, dispatcher, state);
   } finally {
@@ -36,6 +42,15 @@ export async function serve(
     state.rejectsCommands = true;
     state.discardDeferredCommands();
   }
+}
+
+function sendHello(service: Service, writer: FrameWriter): void {
+  const flags =
+    (service.handleWebSocketUpgrade ? ANSWERS_UPGRADES_FLAG : 0) |
+    (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0);
+  // A version 1 sidecar would accept every upgrade without asking, so it must refuse us.
+  const lowestVersion = flags ? 2 : MIN_PROTOCOL_VERSION;
+  writer.writeFrame(Reply.Hello, lowestVersion, encodeUint64s([MAX_PROTOCOL_VERSION, flags]));
 }
 
 function dispatchUntilStopped(

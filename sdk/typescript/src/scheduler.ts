@@ -11,7 +11,7 @@ const MAX_QUEUED_DATAGRAM_BYTES = 1 << 20;
 const EVENT_OVERHEAD_BYTES = 128;
 
 const CONNECTION_EVENTS = [Event.ConnectionOpen, Event.Datagram];
-const CLOSE_EVENTS = [Event.Close, Event.ConnectionClose];
+const CLOSE_EVENTS = [Event.Close, Event.ConnectionClose, Event.HttpClose];
 const INPUT_EVENTS = [
   Event.Data,
   Event.BinaryMessage,
@@ -38,7 +38,8 @@ export class Scheduler {
   #queues = new Map<number, EventQueue>();
   /** Streams and connections that were reset for an error. Their input is discarded. */
   #failedKeys = new Set<number>();
-  #awaitedCompletions = new WeakSet<Promise<void>>();
+  /** The closes that wait for the handlers of their connection's streams. */
+  #delayedCloses = new Map<number, Buffer>();
   /** Defined while the queues are suspended. */
   #resumeCallbacks?: (() => void)[];
 
@@ -68,10 +69,21 @@ export class Scheduler {
     return this.#queues.get(key)?.completion;
   }
 
-  /** Waits for results of `getCompletion`, and exempts their queues from suspension. */
-  waitForCompletions(completions: Promise<void>[]): Promise<unknown> {
-    for (const completion of completions) this.#awaitedCompletions.add(completion);
-    return Promise.all(completions);
+  /** Schedules the close after results of `getCompletion`. Until then it counts as queued. */
+  async scheduleConnectionClose(id: number, reason: Buffer, completions: Promise<void>[]) {
+    if (completions.length > 0) {
+      this.#delayedCloses.set(id, reason);
+      await Promise.all(completions);
+      while (this.#resumeCallbacks) await this.#waitForResumption();
+      this.#delayedCloses.delete(id);
+    }
+    if (this.state.phase !== "stopped") this.scheduleEvent(id, Event.ConnectionClose, id, reason);
+  }
+
+  /** Resets `stream`, and discards its input until its close. */
+  failStream(stream: number): void {
+    this.#failedKeys.add(stream);
+    this.context.reset(stream);
   }
 
   /** Starts no further queued event, so that a long queue does not delay the snapshot. */
@@ -89,7 +101,11 @@ export class Scheduler {
     const chunks: Buffer[] = [];
     const writer = new FrameWriter((bytes) => chunks.push(bytes));
     // A connection's close must follow the events of its streams.
-    const closes: [number, Buffer][] = [];
+    const closes = [...this.#delayedCloses];
+    // No hold exists now, so each unfinished request handler is in `waitRestartable`.
+    for (const [stream, { hasRequestEnded, type, payload }] of this.state.requestHandlers) {
+      if (!hasRequestEnded) writer.writeFrame(type, stream, payload);
+    }
     for (const queue of this.#queues.values()) {
       for (const event of queue.events) {
         if (event.type === Event.Ping) {
@@ -104,17 +120,20 @@ export class Scheduler {
     return Buffer.concat(chunks);
   }
 
+  #waitForResumption(): Promise<void> {
+    return new Promise((resolve) => this.#resumeCallbacks?.push(resolve));
+  }
+
   #startQueue(key: number, id: number, result: Promise<unknown>): void {
     const queue = new EventQueue(id);
     let releaseHold = this.state.acquireHold();
     this.#queues.set(key, queue);
-    const completion: Promise<void> = result.then(async () => {
-      // The target would not know to discard the input of a failed stream.
-      const isExempt = () => this.#failedKeys.has(key) || this.#awaitedCompletions.has(completion);
+    queue.completion = result.then(async () => {
       for (const event of queue.events) {
-        while (this.#resumeCallbacks && !isExempt()) {
+        // The target would not know to discard the input of a failed stream.
+        while (this.#resumeCallbacks && !this.#failedKeys.has(key)) {
           releaseHold();
-          await new Promise<void>((resolve) => this.#resumeCallbacks?.push(resolve));
+          await this.#waitForResumption();
           releaseHold = this.state.acquireHold();
         }
         if (this.state.phase === "stopped") return;
@@ -124,7 +143,6 @@ export class Scheduler {
       this.#queues.delete(key);
       releaseHold();
     });
-    queue.completion = completion;
   }
 
   /** Returns a promise, which never rejects, if the handler is asynchronous. */

@@ -21,6 +21,12 @@ export interface ClientInfo {
   public_address: string;
 }
 
+/** `path`, with its query, and `origin` are those of a WebTransport request, or null. */
+export interface ConnectionInfo extends ClientInfo {
+  path: string | null;
+  origin: string | null;
+}
+
 /** The HTTP request that opened a WebSocket. */
 export interface UpgradeRequest {
   path: string;
@@ -29,6 +35,13 @@ export interface UpgradeRequest {
   /** Each name and value in the order received, decoded as Latin-1. */
   raw_headers: [string, string][];
   subprotocol: string | null;
+}
+
+/** `path` includes the query. `subprotocol` is the offer that `--subprotocol` prefers. */
+export interface HttpRequest extends ClientInfo, UpgradeRequest {
+  method: string;
+  /** The client's offers, in its order of preference. */
+  subprotocols: string[];
 }
 
 export interface StreamInfo extends ClientInfo {
@@ -76,6 +89,18 @@ export interface Service {
   handleActivate?(instance: InstanceInfo): unknown;
   /** The last call. */
   handleStop?(reason: StopReason): unknown;
+  /**
+   * Calls `Context.acceptWebSocket` or `Context.respond`, now or later. Without this handler, the
+   * sidecar accepts every valid upgrade.
+   */
+  handleWebSocketUpgrade?(stream: number, request: HttpRequest): unknown;
+  /**
+   * Calls `Context.respond` or `Context.startResponse`, now or later. Without this handler, a
+   * request that is no WebSocket upgrade gets status 426.
+   */
+  handleHttpRequest?(stream: number, request: HttpRequest, body: Buffer): unknown;
+  /** A request ended without an upgrade: it was answered, or its client left. */
+  handleHttpClose?(stream: number, reason: CloseReason): unknown;
   /** A client opened a stream. Its id stays the same across moves. */
   handleOpen?(stream: number, info: StreamInfo): unknown;
   /** Bytes arrived on a TCP, TLS or QUIC stream. */
@@ -90,8 +115,8 @@ export interface Service {
   handleWritable?(stream: number): unknown;
   /** The answer to `Context.requestStatus`. */
   handleStatus?(stream: number, status: StreamStatus): unknown;
-  /** A QUIC client connected. */
-  handleConnectionOpen?(connection: number, info: ClientInfo): unknown;
+  /** A QUIC or WebTransport client connected. */
+  handleConnectionOpen?(connection: number, info: ConnectionInfo): unknown;
   /** A QUIC datagram arrived. */
   handleDatagram?(connection: number, data: Buffer): unknown;
   /** The answer to `Context.openStream`. `stream` is undefined if it could not be opened. */

@@ -1,6 +1,7 @@
 /** The phase of an instance, and what becomes of its commands in each phase. */
 
 import { FrameWriter } from "./codec.js";
+import type { RequestHandler } from "./request-handler.js";
 
 const MAX_DEFERRED_BYTES = 64 << 20;
 
@@ -20,6 +21,8 @@ export class InstanceState {
   /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
   inactiveOperationCount = 0;
   holdCount = 0;
+  /** The unfinished handler of each HTTP request, by stream. */
+  requestHandlers = new Map<number, RequestHandler>();
   #waiters: (() => void)[] = [];
   #deferredChunks: Buffer[] = [];
   #deferredBytes = 0;

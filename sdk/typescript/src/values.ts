@@ -8,9 +8,13 @@ export type Payload = string | ArrayBufferLike | ArrayBufferView;
 
 /** V8 stores a typed array up to this size without an `ArrayBuffer`, until one is requested. */
 const MAX_INLINE_ARRAY_BYTES = 64;
+const DEFAULT_POOL_BYTES = 8192;
+const threads: object & { isMarkedAsUntransferable?(value: unknown): boolean } = workerThreads;
 
 /** The memory behind the `Buffer` arguments of handlers. It holds the input of many clients. */
 const inputBuffers = new WeakSet<ArrayBufferLike>();
+/** Caches `isBufferPool`, because its probe takes microseconds. */
+const poolResults = new WeakMap<ArrayBufferLike, boolean>();
 
 /** Returns the bytes of `chunk` in memory that `normalizePayload` refuses to send as a whole. */
 export function protectInput(chunk: Buffer): Buffer {
@@ -22,8 +26,13 @@ export function protectInput(chunk: Buffer): Buffer {
 
 /** Returns `payload` as a string, or as a view whose `length` is its size in bytes. */
 export function normalizePayload(payload: unknown): string | Uint8Array {
-  if (typeof payload === "string" || payload instanceof Buffer) return payload;
-  if (payload instanceof Uint8Array && payload.length <= MAX_INLINE_ARRAY_BYTES) return payload;
+  if (typeof payload === "string") return payload;
+  if (payload instanceof Uint8Array) {
+    if (payload.length > MAX_INLINE_ARRAY_BYTES && payload.byteOffset === 0) {
+      checkPrivateMemory(payload.buffer, payload.length);
+    }
+    return payload;
+  }
   if (ArrayBuffer.isView(payload)) {
     // A typed array that is detached or out of bounds reports length 0, but its methods throw.
     if (payload.byteLength === 0 && types.isTypedArray(payload)) payload.at(0);
@@ -61,15 +70,43 @@ export function describeValue(value: unknown): string {
 }
 
 function createView(buffer: ArrayBufferLike, offset: number, length: number): Uint8Array {
-  if (length === buffer.byteLength && (inputBuffers.has(buffer) || isBufferPool(buffer))) {
-    throw new TypeError("payload is the shared memory behind a Buffer; pass the Buffer itself");
-  }
+  if (offset === 0) checkPrivateMemory(buffer, length);
   return new Uint8Array(buffer, offset, length);
 }
 
-/** Node marks each pool as untransferable. Node 20 cannot report that, so only its newest is known. */
+/**
+ * Checks the first `length` bytes of `buffer`. A pool starts with a valid `Buffer`, but other input
+ * memory starts with a frame header, so any view from there has ignored a `byteOffset`.
+ */
+function checkPrivateMemory(buffer: ArrayBufferLike, length: number): void {
+  const isWhole = length === buffer.byteLength;
+  const isShared = inputBuffers.has(buffer)
+    ? isWhole || !isBufferPool(buffer)
+    : isWhole && isBufferPool(buffer);
+  if (isShared) {
+    throw new TypeError("payload is the shared memory behind a Buffer; pass the Buffer itself");
+  }
+}
+
+/** Node marks each pool, however old, as untransferable. */
 function isBufferPool(buffer: ArrayBufferLike): boolean {
-  if (buffer.byteLength !== Buffer.poolSize) return false;
-  const threads: object & { isMarkedAsUntransferable?(value: unknown): boolean } = workerThreads;
-  return threads.isMarkedAsUntransferable?.(buffer) ?? buffer === Buffer.allocUnsafe(1).buffer;
+  if (threads.isMarkedAsUntransferable) return threads.isMarkedAsUntransferable(buffer);
+  if (buffer.byteLength !== Buffer.poolSize && buffer.byteLength !== DEFAULT_POOL_BYTES)
+    return false;
+  const isPool = poolResults.get(buffer) ?? probeUntransferable(buffer as ArrayBuffer);
+  poolResults.set(buffer, isPool);
+  return isPool;
+}
+
+/**
+ * Node 20 skips a marked buffer in a transfer list. It rejects any other that is listed twice, before
+ * it detaches anything.
+ */
+function probeUntransferable(buffer: ArrayBuffer): boolean {
+  try {
+    structuredClone(null, { transfer: [buffer, buffer] });
+    return true;
+  } catch {
+    return false;
+  }
 }

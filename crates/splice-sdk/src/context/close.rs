@@ -15,13 +15,17 @@ use crate::{
 impl Context {
     /// Ends the output of `stream` after its backlog; on a WebSocket, with a Close frame. Input
     /// arrives until the client ends its side too.
+    ///
+    /// It also ends a streamed HTTP response, and answers an unanswered request with status 503.
     pub fn finish(&mut self, stream: StreamId) {
+        self.finish_response(stream);
         self.finish_output(stream, None);
         self.close_if_ended(stream);
     }
 
     /// Like [`finish`](Self::finish), but discards further input instead of waiting for its end.
     pub fn close(&mut self, stream: StreamId) {
+        self.finish_response(stream);
         self.close_cleanly(stream, None, CloseReason::Finished);
     }
 
@@ -31,6 +35,7 @@ impl Context {
     /// a code, send a frame without one. Any other code that RFC 6455 forbids is logged as an error
     /// and replaced by 1011.
     pub fn close_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
+        self.finish_response(stream);
         self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
     }
 
@@ -164,6 +169,8 @@ impl Context {
         }
         if state.framing.is_announced() {
             self.table.notifications.push_back(Notification::StreamClosed(stream, reason));
+        } else if state.framing.is_http_exchange() {
+            self.table.notifications.push_back(Notification::HttpClosed(stream, reason));
         }
         match state.info.connection {
             Some(connection) => self.remove_if_drained(connection),

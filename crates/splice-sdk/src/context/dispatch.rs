@@ -81,6 +81,13 @@ impl Context {
                     self.call_service(|context| service.handle_close(context, stream, reason));
                     self.table.close_statuses.remove(&stream.0);
                 }
+                Notification::Upgraded(stream) => {
+                    self.call_handler(stream.0, |context| service.handle_open(context, stream));
+                    self.deliver_unread_input(service, stream);
+                }
+                Notification::HttpClosed(stream, reason) => {
+                    self.call_service(|context| service.handle_http_close(context, stream, reason));
+                }
                 Notification::ConnectionClosed(connection, reason) => {
                     self.call_service(|it| service.handle_connection_close(it, connection, reason));
                     self.table.close_statuses.remove(&connection.0);
@@ -142,7 +149,8 @@ impl Context {
     }
 
     pub(super) fn report_writable(&mut self, service: &mut impl Service, stream: StreamId) {
-        if self.table.streams.get(&stream).is_some_and(|state| state.framing.is_announced()) {
+        let framing = self.table.streams.get(&stream).map(|state| &state.framing);
+        if framing.is_some_and(|it| it.is_announced() || it.is_http_exchange()) {
             self.call_handler(stream.0, |context| service.handle_writable(context, stream));
         }
     }

@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Buf;
-use splice_proto::frame::MAX_PAYLOAD_SIZE;
+use splice_proto::frame::{AbortReason, MAX_PAYLOAD_SIZE};
 
 use super::{
     Context,
@@ -12,7 +12,7 @@ use super::{
     table::{Framing, InputState},
 };
 use crate::{
-    CloseReason, CloseStatus, HttpRequest, HttpResponse, Message, Service, StreamId,
+    CloseReason, CloseStatus, Message, Service, StreamId,
     websocket::{
         decoder::Decoded,
         frame::{
@@ -24,10 +24,13 @@ use crate::{
 
 /// A chunk of this size can hold many requests, so the time of its handler is measured.
 const MIN_TIMED_BYTES: usize = 1024;
-/// An incomplete request up to this size is never refused, so large ones cannot exclude it.
-const UNLIMITED_REQUEST_BYTES: usize = 4096;
 
 impl Context {
+    /// Returns whether [`pause_reading`](Self::pause_reading) is in force for `stream`.
+    pub fn is_reading_paused(&self, stream: StreamId) -> bool {
+        self.table.streams.get(&stream).is_some_and(|state| state.is_paused)
+    }
+
     #[inline]
     pub(super) fn receive_data(
         &mut self,
@@ -75,7 +78,11 @@ impl Context {
             return;
         }
         match &state.framing {
-            Framing::Handshake(_) => self.close(stream),
+            Framing::Handshake(_) | Framing::Upload(_) => self.close(stream),
+            // A client that gives up a long poll sends only a FIN.
+            Framing::Unanswered(_) | Framing::Response(_) => {
+                self.abort_stream(stream, AbortReason::Client(0));
+            }
             Framing::WebSocket { decoder, .. } if !decoder.is_idle() => {
                 let error = FrameError::Protocol("stream ended inside a message");
                 let status = (error.close_code(), &*error.to_string());
@@ -111,7 +118,7 @@ impl Context {
                 _ if state.input_state == InputState::Ended => {
                     state.consume_input(tunnel, mem::take(input).len());
                 }
-                Framing::Unannounced => return,
+                Framing::Unannounced | Framing::Unanswered(_) => return,
                 Framing::Bytes => {
                     let data;
                     (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_SIZE));
@@ -122,10 +129,11 @@ impl Context {
                         self.queues.end_burst(client);
                     }
                 }
-                Framing::Handshake(prefix) => {
-                    let prefix = mem::take(prefix);
-                    self.read_request(service, stream, prefix, input);
+                Framing::Handshake(_) | Framing::Upload(_) => {
+                    self.read_request(service, stream, input)
                 }
+                // Only a gateway of release 0.1.0 passes on a further request.
+                Framing::Response(_) => state.consume_input(tunnel, mem::take(input).len()),
                 Framing::WebSocket { decoder, .. } => {
                     let decoded =
                         decoder.decode(input, &mut self.payload_buffer, &mut self.reassembly_pool);
@@ -153,57 +161,6 @@ impl Context {
             self.call_handler(stream.0, |context| service.handle_finish(context, stream));
             self.close_if_ended(stream);
         }
-    }
-
-    /// Continues the HTTP request that began with `head`, and answers it once it is complete.
-    fn read_request(
-        &mut self,
-        service: &mut impl Service,
-        stream: StreamId,
-        mut head: Vec<u8>,
-        input: &mut &[u8],
-    ) {
-        let prefix_bytes = head.len();
-        self.request_bytes -= prefix_bytes;
-        head.extend_from_slice(input);
-        let mut decoded_text = String::new();
-        let response = match HttpRequest::parse(&head, &mut decoded_text) {
-            Ok(Some((request, request_bytes))) => {
-                self.skip_input(stream, input, request_bytes.saturating_sub(prefix_bytes));
-                self.call_service(|context| service.handle_request(context, stream, &request))
-                    .unwrap_or_else(|| HttpResponse::error(500, "the request handler failed"))
-                    .encode(Some(&request))
-            }
-            Ok(None)
-                if head.len() <= UNLIMITED_REQUEST_BYTES
-                    || self.request_bytes + head.len() <= self.request_limit_bytes =>
-            {
-                self.skip_input(stream, input, input.len());
-                self.request_bytes += head.len();
-                self.set_framing(stream, Framing::Handshake(head));
-                return;
-            }
-            Ok(None) => HttpResponse::error(503, "too many incomplete requests").encode(None),
-            Err(refusal) => refusal.encode(None),
-        };
-        self.send_raw(stream, &response.bytes);
-        if !response.is_upgrade {
-            self.close(stream);
-        } else if self.set_framing(stream, Framing::websocket()) {
-            self.call_handler(stream.0, |context| service.handle_open(context, stream));
-        }
-    }
-
-    fn skip_input(&mut self, stream: StreamId, input: &mut &[u8], byte_count: usize) {
-        *input = &input[byte_count..];
-        if let Some((state, tunnel)) = self.find_stream(stream) {
-            state.consume_input(tunnel, byte_count);
-        }
-    }
-
-    /// Returns `false` if the stream is closed.
-    fn set_framing(&mut self, stream: StreamId, framing: Framing) -> bool {
-        self.table.streams.get_mut(&stream).map(|state| state.framing = framing).is_some()
     }
 
     #[inline]

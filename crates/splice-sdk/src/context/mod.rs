@@ -10,6 +10,8 @@ mod input;
 mod keepalive;
 mod output;
 mod queues;
+mod requests;
+mod responses;
 mod sweep;
 mod table;
 

@@ -44,15 +44,17 @@ impl Context {
         self.assert_active();
         // If `streams` panics, its recipients must not remain for the next broadcast.
         let mut recipients = std::mem::take(&mut self.output_scratch.recipients);
+        let message = message.into();
         for stream in streams {
-            if let Some(state) = self.table.streams.get(stream.borrow())
-                && let Some(is_framed) = state.get_output_framing()
-            {
+            let Some(state) = self.table.streams.get(stream.borrow()) else { continue };
+            if let Some(is_framed) = state.get_output_framing() {
                 recipients.entry((state.leg.tunnel, is_framed)).or_default().push(state.leg.stream);
+            } else {
+                self.send_body_part(*stream.borrow(), message.as_bytes());
             }
         }
         self.output_scratch.recipients = recipients;
-        self.send_to_recipients(message.into());
+        self.send_to_recipients(message);
     }
 
     /// Sends a datagram. Returns `false` if it was dropped; the gateway or the network may still
@@ -115,7 +117,9 @@ impl Context {
         let Some((state, tunnel)) = self.table.find_stream(&mut self.holder, stream) else {
             return;
         };
-        let Some(is_framed) = state.get_output_framing() else { return };
+        let Some(is_framed) = state.get_output_framing() else {
+            return self.send_body_part(stream, message.as_bytes());
+        };
         let frame = &mut self.output_scratch.frame;
         frame.clear();
         // An overflow comes back as an event.

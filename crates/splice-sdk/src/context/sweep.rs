@@ -70,9 +70,7 @@ impl Context {
                 && !waiting_streams.is_empty()
                 && !waiting_streams.contains(&stream);
             let is_incomplete = state.is_waiting_for_client()
-                && (is_closing
-                    || is_blocking_others
-                    || matches!(state.framing, Framing::Handshake(_)));
+                && (is_closing || is_blocking_others || state.framing.is_incomplete_request());
             if std::mem::replace(&mut state.is_overdue, is_incomplete) && is_incomplete {
                 overdue_streams.push((stream, is_closing));
             }

@@ -13,9 +13,10 @@ use splice_proto::{
     tunnel::Tunnel,
 };
 
-use super::keepalive::OutputActivity;
+use super::{keepalive::OutputActivity, requests::Upload};
 use crate::{
     ClientInfo, CloseReason, CloseStatus, ConnectionId, Direction, StreamId, StreamInfo,
+    http::encoder::{BodyCoding, ResponseEncoder},
     websocket::{decoder::Decoder, frame::CLOSE_NORMAL},
 };
 
@@ -84,6 +85,12 @@ pub(super) enum Framing {
     },
     /// A stream of bytes whose open waits in its client's queue.
     Unannounced,
+    /// Holds an HTTP request whose body is incomplete. The service does not know the stream yet.
+    Upload(Box<Upload>),
+    /// The service has the HTTP request. Further input waits, because it may be WebSocket frames.
+    Unanswered(Box<ResponseEncoder>),
+    /// The service sends the body of an HTTP response.
+    Response(BodyCoding),
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,6 +124,8 @@ pub(super) enum Notification {
     Readable(StreamId),
     StreamClosed(StreamId, CloseReason),
     ConnectionClosed(ConnectionId, CloseReason),
+    Upgraded(StreamId),
+    HttpClosed(StreamId, CloseReason),
 }
 
 impl ConnectionState {
@@ -127,9 +136,18 @@ impl ConnectionState {
 }
 
 impl Framing {
-    /// Returns whether the service knows the stream.
+    /// Returns whether the service gets `handle_close` for the stream.
     pub(super) fn is_announced(&self) -> bool {
         matches!(self, Self::Bytes | Self::WebSocket { .. })
+    }
+
+    /// Returns whether the service gets `handle_http_close` for the stream.
+    pub(super) fn is_http_exchange(&self) -> bool {
+        matches!(self, Self::Unanswered(_) | Self::Response(_))
+    }
+
+    pub(super) fn is_incomplete_request(&self) -> bool {
+        matches!(self, Self::Handshake(_) | Self::Upload(_))
     }
 
     pub(super) fn websocket() -> Self {
@@ -137,7 +155,11 @@ impl Framing {
     }
 
     pub(super) fn request_bytes(&self) -> usize {
-        if let Self::Handshake(prefix) = self { prefix.len() } else { 0 }
+        match self {
+            Self::Handshake(prefix) => prefix.len(),
+            Self::Upload(upload) => upload.bytes.len(),
+            _ => 0,
+        }
     }
 
     pub(super) fn reassembly_bytes(&self) -> usize {
@@ -170,10 +192,10 @@ impl StreamState {
         };
         match framing {
             Framing::Bytes => true,
-            Framing::Handshake(_) | Framing::Unannounced => false,
             Framing::WebSocket { decoder, close_code } => {
                 decoder.is_idle() && *close_code == CLOSE_NORMAL
             }
+            _ => false,
         }
     }
 
@@ -235,6 +257,12 @@ impl StreamTable {
             output_activity: OutputActivity::default(),
         };
         self.streams.insert(id, state);
+    }
+
+    pub(super) fn find_upgrade_notification(&self, stream: StreamId) -> Option<usize> {
+        self.notifications
+            .iter()
+            .rposition(|it| matches!(it, Notification::Upgraded(id) if *id == stream))
     }
 
     pub(super) fn retry_waiting_streams(&mut self) {

@@ -18,7 +18,8 @@ use splice_proto::{
 };
 
 use crate::{
-    CloseReason, CloseStatus, ConnectionId, Context, Message, Options, Result, Service, StreamId,
+    CloseReason, CloseStatus, ConnectionId, Context, HttpRequest, HttpResponse, Message, Options,
+    Result, Service, StreamId,
     transfer::{
         record::{FORMAT_VERSION, Kind, Record},
         target::Target,
@@ -51,6 +52,23 @@ impl Service for Echo {
     fn restore(&mut self, snapshot: &[u8]) -> Result {
         *self = postcard::from_bytes(snapshot)?;
         Ok(())
+    }
+
+    fn handle_request(
+        &mut self,
+        _: &mut Context,
+        _: StreamId,
+        request: &HttpRequest<'_>,
+    ) -> HttpResponse {
+        match request.path() {
+            "/echo" => HttpResponse::new(200, request.body()),
+            "/deferred" => HttpResponse::Deferred,
+            _ => HttpResponse::upgrade(),
+        }
+    }
+
+    fn handle_http_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.events.push(format!("request {stream} {reason}"));
     }
 
     fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {

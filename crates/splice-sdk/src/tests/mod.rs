@@ -4,6 +4,7 @@ mod benchmarks;
 mod checkpoints;
 mod endings;
 mod harness;
+mod http;
 mod isolation;
 mod released_formats;
 mod streams;

@@ -5,4 +5,3 @@
 
 pub(crate) mod decoder;
 pub(crate) mod frame;
-pub(crate) mod handshake;

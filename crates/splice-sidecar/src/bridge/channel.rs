@@ -24,6 +24,8 @@ const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 const CONGESTION_BYTES: usize = 64 << 10;
 /// An empty buffer keeps at most this capacity, so that a snapshot's memory is freed.
 const RETAINED_CAPACITY_BYTES: usize = 1 << 20;
+const ANSWERS_UPGRADES_FLAG: u64 = 1;
+const ANSWERS_REQUESTS_FLAG: u64 = 2;
 
 pub(super) struct Channel {
     socket: UnixStream,
@@ -32,6 +34,8 @@ pub(super) struct Channel {
     output: BytesMut,
     /// The negotiated protocol version.
     pub version: u64,
+    /// The flags of the service's hello.
+    flags: u64,
 }
 
 impl Channel {
@@ -55,7 +59,13 @@ impl Channel {
     }
 
     fn new(socket: UnixStream) -> Self {
-        Self { socket, input: Vec::new(), output: BytesMut::new(), version: 1 }
+        Self { socket, input: Vec::new(), output: BytesMut::new(), version: 1, flags: 0 }
+    }
+
+    /// Returns whether the service itself answers WebSocket upgrades, or other HTTP requests.
+    pub fn answers_requests(&self, is_upgrade: bool) -> bool {
+        let flag = if is_upgrade { ANSWERS_UPGRADES_FLAG } else { ANSWERS_REQUESTS_FLAG };
+        self.version >= 2 && self.flags & flag != 0
     }
 
     pub fn push_event(&mut self, event: Event, id: u64, payload: &[u8]) {
@@ -115,7 +125,7 @@ impl Channel {
     /// The id is the lowest version that the service speaks, and the payload may offer a higher
     /// one. Version 1 is chosen by sending no answer.
     fn read_hello(&mut self) -> Result<Option<()>> {
-        let mut version = None;
+        let (mut version, mut flags) = (None, 0);
         self.read_frames(|Frame { frame_type, id, mut payload }| {
             ensure!(
                 frame_type == Reply::Hello as u8,
@@ -126,10 +136,11 @@ impl Channel {
                 "protocol version {id} is not supported; expected 1 to {PROTOCOL_VERSION}"
             );
             version = Some(payload.try_get_u64_le().unwrap_or(id).clamp(id, PROTOCOL_VERSION));
+            flags = payload.try_get_u64_le().unwrap_or(0);
             Ok(())
         })?;
         let Some(version) = version else { return Ok(None) };
-        self.version = version;
+        (self.version, self.flags) = (version, flags);
         if version > 1 {
             self.push_event(Event::Version, version, &[]);
         }

@@ -1,15 +1,20 @@
 //! Applies the service's commands to the SDK.
 
-use std::{collections::BTreeSet, str::from_utf8, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    str::from_utf8,
+    time::Duration,
+};
 
 use anyhow::{Context as _, Result, ensure};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 use splice_sdk::{ConnectionId, Context, Direction, Message, StreamId};
 
 use super::{
     frame::{Command, Event, Frame},
+    http::decode_response,
     input_quota::InputQuotas,
 };
 
@@ -21,6 +26,15 @@ pub(super) struct PendingAnswers {
     pub events: Vec<u8>,
     /// The streams that get `Writable` once their backlog has drained.
     pub writable_requests: BTreeSet<StreamId>,
+    /// The payload of `Open` for each WebSocket request that is not yet upgraded.
+    #[serde(default)]
+    pub opens: BTreeMap<StreamId, Value>,
+    /// Streams that the service was not told of, and whose close it must not get.
+    #[serde(default)]
+    pub refused_streams: BTreeSet<StreamId>,
+    /// In a trailer, the length of the further events that precede its JSON as plain bytes.
+    #[serde(default)]
+    raw_event_bytes: usize,
 }
 
 const TRAILER_VERSION: u8 = 1;
@@ -32,7 +46,9 @@ impl PendingAnswers {
         let mut events =
             if protocol_version >= 2 { take_unhandled_events(snapshot)? } else { Vec::new() };
         events.extend(&self.events);
-        let trailer = serde_json::to_vec(&Self { events, ..self.clone() })?;
+        let header = Self { events: Vec::new(), raw_event_bytes: events.len(), ..self.clone() };
+        let trailer = serde_json::to_vec(&header)?;
+        snapshot.append(&mut events);
         snapshot.extend(
             [&trailer[..], &(trailer.len() as u64).to_le_bytes(), &[TRAILER_VERSION]].concat(),
         );
@@ -47,7 +63,12 @@ impl PendingAnswers {
         };
         let (snapshot, trailer) = split()
             .with_context(|| format!("the snapshot is not in sidecar format {TRAILER_VERSION}"))?;
-        Ok((snapshot, serde_json::from_slice(trailer)?))
+        let mut answers: Self = serde_json::from_slice(trailer)?;
+        let event_bytes = std::mem::take(&mut answers.raw_event_bytes);
+        let start = (snapshot.len().checked_sub(event_bytes))
+            .with_context(|| format!("raw_event_bytes {event_bytes} exceeds the snapshot"))?;
+        answers.events.extend_from_slice(&snapshot[start..]);
+        Ok((&snapshot[..start], answers))
     }
 }
 
@@ -128,6 +149,9 @@ pub(super) fn apply_command(
             context.set_timer(id, Duration::from_micros(payload.try_get_u64_le()?))
         }
         Command::CancelTimer => context.cancel_timer(id),
+        Command::Respond | Command::StartResponse => {
+            context.respond(stream, decode_response(command, stream, payload, answers)?);
+        }
     }
     Ok(())
 }
@@ -181,7 +205,8 @@ mod tests {
     proptest! {
         #[test]
         fn trailer_round_trips(snapshot: Vec<u8>, events: Vec<u8>, stream: u64) {
-            let answers = PendingAnswers { events, writable_requests: [StreamId(stream)].into() };
+            let (writable_requests, opens) = ([StreamId(stream)].into(), [(StreamId(stream), json!({}))].into());
+            let answers = PendingAnswers { events, writable_requests, opens, ..Default::default() };
             let mut checkpoint = snapshot.clone();
             answers.append_trailer(&mut checkpoint, 1).unwrap();
             prop_assert_eq!(PendingAnswers::split_trailer(&checkpoint).unwrap(), (&snapshot[..], answers));

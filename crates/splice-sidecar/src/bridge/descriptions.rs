@@ -3,7 +3,16 @@
 use std::collections::BTreeMap;
 
 use serde_json::{Value, json};
-use splice_sdk::{CloseReason, CloseStatus, HttpRequest};
+use splice_sdk::{CloseReason, CloseStatus, HttpRequest, StreamInfo};
+
+/// `request` is null unless the stream is a WebSocket.
+pub(super) fn describe_stream(info: StreamInfo, request: Value) -> Value {
+    let mut description = json!(info.client);
+    description["connection"] = json!(info.connection);
+    description["direction"] = json!(info.direction);
+    description["request"] = request;
+    description
+}
 
 pub(super) fn describe_request(request: &HttpRequest, subprotocol: Option<&str>) -> Value {
     let decode_latin1 = |bytes: &[u8]| bytes.iter().copied().map(char::from).collect::<String>();

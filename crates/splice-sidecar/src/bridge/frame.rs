@@ -31,6 +31,9 @@ pub(super) enum Event {
     Timer = 15,
     Ping = 16,
     Version = 17,
+    WebSocketUpgrade = 18,
+    HttpRequest = 19,
+    HttpClose = 20,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,
@@ -63,6 +66,8 @@ pub(super) enum Command {
     SetTimer = 79,
     CancelTimer = 80,
     FinishConnection = 81,
+    Respond = 82,
+    StartResponse = 83,
 }
 
 /// The type of a frame by which the service takes part in the start or in a handover.

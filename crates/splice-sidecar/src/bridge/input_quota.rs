@@ -6,6 +6,8 @@
 use rustc_hash::FxHashMap;
 use splice_sdk::{Context, Options, StreamId};
 
+use super::frame::{Event, Frame};
+
 const MIN_QUOTA_BYTES: usize = 4 << 10;
 const MAX_QUOTA_BYTES: usize = 512 << 10;
 /// An event is charged this much beyond its payload, for the handler that the service may queue.
@@ -19,15 +21,17 @@ pub(super) struct InputQuotas {
     /// The open streams that have had input.
     streams: FxHashMap<StreamId, Usage>,
     max_quota_bytes: usize,
-    total_quota_bytes: usize,
+    pub total_quota_bytes: usize,
 }
 
-enum Usage {
+#[derive(Default)]
+pub(super) struct Usage {
     /// Input since the stream's last `Pong`.
-    Bytes(usize),
-    Held {
-        is_paused_by_service: bool,
-    },
+    pub used_bytes: usize,
+    /// The stream waits for a `Pong`.
+    pub is_held: bool,
+    /// Meaningful only while `is_held`.
+    is_paused_by_service: bool,
 }
 
 impl InputQuotas {
@@ -48,21 +52,42 @@ impl InputQuotas {
         byte_count: usize,
     ) -> bool {
         let fair_bytes = MIN_QUOTA_BYTES.max(self.total_quota_bytes / (self.streams.len() + 1));
-        let usage = self.streams.entry(stream).or_insert(Usage::Bytes(0));
-        let Usage::Bytes(used_bytes) = usage else { return false };
-        *used_bytes += EVENT_OVERHEAD_BYTES + byte_count;
-        let is_exhausted = *used_bytes >= fair_bytes.min(self.max_quota_bytes);
+        let usage = self.streams.entry(stream).or_default();
+        usage.used_bytes += EVENT_OVERHEAD_BYTES + byte_count;
+        let is_exhausted =
+            !usage.is_held && usage.used_bytes >= fair_bytes.min(self.max_quota_bytes);
         if is_exhausted {
-            *usage = Usage::Held { is_paused_by_service: false };
+            (usage.is_held, usage.is_paused_by_service) = (true, context.is_reading_paused(stream));
             context.pause_reading(stream);
         }
         is_exhausted
     }
 
+    /// Charges the input among the `events` that came with a snapshot, so that a move does not
+    /// renew a quota. Returns the streams that need a `Ping`.
+    pub fn record_moved_input(
+        &mut self,
+        context: &mut Context,
+        mut events: &[u8],
+    ) -> Vec<StreamId> {
+        let input_types =
+            [Event::Data, Event::BinaryMessage, Event::TextMessage].map(|it| it as u8);
+        let mut held_streams = Vec::new();
+        while let Ok(Some(Frame { frame_type, id, payload })) = Frame::decode(&mut events) {
+            if input_types.contains(&frame_type)
+                && context.stream_info(StreamId(id)).is_some()
+                && self.record_input(context, StreamId(id), payload.len())
+            {
+                held_streams.push(StreamId(id));
+            }
+        }
+        held_streams
+    }
+
     /// Applies the service's `PauseReading` or `ResumeReading`.
     pub fn set_paused(&mut self, context: &mut Context, stream: StreamId, is_paused: bool) {
         match self.streams.get_mut(&stream) {
-            Some(Usage::Held { is_paused_by_service }) => *is_paused_by_service = is_paused,
+            Some(usage) if usage.is_held => usage.is_paused_by_service = is_paused,
             _ if is_paused => context.pause_reading(stream),
             _ => context.resume_reading(stream),
         }
@@ -71,15 +96,14 @@ impl InputQuotas {
     /// Ends the hold on `stream`, whose `Pong` has arrived.
     pub fn renew_quota(&mut self, context: &mut Context, stream: StreamId) {
         if let Some(usage) = self.streams.get_mut(&stream)
-            && let Usage::Held { is_paused_by_service: false } =
-                std::mem::replace(usage, Usage::Bytes(0))
+            && let Usage { is_held: true, is_paused_by_service: false, .. } = std::mem::take(usage)
             && context.is_active()
         {
             context.resume_reading(stream);
         }
     }
 
-    pub fn remove_stream(&mut self, stream: StreamId) {
-        self.streams.remove(&stream);
+    pub fn remove_stream(&mut self, stream: StreamId) -> Usage {
+        self.streams.remove(&stream).unwrap_or_default()
     }
 }

@@ -1,10 +1,12 @@
 //! Presents a child process that speaks the sidecar protocol to the SDK as a [`Service`].
 
 mod channel;
+mod closed_streams;
 mod commands;
 mod descriptions;
 mod event_window;
 mod frame;
+mod http;
 mod input_quota;
 mod requests;
 
@@ -18,13 +20,14 @@ use anyhow::{Context as _, ensure};
 use serde_json::{Value, json};
 use splice_sdk::{
     Activation, ClientId, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message,
-    Options, Result, Service, StopReason, StreamId,
+    Options, Protocol, Result, Service, StopReason, StreamId,
 };
 
 use self::{
     channel::Channel,
+    closed_streams::ClosedStreams,
     commands::{PendingAnswers, apply_command},
-    descriptions::{describe_close, describe_request},
+    descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
     input_quota::InputQuotas,
@@ -53,8 +56,7 @@ pub(crate) struct Bridge {
     quotas: InputQuotas,
     window: EventWindow,
     subprotocols: Vec<String>,
-    /// Set by `handle_request` for the `handle_open` that follows it at once.
-    upgrade_request: Option<(StreamId, Value)>,
+    closed_streams: ClosedStreams,
 }
 
 impl Bridge {
@@ -75,9 +77,9 @@ impl Bridge {
             has_unsynced_parts: false,
             snapshot: Vec::new(),
             answers,
+            closed_streams: ClosedStreams::new(quotas.total_quota_bytes),
             quotas,
             subprotocols,
-            upgrade_request: None,
         })
     }
 
@@ -106,6 +108,7 @@ impl Bridge {
             let reply = Reply::from_repr(frame_type)
                 .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
             if reply == Reply::Pong && id == 0 {
+                self.closed_streams.handle_batch_pong();
                 for client in self.window.handle_pong(context.now()) {
                     context.set_client_paused(client, false);
                 }
@@ -114,6 +117,7 @@ impl Bridge {
             }
             if reply == Reply::Pong {
                 self.quotas.renew_quota(context, StreamId(id));
+                self.closed_streams.handle_stream_pong(StreamId(id));
                 return Ok(());
             }
             if self.requests.handle_reply(reply, payload)? {
@@ -161,6 +165,35 @@ impl Bridge {
         self.record_event(context, context.client_id(stream), payload.len());
     }
 
+    fn push_close_event(&mut self, event: Event, stream: StreamId, payload: &Value) {
+        self.answers.writable_requests.remove(&stream);
+        self.answers.opens.remove(&stream);
+        self.window.remove_client(ClientId(stream.0));
+        let usage = self.quotas.remove_stream(stream);
+        if self.answers.refused_streams.remove(&stream) {
+            return self.closed_streams.remove_stream(stream);
+        }
+        self.push_json_event(event, stream.0, payload);
+        if self.channel.version < 2 {
+            self.closed_streams.remove_stream(stream);
+        } else if self.closed_streams.record_close(stream, usage.used_bytes, usage.is_held) {
+            self.channel.push_event(Event::Ping, stream.0, &[]);
+        }
+    }
+
+    fn push_connection_open(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        path: Option<&str>,
+        origin: Option<&str>,
+    ) {
+        let mut payload = json!(context.connection_info(connection));
+        (payload["path"], payload["origin"]) = (json!(path), json!(origin));
+        self.push_json_event(Event::ConnectionOpen, connection.0, &payload);
+        self.record_event(context, Some(connection.into()), OPEN_BYTES);
+    }
+
     /// Charges an event that was just pushed to `client`, and pauses whoever has used their share.
     fn record_event(&mut self, context: &mut Context, client: Option<ClientId>, byte_count: usize) {
         if let Some(client) = client
@@ -177,6 +210,7 @@ impl Bridge {
     fn send_batch_ping(&mut self, context: &Context, is_turn_end: bool) {
         if self.requests.accepts_events() && self.window.poll_ping(is_turn_end, context.now()) {
             self.channel.push_event(Event::Ping, 0, &[]);
+            self.closed_streams.record_batch_ping();
         }
     }
 
@@ -217,6 +251,9 @@ impl Service for Bridge {
         let mut payload = json!(context.instance());
         payload["activation"] = json!(activation);
         self.push_json_event(Event::Activate, 0, &payload);
+        for stream in self.quotas.record_moved_input(context, &self.answers.events) {
+            Event::Ping.encode(stream.0, &[], &mut self.answers.events);
+        }
         self.requests.record_resumption();
         self.send_answers();
     }
@@ -229,26 +266,28 @@ impl Service for Bridge {
 
     fn handle_request(
         &mut self,
-        _: &mut Context,
+        context: &mut Context,
         stream: StreamId,
         request: &HttpRequest,
     ) -> HttpResponse {
-        if !request.is_upgrade() {
-            return HttpResponse::error(426, "expected a WebSocket upgrade");
-        }
-        let is_offered = |name: &&String| request.subprotocols().any(|offer| offer == *name);
-        let subprotocol = self.subprotocols.iter().find(is_offered).cloned();
-        self.upgrade_request = Some((stream, describe_request(request, subprotocol.as_deref())));
-        HttpResponse::Upgrade { subprotocol }
+        self.dispatch_request(context, stream, request)
+    }
+
+    fn handle_http_close(&mut self, _: &mut Context, stream: StreamId, reason: CloseReason) {
+        self.push_close_event(Event::HttpClose, stream, &describe_close(reason, None));
     }
 
     fn handle_open(&mut self, context: &mut Context, stream: StreamId) {
-        let Some(info) = context.stream_info(stream) else { return };
-        let request = self.upgrade_request.take().filter(|(id, _)| *id == stream);
-        let mut payload = json!(info.client);
-        payload["connection"] = json!(info.connection);
-        payload["direction"] = json!(info.direction);
-        payload["request"] = request.map_or(Value::Null, |(_, description)| description);
+        let payload = self.answers.opens.remove(&stream).or_else(|| {
+            let info = context.stream_info(stream)?;
+            self.closed_streams
+                .admit_stream(stream, &info)
+                .then(|| describe_stream(info, Value::Null))
+        });
+        let Some(payload) = payload else {
+            self.answers.refused_streams.insert(stream);
+            return context.reset(stream, 0);
+        };
         self.push_json_event(Event::Open, stream.0, &payload);
         self.record_event(context, context.client_id(stream), OPEN_BYTES);
     }
@@ -270,11 +309,8 @@ impl Service for Bridge {
     }
 
     fn handle_close(&mut self, context: &mut Context, stream: StreamId, reason: CloseReason) {
-        self.answers.writable_requests.remove(&stream);
-        self.quotas.remove_stream(stream);
-        self.window.remove_client(ClientId(stream.0));
         let payload = describe_close(reason, context.stream_close_status(stream));
-        self.push_json_event(Event::Close, stream.0, &payload);
+        self.push_close_event(Event::Close, stream, &payload);
     }
 
     fn handle_writable(&mut self, _: &mut Context, stream: StreamId) {
@@ -284,12 +320,23 @@ impl Service for Bridge {
     }
 
     fn handle_connection_open(&mut self, context: &mut Context, connection: ConnectionId) {
-        self.push_json_event(
-            Event::ConnectionOpen,
-            connection.0,
-            &json!(context.connection_info(connection)),
-        );
-        self.record_event(context, Some(connection.into()), OPEN_BYTES);
+        // A WebTransport connection is announced by `handle_session`, which follows at once.
+        if context
+            .connection_info(connection)
+            .is_some_and(|it| it.protocol != Protocol::WebTransport)
+        {
+            self.push_connection_open(context, connection, None, None);
+        }
+    }
+
+    fn handle_session(
+        &mut self,
+        context: &mut Context,
+        connection: ConnectionId,
+        path: &str,
+        origin: Option<&str>,
+    ) {
+        self.push_connection_open(context, connection, Some(path), origin);
     }
 
     fn handle_connection_close(

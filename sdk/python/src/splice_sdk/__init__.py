@@ -7,6 +7,9 @@ from ._state import Hold, NotActiveError
 from ._types import (
     ClientInfo,
     CloseReason,
+    ConnectionInfo,
+    Headers,
+    HttpRequest,
     InstanceInfo,
     Message,
     Payload,
@@ -19,8 +22,11 @@ from ._types import (
 __all__ = [
     "ClientInfo",
     "CloseReason",
+    "ConnectionInfo",
     "Context",
+    "Headers",
     "Hold",
+    "HttpRequest",
     "InstanceInfo",
     "Message",
     "NotActiveError",

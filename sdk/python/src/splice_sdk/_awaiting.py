@@ -28,9 +28,15 @@ def get_awaitable(result: object) -> Awaitable[Any] | None:
     return None
 
 
-async def resolve_result(result: object, name: str) -> Any:
-    """Await the `result` of the method `name`, and any awaitable that it returns in turn."""
+async def resolve_result(result: object, name: str | None) -> Any:
+    """Await the `result` of the method `name`, and any awaitable that it returns in turn.
+
+    Without a `name`, a slow call causes no warning.
+    """
     while (awaitable := get_awaitable(result)) is not None:
+        if name is None:
+            result = await awaitable
+            continue
         warning = asyncio.get_running_loop().call_later(
             SLOW_CALL_WARNING_S,
             logger.warning,

@@ -3,12 +3,14 @@
 import asyncio
 import json
 from collections.abc import Awaitable, Callable
+from functools import partial
 from typing import Any
 
 from ._awaiting import get_awaitable, resolve_result
 from ._context import Context
 from ._encoding import encode_frame
 from ._frames import Event, Reply
+from ._http import HttpEvents
 from ._scheduler import Handler, Scheduler
 from ._service import Service
 from ._state import InstanceState, logger
@@ -31,7 +33,13 @@ class ClientEvents:
         # By connection: its unfinished open handler, and the tasks of its closed streams.
         self._opening_tasks: dict[int, asyncio.Task[object]] = {}
         self._closing_tasks: dict[int, set[asyncio.Task[None]]] = {}
+        self._http = HttpEvents(
+            service, context, state, lambda stream: self.scheduler.fail_stream(stream)
+        )
         handlers: dict[int, Handler] = {
+            Event.WEBSOCKET_UPGRADE: partial(self._http.handle_request, Event.WEBSOCKET_UPGRADE),
+            Event.HTTP_REQUEST: partial(self._http.handle_request, Event.HTTP_REQUEST),
+            Event.HTTP_CLOSE: self._http.handle_close,
             Event.OPEN: self._handle_open,
             Event.DATA: service.handle_data,
             Event.BINARY_MESSAGE: service.handle_message,
@@ -44,7 +52,6 @@ class ClientEvents:
             Event.PING: lambda stream, _: state.write_frame(encode_frame(Reply.PONG, stream)),
             Event.CONNECTION_OPEN: self._handle_connection_open,
             Event.DATAGRAM: service.handle_datagram,
-            Event.CONNECTION_CLOSE: self._handle_connection_close,
         }
         # These go to `scheduler` with their id as the key. The others need `dispatch_event`.
         self.direct_events = frozenset(handlers)
@@ -53,9 +60,12 @@ class ClientEvents:
             Event.STREAM_OPENED: lambda stream, token: service.handle_stream_opened(
                 stream or None, int.from_bytes(token, "little")
             ),
+            Event.CONNECTION_CLOSE: lambda connection, reason: service.handle_connection_close(
+                connection, json.loads(reason)
+            ),
             Event.TIMER: lambda key, _: service.handle_timer(key),
         }
-        self.scheduler = Scheduler(state, handlers)
+        self.scheduler: Scheduler = Scheduler(state, handlers)
 
     def dispatch_event(self, event: int, frame_id: int, payload: bytes) -> None:
         """Handle an event that is not in `direct_events`. One of an unknown type is ignored."""
@@ -67,6 +77,12 @@ class ClientEvents:
             case Event.CLOSE:
                 self.scheduler.schedule_event(frame_id, event, frame_id, payload)
                 self._track_closing_stream(frame_id)
+            case Event.CONNECTION_CLOSE:
+                tasks = [
+                    *self._closing_tasks.pop(frame_id, ()),
+                    *self._closing_tasks.get(UNKNOWN_CONNECTION, ()),
+                ]
+                self.scheduler.schedule_connection_close(frame_id, payload, tasks)
 
     def _handle_connection_open(self, connection: int, info: bytes) -> object:
         result = self._service.handle_connection_open(connection, json.loads(info))
@@ -78,6 +94,7 @@ class ClientEvents:
         return task
 
     def _handle_open(self, stream: int, payload: bytes) -> object:
+        self._http.end_request(stream)
         info = json.loads(payload)
         if connection := info["connection"]:
             self._stream_connections[stream] = connection
@@ -99,18 +116,6 @@ class ClientEvents:
                 MAX_CLOSING_STREAM_COUNT,
             )
             self._context.close_connection(connection)
-
-    def _handle_connection_close(self, connection: int, reason: bytes) -> object:
-        def call_handler() -> object:
-            return self._service.handle_connection_close(connection, json.loads(reason))
-
-        tasks = [
-            *self._closing_tasks.pop(connection, ()),
-            *self._closing_tasks.get(UNKNOWN_CONNECTION, ()),
-        ]
-        if not tasks:
-            return call_handler()
-        return call_after(self.scheduler.wait_for_tasks(tasks), call_handler)
 
 
 async def call_after(prerequisite: Awaitable[Any], function: Callable[[], object]) -> object:

@@ -2,20 +2,22 @@
 
 import asyncio
 import inspect
-from collections.abc import Callable, Coroutine, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar, overload
 
 from ._encoding import (
+    check_status,
     encode_close_status,
     encode_delay,
     encode_error_code,
     encode_frame,
     encode_ids,
     encode_payload,
+    encode_response_head,
 )
 from ._frames import Command
 from ._state import Hold, InstanceState, NotActiveError
-from ._types import Payload
+from ._types import Headers, Payload
 
 T = TypeVar("T")
 
@@ -61,6 +63,33 @@ class Context:
         if not self._state.is_active:
             raise NotActiveError("the service is not active")
         return Hold(self._state)
+
+    async def wait_restartable(self, stream: int, awaitable: Awaitable[T]) -> T:
+        """Await `awaitable` in the handler of the request on `stream`, without delaying a move.
+
+        If the service moves meanwhile, the target calls the handler again with the same request. So
+        the code before the wait must be safe to repeat. The handler is cancelled if the request
+        ends meanwhile, as when its client leaves.
+        """
+        if (handler := self._state.request_handlers.get(stream)) is None:
+            raise RuntimeError(f"stream {stream} has no unfinished request handler")
+        return await handler.wait_restartable(awaitable)
+
+    def accept_websocket(
+        self, stream: int, subprotocol: str | None = None, headers: Headers = ()
+    ) -> None:
+        """Upgrade a request. The service may send at once, and `handle_open` follows."""
+        self._send_command(Command.RESPOND, stream, encode_response_head(101, headers, subprotocol))
+
+    def respond(self, stream: int, status: int, body: Payload = b"", headers: Headers = ()) -> None:
+        """Answer a request, or refuse an upgrade. A second answer has no effect."""
+        head = encode_response_head(check_status(status), headers)
+        self._send_command(Command.RESPOND, stream, head + encode_payload(body))
+
+    def start_response(self, stream: int, status: int, headers: Headers = ()) -> None:
+        """Send the head of a response. `send` adds to its body, and `finish` ends it."""
+        head = encode_response_head(check_status(status), headers)
+        self._send_command(Command.START_RESPONSE, stream, head)
 
     def send(self, stream: int, message: Payload) -> None:
         """Send one message on a WebSocket, or bytes on any other stream."""

@@ -1,14 +1,19 @@
 """Checks the values that a service passes or returns, and encodes them."""
 
-from collections.abc import Sequence
+import json
+import re
+from collections.abc import Mapping, Sequence
 from struct import error as struct_error
 from struct import pack
 
 from ._frames import HEADER, MAX_PAYLOAD_BYTES
-from ._types import Payload
+from ._types import Headers, Payload
 
 MAX_ERROR_CODE = 2**62 - 1  # The largest QUIC variable-length integer.
 MAX_DELAY_US = 2**53 - 1
+# RFC 9110, sections 5.1 and 5.5.
+HEADER_NAME_PATTERN = re.compile(r"[-!#$%&'*+.^_`|~0-9A-Za-z]+")
+HEADER_VALUE_PATTERN = re.compile(r"[\t\x20-\x7e\x80-\xff]*")
 
 
 def encode_frame(frame_type: int, frame_id: int, payload: Payload = b"") -> bytes:
@@ -67,3 +72,33 @@ def encode_delay(delay_s: float) -> bytes:
     if not delay_us <= MAX_DELAY_US:
         raise ValueError(f"delay_s {delay_s} is NaN or exceeds {MAX_DELAY_US} microseconds")
     return pack("<Q", round(max(0, delay_us)))
+
+
+def check_status(status: int) -> int:
+    if not isinstance(status, int) or not 200 <= status <= 999:
+        raise ValueError(f"status {status!r} is not an integer from 200 to 999")
+    return status
+
+
+def encode_response_head(status: int, headers: Headers, subprotocol: str | None = None) -> bytes:
+    items = list(headers.items() if isinstance(headers, Mapping) else headers)
+    if any(isinstance(item, str | bytes) for item in items):
+        raise TypeError("headers must be a mapping, or pairs of a name and a value")
+    if subprotocol is not None:
+        items.append(("Sec-WebSocket-Protocol", subprotocol))
+    pairs = [
+        (
+            check_header_text(name, HEADER_NAME_PATTERN),
+            check_header_text(value, HEADER_VALUE_PATTERN),
+        )
+        for name, value in items
+    ]
+    head = json.dumps({"status": status, "headers": pairs}).encode()
+    return pack("<I", len(head)) + head
+
+
+def check_header_text(value: str | bytes, pattern: re.Pattern[str]) -> str:
+    text = value.decode("latin-1") if isinstance(value, bytes) else value
+    if not isinstance(text, str) or not pattern.fullmatch(text):
+        raise ValueError(f"header name or value {value!r:.200} is not text of {pattern.pattern}")
+    return text

@@ -5,6 +5,8 @@ from struct import Struct
 
 MIN_PROTOCOL_VERSION = 1
 MAX_PROTOCOL_VERSION = 2
+ANSWERS_UPGRADES_FLAG = 1
+ANSWERS_REQUESTS_FLAG = 2
 MAX_PAYLOAD_BYTES = 256 << 20
 HEADER = Struct("<IBQ")  # Payload length, type and id.
 
@@ -29,6 +31,9 @@ class Event(IntEnum):
     TIMER = 15
     PING = 16
     VERSION = 17
+    WEBSOCKET_UPGRADE = 18
+    HTTP_REQUEST = 19
+    HTTP_CLOSE = 20
     PREPARE = 32
     COPY = 33
     FREEZE = 34
@@ -60,6 +65,8 @@ class Command(IntEnum):
     SET_TIMER = 79
     CANCEL_TIMER = 80
     FINISH_CONNECTION = 81
+    RESPOND = 82
+    START_RESPONSE = 83
 
 
 class Reply(IntEnum):

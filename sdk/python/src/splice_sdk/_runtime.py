@@ -10,6 +10,7 @@ from ._context import Context
 from ._dispatcher import Dispatcher
 from ._encoding import encode_frame, encode_ids
 from ._frames import HEADER, MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION, Reply
+from ._http import compute_hello_flags
 from ._service import Service
 from ._state import InstanceState
 
@@ -36,6 +37,7 @@ class Connection(asyncio.Protocol):
 
     _transport: asyncio.Transport
     _dispatcher: Dispatcher
+    _hello_flags: int
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -51,6 +53,7 @@ class Connection(asyncio.Protocol):
         context = Context(self._state)
         service: Service = await resolve_result(create_service(context), "create_service")
         self._dispatcher = Dispatcher(service, context, self._state)
+        self._hello_flags = compute_hello_flags(service)
         await self._loop.create_unix_connection(lambda: self, path)
         try:
             await self._result
@@ -64,9 +67,10 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._write_frame(
-            encode_frame(Reply.HELLO, MIN_PROTOCOL_VERSION, encode_ids([MAX_PROTOCOL_VERSION]))
-        )
+        # A version 1 sidecar would accept every upgrade without asking, so it must refuse us.
+        lowest_version = 2 if self._hello_flags else MIN_PROTOCOL_VERSION
+        payload = encode_ids([MAX_PROTOCOL_VERSION, self._hello_flags])
+        self._write_frame(encode_frame(Reply.HELLO, lowest_version, payload))
 
     def connection_lost(self, error: Exception | None) -> None:
         if not self._state.has_stopped:

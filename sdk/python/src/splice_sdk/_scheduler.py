@@ -4,7 +4,6 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
-from weakref import WeakSet
 
 from ._awaiting import SERVICE_ERRORS, get_awaitable, resolve_result
 from ._encoding import encode_error_code, encode_frame
@@ -16,7 +15,7 @@ MAX_QUEUED_DATAGRAM_BYTES = 1 << 20
 EVENT_OVERHEAD_BYTES = 128
 
 CONNECTION_EVENTS = {Event.CONNECTION_OPEN, Event.DATAGRAM}
-CLOSE_EVENTS = {Event.CLOSE, Event.CONNECTION_CLOSE}
+CLOSE_EVENTS = {Event.CLOSE, Event.CONNECTION_CLOSE, Event.HTTP_CLOSE}
 INPUT_EVENTS = {Event.DATA, Event.BINARY_MESSAGE, Event.TEXT_MESSAGE, Event.FINISH, Event.DATAGRAM}
 
 Handler = Callable[[int, bytes], object]
@@ -42,7 +41,8 @@ class Scheduler:
         self._queues: dict[int, EventQueue] = {}
         # Streams and connections that were reset for an error. Their input is discarded.
         self._failed_keys: set[int] = set()
-        self._awaited_tasks: WeakSet[asyncio.Task[None]] = WeakSet()
+        # By connection: a close that waits for the handlers of its streams, and its task.
+        self._delayed_closes: dict[int, tuple[bytes, asyncio.Task[None]]] = {}
         self._resumed = asyncio.Event()
         self._resumed.set()
 
@@ -58,10 +58,29 @@ class Scheduler:
         """Return the task that runs the handlers of `key`, if one is unfinished."""
         return queue.task if (queue := self._queues.get(key)) else None
 
-    def wait_for_tasks(self, tasks: list[asyncio.Task[None]]) -> Awaitable[object]:
-        """Wait for results of `get_task`, and exempt their queues from suspension."""
-        self._awaited_tasks.update(tasks)
-        return asyncio.wait(tasks)
+    def schedule_connection_close(
+        self, connection: int, reason: bytes, tasks: list[asyncio.Task[None]]
+    ) -> None:
+        """Schedule the close after `tasks` of `get_task`. Until then it counts as queued."""
+
+        async def schedule_after_tasks() -> None:
+            await asyncio.wait(tasks)
+            while not (self._resumed.is_set() and self._state.settled.is_set()):
+                await self._resumed.wait()
+                await self._state.settled.wait()
+            del self._delayed_closes[connection]
+            self.schedule_connection_close(connection, reason, [])
+
+        if tasks:
+            self._delayed_closes[connection] = reason, asyncio.Task(schedule_after_tasks())
+        else:
+            self.schedule_event(connection, Event.CONNECTION_CLOSE, connection, reason)
+
+    def fail_stream(self, key: int, command: Command = Command.RESET) -> None:
+        """Abort a stream or connection with `command`, and discard its input until its close."""
+        if self._state.is_active:
+            self._failed_keys.add(key)
+            self._state.send_command(encode_frame(command, key, encode_error_code(0)))
 
     def suspend_queues(self) -> None:
         """Start no further queued event, so that a long queue does not delay the snapshot."""
@@ -72,7 +91,9 @@ class Scheduler:
 
     def export_events(self) -> bytes:
         """Encode the queued events. Each `Ping` is answered instead, which unpauses its stream."""
-        frames: list[bytes] = []
+        # No hold exists now, so each unfinished request handler is in `wait_restartable`.
+        handlers = self._state.request_handlers.values()
+        frames = [handler.frame for handler in handlers if not handler.task.done()]
         for queue in self._queues.values():
             while (Event.PING, b"") in queue.events:
                 queue.events.remove((Event.PING, b""))
@@ -80,12 +101,18 @@ class Scheduler:
             frames += (encode_frame(event, queue.frame_id, data) for event, data in queue.events)
         # A connection's close must follow the events of its streams.
         frames.sort(key=lambda frame: HEADER.unpack_from(frame)[1] == Event.CONNECTION_CLOSE)
+        for connection, (reason, _) in self._delayed_closes.items():
+            frames.append(encode_frame(Event.CONNECTION_CLOSE, connection, reason))
         return b"".join(frames)
 
     def cancel_handlers(self) -> None:
         for queue in self._queues.values():
             queue.events.clear()
             queue.task.cancel()
+        for _, task in self._delayed_closes.values():
+            task.cancel()
+        for handler in self._state.request_handlers.values():
+            handler.task.cancel()
 
     def _enqueue_event(self, key: int, event: int, payload: bytes) -> None:
         queue = self._queues[key]
@@ -120,7 +147,7 @@ class Scheduler:
                 await resolve_result(awaitable, f"a handler with id {frame_id}")
             except SERVICE_ERRORS:
                 self._handle_error(key, event, frame_id)
-            while queue.events and self._is_suspended(key, queue):
+            while queue.events and self._is_suspended(key):
                 hold.release()
                 await self._resumed.wait()
                 hold = Hold(self._state)
@@ -132,15 +159,12 @@ class Scheduler:
         del self._queues[key]
         hold.release()
 
-    def _is_suspended(self, key: int, queue: EventQueue) -> bool:
+    def _is_suspended(self, key: int) -> bool:
         # The target would not know to discard the input of a failed stream.
-        if self._resumed.is_set() or key in self._failed_keys:
-            return False
-        return queue.task not in self._awaited_tasks
+        return not self._resumed.is_set() and key not in self._failed_keys
 
     def _handle_error(self, key: int, event: int, frame_id: int) -> None:
         logger.exception("the service failed on %s with id %d", Event(event).name, frame_id)
-        if key > 0 and event not in CLOSE_EVENTS and self._state.is_active:
-            self._failed_keys.add(key)
+        if key > 0 and event not in CLOSE_EVENTS:
             command = Command.CLOSE_CONNECTION if event in CONNECTION_EVENTS else Command.RESET
-            self._state.send_command(encode_frame(command, key, encode_error_code(0)))
+            self.fail_stream(key, command)

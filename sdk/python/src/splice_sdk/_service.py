@@ -7,9 +7,10 @@ from collections.abc import AsyncIterable, Awaitable, Iterable
 
 from ._context import Context
 from ._types import (
-    ClientInfo,
     CloseReason,
     Completion,
+    ConnectionInfo,
+    HttpRequest,
     InstanceInfo,
     Message,
     Payload,
@@ -57,6 +58,25 @@ class Service(ABC):
     def handle_stop(self, reason: StopReason) -> Completion:
         """The last call."""
 
+    def handle_websocket_upgrade(self, stream: int, request: HttpRequest) -> Completion:
+        """Call `Context.accept_websocket` or `Context.respond`, now or later.
+
+        Unless this is overridden, the sidecar accepts every valid upgrade.
+        """
+        self.context.accept_websocket(stream, request["subprotocol"])
+        return None
+
+    def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> Completion:
+        """Call `Context.respond` or `Context.start_response`, now or later.
+
+        Unless this is overridden, a request that is no WebSocket upgrade gets status 426.
+        """
+        self.context.respond(stream, 426)
+        return None
+
+    def handle_http_close(self, stream: int, reason: CloseReason) -> Completion:
+        """A request ended without an upgrade: it was answered, or its client left."""
+
     def handle_open(self, stream: int, info: StreamInfo) -> Completion:
         """A client opened a stream. Its id stays the same across moves."""
 
@@ -80,8 +100,8 @@ class Service(ABC):
     def handle_status(self, stream: int, status: StreamStatus) -> Completion:
         """The answer to `Context.request_status`."""
 
-    def handle_connection_open(self, connection: int, info: ClientInfo) -> Completion:
-        """A QUIC client connected."""
+    def handle_connection_open(self, connection: int, info: ConnectionInfo) -> Completion:
+        """A QUIC or WebTransport client connected."""
 
     def handle_datagram(self, connection: int, data: bytes) -> Completion:
         """A QUIC datagram arrived."""

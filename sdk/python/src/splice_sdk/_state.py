@@ -5,6 +5,10 @@ import logging
 from collections import OrderedDict
 from collections.abc import Callable
 from threading import get_ident
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from ._request_handler import RequestHandler
 
 MAX_DEFERRED_BYTES = 64 << 20
 
@@ -35,6 +39,8 @@ class InstanceState:
         # Set while `hold_count` is 0.
         self.holds_released = asyncio.Event()
         self.holds_released.set()
+        # The unfinished asynchronous handler of each HTTP request, by stream.
+        self.request_handlers: dict[int, RequestHandler] = {}
         self._deferred_commands = bytearray()
         self._thread_id = get_ident()
 

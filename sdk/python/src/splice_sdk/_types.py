@@ -1,7 +1,7 @@
 """The values that handlers receive. They are plain JSON data, so a snapshot can hold them."""
 
 from array import array
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Iterable, Mapping
 from typing import Any, Literal, TypeAlias, TypedDict, Union
 
 Message = str | bytes
@@ -9,6 +9,8 @@ Message = str | bytes
 Payload: TypeAlias = Union[str, bytes, bytearray, "memoryview[Any]", "array[Any]"]
 # The result of a method that may be defined with `def` or `async def`.
 Completion = Awaitable[None] | None
+# Pairs may repeat a name. Text is encoded as Latin-1.
+Headers = Mapping[str, str | bytes] | Iterable[tuple[str | bytes, str | bytes]]
 StopReason = Literal["moved", "retired", "terminated"]
 
 
@@ -27,6 +29,13 @@ class ClientInfo(TypedDict):
     public_address: str
 
 
+class ConnectionInfo(ClientInfo):
+    """`path`, with its query, and `origin` are those of a WebTransport request, or None."""
+
+    path: str | None
+    origin: str | None
+
+
 class UpgradeRequest(TypedDict):
     """The HTTP request that opened a WebSocket.
 
@@ -38,6 +47,15 @@ class UpgradeRequest(TypedDict):
     headers: dict[str, str]
     raw_headers: list[list[str]]
     subprotocol: str | None
+
+
+class HttpRequest(ClientInfo, UpgradeRequest):
+    """`path` includes the query. `subprotocols` are the client's offers, and `subprotocol` is the
+    one that the sidecar's `--subprotocol` options prefer.
+    """
+
+    method: str
+    subprotocols: list[str]
 
 
 class StreamInfo(ClientInfo):
