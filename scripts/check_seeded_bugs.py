@@ -85,11 +85,11 @@ BUGS = [
         "P2",
     ),
     Bug(
-        "confirm a fence without applying it",
+        "drop a backend that still has clients",
         "splice-gateway-core/src/worker/mod.rs",
-        "backend.follower.handle_route(&route, now);",
-        "if !IS_ENABLED { backend.follower.handle_route(&route, now); }",
-        "P1",
+        "if backend.service.has_connections() {",
+        "if backend.service.has_connections() { idle_keys.extend(IS_ENABLED.then_some(key));",
+        "P2",
     ),
     Bug(
         "fence a holder that a gateway hears",
