@@ -138,7 +138,7 @@ impl<L: Copy> Backend<L> {
     /// Returns whether all output may wait to be merged with more.
     pub(crate) fn can_delay_output(&self) -> bool {
         let &[(link, _)] = &self.links[..] else { return false };
-        self.follower.delayable_size(link).is_some_and(|len| len < MAX_DELAYED_LEN)
+        self.follower.delayable_bytes(link).is_some_and(|len| len < MAX_DELAYED_LEN)
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {

@@ -14,15 +14,15 @@ use crate::{
 };
 
 /// The largest encoded message, and so the most input that a driver keeps between reads.
-pub const MAX_MESSAGE_SIZE: usize = LENGTH_SIZE + u16::MAX as usize;
+pub const MAX_MESSAGE_BYTES: usize = LENGTH_BYTES + u16::MAX as usize;
 /// The largest payload of a data frame or datagram. With its header it fits in one TLS record.
-pub const MAX_PAYLOAD_SIZE: usize = (16 << 10) - 32;
+pub const MAX_PAYLOAD_BYTES: usize = (16 << 10) - 32;
 /// The most bytes of server name, ALPN identifier, path and origin in a [`ConnectionInfo`].
-pub const MAX_CONNECTION_TEXT_SIZE: usize = 8 << 10;
+pub const MAX_CONNECTION_TEXT_BYTES: usize = 8 << 10;
 /// Credit that a stream opened by the gateway has without a `Credit` frame.
 pub const INITIAL_CREDIT: u32 = 512;
 
-const LENGTH_SIZE: usize = 2;
+const LENGTH_BYTES: usize = 2;
 
 /// Anything that crosses a link.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,8 +38,8 @@ pub enum Message {
 pub enum Frame {
     /// Concerns one stream.
     Stream(StreamId, StreamFrame),
-    /// The payload is `data_size` bytes of data, then one `(stream, offset)` pair per recipient.
-    Broadcast { data_size: u16 },
+    /// The payload is `data_bytes` bytes of data, then one `(stream, offset)` pair per recipient.
+    Broadcast { data_bytes: u16 },
     /// Creates a stream. The peer may send `credit` bytes on it.
     Open { stream: StreamId, credit: u32, kind: StreamKind },
 }
@@ -238,16 +238,16 @@ impl Message {
     /// Appends this message with `payload` to `output`.
     ///
     /// # Panics
-    /// If the result is larger than [`MAX_MESSAGE_SIZE`].
+    /// If the result is larger than [`MAX_MESSAGE_BYTES`].
     #[inline]
     pub fn encode(&self, payload: &[u8], output: &mut Vec<u8>) {
         let start = output.len();
-        output.extend_from_slice(&[0; LENGTH_SIZE]);
+        output.extend_from_slice(&[0; LENGTH_BYTES]);
         append_encoded(self, output);
         output.extend_from_slice(payload);
-        let length = u16::try_from(output.len() - start - LENGTH_SIZE)
-            .expect("senders keep messages within MAX_MESSAGE_SIZE");
-        output[start..start + LENGTH_SIZE].copy_from_slice(&length.to_le_bytes());
+        let length = u16::try_from(output.len() - start - LENGTH_BYTES)
+            .expect("senders keep messages within MAX_MESSAGE_BYTES");
+        output[start..start + LENGTH_BYTES].copy_from_slice(&length.to_le_bytes());
     }
 
     /// Decodes the first message of `input`, or returns `None` if it is incomplete.
@@ -257,7 +257,7 @@ impl Message {
         let Some(body) = rest.get(..usize::from(u16::from_le_bytes(*length))) else {
             return Ok(None);
         };
-        let size = LENGTH_SIZE + body.len();
+        let size = LENGTH_BYTES + body.len();
         let (message, payload) =
             postcard::take_from_bytes(body).map_err(|_| ProtocolError::Malformed { size })?;
         Ok(Some(Decoded { message, payload, size }))

@@ -105,7 +105,7 @@ impl Link {
                 .is_some_and(|(cursor, tunnel)| tunnel.has_output(cursor))
     }
 
-    pub fn delayable_size<T>(&self, tunnel: &Tunnel<T>) -> Option<u64> {
+    pub fn delayable_bytes<T>(&self, tunnel: &Tunnel<T>) -> Option<u64> {
         self.send_cursor.filter(|_| self.outbox.is_empty()).map(|cursor| tunnel.log_end() - cursor)
     }
 
@@ -113,11 +113,11 @@ impl Link {
         &mut self,
         tunnel: Option<&mut Tunnel<T>>,
         output: &mut Vec<u8>,
-        size_limit: usize,
+        limit_bytes: usize,
     ) {
         output.append(&mut self.outbox);
         if let Some((cursor, tunnel)) = self.send_cursor.as_mut().zip(tunnel) {
-            tunnel.write_output(cursor, output, size_limit);
+            tunnel.write_output(cursor, output, limit_bytes);
         }
     }
 }

@@ -32,13 +32,13 @@ struct Arguments {
     #[arg(long, default_value_t = 0.01)]
     dirty_share: f64,
     #[arg(long, default_value = "parts")]
-    transfer: Transfer,
+    transfer: TransferMode,
     #[arg(long, default_value_t = 1000)]
     freeze_timeout_ms: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Transfer {
+enum TransferMode {
     Snapshot,
     Differences,
     Parts,
@@ -67,7 +67,7 @@ impl Store {
         self.summary.write_count += 1;
         self.summary.number_sum += self.summary.write_count - read_number(&self.pages[index]);
         self.pages[index].as_chunks_mut().0.fill(self.summary.write_count.to_le_bytes());
-        if self.arguments.transfer == Transfer::Parts {
+        if self.arguments.transfer == TransferMode::Parts {
             context.mark_dirty(index as u64);
         }
     }
@@ -92,8 +92,8 @@ impl Service for Store {
     fn list_parts(&self) -> Vec<u64> {
         match self.arguments.transfer {
             _ if self.summary.fault == "omit" => Vec::new(),
-            Transfer::Parts => (0..self.pages.len() as u64).collect(),
-            Transfer::Snapshot | Transfer::Differences => Vec::new(),
+            TransferMode::Parts => (0..self.pages.len() as u64).collect(),
+            TransferMode::Snapshot | TransferMode::Differences => Vec::new(),
         }
     }
 
@@ -113,7 +113,7 @@ impl Service for Store {
             return Err("injected snapshot fault".into());
         }
         let mut snapshot = postcard::to_vec(&self.summary)?;
-        if self.arguments.transfer != Transfer::Parts {
+        if self.arguments.transfer != TransferMode::Parts {
             snapshot.extend_from_slice(self.pages.as_flattened());
         }
         Ok(snapshot)
@@ -178,7 +178,7 @@ fn send_reply(context: &mut Context, stream: StreamId, text: &str) {
 fn main() -> Result {
     let arguments = Arguments::parse();
     let runtime = Runtime::<Store>::new(Options {
-        chunk_differences: arguments.transfer == Transfer::Differences,
+        chunk_differences: arguments.transfer == TransferMode::Differences,
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms),
         ..Options::default()
     })?;

@@ -16,7 +16,7 @@ use slotmap::SecondaryMap;
 use splice_gateway_core::{Counter, LinkFailure, LinkKey, LinkOutput};
 use splice_identity::Credentials;
 use splice_io::{MAX_TLS_WRITE_LEN, Stream};
-use splice_proto::{frame::MAX_MESSAGE_SIZE, route::Placement, tunnel};
+use splice_proto::{frame::MAX_MESSAGE_BYTES, route::Placement, tunnel};
 
 use crate::{
     leg::{Core, Leg, Tunnel},
@@ -28,7 +28,7 @@ use crate::{
 pub(crate) const INPUT_BUFFER_LEN: usize = TURN_INPUT_LIMIT + MAX_READ_LEN;
 /// A turn starts no further link read once it holds this much input.
 const TURN_INPUT_LIMIT: usize = 128 << 10;
-const MAX_READ_LEN: usize = MAX_MESSAGE_SIZE + READ_QUANTUM;
+const MAX_READ_LEN: usize = MAX_MESSAGE_BYTES + READ_QUANTUM;
 /// A batch ends with the first log chunk that passes this length, and then fits one TLS write.
 const BATCH_LEN: usize = MAX_TLS_WRITE_LEN - (16 << 10);
 /// The most batches that one link is written in one turn.

@@ -3,7 +3,7 @@
 
 use percent_encoding::{CONTROLS, percent_encode};
 use qpack::{DecoderError, HeaderField};
-use splice_proto::frame::MAX_CONNECTION_TEXT_SIZE;
+use splice_proto::frame::MAX_CONNECTION_TEXT_BYTES;
 use web_transport_proto::http::{HeaderName, StatusCode, uri::Authority};
 
 /// Limit on the request's headers, both encoded and decoded.
@@ -55,7 +55,7 @@ pub(super) fn parse_request(mut payload: &[u8]) -> Result<Request, Rejection> {
         .filter(|path| path.starts_with(b"/") && path.iter().all(|&byte| byte > b' '))
         .ok_or(Rejection::for_malformed(":path is invalid"))?;
     let path = percent_encode(path, CONTROLS).to_string();
-    if path.len() > MAX_CONNECTION_TEXT_SIZE {
+    if path.len() > MAX_CONNECTION_TEXT_BYTES {
         return Err(Rejection(StatusCode::URI_TOO_LONG, ":path is too long"));
     }
     Ok(Request { host: authority.host().into(), path, origin: join_origins(&fields)? })

@@ -212,16 +212,16 @@ impl<T> Follower<T> {
 
     /// Returns how many logged bytes wait for `link` if a driver under load may delay them, and
     /// `None` if a link message waits too.
-    pub fn delayable_size(&self, link: LinkId) -> Option<u64> {
+    pub fn delayable_bytes(&self, link: LinkId) -> Option<u64> {
         let link = self.holder.as_ref().filter(|holder| holder.link_id() == Some(link))?.link()?;
-        link.delayable_size(self.tunnel.as_ref()?)
+        link.delayable_bytes(self.tunnel.as_ref()?)
     }
 
-    /// Appends bytes for `link` to `output`, stopping soon after it has `size_limit` bytes.
-    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, size_limit: usize) {
+    /// Appends bytes for `link` to `output`, stopping soon after it has `limit_bytes` bytes.
+    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, limit_bytes: usize) {
         let dialer = find_dialer(&mut self.holder, &mut self.standby, link);
         if let Some(link) = dialer.and_then(Dialer::link_mut) {
-            link.write_output(self.tunnel.as_mut(), output, size_limit);
+            link.write_output(self.tunnel.as_mut(), output, limit_bytes);
         }
     }
 

@@ -33,11 +33,11 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         tunnels.map(|owned| handover.sent_buffers.select_buffers(&owned.tunnel)).sum()
     }
 
-    /// Appends about `size_limit` bytes of selected backlogs to `output`. The checkpoint then
+    /// Appends about `limit_bytes` bytes of selected backlogs to `output`. The checkpoint then
     /// omits them, so each output must reach the target's [`Self::restore_backlogs`], in order.
-    pub fn write_backlogs(&mut self, output: &mut Vec<u8>, size_limit: usize) {
+    pub fn write_backlogs(&mut self, output: &mut Vec<u8>, limit_bytes: usize) {
         if let Some(handover) = self.handover_mut() {
-            handover.sent_buffers.write_buffers(output, size_limit);
+            handover.sent_buffers.write_buffers(output, limit_bytes);
         }
     }
 

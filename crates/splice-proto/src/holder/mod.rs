@@ -289,11 +289,11 @@ impl<T> Holder<T> {
         tunnels.fold(false, |is_limited, owned| owned.tunnel.take_window_limited() | is_limited)
     }
 
-    /// Appends bytes for `link` to `output`, stopping soon after it has `size_limit` bytes.
-    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, size_limit: usize) {
+    /// Appends bytes for `link` to `output`, stopping soon after it has `limit_bytes` bytes.
+    pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, limit_bytes: usize) {
         if let Some(link) = self.links.get_mut(&link) {
             let tunnel = find_tunnel(&mut self.tunnels, link.attached_tunnel_id());
-            link.link.write_output(tunnel, output, size_limit);
+            link.link.write_output(tunnel, output, limit_bytes);
         }
     }
 

@@ -4,8 +4,8 @@ use std::iter;
 
 use serde::{Deserialize, Serialize};
 
-pub(super) const MAX_NAME_LEN: usize = 253;
-const MAX_LABEL_LEN: usize = 63;
+pub(super) const MAX_NAME_BYTES: usize = 253;
+const MAX_LABEL_BYTES: usize = 63;
 /// Starts the label that names one gateway. Hyphens in positions 3 and 4 would make it a reserved
 /// label (RFC 5890, section 2.3.1).
 const GATEWAY_LABEL_PREFIX: &str = "via--";
@@ -20,7 +20,7 @@ impl HostName {
     pub fn new(authority: &str) -> Self {
         let host = authority.split_once(':').map_or(authority, |(host, _port)| host);
         let name = host.trim_end_matches('.').to_ascii_lowercase();
-        if name.starts_with('[') || name.len() > MAX_NAME_LEN {
+        if name.starts_with('[') || name.len() > MAX_NAME_BYTES {
             return Self::default();
         }
         match name.strip_prefix(GATEWAY_LABEL_PREFIX).and_then(|rest| rest.split_once('.')) {
@@ -53,7 +53,7 @@ pub(super) fn list_covering_keys(key: &str) -> impl Iterator<Item = &str> {
 pub(super) fn validate_pattern(pattern: &str, is_encrypted: bool) -> Result<(), &'static str> {
     let pattern = pattern.strip_suffix('.').unwrap_or(pattern);
     let is_number = |label: &str| label.bytes().all(|byte| byte.is_ascii_digit());
-    if pattern.split('.').any(|label| !(1..=MAX_LABEL_LEN).contains(&label.len())) {
+    if pattern.split('.').any(|label| !(1..=MAX_LABEL_BYTES).contains(&label.len())) {
         Err("each label of server_name must have 1 to 63 characters")
     } else if pattern.starts_with(GATEWAY_LABEL_PREFIX) {
         Err("a server_name that starts with via-- is reserved for per-gateway host names")

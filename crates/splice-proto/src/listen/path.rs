@@ -6,7 +6,7 @@ use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, percent_decode_str, percent_e
 use serde::{Deserialize, Serialize};
 
 /// The longest path of a listen URL, and so the longest prefix of a request's path that can match.
-const MAX_PATH_LEN: usize = 255;
+const MAX_PATH_BYTES: usize = 255;
 /// Every byte but the unreserved characters of RFC 3986.
 const ENCODED_BYTES: &AsciiSet =
     &NON_ALPHANUMERIC.remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -20,7 +20,7 @@ impl RoutePath {
     /// Normalizes the path of a request. Drops its query, and the segments that no URL can reach.
     pub fn new(target: &str) -> Self {
         let mut path = normalize_path(target.split(['?', '#']).next().unwrap_or_default());
-        let prefix = list_prefixes(&path).find(|prefix| prefix.len() <= MAX_PATH_LEN);
+        let prefix = list_prefixes(&path).find(|prefix| prefix.len() <= MAX_PATH_BYTES);
         path.truncate(prefix.map_or(0, str::len));
         Self(path)
     }
@@ -38,7 +38,7 @@ impl RoutePath {
         let path = normalize_path(text);
         if text.contains(['*', '#']) {
             Err("the path is a prefix of whole segments, and cannot contain * or #")
-        } else if path.len() > MAX_PATH_LEN {
+        } else if path.len() > MAX_PATH_BYTES {
             Err("the percent-encoded path must have at most 255 bytes")
         } else {
             Ok(Self(path))

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RoutePath,
-    name::{MAX_NAME_LEN, list_covering_keys, validate_pattern},
+    name::{MAX_NAME_BYTES, list_covering_keys, validate_pattern},
 };
 use crate::protocol::Protocol as Scheme;
 
@@ -253,7 +253,7 @@ fn parse_name_pattern(text: &str) -> Result<String, &'static str> {
 }
 
 fn is_token(text: &str, punctuation: &str) -> bool {
-    (1..=MAX_NAME_LEN).contains(&text.len())
+    (1..=MAX_NAME_BYTES).contains(&text.len())
         && text.chars().all(|symbol| symbol.is_ascii_alphanumeric() || punctuation.contains(symbol))
 }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use crate::{
     budget::{Pool, Reservation},
-    frame::MAX_PAYLOAD_SIZE,
+    frame::MAX_PAYLOAD_BYTES,
 };
 
 /// A growing queue has up to twice the capacity that it uses.
@@ -56,11 +56,11 @@ impl Backlog {
 
     pub fn push_bytes(&mut self, bytes: &[u8], pool: &Pool) {
         let last = self.segments.back_mut().and_then(|(buffer, _)| Arc::get_mut(buffer));
-        match last.filter(|buffer| buffer.bytes.len() + bytes.len() <= MAX_PAYLOAD_SIZE) {
+        match last.filter(|buffer| buffer.bytes.len() + bytes.len() <= MAX_PAYLOAD_BYTES) {
             Some(buffer) => {
                 // Plain doubling would leave up to half of every full buffer unused.
                 let capacity = (buffer.bytes.len() + bytes.len()).next_power_of_two();
-                buffer.bytes.reserve_exact(capacity.min(MAX_PAYLOAD_SIZE) - buffer.bytes.len());
+                buffer.bytes.reserve_exact(capacity.min(MAX_PAYLOAD_BYTES) - buffer.bytes.len());
                 buffer.bytes.extend_from_slice(bytes);
                 buffer.reservation.grow(bytes.len());
                 self.size += bytes.len();

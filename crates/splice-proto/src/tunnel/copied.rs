@@ -42,9 +42,9 @@ impl SentBuffers {
         size
     }
 
-    /// Appends selected buffers to `output`, stopping once it has `size_limit` bytes.
-    pub fn write_buffers(&mut self, output: &mut Vec<u8>, size_limit: usize) {
-        while let Some(reference) = self.selected.pop_front_if(|_| output.len() < size_limit) {
+    /// Appends selected buffers to `output`, stopping once it has `limit_bytes` bytes.
+    pub fn write_buffers(&mut self, output: &mut Vec<u8>, limit_bytes: usize) {
+        while let Some(reference) = self.selected.pop_front_if(|_| output.len() < limit_bytes) {
             if let Some(buffer) = reference.upgrade().filter(|it| self.find_index(it).is_none()) {
                 append_encoded(&Bytes::new(&buffer.bytes), output);
                 self.indexes.insert(reference.as_ptr().addr(), (self.indexes.len(), reference));

@@ -7,8 +7,8 @@ use crate::{
     frame::ProtocolError,
 };
 
-const MIN_CHUNK_SIZE: usize = 256;
-const MAX_CHUNK_SIZE: usize = 16 << 10;
+const MIN_CHUNK_BYTES: usize = 256;
+const MAX_CHUNK_BYTES: usize = 16 << 10;
 
 /// Encoded frames from position `start` to position `end`. A position counts bytes.
 #[derive(Debug)]
@@ -48,31 +48,32 @@ impl Log {
     }
 
     /// Returns the allocated bytes, which is 0 once everything is acknowledged.
-    pub fn memory_size(&self) -> usize {
+    pub fn memory_bytes(&self) -> usize {
         self.reservation.size()
     }
 
-    /// Lets `write` append whole frames of at most `max_size` bytes in total.
+    /// Lets `write` append whole frames of at most `max_bytes` bytes in total.
     #[inline]
-    pub fn append_frames(&mut self, max_size: usize, write: impl FnOnce(&mut Vec<u8>)) {
-        let is_full = |chunk: &Chunk| chunk.bytes.capacity() - chunk.bytes.len() < max_size;
+    pub fn append_frames(&mut self, max_bytes: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        let is_full = |chunk: &Chunk| chunk.bytes.capacity() - chunk.bytes.len() < max_bytes;
         if self.chunks.back().is_none_or(is_full) {
-            let capacity = self.memory_size().clamp(MIN_CHUNK_SIZE, MAX_CHUNK_SIZE).max(max_size);
+            let capacity =
+                self.memory_bytes().clamp(MIN_CHUNK_BYTES, MAX_CHUNK_BYTES).max(max_bytes);
             let bytes = Vec::with_capacity(capacity);
             self.reservation.grow(bytes.capacity());
             self.chunks.push_back(Chunk { position: self.end, bytes });
         }
         let chunk = self.chunks.back_mut().expect("a chunk with space was just ensured");
         write(&mut chunk.bytes);
-        debug_assert!(chunk.end() - self.end <= max_size as u64);
+        debug_assert!(chunk.end() - self.end <= max_bytes as u64);
         self.end = chunk.end();
     }
 
     /// Appends `payload` to the last frame, which starts at `position`. Returns `false` if the frame
-    /// would exceed its chunk or `max_size`.
-    pub fn extend_last_frame(&mut self, position: u64, payload: &[u8], max_size: usize) -> bool {
+    /// would exceed its chunk or `max_bytes`.
+    pub fn extend_last_frame(&mut self, position: u64, payload: &[u8], max_bytes: usize) -> bool {
         let Some(chunk) = self.chunks.back_mut() else { return false };
-        let has_space = (self.end - position) as usize + payload.len() <= max_size
+        let has_space = (self.end - position) as usize + payload.len() <= max_bytes
             && payload.len() <= chunk.bytes.capacity() - chunk.bytes.len();
         if has_space {
             let frame = &mut chunk.bytes[(position - chunk.position) as usize..];
@@ -93,11 +94,11 @@ impl Log {
             return Ok(false);
         }
         self.start = position;
-        let mut freed_size = 0;
+        let mut freed_bytes = 0;
         while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.end() <= position) {
-            freed_size += chunk.bytes.capacity();
+            freed_bytes += chunk.bytes.capacity();
         }
-        self.reservation.shrink(freed_size);
+        self.reservation.shrink(freed_bytes);
         Ok(true)
     }
 

@@ -32,7 +32,7 @@ use writer::Writer;
 use crate::{
     budget::MIN_BASE_WINDOW,
     frame::{
-        AbortReason, Frame, INITIAL_CREDIT, MAX_CONNECTION_TEXT_SIZE, Message, ProtocolError,
+        AbortReason, Frame, INITIAL_CREDIT, MAX_CONNECTION_TEXT_BYTES, Message, ProtocolError,
         StreamFrame, StreamKind, append_encoded,
     },
     id::{StreamId, TunnelId},
@@ -114,7 +114,7 @@ pub enum OpenError {
     LogFull,
     #[error("the memory budget cannot back another stream window")]
     BudgetExhausted,
-    #[error("server name, ALPN, path and origin are longer than {MAX_CONNECTION_TEXT_SIZE} bytes")]
+    #[error("server name, ALPN, path and origin are longer than {MAX_CONNECTION_TEXT_BYTES} bytes")]
     TextTooLong,
 }
 
@@ -164,7 +164,7 @@ impl<T> Tunnel<T> {
         if let StreamKind::Connection(info) = &kind {
             let texts =
                 [&info.server_name, &info.alpn, &info.path, &info.origin].into_iter().flatten();
-            if texts.map(String::len).sum::<usize>() > MAX_CONNECTION_TEXT_SIZE {
+            if texts.map(String::len).sum::<usize>() > MAX_CONNECTION_TEXT_BYTES {
                 return Err(OpenError::TextTooLong);
             }
         }
@@ -236,7 +236,7 @@ impl<T> Tunnel<T> {
     /// Returns a stream's byte counts.
     pub fn offsets(&self, id: StreamId) -> Option<Offsets> {
         let stream = self.streams.get(&id)?;
-        let sent = stream.send_offset + stream.backlog_size() as u64;
+        let sent = stream.send_offset + stream.backlog_bytes() as u64;
         Some(Offsets { sent, received: stream.receive_offset })
     }
 
@@ -252,7 +252,7 @@ impl<T> Tunnel<T> {
 
     /// Returns whether dropping the tunnel loses nothing.
     pub fn is_idle(&self) -> bool {
-        self.streams.is_empty() && self.writer.log.memory_size() == 0
+        self.streams.is_empty() && self.writer.log.memory_bytes() == 0
     }
 
     pub(crate) fn new(id: TunnelId, side: Side, settings: Arc<Settings>, now: Instant) -> Self {
@@ -323,7 +323,7 @@ impl<T> Tunnel<T> {
 
     pub(crate) fn next_timeout(&self) -> Option<Instant> {
         let sweep = (!self.streams.is_empty()).then_some(self.next_sweep);
-        let retry = (!self.send_queue.is_empty() && self.writer.log.memory_size() == 0)
+        let retry = (!self.send_queue.is_empty() && self.writer.log.memory_bytes() == 0)
             .then(|| self.writer.now + LOG_RETRY_INTERVAL);
         [self.writer.flush_deadline, sweep, retry].into_iter().flatten().min()
     }

@@ -44,9 +44,9 @@ impl<T> Tunnel<T> {
         let event = match frame {
             Frame::Stream(id, frame) => self.handle_stream_frame(id, frame, payload),
             Frame::Open { stream, credit, kind } => self.handle_open(stream, credit, kind)?,
-            Frame::Broadcast { data_size } => {
+            Frame::Broadcast { data_bytes } => {
                 let (id, offset, data) = self
-                    .take_recipient(payload, data_size.into())
+                    .take_recipient(payload, data_bytes.into())
                     .ok_or(ProtocolError::Malformed { size })?;
                 self.handle_stream_frame(id, StreamFrame::Data { offset }, data)
             }
@@ -60,9 +60,9 @@ impl<T> Tunnel<T> {
     fn take_recipient<'a>(
         &mut self,
         payload: &'a [u8],
-        data_size: usize,
+        data_bytes: usize,
     ) -> Option<(StreamId, u64, &'a [u8])> {
-        let (data, recipients) = payload.split_at_checked(data_size)?;
+        let (data, recipients) = payload.split_at_checked(data_bytes)?;
         let ((id, offset), rest) =
             postcard::take_from_bytes(recipients.get(self.broadcast_cursor..)?).ok()?;
         self.broadcast_cursor = if rest.is_empty() { 0 } else { recipients.len() - rest.len() };

@@ -9,12 +9,12 @@ use super::{
     writer::Writer,
 };
 use crate::{
-    frame::{AbortReason, MAX_PAYLOAD_SIZE, StreamFrame, append_encoded},
+    frame::{AbortReason, MAX_PAYLOAD_BYTES, StreamFrame, append_encoded},
     id::StreamId,
 };
 
 /// A queued broadcast of fewer bytes is copied, because sharing it would not save memory.
-const MIN_SHARED_SIZE: usize = 256;
+const MIN_SHARED_BYTES: usize = 256;
 
 /// Why data was not accepted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -68,7 +68,7 @@ impl<T> Tunnel<T> {
                 queued.push(id);
             }
         }
-        if data.len() > MAX_PAYLOAD_SIZE {
+        if data.len() > MAX_PAYLOAD_BYTES {
             // All parts of one copy must precede the next copy for a stream that is listed twice.
             direct.sort_unstable();
             for distinct in direct.chunk_by(|left, right| left.0 != right.0) {
@@ -79,7 +79,7 @@ impl<T> Tunnel<T> {
         }
         let mut buffer = None;
         for id in queued {
-            let shared = (data.len() >= MIN_SHARED_SIZE).then_some(&mut buffer);
+            let shared = (data.len() >= MIN_SHARED_BYTES).then_some(&mut buffer);
             // An overflow is reported as an event.
             let _ = self.send_or_queue(id, data, shared);
         }
@@ -87,9 +87,9 @@ impl<T> Tunnel<T> {
 
     /// Sends a datagram on a multiplexed connection. Returns false if it was dropped, because
     /// the connection is closed, the log is full, the peer is behind, or `data` is above
-    /// [`MAX_PAYLOAD_SIZE`].
+    /// [`MAX_PAYLOAD_BYTES`].
     pub fn send_datagram(&mut self, connection: StreamId, data: &[u8]) -> bool {
-        let is_accepted = data.len() <= MAX_PAYLOAD_SIZE
+        let is_accepted = data.len() <= MAX_PAYLOAD_BYTES
             && !self.are_datagrams_paused
             && data.len() < self.writer.capacity()
             && self.streams.get(&connection).is_some_and(is_open)
@@ -119,8 +119,8 @@ impl<T> Tunnel<T> {
     }
 
     /// Returns the bytes that wait for credit or log space on a stream.
-    pub fn backlog_size(&self, id: StreamId) -> usize {
-        self.streams.get(&id).map_or(0, Stream::backlog_size)
+    pub fn backlog_bytes(&self, id: StreamId) -> usize {
+        self.streams.get(&id).map_or(0, Stream::backlog_bytes)
     }
 
     /// Moves backlogs into the log, and returns events that no link input carries.
@@ -170,7 +170,7 @@ impl<T> Tunnel<T> {
         let stream = stream.ok_or(SendError::Closed)?;
         let (logged, rest) = data.split_at(data.len().min(stream.send_capacity(&self.writer)));
         stream.log_data(id, logged, &mut self.writer);
-        if stream.backlog_size() + rest.len() > self.settings.max_backlog {
+        if stream.backlog_bytes() + rest.len() > self.settings.max_backlog {
             self.abort_for_overflow(id);
             return Err(SendError::BacklogOverflow);
         }
@@ -192,14 +192,17 @@ impl<T> Tunnel<T> {
     }
 
     fn log_broadcast(&mut self, recipients: &[(StreamId, u64)], data: &[u8]) {
-        // A recipient takes at most 20 bytes, which keeps a frame within `MAX_MESSAGE_SIZE`.
+        // A recipient takes at most 20 bytes, which keeps a frame within `MAX_MESSAGE_BYTES`.
         const MAX_RECIPIENT_COUNT: usize = 2048;
         for group in recipients.chunks(MAX_RECIPIENT_COUNT) {
-            for (index, part) in data.chunks(MAX_PAYLOAD_SIZE).enumerate() {
+            for (index, part) in data.chunks(MAX_PAYLOAD_BYTES).enumerate() {
                 let mut payload = Vec::with_capacity(part.len() + 8 * group.len());
                 payload.extend_from_slice(part);
                 for (id, offset) in group {
-                    append_encoded(&(id, offset + (index * MAX_PAYLOAD_SIZE) as u64), &mut payload);
+                    append_encoded(
+                        &(id, offset + (index * MAX_PAYLOAD_BYTES) as u64),
+                        &mut payload,
+                    );
                 }
                 self.writer.send_broadcast(part.len(), &payload);
             }
@@ -220,8 +223,8 @@ pub(super) fn wait_for_capacity<T>(
 ) {
     if stream.send_credit == 0 {
         if !std::mem::replace(&mut stream.is_blocked, true) {
-            let queued_size = u32::try_from(stream.backlog_size()).unwrap_or(u32::MAX);
-            writer.send_frame(id, StreamFrame::Blocked(queued_size), &[]);
+            let queued_bytes = u32::try_from(stream.backlog_bytes()).unwrap_or(u32::MAX);
+            writer.send_frame(id, StreamFrame::Blocked(queued_bytes), &[]);
         }
     } else if !std::mem::replace(&mut stream.is_queued, true) {
         send_queue.push_back(id);

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{backlog::Backlog, connection::ConnectionState, window::Window, writer::Writer};
 use crate::{
-    frame::{MAX_PAYLOAD_SIZE, StreamFrame, StreamKind},
+    frame::{MAX_PAYLOAD_BYTES, StreamFrame, StreamKind},
     id::StreamId,
 };
 
@@ -80,7 +80,7 @@ impl<T> Stream<T> {
         }
     }
 
-    pub fn backlog_size(&self) -> usize {
+    pub fn backlog_bytes(&self) -> usize {
         self.backlog.as_ref().map_or(0, |backlog| backlog.size())
     }
 
@@ -93,7 +93,7 @@ impl<T> Stream<T> {
     /// Logs `data`, which must be within the stream's credit.
     #[inline]
     pub fn log_data(&mut self, id: StreamId, data: &[u8], writer: &mut Writer) {
-        for part in data.chunks(MAX_PAYLOAD_SIZE) {
+        for part in data.chunks(MAX_PAYLOAD_BYTES) {
             writer.send_data(id, self.send_offset, part);
             self.advance_send_offset(part.len());
         }
@@ -107,7 +107,7 @@ impl<T> Stream<T> {
     /// Logs at most one frame of the backlog, and `Finish` if that is next.
     pub fn log_backlog(&mut self, id: StreamId, writer: &mut Writer) {
         if let Some(mut backlog) = self.backlog.take() {
-            let size = backlog.front().len().min(self.send_capacity(writer)).min(MAX_PAYLOAD_SIZE);
+            let size = backlog.front().len().min(self.send_capacity(writer)).min(MAX_PAYLOAD_BYTES);
             self.log_data(id, &backlog.front()[..size], writer);
             backlog.advance(size, writer.now);
             self.backlog = (backlog.size() > 0).then_some(backlog);

@@ -41,12 +41,12 @@ impl Window {
 
     /// Turns all free space into credit, and returns the amount.
     pub fn take_credit(&mut self) -> u32 {
-        let amount = self.free_size();
+        let amount = self.free_bytes();
         self.credit += amount;
         amount
     }
 
-    fn free_size(&self) -> u32 {
+    fn free_bytes(&self) -> u32 {
         self.base + self.extra - self.credit - self.buffered
     }
 }
@@ -81,13 +81,13 @@ impl Windows {
 
     /// Reserves a window for a stream on which the peer already has `credit`.
     pub fn create_window(&mut self, stream: StreamId, credit: u32) -> Option<Window> {
-        let fair_size = self.affordable_base();
-        let base = fair_size.max(credit as usize);
+        let fair_bytes = self.affordable_base();
+        let base = fair_bytes.max(credit as usize);
         self.base.try_grow(base).then(|| {
             self.count.grow(1);
-            self.largest_base = self.largest_base.max(fair_size);
+            self.largest_base = self.largest_base.max(fair_bytes);
             let mut window = Window { credit, base: base as u32, ..Window::default() };
-            if base > fair_size {
+            if base > fair_bytes {
                 self.list_window(stream, &mut window);
             }
             window
@@ -119,7 +119,7 @@ impl Windows {
     #[inline]
     pub fn grant_credit(&mut self, stream: StreamId, window: &mut Window, writer: &mut Writer) {
         let demand = window.demand.filter(|_| window.buffered == 0);
-        if demand.is_none() && (window.free_size() as usize) < window.size() / 2 {
+        if demand.is_none() && (window.free_bytes() as usize) < window.size() / 2 {
             return;
         }
         self.raise_base(window);
@@ -139,10 +139,10 @@ impl Windows {
 
     /// Returns whether the fair base window has fallen so far that all streams need a sweep.
     pub fn take_rebalance(&mut self) -> bool {
-        let fair_size = self.budget.fair_window();
-        let is_needed = self.largest_base > fair_size + fair_size / 4;
+        let fair_bytes = self.budget.fair_window();
+        let is_needed = self.largest_base > fair_bytes + fair_bytes / 4;
         if is_needed {
-            self.largest_base = fair_size;
+            self.largest_base = fair_bytes;
         }
         is_needed
     }
@@ -162,15 +162,15 @@ impl Windows {
         unused_extra: u32,
         writer: &mut Writer,
     ) {
-        let fair_size = self.budget.fair_window();
-        let excess = unused_extra + window.base.saturating_sub(fair_size as u32);
-        let unpromised = excess.min(window.free_size());
+        let fair_bytes = self.budget.fair_window();
+        let excess = unused_extra + window.base.saturating_sub(fair_bytes as u32);
+        let unpromised = excess.min(window.free_bytes());
         self.shrink_window(window, unpromised);
         let promised = window.credit.min(excess - unpromised);
         if promised > 0 {
             writer.send_frame(stream, StreamFrame::Reclaim(promised), &[]);
         }
-        if window.extra > 0 || window.base as usize > fair_size {
+        if window.extra > 0 || window.base as usize > fair_bytes {
             self.list_window(stream, window);
         }
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use super::log::Log;
 use crate::{
     budget::{Budget, Reservation},
-    frame::{Frame, LinkMessage, MAX_PAYLOAD_SIZE, Message, ProtocolError, StreamFrame},
+    frame::{Frame, LinkMessage, MAX_PAYLOAD_BYTES, Message, ProtocolError, StreamFrame},
     id::StreamId,
     settings::Settings,
 };
@@ -17,7 +17,7 @@ const CREDIT_DELAY: Duration = Duration::from_millis(100);
 /// This many received bytes are acknowledged without delay.
 const ACKNOWLEDGEMENT_THRESHOLD: u64 = 32 << 10;
 /// Upper bound of the encoded size of a stream or broadcast frame without its payload.
-const MAX_HEADER_SIZE: usize = 32;
+const MAX_HEADER_BYTES: usize = 32;
 
 #[derive(Debug)]
 pub(super) struct Writer {
@@ -72,7 +72,8 @@ impl Writer {
     /// Returns how many payload bytes the log accepts.
     #[inline]
     pub fn capacity(&self) -> usize {
-        self.budget.compute_log_limit().min(self.max_log).saturating_sub(self.log.memory_size()) / 2
+        self.budget.compute_log_limit().min(self.max_log).saturating_sub(self.log.memory_bytes())
+            / 2
     }
 
     /// Pings the peer, so that it acknowledges the log without delay.
@@ -92,7 +93,7 @@ impl Writer {
     pub fn send_data(&mut self, stream: StreamId, offset: u64, payload: &[u8]) {
         if let Some((last_stream, position)) = self.unsent_data
             && last_stream == stream
-            && self.log.extend_last_frame(position, payload, MAX_PAYLOAD_SIZE)
+            && self.log.extend_last_frame(position, payload, MAX_PAYLOAD_BYTES)
         {
             self.urgent_end = self.log.end();
         } else {
@@ -108,8 +109,8 @@ impl Writer {
         self.flush_deadline = Some(self.flush_deadline.map_or(deadline, |old| old.min(deadline)));
     }
 
-    pub fn send_broadcast(&mut self, data_size: usize, payload: &[u8]) {
-        self.append_frame(Frame::Broadcast { data_size: data_size as u16 }, payload);
+    pub fn send_broadcast(&mut self, data_bytes: usize, payload: &[u8]) {
+        self.append_frame(Frame::Broadcast { data_bytes: data_bytes as u16 }, payload);
         self.urgent_end = self.log.end();
     }
 
@@ -159,7 +160,7 @@ impl Writer {
         cursor < self.urgent_end || self.is_acknowledgement_due || self.is_ping_due()
     }
 
-    pub fn write_output(&mut self, cursor: &mut u64, output: &mut Vec<u8>, size_limit: usize) {
+    pub fn write_output(&mut self, cursor: &mut u64, output: &mut Vec<u8>, limit_bytes: usize) {
         if self.received > self.acknowledged {
             let position = self.take_acknowledgement();
             Message::Link(LinkMessage::Acknowledge(position)).encode(&[], output);
@@ -175,7 +176,7 @@ impl Writer {
         for frames in self.log.read_from(*cursor) {
             output.extend_from_slice(frames);
             *cursor += frames.len() as u64;
-            if output.len() >= size_limit {
+            if output.len() >= limit_bytes {
                 break;
             }
         }
@@ -186,16 +187,16 @@ impl Writer {
     }
 
     fn is_ping_due(&self) -> bool {
-        let memory_size = self.log.memory_size();
+        let memory_bytes = self.log.memory_bytes();
         !self.is_ping_outstanding
-            && memory_size > 0
-            && (self.is_acknowledgement_requested || memory_size > self.capacity())
+            && memory_bytes > 0
+            && (self.is_acknowledgement_requested || memory_bytes > self.capacity())
     }
 
     #[inline]
     fn append_frame(&mut self, frame: Frame, payload: &[u8]) {
         self.unsent_data = None;
-        let max_size = MAX_HEADER_SIZE + payload.len();
-        self.log.append_frames(max_size, |chunk| Message::Logged(frame).encode(payload, chunk));
+        let max_bytes = MAX_HEADER_BYTES + payload.len();
+        self.log.append_frames(max_bytes, |chunk| Message::Logged(frame).encode(payload, chunk));
     }
 }

@@ -38,7 +38,7 @@ fn generate_message() -> impl Strategy<Value = Message> {
     prop_oneof![
         8 => (0..3u64, stream_frame)
             .prop_map(|(id, frame)| Message::Logged(Frame::Stream(StreamId(id), frame))),
-        1 => (0..8u16).prop_map(|data_size| Message::Logged(Frame::Broadcast { data_size })),
+        1 => (0..8u16).prop_map(|data_bytes| Message::Logged(Frame::Broadcast { data_bytes })),
         1 => link_message.prop_map(Message::Link),
     ]
 }

@@ -99,14 +99,14 @@ impl Fixture {
         fixture
     }
 
-    pub fn without_tunnel(budget_size: usize) -> Self {
-        Self::with_gateway_settings(budget_size, |_| {})
+    pub fn without_tunnel(budget_bytes: usize) -> Self {
+        Self::with_gateway_settings(budget_bytes, |_| {})
     }
 
     #[expect(clippy::disallowed_methods, reason = "the fake clock needs an origin")]
-    pub fn with_gateway_settings(budget_size: usize, configure: fn(&mut Settings)) -> Self {
+    pub fn with_gateway_settings(budget_bytes: usize, configure: fn(&mut Settings)) -> Self {
         let now = Instant::now();
-        let gateway_budget = Budget::for_gateway(budget_size);
+        let gateway_budget = Budget::for_gateway(budget_bytes);
         let process = GatewayProcess { boot_id: 1, incarnation: Incarnation(1) };
         let pools = Arc::new(["127.0.0.0/8".parse().unwrap()]);
         let mut settings = Settings::new(gateway_budget.clone());
@@ -114,7 +114,7 @@ impl Fixture {
         let settings = Arc::new(settings);
         let mut instances: Vec<_> = (0..3)
             .map(|epoch| {
-                let settings = Arc::new(Settings::new(Budget::for_instance(budget_size)));
+                let settings = Arc::new(Settings::new(Budget::for_instance(budget_bytes)));
                 Holder::new(settings, Generation(1), create_placement(epoch), epoch > 0, now)
             })
             .collect();
@@ -274,6 +274,6 @@ fn consume_prefix(buffer: &mut Vec<u8>, limit: usize, read: impl FnOnce(&mut &[u
     let size = limit.min(buffer.len());
     let mut input = &buffer[..size];
     read(&mut input);
-    let consumed_size = size - input.len();
-    buffer.drain(..consumed_size);
+    let consumed_bytes = size - input.len();
+    buffer.drain(..consumed_bytes);
 }

@@ -16,8 +16,8 @@ fn unread_streams_stay_within_budget_and_delay_no_other() {
     fixture.service_tunnel().broadcast_data(streams.clone(), &payload);
     fixture.run_until_idle();
     assert_eq!(fixture.at_gateway.bytes.remove(&streams[0]), Some(payload));
-    let buffered_size: usize = fixture.at_gateway.bytes.values().map(Vec::len).sum();
-    assert!(buffered_size <= fixture.gateway_budget.used());
+    let buffered_bytes: usize = fixture.at_gateway.bytes.values().map(Vec::len).sum();
+    assert!(buffered_bytes <= fixture.gateway_budget.used());
     assert!(fixture.gateway_budget.used() <= fixture.gateway_budget.limit());
     assert_eq!(fixture.at_service.aborted, []);
     fixture.grant_move(0);

@@ -75,7 +75,7 @@ impl Context {
 
     pub(super) fn abort_stream(&mut self, stream: StreamId, reason: AbortReason) {
         if let Some((state, tunnel)) = self.table.find_stream(&mut self.holder, stream)
-            && tunnel.backlog_size(state.leg.stream) > 0
+            && tunnel.backlog_bytes(state.leg.stream) > 0
         {
             // Removal alone would deliver the backlog of a stream that has finished.
             tunnel.abort_stream(state.leg.stream, reason);

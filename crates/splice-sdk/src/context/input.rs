@@ -3,7 +3,7 @@
 use std::mem;
 
 use bytes::Buf;
-use splice_proto::frame::{AbortReason, MAX_PAYLOAD_SIZE};
+use splice_proto::frame::{AbortReason, MAX_PAYLOAD_BYTES};
 
 use super::{
     Context,
@@ -121,7 +121,7 @@ impl Context {
                 Framing::Unannounced | Framing::Unanswered(_) => return,
                 Framing::Bytes => {
                     let data;
-                    (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_SIZE));
+                    (data, *input) = input.split_at(input_bytes.min(MAX_PAYLOAD_BYTES));
                     state.consume_input(tunnel, data.len());
                     let start_time = (data.len() >= MIN_TIMED_BYTES).then(|| self.read_clock());
                     self.call_handler(stream.0, |it| service.handle_data(it, stream, data));

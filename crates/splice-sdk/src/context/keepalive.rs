@@ -71,7 +71,7 @@ impl Context {
         let offset = tunnel.offsets(state.leg.stream).map_or(0, |offsets| offsets.sent as u16);
         let activity = &mut state.output_activity;
         let is_idle = std::mem::replace(&mut activity.offset, offset) == offset
-            && tunnel.backlog_size(state.leg.stream) == 0;
+            && tunnel.backlog_bytes(state.leg.stream) == 0;
         activity.idle_pass_count = if is_idle { activity.idle_pass_count + 1 } else { 0 };
         if activity.idle_pass_count == PASSES_PER_INTERVAL {
             *activity = OutputActivity {

@@ -89,7 +89,7 @@ impl Context {
         let Some(state) = self.table.streams.get(&stream) else { return 0 };
         self.holder
             .tunnel(state.leg.tunnel)
-            .map_or(0, |tunnel| tunnel.backlog_size(state.leg.stream))
+            .map_or(0, |tunnel| tunnel.backlog_bytes(state.leg.stream))
     }
 
     /// Sends `bytes` without framing.

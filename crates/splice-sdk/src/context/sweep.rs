@@ -65,7 +65,7 @@ impl Context {
                 && !state.is_sending
                 && state.input_state == InputState::Open
                 && (self.holder.tunnel(state.leg.tunnel))
-                    .is_some_and(|tunnel| tunnel.backlog_size(state.leg.stream) == 0);
+                    .is_some_and(|tunnel| tunnel.backlog_bytes(state.leg.stream) == 0);
             let is_blocking_others = state.framing.reassembly_bytes() > 0
                 && !waiting_streams.is_empty()
                 && !waiting_streams.contains(&stream);

@@ -40,7 +40,7 @@ fn tiny_websocket_frames_yield_to_another_client() {
             encode_client_frame(true, Opcode::Close, b""),
         ];
         harness.tunnel().send_data(flooding, &input.concat()).unwrap();
-        assert_eq!(harness.tunnel().backlog_size(flooding), 0);
+        assert_eq!(harness.tunnel().backlog_bytes(flooding), 0);
         assert!(harness.tunnel().send_datagram(other, b"other"));
         harness.exchange_frames();
         assert_eq!(harness.service.events, ["datagram other", "stream 1 finished"]);

@@ -46,7 +46,7 @@ fn paused_input_and_its_half_close_survive_a_move() {
     harness.move_service();
     assert!(harness.take_received(client).is_empty());
     assert!(
-        harness.tunnel().backlog_size(client) > 100_000,
+        harness.tunnel().backlog_bytes(client) > 100_000,
         "flow control did not stop the client"
     );
     assert_eq!(harness.context.offsets(FIRST_STREAM).unwrap().received, 0);
