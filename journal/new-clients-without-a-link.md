@@ -15,3 +15,10 @@ opened their streams in it. The takeover then reset them, although no instance h
 | Hold them, and open their streams in the tunnel after `connect_ms` (chosen) | Both workloads pass. |
 
 A holder that falls silent keeps its link for `link_ms`, so clients of that time are still reset.
+
+## Empty tunnels
+
+A gateway that was cut off from control kept an empty tunnel to a deleted service. A new client
+joined it at the connect timeout and was still stalled after 30 s, while on a gateway without that
+leftover it was reset after 10 s. An overdue client now joins only a tunnel that has streams.
+The cost: the first client of an idle service no longer survives a link outage above `connect_ms`.

@@ -211,9 +211,11 @@ impl<L: Copy> WorkerCore<L> {
         let backend = &mut self.backends[service];
         let tunnel_key = TunnelKey { service, reset_count: backend.reset_count };
         // While the tunnel has no link, the holder may be lost, and a takeover resets every stream.
-        // So the client waits outside the tunnel for as long as it may.
-        let should_open = is_overdue || backend.follower.has_holder_link();
-        let tunnel = backend.follower.tunnel_mut().filter(|_| should_open);
+        // So the client waits outside the tunnel for as long as it may. An empty tunnel without a
+        // link counts as none, because its holder may have exited for good.
+        let has_link = backend.follower.has_holder_link();
+        let tunnel = backend.follower.tunnel_mut();
+        let tunnel = tunnel.filter(|tunnel| has_link || (is_overdue && tunnel.stream_count() > 0));
         let result = tunnel.map(|it| {
             it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)
         });

@@ -55,6 +55,20 @@ fn overdue_client_joins_a_tunnel_without_a_link_until_the_tunnel_timeout() {
 }
 
 #[test]
+fn overdue_client_does_not_join_an_empty_tunnel_without_a_link() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let previous = fixture.connect_client(&service);
+    fixture.expect_stream(previous);
+    fixture.core.close_client(previous, CloseReason::Finished, None);
+    fixture.is_reachable = false;
+    fixture.advance_time(1);
+    let late = fixture.connect_client(&service);
+    fixture.advance_time(CONNECT_TIMEOUT_S);
+    assert_eq!(fixture.take_events(late), [Failed(CloseReason::ConnectTimeout)]);
+}
+
+#[test]
 fn client_of_a_lost_tunnel_cannot_reach_the_stream_that_reuses_its_id() {
     let mut fixture = Fixture::new();
     let service = fixture.create_service(1, 1);
