@@ -36,7 +36,7 @@ class Bug:
 BUGS = [
     Bug(
         "skip the identity check",
-        "splice-proto/src/follower/mod.rs",
+        "splice-proto/src/upstream/mod.rs",
         "if dialer.placement.instance_id != peer {",
         "if !IS_ENABLED && dialer.placement.instance_id != peer {",
         "P1",

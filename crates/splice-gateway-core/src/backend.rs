@@ -7,10 +7,10 @@ use std::{
 };
 
 use splice_proto::{
-    follower::Follower,
     frame::{AbortReason, StreamKind},
     id::{LinkId, MoveId},
     tunnel::{Event, Tunnel},
+    upstream::Upstream,
 };
 
 use crate::{
@@ -27,7 +27,7 @@ const MAX_DELAYED_LEN: u64 = 4 << 10;
 
 pub(crate) struct Backend<L> {
     pub(crate) service: Arc<Service>,
-    pub(crate) follower: Follower<L>,
+    pub(crate) upstream: Upstream<L>,
     /// The tunnels that were lost. See `TunnelKey`.
     pub(crate) reset_count: u32,
     pub(crate) links: Vec<(LinkId, LinkKey)>,
@@ -48,7 +48,7 @@ pub(crate) struct Backend<L> {
 
 /// The bytes that one link has to send.
 pub struct LinkOutput<'a, L> {
-    pub(crate) follower: &'a mut Follower<L>,
+    pub(crate) upstream: &'a mut Upstream<L>,
     pub(crate) link: LinkId,
 }
 
@@ -56,19 +56,19 @@ impl<L> LinkOutput<'_, L> {
     /// Appends bytes to `buffer`, stopping soon after it has `max_len`. Returns whether any were due.
     #[inline]
     pub fn poll_batch(&mut self, buffer: &mut Vec<u8>, max_len: usize) -> bool {
-        let has_output = self.follower.has_output(self.link);
+        let has_output = self.upstream.has_output(self.link);
         if has_output {
-            self.follower.write_output(self.link, buffer, max_len);
+            self.upstream.write_output(self.link, buffer, max_len);
         }
         has_output
     }
 }
 
 impl<L: Copy> Backend<L> {
-    pub(crate) fn new(service: Arc<Service>, follower: Follower<L>, now: Instant) -> Self {
+    pub(crate) fn new(service: Arc<Service>, upstream: Upstream<L>, now: Instant) -> Self {
         Self {
             service,
-            follower,
+            upstream,
             reset_count: 0,
             links: Vec::new(),
             waiting_clients: VecDeque::new(),
@@ -91,7 +91,7 @@ impl<L: Copy> Backend<L> {
         event: Event<'a>,
         handle_event: &mut impl FnMut(L, Event<'a>, &mut Tunnel<L>),
     ) {
-        let tunnel = self.follower.tunnel_mut().expect("only a tunnel yields events");
+        let tunnel = self.upstream.tunnel_mut().expect("only a tunnel yields events");
         let (owner, opened) = match event {
             Event::Opened { stream, kind: StreamKind::Substream { connection, .. } } => {
                 (connection, Some(stream))
@@ -114,8 +114,8 @@ impl<L: Copy> Backend<L> {
     }
 
     pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
-        if let Some(&holder) = self.follower.holder() {
-            self.service.record_followed_holder(self.follower.generation(), holder);
+        if let Some(&holder) = self.upstream.holder() {
+            self.service.record_followed_holder(self.upstream.generation(), holder);
         }
         self.move_time = Some(now);
         self.stall_start_time = freeze_duration.and_then(|duration| now.checked_sub(duration));
@@ -138,29 +138,29 @@ impl<L: Copy> Backend<L> {
     /// Returns whether all output may wait to be merged with more.
     pub(crate) fn can_delay_output(&self) -> bool {
         let &[(link, _)] = &self.links[..] else { return false };
-        self.follower.delayable_bytes(link).is_some_and(|len| len < MAX_DELAYED_LEN)
+        self.upstream.delayable_bytes(link).is_some_and(|len| len < MAX_DELAYED_LEN)
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let should_retry = !self.waiting_clients.is_empty() && self.follower.has_holder_link();
+        let should_retry = !self.waiting_clients.is_empty() && self.upstream.has_holder_link();
         let retry_time = should_retry.then(|| now + OPEN_RETRY_INTERVAL);
-        self.follower.next_timeout().into_iter().chain(retry_time).min()
+        self.upstream.next_timeout().into_iter().chain(retry_time).min()
     }
 
     pub(crate) fn get_status(&self, now: Instant) -> BackendStatus {
         BackendStatus {
-            epoch: self.follower.holder().map(|holder| holder.epoch),
+            epoch: self.upstream.holder().map(|holder| holder.epoch),
             move_id: self.move_id,
             time_since_move: self.move_time.map(|time| now - time),
         }
     }
 
     pub(crate) fn is_needed(&self) -> bool {
-        // A follower that is ahead of the map is the only record of where the service is.
+        // An upstream that is ahead of the map is the only record of where the service is.
         let mapped_holder = self.service.get_route().and_then(|route| route.holder);
         self.service.is_holder_suspected()
-            || self.follower.holder() != mapped_holder.as_ref()
-            || !self.follower.tunnel().is_none_or(Tunnel::is_idle)
+            || self.upstream.holder() != mapped_holder.as_ref()
+            || !self.upstream.tunnel().is_none_or(Tunnel::is_idle)
     }
 
     fn report_input_time(&mut self, time: Option<Instant>) {

@@ -98,7 +98,7 @@ define_number! {
     TunnelId;
     /// Identifies a stream or QUIC connection in its tunnel. Even if the gateway opened it.
     StreamId;
-    /// Identifies a link within one follower or holder. Never reused.
+    /// Identifies a link within one upstream or holder. Never reused.
     LinkId;
 }
 

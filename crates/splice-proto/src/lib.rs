@@ -1,11 +1,10 @@
 //! Sans-I/O state machines of Splice. They take bytes, events and the time, and return actions.
 //!
-//! A gateway drives one [`follower::Follower`] per service, and an instance drives one
+//! A gateway drives one [`upstream::Upstream`] per service, and an instance drives one
 //! [`holder::Holder`]. Both carry streams in [`tunnel::Tunnel`]s. The I/O drivers own sockets and
 //! TLS, and exchange plaintext with these types.
 
 pub mod budget;
-pub mod follower;
 pub mod frame;
 pub mod holder;
 pub mod id;
@@ -15,4 +14,5 @@ mod protocol;
 pub mod route;
 pub mod settings;
 pub mod tunnel;
+pub mod upstream;
 pub mod version;

@@ -213,8 +213,8 @@ impl<L: Copy> WorkerCore<L> {
         // While the tunnel has no link, the holder may be lost, and a takeover resets every stream.
         // So the client waits outside the tunnel for as long as it may. An empty tunnel without a
         // link counts as none, because its holder may have exited for good.
-        let has_link = backend.follower.has_holder_link();
-        let tunnel = backend.follower.tunnel_mut();
+        let has_link = backend.upstream.has_holder_link();
+        let tunnel = backend.upstream.tunnel_mut();
         let tunnel = tunnel.filter(|tunnel| has_link || (is_overdue && tunnel.stream_count() > 0));
         let result = tunnel.map(|it| {
             it.open_stamped_stream(StreamKind::Connection(info.clone()), Some(stamp), leg)

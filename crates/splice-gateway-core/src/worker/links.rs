@@ -3,10 +3,10 @@
 use std::{error::Error, io, mem};
 
 use splice_proto::{
-    follower,
     id::{Epoch, InstanceId, LinkId},
     link,
     tunnel::{Event, Tunnel},
+    upstream,
 };
 
 use super::WorkerCore;
@@ -30,7 +30,7 @@ impl<L: Copy> WorkerCore<L> {
         if let Some(&link) = self.links.get(key)
             && let Some(backend) = self.mark_dirty(link.service)
         {
-            backend.follower.handle_link_established(link.id, peer, now);
+            backend.upstream.handle_link_established(link.id, peer, now);
         }
     }
 
@@ -44,10 +44,10 @@ impl<L: Copy> WorkerCore<L> {
     ) {
         let (Some(&link), now) = (self.links.get(key), self.now) else { return };
         let Some(backend) = self.mark_dirty(link.service) else { return };
-        while let Some(event) = backend.follower.poll_input(link.id, input, now) {
+        while let Some(event) = backend.upstream.poll_input(link.id, input, now) {
             backend.dispatch_event(event, &mut handle_event);
         }
-        if backend.follower.holder().is_some_and(|holder| holder.epoch == link.epoch)
+        if backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
             && let Some(duration) = backend.record_holder_input(now)
         {
             self.actions.push_back(Action::Record(Observation::Stalled(duration)));
@@ -66,7 +66,7 @@ impl<L: Copy> WorkerCore<L> {
             let (service, failure_count) = (&backend.service.name, backend.failure_count);
             tracing::warn!(service, reason = failure.as_str(), %error, failure_count, "link failed");
         }
-        backend.follower.handle_link_closed(link.id, now);
+        backend.upstream.handle_link_closed(link.id, now);
     }
 
     /// Runs the timers, and offers `write_link` the output of each service that this turn used.
@@ -98,31 +98,31 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
-    pub(super) fn run_follower_actions(&mut self, key: ServiceKey) {
+    pub(super) fn run_upstream_actions(&mut self, key: ServiceKey) {
         while let Some(backend) = self.backends.get_mut(key)
-            && let Some(action) = backend.follower.poll_action()
+            && let Some(action) = backend.upstream.poll_action()
         {
             match action {
-                follower::Action::Dial { link: id, placement } => {
+                upstream::Action::Dial { link: id, placement } => {
                     let link = self.links.insert(Link { service: key, id, epoch: placement.epoch });
                     backend.links.push((id, link));
                     self.actions.push_back(Action::DialLink(link, placement));
                 }
-                follower::Action::Close { link: id, reason } => {
+                upstream::Action::Close { link: id, reason } => {
                     if let Some(&(_, link)) = backend.links.iter().find(|link| link.0 == id) {
                         self.close_link(link, reason);
                     }
                 }
-                follower::Action::Reset { reason, streams } => {
+                upstream::Action::Reset { reason, streams } => {
                     backend.reset_count += 1;
                     let event = ClientEvent::TunnelLost(reason);
                     self.actions.extend(streams.iter().map(|&(_, leg)| Action::Client(leg, event)));
                 }
-                follower::Action::Moved { freeze_duration, .. } => {
+                upstream::Action::Moved { freeze_duration, .. } => {
                     backend.record_move(freeze_duration, self.now);
                     self.actions.push_back(Action::Record(Observation::Moved));
                 }
-                follower::Action::Ready => {}
+                upstream::Action::Ready => {}
             }
         }
     }
@@ -151,12 +151,12 @@ impl<L: Copy> WorkerCore<L> {
         key: ServiceKey,
         handle_event: &mut impl FnMut(L, Event<'a>, &mut Tunnel<L>),
     ) {
-        self.run_follower_actions(key);
+        self.run_upstream_actions(key);
         let Some(backend) = self.backends.get_mut(key) else { return };
-        while let Some(event) = backend.follower.poll_event() {
+        while let Some(event) = backend.upstream.poll_event() {
             backend.dispatch_event(event, handle_event);
         }
-        let tunnel = backend.follower.tunnel_mut();
+        let tunnel = backend.upstream.tunnel_mut();
         self.is_window_limited |= tunnel.is_some_and(Tunnel::take_window_limited);
         self.open_waiting_clients(key);
     }
@@ -181,7 +181,7 @@ impl<L: Copy> WorkerCore<L> {
         for index in (0..self.backends[key].links.len()).rev() {
             let backend = &mut self.backends[key];
             let (id, link) = backend.links[index];
-            match write_link(link, LinkOutput { follower: &mut backend.follower, link: id }) {
+            match write_link(link, LinkOutput { upstream: &mut backend.upstream, link: id }) {
                 Ok(false) => {}
                 Ok(true) => _ = self.mark_dirty(key),
                 Err(error) => self.handle_link_failure(link, LinkFailure::Closed, &error),

@@ -19,11 +19,11 @@ use links::Link;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use splice_proto::{
-    follower::Follower,
     frame::{AbortReason, GatewayProcess},
     id::ServiceId,
     settings::Settings,
     tunnel::Tunnel,
+    upstream::Upstream,
 };
 
 use crate::{
@@ -146,12 +146,12 @@ impl<L: Copy> WorkerCore<L> {
     #[inline]
     pub fn get_tunnel(&mut self, key: TunnelKey) -> Option<&mut Tunnel<L>> {
         let backend = self.mark_dirty(key.service)?;
-        backend.follower.tunnel_mut().filter(|_| backend.reset_count == key.reset_count)
+        backend.upstream.tunnel_mut().filter(|_| backend.reset_count == key.reset_count)
     }
 
     /// Returns whether no tunnel has a stream or an unacknowledged frame.
     pub fn is_flushed(&self) -> bool {
-        self.backends.values().filter_map(|backend| backend.follower.tunnel()).all(Tunnel::is_idle)
+        self.backends.values().filter_map(|backend| backend.upstream.tunnel()).all(Tunnel::is_idle)
     }
 
     /// Returns whether, since the last call, a tunnel has waited a round trip for credit.
@@ -173,8 +173,8 @@ impl<L: Copy> WorkerCore<L> {
             || !Arc::ptr_eq(&update.private_networks, &self.map.private_networks)
         {
             for backend in self.backends.values_mut() {
-                backend.follower.set_incarnation(update.incarnation);
-                backend.follower.set_private_pools(update.private_networks.clone());
+                backend.upstream.set_incarnation(update.incarnation);
+                backend.upstream.set_private_pools(update.private_networks.clone());
             }
         }
         self.map = update.clone();
@@ -204,8 +204,8 @@ impl<L: Copy> WorkerCore<L> {
         let WorkerSettings { ref tunnel, boot_id, .. } = self.settings;
         let gateway = GatewayProcess { boot_id, incarnation: self.map.incarnation };
         let networks = self.map.private_networks.clone();
-        let follower = Follower::new(tunnel.clone(), gateway, networks, &route, self.now);
-        let key = self.backends.insert(Backend::new(service.clone(), follower, self.now));
+        let upstream = Upstream::new(tunnel.clone(), gateway, networks, &route, self.now);
+        let key = self.backends.insert(Backend::new(service.clone(), upstream, self.now));
         self.service_keys.insert(service.id, key);
         self.mark_dirty(key);
         Some(key)
@@ -216,18 +216,18 @@ impl<L: Copy> WorkerCore<L> {
         let Some(backend) = self.mark_dirty(key) else { return };
         let Some(route) = backend.service.get_route() else { return self.remove_backend(key) };
         backend.move_id = route.pending.map(|grant| grant.move_id).or(backend.move_id);
-        backend.follower.handle_route(&route, now);
-        self.run_follower_actions(key);
+        backend.upstream.handle_route(&route, now);
+        self.run_upstream_actions(key);
     }
 
     /// Closes a service's links. It has clients only if it was deleted.
     fn remove_backend(&mut self, key: ServiceKey) {
-        self.run_follower_actions(key);
+        self.run_upstream_actions(key);
         let Some(backend) = self.backends.remove(key) else { return };
         self.service_keys.remove(&backend.service.id);
         backend.links.iter().for_each(|&(_, link)| self.remove_link(link));
         let reason = AbortReason::ServiceDeleted;
-        for (_, &leg) in backend.follower.tunnel().into_iter().flat_map(Tunnel::contexts) {
+        for (_, &leg) in backend.upstream.tunnel().into_iter().flat_map(Tunnel::contexts) {
             self.actions.push_back(Action::Client(leg, ClientEvent::TunnelLost(reason)));
         }
         for client in backend.waiting_clients {
@@ -263,7 +263,7 @@ impl<L: Copy> WorkerCore<L> {
             if let Some(backend) = self.backends.get_mut(key)
                 && backend.timer_deadline.take_if(|armed| *armed == deadline).is_some()
             {
-                backend.follower.handle_timeout(self.now);
+                backend.upstream.handle_timeout(self.now);
                 self.mark_dirty(key);
             }
         }

@@ -77,7 +77,7 @@ proptest! {
         let mut fixture = Fixture::new();
         fixture.open_stream();
         let pipe = &mut fixture.pipes[0];
-        if is_upstream { pipe.upstream = input } else { pipe.downstream = input }
+        if is_upstream { pipe.to_instance = input } else { pipe.to_gateway = input }
         fixture.run_until_idle();
         let budget = fixture.gateway_budget.clone();
         prop_assert!(budget.used() <= budget.limit());
@@ -110,9 +110,9 @@ fn wrong_offset_resets_only_its_stream_before_delivery() {
     fixture.gateway_tunnel().send_data(healthy, &create_payload(10)).unwrap();
     fixture.gateway_tunnel().send_data(damaged, b"x").unwrap();
     let pipe = &mut fixture.pipes[0];
-    fixture.follower.write_output(pipe.gateway_link, &mut pipe.upstream, usize::MAX);
-    let offset_index = pipe.upstream.len() - 2;
-    pipe.upstream[offset_index] = 1;
+    fixture.upstream.write_output(pipe.gateway_link, &mut pipe.to_instance, usize::MAX);
+    let offset_index = pipe.to_instance.len() - 2;
+    pipe.to_instance[offset_index] = 1;
     fixture.run_until_idle();
     assert_eq!(fixture.at_gateway.aborted, [(damaged, AbortReason::OffsetMismatch)]);
     assert_eq!(fixture.at_service.bytes, [(healthy, create_payload(10))].into());

@@ -1,4 +1,4 @@
-//! One follower and a chain of instances, joined by in-memory links.
+//! One upstream and a chain of instances, joined by in-memory links.
 
 use std::{
     collections::BTreeMap,
@@ -8,13 +8,13 @@ use std::{
 
 use splice_proto::{
     budget::Budget,
-    follower::{self, Follower},
     frame::{AbortReason, ConnectionInfo, GatewayProcess, Protocol, StreamKind},
     holder::{self, Holder},
     id::*,
     route::{Grant, Placement, Route},
     settings::Settings,
     tunnel::{Event, Tunnel},
+    upstream::{self, Upstream},
 };
 
 /// What one side of the service has received, over all its instances.
@@ -48,14 +48,14 @@ pub struct Pipe {
     pub gateway_link: LinkId,
     pub instance_index: usize,
     pub instance_link: LinkId,
-    pub upstream: Vec<u8>,
-    pub downstream: Vec<u8>,
+    pub to_instance: Vec<u8>,
+    pub to_gateway: Vec<u8>,
 }
 
 pub struct Fixture {
     pub now: Instant,
     pub gateway_budget: Budget,
-    pub follower: Follower<()>,
+    pub upstream: Upstream<()>,
     /// The instance at index `n` has epoch `n`.
     pub instances: Vec<Holder<()>>,
     pub pipes: Vec<Pipe>,
@@ -122,7 +122,7 @@ impl Fixture {
         Self {
             now,
             gateway_budget,
-            follower: Follower::new(settings, process, pools, &create_route(0, None), now),
+            upstream: Upstream::new(settings, process, pools, &create_route(0, None), now),
             instances,
             pipes: Vec::new(),
             unreachable_epochs: Vec::new(),
@@ -134,7 +134,7 @@ impl Fixture {
     }
 
     pub fn gateway_tunnel(&mut self) -> &mut Tunnel<()> {
-        self.follower.tunnel_mut().unwrap()
+        self.upstream.tunnel_mut().unwrap()
     }
 
     pub fn service_tunnel(&mut self) -> &mut Tunnel<()> {
@@ -186,14 +186,14 @@ impl Fixture {
         while self.now < end {
             self.now += Duration::from_millis(50);
             self.instances.iter_mut().for_each(|instance| instance.handle_time(self.now));
-            self.follower.handle_timeout(self.now);
+            self.upstream.handle_timeout(self.now);
             self.run_until_idle();
         }
     }
 
     pub fn cut_links(&mut self, predicate: impl Fn(&Pipe) -> bool) {
         for pipe in self.pipes.extract_if(.., |pipe| predicate(pipe)) {
-            self.follower.handle_link_closed(pipe.gateway_link, self.now);
+            self.upstream.handle_link_closed(pipe.gateway_link, self.now);
             self.instances[pipe.instance_index].handle_link_closed(pipe.instance_link);
         }
     }
@@ -208,23 +208,23 @@ impl Fixture {
         let mut has_bytes = false;
         for pipe in &mut self.pipes {
             let instance = &mut self.instances[pipe.instance_index];
-            if self.follower.has_output(pipe.gateway_link) {
-                self.follower.write_output(pipe.gateway_link, &mut pipe.upstream, usize::MAX);
+            if self.upstream.has_output(pipe.gateway_link) {
+                self.upstream.write_output(pipe.gateway_link, &mut pipe.to_instance, usize::MAX);
             }
             if instance.has_output(pipe.instance_link) {
-                instance.write_output(pipe.instance_link, &mut pipe.downstream, usize::MAX);
+                instance.write_output(pipe.instance_link, &mut pipe.to_gateway, usize::MAX);
             }
-            has_bytes |= !(pipe.upstream.is_empty() && pipe.downstream.is_empty());
-            self.downstream_byte_count += pipe.downstream.len();
-            consume_prefix(&mut pipe.upstream, upstream_limit, |input| {
+            has_bytes |= !(pipe.to_instance.is_empty() && pipe.to_gateway.is_empty());
+            self.downstream_byte_count += pipe.to_gateway.len();
+            consume_prefix(&mut pipe.to_instance, upstream_limit, |input| {
                 while let Some((id, event)) = instance.poll_input(pipe.instance_link, input) {
                     self.at_service.record_event(instance.tunnel_mut(id).unwrap(), event);
                 }
             });
-            consume_prefix(&mut pipe.downstream, downstream_limit, |input| {
-                while let Some(event) = self.follower.poll_input(pipe.gateway_link, input, self.now)
+            consume_prefix(&mut pipe.to_gateway, downstream_limit, |input| {
+                while let Some(event) = self.upstream.poll_input(pipe.gateway_link, input, self.now)
                 {
-                    self.at_gateway.record_event(self.follower.tunnel_mut().unwrap(), event);
+                    self.at_gateway.record_event(self.upstream.tunnel_mut().unwrap(), event);
                 }
             });
         }
@@ -232,14 +232,14 @@ impl Fixture {
     }
 
     fn run_actions(&mut self) {
-        while self.follower.poll_event().is_some() {}
-        while let Some(action) = self.follower.poll_action() {
+        while self.upstream.poll_event().is_some() {}
+        while let Some(action) = self.upstream.poll_action() {
             match action {
-                follower::Action::Dial { link, placement } => self.dial_instance(link, placement),
-                follower::Action::Close { link, .. } => {
+                upstream::Action::Dial { link, placement } => self.dial_instance(link, placement),
+                upstream::Action::Close { link, .. } => {
                     self.cut_links(|it| it.gateway_link == link)
                 }
-                follower::Action::Reset { reason, streams } => {
+                upstream::Action::Reset { reason, streams } => {
                     self.at_gateway.aborted.extend(streams.iter().map(|(id, ())| (*id, reason)));
                 }
                 _ => {}
@@ -264,9 +264,15 @@ impl Fixture {
         }
         let instance_index = placement.instance_id.0 as usize;
         let instance_link = self.instances[instance_index].accept_link("gateway".into());
-        self.follower.handle_link_established(gateway_link, placement.instance_id, self.now);
-        let (upstream, downstream) = Default::default();
-        self.pipes.push(Pipe { gateway_link, instance_index, instance_link, upstream, downstream });
+        self.upstream.handle_link_established(gateway_link, placement.instance_id, self.now);
+        let (to_instance, to_gateway) = Default::default();
+        self.pipes.push(Pipe {
+            gateway_link,
+            instance_index,
+            instance_link,
+            to_instance,
+            to_gateway,
+        });
     }
 }
 

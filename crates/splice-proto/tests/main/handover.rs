@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use splice_proto::{
-    follower,
     frame::AbortReason,
     holder::{Action, ExitReason, MoveFailure},
     id::{Epoch, Generation, InstanceId, LinkId, MapVersion},
     link::CloseReason,
     route::{GatewayRoster, Placement, Route},
+    upstream,
 };
 
 use crate::fixture::{Fixture, create_placement, create_route};
@@ -49,7 +49,7 @@ fn frozen_instance_confirms_no_tunnel() {
     fixture.instances[0].handle_route(&create_route(0, Some(create_placement(1))));
     fixture.stage_target(0);
     fixture.run_until_idle();
-    assert!(fixture.follower.tunnel().is_none());
+    assert!(fixture.upstream.tunnel().is_none());
     fixture.release_source(0);
     fixture.run_until_idle();
     assert_stream_works(&mut fixture);
@@ -101,7 +101,7 @@ fn gateway_dials_outside_the_private_pools_once_control_names_the_target() {
     fixture.instances[0].handle_route(&route);
     fixture.advance_time(Duration::from_secs(1));
     assert_eq!(fixture.pipes.len(), 1);
-    fixture.follower.handle_route(&route, fixture.now);
+    fixture.upstream.handle_route(&route, fixture.now);
     fixture.run_until_idle();
     fixture.stage_target(0);
     fixture.release_source(0);
@@ -124,8 +124,8 @@ fn silent_gateway_follows_redirects_without_a_map_and_never_goes_back() {
     fixture.unreachable_epochs.clear();
     fixture.advance_time(Duration::from_secs(3));
     assert_eq!(fixture.at_gateway.bytes[&stream], [0, 1]);
-    fixture.follower.handle_route(&create_route(1, None), fixture.now);
-    assert_eq!(fixture.follower.holder(), Some(&create_placement(2)));
+    fixture.upstream.handle_route(&create_route(1, None), fixture.now);
+    assert_eq!(fixture.upstream.holder(), Some(&create_placement(2)));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn gateway_without_a_map_finds_the_target_after_both_links_are_cut_in_the_freeze
         fixture.instances[1].handle_release(Epoch(1));
         fixture.gateway_tunnel().send_data(stream, b"late").unwrap();
         fixture.advance_time(Duration::from_millis(100));
-        assert_eq!(fixture.follower.holder(), Some(&create_placement(1)), "{cut_order:?}");
+        assert_eq!(fixture.upstream.holder(), Some(&create_placement(1)), "{cut_order:?}");
         assert_eq!(fixture.at_service.bytes[&stream], b"late");
     }
 }
@@ -187,7 +187,7 @@ fn released_source_waits_briefly_for_a_gateway_whose_link_just_broke() {
     let exit = (0, Action::Exit(ExitReason::Moved));
     fixture.advance_time(Duration::from_millis(100));
     assert!(!fixture.actions.contains(&exit));
-    assert_eq!(fixture.follower.holder(), Some(&create_placement(1)));
+    assert_eq!(fixture.upstream.holder(), Some(&create_placement(1)));
     fixture.advance_time(Duration::from_millis(400));
     assert!(fixture.actions.contains(&exit));
 }
@@ -199,19 +199,19 @@ fn readdress_keeps_the_instance_running_and_frees_the_old_address() {
     fixture.instances[0].handle_route(&create_route(0, Some(target)));
     fixture.instances[0].handle_bound(target.epoch);
     assert_stream_works(&mut fixture);
-    assert_eq!(fixture.follower.holder(), Some(&target));
+    assert_eq!(fixture.upstream.holder(), Some(&target));
     fixture.instances[0].handle_route_propagated(target.epoch);
     assert_eq!(fixture.instances[0].poll_action(), Some(Action::Unbind(create_placement(0))));
 }
 
 #[test]
 fn gateway_sends_nothing_to_another_instance_at_the_address() {
-    let Fixture { mut follower, now, .. } = Fixture::without_tunnel(16 << 20);
-    let Some(follower::Action::Dial { link, .. }) = follower.poll_action() else { panic!() };
-    follower.handle_link_established(link, InstanceId(99), now);
-    assert!(!follower.has_output(link));
+    let Fixture { mut upstream, now, .. } = Fixture::without_tunnel(16 << 20);
+    let Some(upstream::Action::Dial { link, .. }) = upstream.poll_action() else { panic!() };
+    upstream.handle_link_established(link, InstanceId(99), now);
+    assert!(!upstream.has_output(link));
     let reason = CloseReason::Identity;
-    assert_eq!(follower.poll_action(), Some(follower::Action::Close { link, reason }));
+    assert_eq!(upstream.poll_action(), Some(upstream::Action::Close { link, reason }));
 }
 
 #[test]
@@ -219,8 +219,8 @@ fn new_generation_resets_streams_and_stops_the_holder() {
     let mut fixture = Fixture::new();
     let stream = fixture.open_stream();
     let route = Route { generation: Generation(2), holder: None, ..create_route(0, None) };
-    fixture.follower.handle_route(&route, fixture.now);
-    fixture.follower.handle_route(&create_route(0, None), fixture.now);
+    fixture.upstream.handle_route(&route, fixture.now);
+    fixture.upstream.handle_route(&create_route(0, None), fixture.now);
     fixture.advance_time(Duration::from_secs(1));
     assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::Takeover)]);
     assert!(fixture.pipes.is_empty());
@@ -239,7 +239,7 @@ fn removed_gateway_is_refused_by_the_holder_and_by_its_target() {
     fixture.advance_time(Duration::from_secs(1));
     fixture.stage_target(0);
     fixture.release_source(0);
-    fixture.follower.handle_route(&create_route(1, None), fixture.now);
+    fixture.upstream.handle_route(&create_route(1, None), fixture.now);
     fixture.advance_time(Duration::from_secs(1));
     assert!(fixture.pipes.is_empty() && fixture.at_service.bytes.is_empty());
 }

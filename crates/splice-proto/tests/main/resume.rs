@@ -123,7 +123,7 @@ fn instance_applies_the_link_timeout_of_its_gateway() {
         settings.ping_interval = Duration::from_secs(10);
     });
     fixture.run_until_idle();
-    assert!(fixture.follower.next_timeout().unwrap() <= fixture.now + Duration::from_secs(2));
+    assert!(fixture.upstream.next_timeout().unwrap() <= fixture.now + Duration::from_secs(2));
     let instance = &mut fixture.instances[0];
     let close_time_s = (1..60).find(|&seconds| {
         instance.handle_time(fixture.now + Duration::from_secs(seconds));

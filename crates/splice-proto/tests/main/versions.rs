@@ -20,12 +20,12 @@ fn decode_messages(mut input: &[u8]) -> Vec<Message> {
 fn connect_with_version(max_wire_version: u32) -> Fixture {
     let mut fixture = Fixture::without_tunnel(16 << 20);
     fixture.run_turn(0, 0);
-    let upstream = &mut fixture.pipes[0].upstream;
-    for mut message in decode_messages(&std::mem::take(upstream)) {
+    let to_instance = &mut fixture.pipes[0].to_instance;
+    for mut message in decode_messages(&std::mem::take(to_instance)) {
         if let Message::Link(LinkMessage::Hello(hello)) = &mut message {
             hello.max_wire_version = max_wire_version;
         }
-        message.encode(&[], upstream);
+        message.encode(&[], to_instance);
     }
     fixture.run_until_idle();
     fixture

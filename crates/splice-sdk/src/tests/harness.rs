@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 use splice_api::Launch;
 use splice_proto::{
     budget::Budget,
-    follower::{self, Follower},
     frame::{ConnectionInfo, GatewayProcess, Protocol, StreamKind},
     id::{
         self, Epoch, Generation, Incarnation, InstanceId, LinkId, LinkSecret, MapVersion, MoveId,
@@ -15,6 +14,7 @@ use splice_proto::{
     route::{GatewayRoster, Grant, Placement, Route},
     settings::Settings,
     tunnel::{Event, Tunnel},
+    upstream::{self, Upstream},
 };
 
 use crate::{
@@ -122,7 +122,7 @@ pub(super) struct Harness {
     pub(super) instance_duration: Duration,
     /// Runs after everything is copied ahead.
     pub(super) before_freeze: fn(&mut Context),
-    follower: Follower<()>,
+    upstream: Upstream<()>,
     /// The link's id at the gateway and at the instance.
     link: (LinkId, LinkId),
     route: Route,
@@ -143,7 +143,7 @@ impl Harness {
         let settings = Arc::new(Settings::new(Budget::for_instance(1 << 30)));
         let gateway = GatewayProcess { boot_id: 1, incarnation: Incarnation(1) };
         let mut harness = Self {
-            follower: Follower::new(settings, gateway, Arc::new([]), &route, context.now),
+            upstream: Upstream::new(settings, gateway, Arc::new([]), &route, context.now),
             service: Echo::default(),
             context,
             clients: BTreeMap::new(),
@@ -158,7 +158,7 @@ impl Harness {
     }
 
     pub(super) fn tunnel(&mut self) -> &mut Tunnel<()> {
-        self.follower.tunnel_mut().unwrap()
+        self.upstream.tunnel_mut().unwrap()
     }
 
     pub(super) fn connect_client(&mut self, protocol: Protocol) -> id::StreamId {
@@ -200,23 +200,23 @@ impl Harness {
     pub(super) fn advance_time(&mut self, seconds: u64) {
         for _ in 0..seconds {
             self.context.set_time(self.context.now + Duration::from_secs(1));
-            self.follower.handle_timeout(self.context.now);
+            self.upstream.handle_timeout(self.context.now);
             self.exchange_frames();
         }
     }
 
     /// Breaks the link, and lets the gateway resume the tunnel on a new one.
     pub(super) fn replace_link(&mut self) {
-        self.follower.handle_link_closed(self.link.0, self.context.now);
+        self.upstream.handle_link_closed(self.link.0, self.context.now);
         self.context.holder.handle_link_closed(self.link.1);
         self.advance_time(1);
     }
 
     /// Runs both sides until neither has output.
     pub(super) fn exchange_frames(&mut self) {
-        while let Some(action) = self.follower.poll_action() {
-            if let follower::Action::Dial { link, placement } = action {
-                self.follower.handle_link_established(
+        while let Some(action) = self.upstream.poll_action() {
+            if let upstream::Action::Dial { link, placement } = action {
+                self.upstream.handle_link_established(
                     link,
                     placement.instance_id,
                     self.context.now,
@@ -225,17 +225,18 @@ impl Harness {
             }
         }
         loop {
-            let (mut upstream, mut downstream) = (Vec::new(), Vec::new());
-            while self.follower.poll_event().is_some() {}
-            self.follower.write_output(self.link.0, &mut upstream, usize::MAX);
+            let (mut to_instance, mut to_gateway) = (Vec::new(), Vec::new());
+            while self.upstream.poll_event().is_some() {}
+            self.upstream.write_output(self.link.0, &mut to_instance, usize::MAX);
             let start_time = std::time::Instant::now();
             self.context.dispatch_resumption(&mut self.service);
-            self.context.dispatch_link_input(&mut self.service, self.link.1, &mut &upstream[..]);
+            self.context.dispatch_link_input(&mut self.service, self.link.1, &mut &to_instance[..]);
             self.context.dispatch_local_events(&mut self.service);
-            self.context.holder.write_output(self.link.1, &mut downstream, usize::MAX);
+            self.context.holder.write_output(self.link.1, &mut to_gateway, usize::MAX);
             self.instance_duration += start_time.elapsed();
-            self.receive_at_gateway(&downstream);
-            if upstream.is_empty() && downstream.is_empty() && !self.context.has_queued_events() {
+            self.receive_at_gateway(&to_gateway);
+            if to_instance.is_empty() && to_gateway.is_empty() && !self.context.has_queued_events()
+            {
                 return;
             }
         }
@@ -282,12 +283,12 @@ impl Harness {
         self.context = target;
         self.route.holder = self.route.pending.take().map(|grant| grant.target);
         self.context.holder.handle_route(&self.route);
-        self.follower.handle_route(&self.route, self.context.now);
+        self.upstream.handle_route(&self.route, self.context.now);
         self.exchange_frames();
     }
 
     fn receive_at_gateway(&mut self, mut input: &[u8]) {
-        while let Some(event) = self.follower.poll_input(self.link.0, &mut input, self.context.now)
+        while let Some(event) = self.upstream.poll_input(self.link.0, &mut input, self.context.now)
         {
             match event {
                 Event::Data { stream, data } => {

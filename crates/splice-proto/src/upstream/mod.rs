@@ -28,7 +28,7 @@ use crate::{
 /// its tunnel, the driver drains [`Self::poll_event`] and [`Self::poll_action`], writes each link
 /// for which [`Self::has_output`] is true, and arms a timer for [`Self::next_timeout`].
 #[derive(Debug)]
-pub struct Follower<T> {
+pub struct Upstream<T> {
     settings: Arc<Settings>,
     gateway: GatewayProcess,
     private_pools: Arc<[IpNet]>,
@@ -52,11 +52,11 @@ pub struct Follower<T> {
     actions: VecDeque<Action<T>>,
 }
 
-/// Work for the driver of a [`Follower`].
+/// Work for the driver of an [`Upstream`].
 #[derive(Debug, PartialEq, Eq)]
 pub enum Action<T> {
-    /// Connect and authenticate, then call [`Follower::handle_link_established`] or
-    /// [`Follower::handle_link_closed`].
+    /// Connect and authenticate, then call [`Upstream::handle_link_established`] or
+    /// [`Upstream::handle_link_closed`].
     Dial { link: LinkId, placement: Placement },
     /// Close the link without flushing it.
     Close { link: LinkId, reason: CloseReason },
@@ -68,7 +68,7 @@ pub enum Action<T> {
     Moved { epoch: Epoch, freeze_duration: Option<Duration> },
 }
 
-impl<T> Follower<T> {
+impl<T> Upstream<T> {
     /// Starts following `route`. A holder can redirect it only to addresses in `private_pools`,
     /// or to a target that control has granted.
     pub fn new(
@@ -78,7 +78,7 @@ impl<T> Follower<T> {
         route: &Route,
         now: Instant,
     ) -> Self {
-        let mut follower = Self {
+        let mut upstream = Self {
             settings,
             gateway,
             private_pools,
@@ -93,11 +93,11 @@ impl<T> Follower<T> {
             next_link_id: 0,
             actions: VecDeque::new(),
         };
-        follower.handle_route(route, now);
-        follower
+        upstream.handle_route(route, now);
+        upstream
     }
 
-    /// Applies a route from control. An older view than the follower's own is ignored.
+    /// Applies a route from control. An older view than the upstream's own is ignored.
     pub fn handle_route(&mut self, route: &Route, now: Instant) {
         if route.generation > self.generation {
             self.generation = route.generation;
@@ -133,7 +133,7 @@ impl<T> Follower<T> {
         self.generation
     }
 
-    /// Returns the placement that holds the service, as far as this follower knows.
+    /// Returns the placement that holds the service, as far as this upstream knows.
     pub fn holder(&self) -> Option<&Placement> {
         self.holder.as_ref().map(|holder| &holder.placement)
     }

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Action, Dialer, Follower, find_dialer};
+use super::{Action, Dialer, Upstream, find_dialer};
 use crate::{
     frame::{AbortReason, Decoded, LinkMessage, Message, ProtocolError},
     id::{LinkId, TunnelId},
@@ -15,7 +15,7 @@ use crate::{
     version::MAX_WIRE_VERSION,
 };
 
-impl<T> Follower<T> {
+impl<T> Upstream<T> {
     /// Consumes messages from `input` up to the next event.
     ///
     /// Call it until it returns `None`. What then remains of `input` is an incomplete message,
