@@ -68,3 +68,6 @@ Beyond the first 2,000 seeds it found two faults in the new policy. A pending ta
 start until its host was marked silent, so a holder was fenced as a second outage began (seed 9,234). And starts that failed only because
 their hosts were cut off put those hosts in quarantine, which then blocked a takeover for 30 s (seed 12,471). A host's
 silence or return now clears that blame.
+
+Seed 43,062 was the oracle's mistake: it refused to count the host of an active target that was cut off alone, although that host's
+agent was live and could start the replacement.

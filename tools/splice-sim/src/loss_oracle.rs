@@ -125,7 +125,10 @@ impl World {
         let (control, now_ms) = (&self.environment.control, self.environment.now_ms);
         let is_live =
             |path| now_ms - self.get_uptime(&path).end_ms <= control.config.node_timeout_ms;
-        let mut others = self.agents.iter().filter(|agent| agent.host != holder.launch.host);
+        // An active target may be cut off alone, on a host that can start its replacement.
+        let is_target = !control.is_holder(holder.launch.placement.instance_id);
+        let mut others =
+            self.agents.iter().filter(|agent| is_target || agent.host != holder.launch.host);
         let has_host = others.any(|agent| is_live(Path::AgentToControl(agent.host.clone())));
         assert!(has_host, "P7: no host can start a replacement");
         for gateway in control.scheduler.list_gateways(&control.map, now_ms) {

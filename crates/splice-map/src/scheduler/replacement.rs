@@ -103,8 +103,11 @@ impl<'a> Observation<'a> {
     /// only delay them, but it is no risk to take for the move of a healthy service.
     pub fn reclaim_addresses(self, decisions: &mut Vec<Decision>) {
         let Self { map, .. } = self;
-        let is_waiting =
-            |service: &&ServiceRecord| service.has_agent() && service.needs_first_instance();
+        let is_waiting = |service: &&ServiceRecord| {
+            service.has_agent()
+                && service.needs_first_instance()
+                && service.recovery.launch_due_at_ms <= self.now_ms
+        };
         let waiting_count = map.iter_in_transition().filter(is_waiting).count();
         if waiting_count == 0 {
             return;

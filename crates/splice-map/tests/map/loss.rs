@@ -143,3 +143,26 @@ fn gateway_expires_only_if_no_instance_hears_it_and_another_reports() {
     fleet.run_for(9_500);
     assert_eq!(fleet.get_status().gateways.len(), 1);
 }
+
+#[test]
+fn target_on_a_host_that_is_falling_silent_is_no_replacement() {
+    let mut fleet = Fleet::with_service();
+    let (_, grant) = fleet.grant_move();
+    fleet.silence_nodes(&["h0"]);
+    fleet.tick_for(4_000);
+    fleet.silence_nodes(&["h0", "h1", "h2"]);
+    fleet.tick_for(2_800);
+    assert_eq!(fleet.get_instance_view(grant.target.instance_id).activity_query, None);
+}
+
+#[test]
+fn start_that_fails_on_a_silent_host_causes_no_quarantine() {
+    let mut fleet = Fleet::with_service();
+    fleet.request_move(build_move("s0"));
+    fleet.tick();
+    fleet.silence_nodes(&[&fleet.get_service("s0").target.unwrap().host]);
+    fleet.run_until_idle();
+    fleet.silence_nodes(&[]);
+    fleet.run_for(200);
+    assert!(fleet.get_status().hosts.iter().all(|host| host.quarantine_reason.is_none()));
+}
