@@ -6,9 +6,11 @@ import contextlib
 import itertools
 import json
 import os
+import shutil
 import signal
 import ssl
 import subprocess
+import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
@@ -182,6 +184,17 @@ class Cluster:
             process = subprocess.Popen(node.command, stdout=log, stderr=log)
         self._restarted_processes.append(process)
         node.pid = process.pid
+
+    def reissue_key(self, node: Node | None) -> None:
+        """Have `splice init` issue a new key for `node`, or else for the operator."""
+        with tempfile.TemporaryDirectory() as directory:
+            shutil.copytree(self.directory / "authority", Path(directory, "authority"))
+            roles = {"control": self.control_nodes, "gateway": self.gateways, "host": self.agents}
+            options = [f"--{role}={member.ip}" for role in roles for member in roles[role]]
+            run_splice("init", f"--directory={directory}", *options)
+            subdirectory = f"nodes/{node.name}" if node else "operator"
+            for name in ["certificate.pem", "key.pem"]:
+                shutil.copy(Path(directory, subdirectory, name), self.directory / subdirectory)
 
     def stop_restarted_nodes(self) -> None:
         for process in self._restarted_processes:

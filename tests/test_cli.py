@@ -241,6 +241,7 @@ def test_nodes_of_each_role_can_be_removed(isolated_cluster: Cluster) -> None:
 
     node = cluster.get_node("control-3")
     shutil.rmtree(node.data_directory)
+    cluster.reissue_key(node)
     cluster.restart_node(node)
     add = ["member", "add", node.name, f"{node.ip}:7400"]
     wait_until(lambda: cluster.run_command(*add, check=False).returncode == 0, "the addition")

@@ -43,6 +43,7 @@ def upgrade_gateway(
         streams.pop(0).client.close()
     connect_until(lambda: not is_process_running(old.pid))
     cluster.run_command("gateway", "remove", old.name)
+    cluster.reissue_key(old)
 
 
 @pytest.mark.full_matrix

@@ -121,3 +121,22 @@ pub struct AuditEntry {
     pub actor: String,
     pub action: String,
 }
+
+/// A key that a node or an operator has used.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Key {
+    /// `ROLE/NAME`.
+    pub subject: String,
+    pub key_id: String,
+    pub is_revoked: bool,
+}
+
+/// Revokes one key, or every key of a subject except the caller's own.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(deny_unknown_fields)]
+pub struct RevocationRequest {
+    /// A key id, or `ROLE/NAME`.
+    pub target: String,
+}

@@ -12,6 +12,10 @@ pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
 pub const STATUS: &str = "/v1/status";
 /// GET with `AuditQuery`: `Vec<AuditEntry>`, oldest first.
 pub const AUDIT: &str = "/v1/audit";
+/// `GET` the keys that nodes and operators have used.
+pub const KEYS: &str = "/v1/keys";
+/// `POST` a `RevocationRequest`.
+pub const REVOCATIONS: &str = "/v1/revocations";
 /// POST: `DashboardSession`.
 pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 

@@ -212,6 +212,9 @@ pub struct InstanceView {
     /// Moves queue for addresses, so the source of the granted one must not pace its state copy.
     #[serde(default)]
     pub is_move_urgent: bool,
+    /// The instance accepts no link with one of these keys.
+    #[serde(default)]
+    pub revoked_key_ids: Vec<String>,
     /// Report `RefusalsApplied` for each new version.
     #[serde(default)]
     pub refusals: Refusals,

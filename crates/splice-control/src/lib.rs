@@ -15,6 +15,7 @@ mod config;
 mod consensus;
 mod feed;
 mod fence_command;
+mod keys;
 mod leader;
 mod membership;
 mod metrics;

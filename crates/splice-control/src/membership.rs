@@ -85,6 +85,14 @@ impl Consensus {
             )));
         }
         self.record_audit(actor, format!("remove control node {name}")).await?;
+        let revocation = Command::RevokeKeys {
+            target: format!("control/{name}"),
+            kept_key_id: None,
+            min_issue_time_s: None,
+        };
+        if self.get_format_version().await? > FormatVersion::V1 {
+            self.commit_command(actor.to_owned(), None, revocation).await?;
+        }
         self.replace_members(
             BTreeSet::new(),
             removed.iter().map(|member| member.member_id).collect(),
@@ -171,7 +179,7 @@ impl Consensus {
         }
         let (_guard, members) = self.lock_membership().await?;
         for member in members {
-            self.check_format_support(member.address, version).await?;
+            self.check_member(member.address, version).await?;
         }
         let action = format!("upgrade the map to format version {}", version as u8);
         self.commit_proposal(version, self.name.clone(), None, Command::RecordAudit { action })
@@ -179,13 +187,16 @@ impl Consensus {
             .map(drop)
     }
 
-    async fn check_format_support(
+    /// Fails if the node at `address` has a revoked key or cannot read `version`.
+    async fn check_member(
         &self,
         address: SocketAddr,
         version: FormatVersion,
     ) -> Result<(), ApiError> {
         let connection = self.connector.create_client(address).get_connection().await;
-        if connection.map_err(build_unavailable_error)?.format_version < version {
+        let connection = connection.map_err(build_unavailable_error)?;
+        self.check_peer_key(&connection.certificate)?;
+        if connection.format_version < version {
             return Err(build_refusal(format!(
                 "the node at {address} cannot read format version {}: upgrade it",
                 version as u8
@@ -200,7 +211,7 @@ impl Consensus {
         member_id: MemberId,
         peer: &Peer,
     ) -> Result<(), ApiError> {
-        self.check_format_support(peer.address, self.get_format_version().await?).await?;
+        self.check_member(peer.address, self.get_format_version().await?).await?;
         self.change_members(ChangeMembers::AddNodes(BTreeMap::from([(member_id, peer.clone())])))
             .await?;
         self.record_audit(

@@ -190,7 +190,9 @@ impl Node {
         let mut metrics = consensus.raft.metrics();
         let (node, consensus) = (self.clone(), self.consensus.get_or_init(|| consensus).clone());
         tokio::spawn(async move {
+            let certificate = node.certificates.credentials.certificate_info();
             tokio::join!(
+                consensus.record_own_key(&certificate),
                 enable_elections(&consensus),
                 request_promotion(&node, &consensus),
                 consensus.run_scheduler(&node.config.scheduler),

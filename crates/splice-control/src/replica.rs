@@ -3,7 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use parking_lot::Mutex;
-use splice_map::{RouteMap, Topic};
+use splice_map::{KeyRegistry, RouteMap, Topic};
 use tokio::sync::{RwLock, watch};
 
 #[derive(Default)]
@@ -11,6 +11,8 @@ pub(crate) struct Replica {
     pub map: Arc<RwLock<RouteMap>>,
     /// Signalled after each batch of applied entries.
     pub applied: watch::Sender<()>,
+    /// A copy that Raft's calls read without waiting for the map's lock.
+    pub keys: Mutex<Arc<KeyRegistry>>,
     /// Holds only the topics that have a subscriber.
     topics: Mutex<HashMap<Topic, watch::Sender<()>>>,
 }
@@ -31,6 +33,10 @@ impl Replica {
     ) -> T {
         let map = self.map.clone().read_owned().await;
         run_in_background(move || read(&map)).await
+    }
+
+    pub fn get_keys(&self) -> Arc<KeyRegistry> {
+        self.keys.lock().clone()
     }
 
     pub fn subscribe(self: &Arc<Self>, topic: Topic) -> Subscription {

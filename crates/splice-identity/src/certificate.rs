@@ -5,6 +5,7 @@ use std::{
     time::{Duration, SystemTime},
 };
 
+use aws_lc_rs::digest::{SHA256, digest};
 use rustls::pki_types::{CertificateDer, pem::PemObject};
 use x509_parser::extensions::GeneralName;
 
@@ -17,6 +18,8 @@ pub(crate) const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(1);
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct CertificateInfo {
     pub identity: Identity,
+    /// The first 128 bits of the SHA-256 hash of the SubjectPublicKeyInfo, in hexadecimal.
+    pub key_id: String,
     /// The addresses by which a standard HTTPS client may dial the holder.
     pub ip_addresses: Vec<IpAddr>,
     pub issued_at: SystemTime,
@@ -39,6 +42,7 @@ impl CertificateInfo {
         let validity = certificate.validity();
         Ok(Self {
             identity: uri.ok_or_else(|| Error::Certificate("it names no role".into()))?.parse()?,
+            key_id: hex::encode(&digest(&SHA256, certificate.public_key().raw).as_ref()[..16]),
             ip_addresses: names.iter().filter_map(parse_ip_address).collect(),
             issued_at: SystemTime::from(validity.not_before.to_datetime()) + CLOCK_SKEW_ALLOWANCE,
             expires_at: validity.not_after.to_datetime().into(),

@@ -28,6 +28,7 @@ struct Shared {
     client_verifier: Arc<dyn ClientCertVerifier>,
     private_key_pem: String,
     certificate: ArcSwap<Certificate>,
+    revoked_key_ids: ArcSwap<Vec<String>>,
     /// Where a renewed chain is saved. `None` for credentials that came from memory.
     certificate_file: Option<PathBuf>,
 }
@@ -85,6 +86,15 @@ impl Credentials {
         Ok(())
     }
 
+    /// Makes every later handshake refuse a client with one of these keys.
+    pub fn set_revoked_keys(&self, key_ids: Vec<String>) {
+        self.0.revoked_key_ids.store(Arc::new(key_ids));
+    }
+
+    pub(crate) fn is_key_revoked(&self, key_id: &String) -> bool {
+        self.0.revoked_key_ids.load().contains(key_id)
+    }
+
     pub(crate) fn roots(&self) -> Arc<RootCertStore> {
         self.0.roots.clone()
     }
@@ -115,6 +125,7 @@ impl Credentials {
             client_verifier,
             private_key_pem: private_key_pem.to_owned(),
             certificate: ArcSwap::from_pointee(certificate),
+            revoked_key_ids: ArcSwap::default(),
             certificate_file,
         })))
     }

@@ -39,6 +39,17 @@ impl Identity {
         Ok(CertificateInfo::parse(leaf)?.identity)
     }
 
+    /// Returns the name of a node or an operator.
+    pub fn name(&self) -> Option<&str> {
+        match self {
+            Self::Control { name }
+            | Self::Gateway { name }
+            | Self::Agent { name }
+            | Self::Operator { name } => Some(name),
+            Self::Instance { .. } => None,
+        }
+    }
+
     /// Returns the kind of this identity.
     pub fn role(&self) -> Role {
         match self {

@@ -78,7 +78,11 @@ impl Credentials {
         policy: ClientPolicy,
         server_name: Option<String>,
     ) -> ServerConfig {
-        let verifier = ClientVerifier { chain_verifier: self.client_verifier(), policy };
+        let verifier = ClientVerifier {
+            chain_verifier: self.client_verifier(),
+            policy,
+            credentials: self.clone(),
+        };
         let resolver = CertificateResolver { credentials: self.clone(), server_name };
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])

@@ -14,7 +14,7 @@ use rustls::{
 };
 use splice_proto::id::InstanceId;
 
-use crate::{CertificateInfo, Identity, tls::PROVIDER};
+use crate::{CertificateInfo, Credentials, Identity, tls::PROVIDER};
 
 const WRONG_IDENTITY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
@@ -39,6 +39,7 @@ pub(crate) enum ServerPolicy {
 pub(crate) struct ClientVerifier {
     pub chain_verifier: Arc<dyn ClientCertVerifier>,
     pub policy: ClientPolicy,
+    pub credentials: Credentials,
 }
 
 #[derive(Debug)]
@@ -113,7 +114,7 @@ impl ServerCertVerifier for ServerVerifier {
             ServerPolicy::ServerName => {
                 rustls::client::verify_server_name(&certificate, server_name)?
             }
-            ServerPolicy::Instance(expected_id) => match parse_identity(leaf)? {
+            ServerPolicy::Instance(expected_id) => match parse_leaf(leaf)?.identity {
                 Identity::Instance { instance_id, .. } if instance_id == expected_id => {}
                 _ => return Err(WRONG_IDENTITY),
             },
@@ -142,7 +143,10 @@ impl ClientCertVerifier for ClientVerifier {
         let verified = verify_without_start_time(now, |time| {
             self.chain_verifier.verify_client_cert(leaf, intermediates, time)
         })?;
-        self.policy.is_admitted(&parse_identity(leaf)?).then_some(verified).ok_or(WRONG_IDENTITY)
+        let CertificateInfo { identity, key_id, .. } = parse_leaf(leaf)?;
+        let is_admitted =
+            self.policy.is_admitted(&identity) && !self.credentials.is_key_revoked(&key_id);
+        is_admitted.then_some(verified).ok_or(WRONG_IDENTITY)
     }
 
     implement_signature_methods!();
@@ -167,6 +171,6 @@ pub(crate) fn verify_without_start_time<T>(
     }
 }
 
-fn parse_identity(leaf: &CertificateDer<'_>) -> Result<Identity, Error> {
-    CertificateInfo::parse(leaf).map(|info| info.identity).map_err(|_| WRONG_IDENTITY)
+fn parse_leaf(leaf: &CertificateDer<'_>) -> Result<CertificateInfo, Error> {
+    CertificateInfo::parse(leaf).map_err(|_| WRONG_IDENTITY)
 }

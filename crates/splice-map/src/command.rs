@@ -14,7 +14,7 @@ use splice_api::{
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::{OwnershipStep, RecoveryStep, Stored};
+use crate::{KeyUse, OwnershipStep, RecoveryStep, Stored};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -116,6 +116,14 @@ pub enum Command {
         action: String,
     },
     Schedule(Decision),
+    RecordKey(KeyUse),
+    RevokeKeys {
+        /// A key id, or `ROLE/NAME`.
+        target: String,
+        kept_key_id: Option<String>,
+        /// Also revokes the subject's unused keys whose certificates predate this Unix time.
+        min_issue_time_s: Option<u64>,
+    },
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

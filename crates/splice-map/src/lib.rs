@@ -24,3 +24,4 @@ pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
 pub use service::{HolderFault, OwnershipStep};
 pub use snapshot::SnapshotError;
+pub use state::{KeyRegistry, KeyUse};

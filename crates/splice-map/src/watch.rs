@@ -97,6 +97,7 @@ impl RouteMap {
                 is_service_deleted: false,
                 refusals: Default::default(),
                 is_move_urgent: false,
+                revoked_key_ids: Vec::new(),
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -116,6 +117,7 @@ impl RouteMap {
             activity_query: query.map(|query| query.version),
             propagated_epoch: service.propagated_epoch,
             should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
+            revoked_key_ids: self.keys().list_revoked_gateway_keys(),
             is_service_deleted: service.is_deleted,
             refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),

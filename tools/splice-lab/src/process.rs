@@ -1,6 +1,7 @@
 //! Starts, signals and finds the processes of one cluster.
 
 use std::{
+    collections::HashSet,
     ffi::{OsStr, OsString},
     fs::{self, File},
     os::unix::ffi::OsStrExt,
@@ -82,8 +83,14 @@ pub fn kill_members(cluster_directory: &Path) -> Result<()> {
     let deadline = Instant::now() + KILL_TIMEOUT;
     // A process has no readable environment during `execve`, so one empty scan is not proof.
     let mut empty_scan_count = 0;
+    let mut leaders = HashSet::new();
     while empty_scan_count < 2 {
-        let pids = find_members(cluster_directory)?;
+        let mut pids = find_members(cluster_directory)?;
+        // A descendant may keep nothing but the session that a member leads.
+        leaders.extend(pids.iter().copied().filter(|&pid| get_session_id(pid) == Some(pid)));
+        pids.extend(
+            list_pids()?.filter(|&pid| get_session_id(pid).is_some_and(|id| leaders.contains(&id))),
+        );
         empty_scan_count = if pids.is_empty() { empty_scan_count + 1 } else { 0 };
         ensure!(Instant::now() < deadline, "processes {pids:?} did not exit after SIGKILL");
         for pid in pids {
@@ -129,11 +136,20 @@ pub fn read_log_tail(log_file: &Path) -> String {
 
 /// Returns the running processes of the cluster in `cluster_directory`, except the caller.
 pub fn find_members(cluster_directory: &Path) -> Result<Vec<u32>> {
+    Ok(list_pids()?.filter(|pid| is_member(cluster_directory, *pid)).collect())
+}
+
+fn list_pids() -> Result<impl Iterator<Item = u32>> {
     let entries = fs::read_dir("/proc").context("cannot list /proc")?;
     Ok(entries
         .filter_map(|entry| entry.ok()?.file_name().to_str()?.parse().ok())
-        .filter(|pid| *pid != std::process::id() && is_member(cluster_directory, *pid))
-        .collect())
+        .filter(|pid| *pid != std::process::id()))
+}
+
+/// Returns `None` for a process that has exited, even if nobody has reaped it.
+fn get_session_id(pid: u32) -> Option<u32> {
+    let stat = procfs::process::Process::new(pid.cast_signed()).ok()?.stat().ok()?;
+    (stat.state != 'Z').then_some(stat.session.cast_unsigned())
 }
 
 fn to_path(bytes: &[u8]) -> &Path {

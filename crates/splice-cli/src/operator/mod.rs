@@ -3,6 +3,7 @@
 mod cluster;
 mod gateway;
 mod host;
+mod key;
 mod moves;
 mod operation;
 mod output;
@@ -40,6 +41,9 @@ pub enum OperatorCommand {
     /// List, evacuate, cordon and remove hosts.
     #[command(subcommand)]
     Host(host::HostCommand),
+    /// List and revoke the keys of nodes and operators.
+    #[command(subcommand)]
+    Key(key::KeyCommand),
     #[command(flatten)]
     Cluster(cluster::ClusterCommand),
     #[command(skip)]
@@ -82,6 +86,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
         OperatorCommand::Moves(command) => moves::run_command(session, command).await,
         OperatorCommand::Operation(command) => operation::run_command(session, command).await,
         OperatorCommand::Host(command) => host::run_command(session, command).await,
+        OperatorCommand::Key(command) => key::run_command(session, command).await,
         OperatorCommand::Cluster(command) => cluster::run_command(session, command).await,
         OperatorCommand::Gateway(command) => gateway::run_command(session, command).await,
     }

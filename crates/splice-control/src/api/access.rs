@@ -6,6 +6,8 @@ use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity, Role};
 use splice_proto::id::{InstanceId, ServiceId};
 
+use crate::consensus::Consensus;
+
 /// The verified client certificate of a connection, if it has one.
 #[derive(Clone)]
 pub(crate) struct Caller(pub Option<Arc<CertificateInfo>>);
@@ -51,14 +53,15 @@ impl Caller {
 
     /// Returns the name of a node or an operator.
     pub(super) fn get_name(&self) -> Result<String, ApiError> {
-        match self.get_identity()? {
-            Identity::Control { name }
-            | Identity::Gateway { name }
-            | Identity::Agent { name }
-            | Identity::Operator { name } => Ok(name.clone()),
-            Identity::Instance { .. } => {
-                Err(ApiError::new(ErrorCode::Forbidden, format!("{self} has no name")))
-            }
+        let name = self.get_identity()?.name().map(str::to_owned);
+        name.ok_or_else(|| ApiError::new(ErrorCode::Forbidden, format!("{self} has no name")))
+    }
+
+    /// Fails if the caller's key is revoked.
+    pub(super) async fn check_key(&self, consensus: &Consensus) -> Result<(), ApiError> {
+        match &self.0 {
+            Some(certificate) => consensus.admit_key(certificate).await.map(drop),
+            None => Ok(()),
         }
     }
 }

@@ -7,7 +7,10 @@ use axum::{
     extract::{self, RawPathParams, Request},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use splice_api::{ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery, path::IDEMPOTENCY_KEY_HEADER};
+use splice_api::{
+    ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery,
+    path::{GATEWAY_WATCH, IDEMPOTENCY_KEY_HEADER},
+};
 use splice_identity::Role;
 use splice_map::{Command, RouteMap, Topic};
 use tokio::time::{Instant, timeout_at};
@@ -80,6 +83,13 @@ impl<Query: DeserializeOwned> Call<Query> {
         };
         let body = Body::decode(read_body(body, max_bytes).await?)?;
         let consensus = node.get_consensus()?.clone();
+        caller.check_key(&consensus).await.map_err(|error| match head.uri.path() {
+            // This code makes a gateway of any release stop serving its routes.
+            GATEWAY_WATCH if error.code == ErrorCode::Forbidden => {
+                ApiError { code: ErrorCode::NotFound, ..error }
+            }
+            _ => error,
+        })?;
         Ok((Self { node, consensus, caller, parameter, query, idempotency_key }, body))
     }
 }

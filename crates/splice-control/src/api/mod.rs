@@ -26,6 +26,7 @@ mod call;
 mod cluster;
 mod dashboard;
 mod issuance;
+mod keys;
 mod moves;
 mod nodes;
 mod peer;
@@ -115,6 +116,8 @@ fn register_endpoints() -> Registry {
 
             Get STATUS cluster::get_status, "Get the state of the cluster";
             Get AUDIT cluster::list_audit, "List recent changes and who made them";
+            Get KEYS keys::list_keys, "List the keys of nodes and operators";
+            Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";
             Get MEMBERS cluster::list_members, "List control nodes";
             Post MEMBERS cluster::add_member, "Add a control node";
             Delete MEMBER cluster::remove_member, "Remove a control node";

@@ -127,13 +127,18 @@ where
     Response: Serialize,
     Output: Future<Output = Result<Response, ApiError>> + Send,
 {
-    post(move |State(node), Extension(caller): Extension<Caller>, body: Body| async move {
-        let result = async {
-            caller.authorize(Access::Role(Role::Control))?;
-            let request = decode_record(&read_body(body, 2 * MAX_BACKUP_BYTES).await?)
-                .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
-            Ok(encode_record(&handler(node, request).await?))
-        };
-        result.await.map_or_else(build_error_response, IntoResponse::into_response)
-    })
+    post(
+        move |State::<Arc<Node>>(node), Extension(caller): Extension<Caller>, body: Body| async move {
+            let result = async {
+                caller.authorize(Access::Role(Role::Control))?;
+                if let (Ok(consensus), Some(certificate)) = (node.get_consensus(), &caller.0) {
+                    consensus.check_peer_key(certificate)?;
+                }
+                let request = decode_record(&read_body(body, 2 * MAX_BACKUP_BYTES).await?)
+                    .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
+                Ok(encode_record(&handler(node, request).await?))
+            };
+            result.await.map_or_else(build_error_response, IntoResponse::into_response)
+        },
+    )
 }

@@ -115,6 +115,7 @@ impl Watcher {
                 Err(error) => return Err(error),
             }
             self.call.caller.get_identity()?;
+            self.call.caller.check_key(&self.call.consensus).await?;
             let Update { mut lines, version, is_current } = self.read_update().await?;
             self.call.query.since = Some(version);
             self.is_current = is_current;

@@ -12,7 +12,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{Request, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::{Serialize, de::DeserializeOwned};
-use splice_identity::{CONTROL_SERVER_NAME, Credentials};
+use splice_identity::{CONTROL_SERVER_NAME, CertificateInfo, Credentials};
 use splice_map::FormatVersion;
 use tokio::{net::TcpSocket, runtime::Handle, sync::Mutex, time::timeout};
 use tokio_rustls::TlsConnector;
@@ -59,6 +59,7 @@ pub(crate) struct PeerConnection {
     sender: http2::SendRequest<Full<Bytes>>,
     /// The highest version that both nodes read.
     pub format_version: FormatVersion,
+    pub certificate: Arc<CertificateInfo>,
 }
 
 /// Creates a socket of the family of `address`, with `TCP_NODELAY`.
@@ -94,6 +95,8 @@ impl Connector {
             Some(VERSION_2_PROTOCOL) => FormatVersion::V2,
             _ => FormatVersion::V1,
         };
+        let chain = stream.get_ref().1.peer_certificates().expect("a server has a certificate");
+        let certificate = Arc::new(CertificateInfo::parse(&chain[0]).map_err(io::Error::other)?);
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())
             .timer(TokioTimer::new())
             .keep_alive_interval(PING_INTERVAL)
@@ -103,7 +106,7 @@ impl Connector {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(PeerConnection { sender, format_version })
+        Ok(PeerConnection { sender, format_version, certificate })
     }
 }
 

@@ -46,6 +46,8 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
             format!("join an instance on {host} at {private_address}")
         }
         Command::Restore { backup } => format!("restore a backup of {} bytes", backup.len()),
+        Command::RecordKey(_) => return None,
+        Command::RevokeKeys { target, .. } => format!("revoke {target}"),
         Command::RecordAudit { action } => action.clone(),
         Command::Schedule(Decision::SetHostSilent { host, is_silent }) => {
             format!("mark host {host} as {}", if *is_silent { "silent" } else { "live" })

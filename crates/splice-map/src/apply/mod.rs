@@ -5,6 +5,7 @@ mod audit;
 mod clock;
 mod decisions;
 mod join;
+mod keys;
 mod listen;
 mod nodes;
 mod operations;
@@ -106,14 +107,20 @@ impl RouteMap {
                 self.cordon_host(&name, is_cordoned)?;
                 self.cluster.end_quarantine(&name);
             }
-            Command::RemoveHost { name, force } => self.remove_host(&name, force)?,
+            Command::RemoveHost { name, force } => {
+                self.remove_host(&name, force)?;
+                self.revoke_keys(&format!("agent/{name}"), None, None)?;
+            }
             Command::RegisterGateway { name, registration } => {
                 self.register_gateway(name, registration)?;
             }
             Command::DrainGateway { name, is_draining } => {
                 self.drain_gateway(&name, is_draining)?
             }
-            Command::RemoveGateway { name } => self.remove_gateway(&name)?,
+            Command::RemoveGateway { name } => {
+                self.remove_gateway(&name)?;
+                self.revoke_gateway_keys(&name)?;
+            }
             Command::AgentReports { host, reports } => {
                 for report in reports {
                     self.update_by_instance(report.instance_id(), |service, cluster| {
@@ -133,6 +140,10 @@ impl RouteMap {
             }
             Command::RevokeJoinTokens { service } => self.revoke_join_tokens(&service)?,
             Command::Restore { backup } => self.restore_backup(&backup)?,
+            Command::RecordKey(key) => self.get_keys_mut().record_key(key)?,
+            Command::RevokeKeys { target, kept_key_id, min_issue_time_s } => {
+                self.revoke_keys(&target, kept_key_id.as_deref(), min_issue_time_s)?;
+            }
             Command::RecordAudit { .. } => {}
             Command::Schedule(decision) => self.apply_decision(decision),
         }

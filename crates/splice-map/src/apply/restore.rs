@@ -27,6 +27,7 @@ impl RouteMap {
         let (mut backup, mut services) = decode_parts(bytes)
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
+        self.get_keys_mut().merge_backup(&backup.keys);
 
         let mut adoption = backup.adoption.take().unwrap_or_else(|| {
             services.retain(|_, service| !service.is_deleted);

@@ -5,8 +5,9 @@ mod allocator;
 mod group;
 mod history;
 mod host_health;
+mod keys;
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
 use rand::{Rng, SeedableRng, rngs::ChaCha12Rng};
 use serde::{Deserialize, Serialize};
@@ -20,6 +21,7 @@ use splice_proto::{
     route::GatewayRoster,
 };
 
+pub use self::keys::{KeyRegistry, KeyUse};
 pub(crate) use self::{
     adoption::Adoption,
     allocator::Allocator,
@@ -49,6 +51,8 @@ pub(crate) struct Cluster {
     #[serde(with = "As::<Stored>")]
     pub policy: PolicyStatus,
     pub history: History,
+    #[serde(with = "As::<Since2>")]
+    pub keys: Arc<KeyRegistry>,
     #[serde(with = "As::<Since2>")]
     pub adoption: Option<Box<Adoption>>,
     /// The encoding of snapshots, and the rules by which commands apply.

@@ -65,7 +65,13 @@ impl Control {
         let reporter = client.spawn_reporter(path::INSTANCE_REPORTS);
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
-        runtime.spawn(forward_events(client.clone(), terminate, event_sender, waker));
+        runtime.spawn(forward_events(
+            client.clone(),
+            credentials.clone(),
+            terminate,
+            event_sender,
+            waker,
+        ));
         let (_stop_sender, stop_receiver) = oneshot::channel();
         thread::Builder::new()
             .name("splice-control".into())
@@ -128,6 +134,7 @@ impl Control {
 
 async fn forward_events(
     client: ControlClient,
+    credentials: Credentials,
     mut terminate: Signal,
     sender: mpsc::Sender<ControlEvent>,
     waker: Arc<mio::Waker>,
@@ -137,19 +144,20 @@ async fn forward_events(
     tokio::spawn(send_heartbeats(client, is_enabled));
     loop {
         let event = tokio::select! {
-            _ = terminate.recv() => ControlEvent::Terminate,
-            event = views.next_event() => match event {
-                Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
-                    heartbeat_switch.send_replace(view.should_send_heartbeats);
-                    ControlEvent::View(Box::new(view))
-                }
-                Ok(WatchEvent::Keepalive { .. }) => continue,
-                Err(error) => {
-                    tracing::warn!(%error, "control refused the instance's watch");
-                    continue;
-                }
-            },
-        };
+                    _ = terminate.recv() => ControlEvent::Terminate,
+                    event = views.next_event() => match event {
+                        Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
+        credentials.set_revoked_keys(view.revoked_key_ids.clone());
+                            heartbeat_switch.send_replace(view.should_send_heartbeats);
+                            ControlEvent::View(Box::new(view))
+                        }
+                        Ok(WatchEvent::Keepalive { .. }) => continue,
+                        Err(error) => {
+                            tracing::warn!(%error, "control refused the instance's watch");
+                            continue;
+                        }
+                    },
+                };
         if sender.send(event).is_err() || waker.wake().is_err() {
             return;
         }

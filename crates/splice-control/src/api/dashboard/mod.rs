@@ -47,7 +47,7 @@ struct Overview {
 
 pub(super) async fn create_session(call: Call, _: NoBody) -> JsonResult<DashboardSession> {
     let expires_at_ms = get_unix_time_ms() + SESSION_LIFETIME.as_millis() as u64;
-    let token = sign_token(&call.node.certificates.session_key, expires_at_ms);
+    let token = sign_token(&derive_session_key(&call.node)?, expires_at_ms);
     let url =
         format!("https://{}{PAGE_PATH}?token={token}", call.node.config.get_advertised_address());
     Ok(Json::new(&DashboardSession { url, expires_at_ms }))
@@ -75,7 +75,8 @@ async fn authenticate_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let is_valid = |token: &str| is_token_valid(&node.certificates.session_key, token);
+    let key = derive_session_key(&node);
+    let is_valid = |token: &str| key.as_ref().is_ok_and(|key| is_token_valid(key, token));
     if let Some(token) = request.uri().query().and_then(|query| query.strip_prefix("token="))
         && is_valid(token)
     {
@@ -85,7 +86,11 @@ async fn authenticate_request(
     let has_session = (request.headers().get_all(COOKIE).iter())
         .flat_map(|header| header.to_str().unwrap_or_default().split("; "))
         .any(|cookie| cookie.strip_prefix(COOKIE_PREFIX).is_some_and(is_valid));
-    if !has_session && let Err(error) = caller.authorize(Access::Role(Role::Operator)) {
+    let check_certificate = async {
+        caller.authorize(Access::Role(Role::Operator))?;
+        caller.check_key(node.get_consensus()?).await
+    };
+    if !has_session && let Err(error) = check_certificate.await {
         return build_error_response(ApiError::new(
             error.code,
             "open the link that `splice dashboard` prints",
@@ -142,6 +147,14 @@ async fn read_overview(node: &Node, name_filter: String) -> Result<Overview, Api
         audit: map.list_audit(&AuditQuery { since: None, limit: Some(MAX_AUDIT_ENTRIES) }),
     });
     Ok(overview.await)
+}
+
+/// Revoking an operator's key changes this key, which ends the sessions that the operator made.
+fn derive_session_key(node: &Node) -> Result<hmac::Key, ApiError> {
+    let keys = node.get_consensus()?.replica.get_keys().list_keys().into_iter();
+    let count = keys.filter(|key| key.is_revoked && key.subject.starts_with("operator/")).count();
+    let secret = hmac::sign(&node.certificates.session_key, &count.to_le_bytes());
+    Ok(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()))
 }
 
 fn sign_token(key: &hmac::Key, expires_at_ms: u64) -> String {

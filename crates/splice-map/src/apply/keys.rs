@@ -1,0 +1,51 @@
+//! Revoking the keys of operators and removed nodes.
+
+use std::sync::Arc;
+
+use splice_api::ApiError;
+
+use crate::{KeyRegistry, RouteMap, state::not_found_error};
+
+impl RouteMap {
+    pub fn keys(&self) -> &Arc<KeyRegistry> {
+        &self.cluster.keys
+    }
+
+    pub(super) fn get_keys_mut(&mut self) -> &mut KeyRegistry {
+        Arc::make_mut(&mut self.cluster.keys)
+    }
+
+    /// `target` is a subject or a key id.
+    pub(super) fn revoke_keys(
+        &mut self,
+        target: &str,
+        kept_key_id: Option<&str>,
+        min_issue_time_s: Option<u64>,
+    ) -> Result<(), ApiError> {
+        let keys = self.get_keys_mut();
+        let gateway_key_count = keys.list_revoked_gateway_keys().len();
+        if target.contains('/') {
+            keys.revoke_subject(target, kept_key_id);
+            min_issue_time_s.inspect(|&time_s| keys.revoke_unused_keys(target, time_s));
+        } else if !keys.revoke_key(target) {
+            return Err(not_found_error("key", target));
+        }
+        if keys.list_revoked_gateway_keys().len() > gateway_key_count {
+            // Instances get the revoked keys with the roster.
+            let version = self.version();
+            self.update_groups(|group| {
+                group.roster_version = version;
+                true
+            });
+        }
+        Ok(())
+    }
+
+    /// A replacement that is registered under the same name keeps its key, which is the newest.
+    pub(super) fn revoke_gateway_keys(&mut self, name: &str) -> Result<(), ApiError> {
+        let subject = format!("gateway/{name}");
+        let newest_key_id = self.keys().get_active_keys(&subject).last().cloned();
+        let kept_key_id = newest_key_id.filter(|_| self.cluster.get_gateway(name).is_ok());
+        self.revoke_keys(&subject, kept_key_id.as_deref(), None)
+    }
+}

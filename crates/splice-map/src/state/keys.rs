@@ -1,0 +1,146 @@
+//! The keys that nodes and operators have used, and those that are revoked.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{ApiError, ErrorCode, Key};
+
+/// A subject is `ROLE/NAME`. A renewal keeps the key, so one key id covers all its certificates.
+#[derive(Debug, Default, Clone, Serialize, Deserialize)]
+pub struct KeyRegistry {
+    /// The unrevoked key ids of each subject, in order of their first use.
+    active: BTreeMap<String, Vec<String>>,
+    /// The subject of each revoked key id.
+    revoked: BTreeMap<String, String>,
+    /// A subject's unused keys are revoked if their certificate predates this Unix time.
+    min_issue_times_s: BTreeMap<String, u64>,
+}
+
+/// One certificate's claim to a subject.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct KeyUse {
+    pub subject: String,
+    pub key_id: String,
+    pub issued_at_s: u64,
+}
+
+impl KeyRegistry {
+    /// Returns whether the key is recorded, or fails if it is revoked.
+    pub fn check_key(
+        &self,
+        KeyUse { subject, key_id, issued_at_s }: &KeyUse,
+    ) -> Result<bool, ApiError> {
+        if self.get_active_keys(subject).contains(key_id) {
+            return Ok(true);
+        }
+        if self.revoked.contains_key(key_id)
+            || Some(issued_at_s) < self.min_issue_times_s.get(subject)
+        {
+            let message =
+                format!("key {key_id} of {subject} is revoked: issue a new one with `splice init`");
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
+        Ok(false)
+    }
+
+    pub fn get_active_keys(&self, subject: &str) -> &[String] {
+        self.active.get(subject).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn list_keys(&self) -> Vec<Key> {
+        let active = (self.active.iter()).flat_map(|(subject, key_ids)| {
+            key_ids.iter().map(move |key_id| (subject, key_id, false))
+        });
+        let revoked = self.revoked.iter().map(|(key_id, subject)| (subject, key_id, true));
+        let mut keys: Vec<_> = (active.chain(revoked))
+            .map(|(subject, key_id, is_revoked)| Key {
+                subject: subject.clone(),
+                key_id: key_id.clone(),
+                is_revoked,
+            })
+            .collect();
+        keys.sort_by(|left, right| left.subject.cmp(&right.subject));
+        keys
+    }
+
+    /// Returns the keys whose links an instance must refuse.
+    pub(crate) fn list_revoked_gateway_keys(&self) -> Vec<String> {
+        let keys = self.revoked.iter().filter(|(_, subject)| subject.starts_with("gateway/"));
+        keys.map(|(key_id, _)| key_id.clone()).collect()
+    }
+
+    pub(crate) fn record_key(&mut self, key: KeyUse) -> Result<(), ApiError> {
+        if !self.check_key(&key)? {
+            self.active.entry(key.subject).or_default().push(key.key_id);
+        }
+        Ok(())
+    }
+
+    /// Revokes the recorded keys of `subject`, except `kept_key_id`.
+    pub(crate) fn revoke_subject(&mut self, subject: &str, kept_key_id: Option<&str>) {
+        self.revoke_matches(|owner, key_id| owner == subject && Some(key_id) != kept_key_id);
+    }
+
+    pub(crate) fn revoke_unused_keys(&mut self, subject: &str, now_s: u64) {
+        self.min_issue_times_s.insert(subject.to_owned(), now_s);
+    }
+
+    /// Returns `false` if the key is unknown.
+    pub(crate) fn revoke_key(&mut self, key_id: &str) -> bool {
+        self.revoke_matches(|_, candidate| candidate == key_id);
+        self.revoked.contains_key(key_id)
+    }
+
+    /// Adds the keys of a backup. A key that either side has revoked stays revoked.
+    pub(crate) fn merge_backup(&mut self, backup: &Self) {
+        for (subject, key_ids) in &backup.active {
+            let own_ids = self.active.entry(subject.clone()).or_default();
+            let missing_ids: Vec<_> =
+                key_ids.iter().filter(|id| !own_ids.contains(id)).cloned().collect();
+            own_ids.splice(..0, missing_ids);
+        }
+        for (subject, &time_s) in &backup.min_issue_times_s {
+            self.min_issue_times_s.entry(subject.clone()).or_insert(time_s);
+        }
+        self.revoked.extend(backup.revoked.clone());
+        for key_ids in self.active.values_mut() {
+            key_ids.retain(|key_id| !self.revoked.contains_key(key_id));
+        }
+    }
+
+    fn revoke_matches(&mut self, is_match: impl Fn(&str, &str) -> bool) {
+        self.active.retain(|subject, key_ids| {
+            let matches = key_ids.extract_if(.., |key_id| is_match(subject, key_id));
+            self.revoked.extend(matches.map(|key_id| (key_id, subject.clone())));
+            !key_ids.is_empty()
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_key(key_id: &str, issued_at_s: u64) -> KeyUse {
+        KeyUse { subject: "operator/a".into(), key_id: key_id.into(), issued_at_s }
+    }
+
+    #[test]
+    fn revocation_covers_unused_keys_and_survives_an_older_backup() {
+        let mut keys = KeyRegistry::default();
+        keys.record_key(build_key("stolen", 1)).unwrap();
+        keys.record_key(build_key("kept", 1)).unwrap();
+        let backup = keys.clone();
+        keys.revoke_subject("operator/a", Some("kept"));
+        keys.revoke_unused_keys("operator/a", 10);
+        keys.merge_backup(&backup);
+        let mut restored = KeyRegistry::default();
+        restored.merge_backup(&keys);
+        for keys in [keys, restored] {
+            assert!(keys.check_key(&build_key("stolen", 99)).is_err());
+            assert!(keys.check_key(&build_key("unused", 9)).is_err());
+            assert_eq!(keys.check_key(&build_key("kept", 1)), Ok(true));
+            assert_eq!(keys.check_key(&build_key("reissued", 10)), Ok(false));
+        }
+    }
+}

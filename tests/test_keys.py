@@ -1,0 +1,107 @@
+"""Revocation: a removed node's key and a revoked operator's key open nothing."""
+
+import json
+import shutil
+import socket
+import ssl
+import urllib.error
+from pathlib import Path
+
+import pytest
+
+from cluster import Cluster, run_splice, wait_until
+
+
+def open_link(cluster: Cluster, service: str, key_directory: Path) -> bool:
+    """Return whether the service's holder completes a handshake with the key in `key_directory`."""
+    holder = cluster.get_holder(service)
+    directory = Path(cluster.get_node(holder["host"]).data_directory, "instances")
+    launch = json.loads((directory / holder["instance_id"] / "launch.json").read_text())["launch"]
+    server_name = f"{launch['placement']['link_secret']}.link.splice.internal"
+    context = ssl.create_default_context(cafile=key_directory / "ca.pem")
+    context.check_hostname = False
+    context.load_cert_chain(key_directory / "certificate.pem", key_directory / "key.pem")
+    ip, port = holder["private_address"].split(":")
+    with context.wrap_socket(
+        socket.create_connection((ip, port), 30), server_hostname=server_name
+    ) as link:
+        try:
+            link.sendall(b"\x01\xff")
+            link.recv(1)
+        except OSError as error:
+            return "ALERT" not in str(error)
+    return True
+
+
+@pytest.mark.parametrize(
+    ("role", "name"), [("host", "host-1"), ("gateway", "gateway-1"), ("member", "control-3")]
+)
+def test_removed_node_returns_only_with_a_new_key(
+    isolated_cluster: Cluster, role: str, name: str
+) -> None:
+    cluster = isolated_cluster
+    node = cluster.get_node(name)
+    subject = f"{node.role}/{name}"
+    wait_until(lambda: subject in cluster.run_command("key", "list").stdout, subject)
+    node.kill()
+    cluster.run_command(role, "remove", name)
+    shutil.rmtree(node.data_directory)
+    cluster.restart_node(node)
+    add = ["member", "add", name, f"{node.ip}:7400"]
+
+    def is_refused() -> bool:
+        if role == "member":
+            return "is revoked" in cluster.run_command(*add, check=False).stderr
+        return "is revoked" in Path(node.log_file).read_text()
+
+    wait_until(is_refused, f"the refusal of {name}")
+    assert name not in [entry["name"] for entry in cluster.run_json(role, "list")]
+
+    node.kill()
+    cluster.reissue_key(node)
+    cluster.restart_node(node)
+    if role == "member":
+        wait_until(lambda: cluster.run_command(*add, check=False).returncode == 0, name)
+    wait_until(node.is_ready, f"{name} to be ready")
+    keys = [key for key in cluster.run_json("key", "list") if key["subject"] == subject]
+    assert [key["is_revoked"] for key in keys] == [False, True]
+
+
+def test_instance_refuses_the_key_of_a_removed_gateway(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    cluster.create_service("ledger", "tcp")
+    removed, kept = (Path(gateway.config_file).parent for gateway in cluster.gateways)
+    assert open_link(cluster, "ledger", removed)
+    cluster.gateways[0].kill()
+    cluster.run_command("gateway", "remove", cluster.gateways[0].name)
+    wait_until(lambda: not open_link(cluster, "ledger", removed), "the refusal of the link")
+    assert open_link(cluster, "ledger", kept)
+
+
+def test_revoked_operator_key_stays_revoked_after_a_restore(
+    isolated_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster = isolated_cluster
+    stolen = shutil.copytree(Path(cluster.operator_config).parent, tmp_path / "stolen")
+    stolen_status = [f"--config={stolen}/operator.toml", "status"]
+    run_splice(*stolen_status)
+    cluster.run_command("backup", str(tmp_path / "backup"))
+    cluster.reissue_key(None)
+    cluster.run_command("key", "revoke", "operator/admin")
+    cluster.run_command("restore", str(tmp_path / "backup"))
+    assert "is revoked" in run_splice(*stolen_status, check=False).stderr
+
+    for target in ["admin", "nobody/admin"]:
+        assert target in cluster.run_command("key", "revoke", target, check=False).stderr
+    keys = cluster.run_json("key", "list")
+    [own] = [key for key in keys if key["subject"] == "operator/admin" and not key["is_revoked"]]
+    cluster.run_command("key", "revoke", own["key_id"])
+
+    def is_dashboard_refused() -> bool:
+        try:
+            cluster.call_api("/dashboard/overview")
+        except urllib.error.HTTPError as error:
+            return error.code == 403
+        return False
+
+    wait_until(is_dashboard_refused, "the refusal of the dashboard")
