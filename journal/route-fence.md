@@ -53,3 +53,25 @@ restored URL pending would let one dead gateway in the backup keep all services 
 URLs take effect at once, and each restored service refuses all else that an older map routes to it.
 A service that the backup lacks cannot be told, and stays reachable through a gateway with the lost
 map until its agent stops it.
+
+## What the simulator found
+
+`splice-sim --change-routes` changes six overlapping URLs, deletes services and restores backups
+under the usual faults. Its check uses no matcher and no fence state: once a request has reached an
+owner, or control reports that owner's URL in effect, no later dial may reach an earlier owner.
+
+- One seed of about 1,500 misrouted a client. It had been routed by a stale map, and waited at the
+  gateway while its service restarted. The new instance was activated by that gateway's `Attach`,
+  before its first view brought the refusals. The design had dismissed this window as too short.
+  Gateways now get each service's refusals too, and check them when they open the stream. A gateway
+  that knows the new holder has every loss from before that holder was ready.
+- A deleted service's instance on a dead host kept its address forever, which could leave the
+  recreated service without one. It now counts as fenced once every gateway has applied the deletion.
+
+The scenario also cuts a gateway and some hosts off from control alone, which is when the relay and
+the checkpoint matter. Restores into a new control cluster are not simulated.
+
+After both fixes 4,000 seeds pass, and the simulator catches three seeded bugs in the fence. It
+misses a fourth in 2,000 seeds, a checkpoint without refusals, probably because a target nearly
+always has its own view by then. That one first seemed caught, but only by the real misroute above.
+`relayed_refusals_travel_in_the_checkpoint` covers it instead.

@@ -136,14 +136,6 @@ BUGS = [
         ("--change-routes",),
     ),
     Bug(
-        "leave refusals out of the checkpoint",
-        "splice-proto/src/holder/checkpoint.rs",
-        "self.handle_refusals(&header.refusals);",
-        "if !IS_ENABLED { self.handle_refusals(&header.refusals); }",
-        "P1",
-        ("--change-routes",),
-    ),
-    Bug(
         "give a released URL's clients to a wider URL at once",
         "splice-gateway-core/src/fences.rs",
         "&fence.released_urls,",

@@ -109,6 +109,9 @@ pub struct GatewayService {
     /// The gateway refuses the clients of these URLs, also if `listen` has them.
     #[serde(default)]
     pub pending_listen: Vec<ListenUrl>,
+    /// Present once the service has lost clients. They apply to clients that wait for a stream.
+    #[serde(default)]
+    pub refusals: Option<Box<Refusals>>,
 }
 
 /// A service that has lost clients, which a stale gateway could still deliver to it.

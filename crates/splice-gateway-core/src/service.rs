@@ -11,6 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use splice_proto::{
     id::{Generation, ServiceId},
+    listen::Refusals,
     route::{Placement, Route},
 };
 
@@ -33,6 +34,7 @@ pub struct Service {
     pub(crate) last_holder_input: Mutex<Option<Instant>>,
     /// Control asks whether the holder answers, so it needs a link even without clients.
     is_holder_suspected: AtomicBool,
+    pub(crate) refusals: Mutex<Option<Box<Refusals>>>,
 }
 
 /// Counts the connections of each worker. Clones share the counts.
@@ -59,6 +61,7 @@ impl Service {
             balancer,
             last_holder_input: Mutex::default(),
             is_holder_suspected: AtomicBool::new(false),
+            refusals: Mutex::default(),
         }
     }
 

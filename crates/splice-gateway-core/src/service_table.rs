@@ -141,6 +141,7 @@ impl ServiceTable {
             let service = Service::new(entry.name, entry.route.clone(), self.balancer.clone());
             (Arc::new(service), Vec::new())
         });
+        *service.refusals.lock() = entry.refusals;
         service.set_route(Some(entry.route));
         service.set_holder_suspected(entry.is_holder_suspected);
         self.replace_urls(id, &previous_urls, &entry.listen, entries);

@@ -173,10 +173,12 @@ impl RouteMap {
 }
 
 fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
+    let refusals = &service.ownership.refusals;
     GatewayService {
         name: service.spec.name.clone(),
         listen: service.list_published_urls(),
         pending_listen: service.ownership.list_pending_urls(),
+        refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),
         route: service.route.clone(),
         is_holder_suspected: service.suspected_version.is_some(),
     }

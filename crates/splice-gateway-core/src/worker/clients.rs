@@ -207,6 +207,12 @@ impl<L: Copy> WorkerCore<L> {
         else {
             return true;
         };
+        // A new generation's first instance may get a waiting client before it has the refusals.
+        let refusals = &self.backends[service].service.refusals;
+        if refusals.lock().as_ref().is_some_and(|it| it.is_refused(info, Some(stamp))) {
+            self.fail_client(key, AbortReason::WrongService.into());
+            return true;
+        }
         let is_overdue = deadline.is_some_and(|deadline| deadline <= self.now);
         let backend = &mut self.backends[service];
         let tunnel_key = TunnelKey { service, reset_count: backend.reset_count };

@@ -3,9 +3,25 @@
 mod fixture;
 
 use fixture::*;
-use splice_proto::{frame::AbortReason, id::InstanceId};
+use splice_proto::{
+    frame::AbortReason,
+    id::{InstanceId, MapVersion},
+    listen::Refusals,
+};
 
 use crate::{ClientEvent::*, CloseReason, Linger, test_support::create_route};
+
+#[test]
+fn client_that_its_service_has_lost_since_routing_gets_no_stream() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let key = fixture.start_handshake(&service);
+    let mut refusals = Refusals::default();
+    refusals.add_loss(MapVersion(1), Some(&"tcp://0.0.0.0:1".parse().unwrap()), &[]);
+    *service.refusals.lock() = Some(refusals.into());
+    fixture.open_client(key, &service);
+    assert_eq!(fixture.take_events(key), [Failed(AbortReason::WrongService.into())]);
+}
 
 #[test]
 fn clients_wait_for_a_link_and_open_in_order() {
