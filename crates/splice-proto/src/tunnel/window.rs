@@ -81,7 +81,7 @@ impl Windows {
 
     /// Reserves a window for a stream on which the peer already has `credit`.
     pub fn create_window(&mut self, stream: StreamId, credit: u32) -> Option<Window> {
-        let fair_bytes = self.affordable_base();
+        let fair_bytes = self.compute_base_window_bytes();
         let base = fair_bytes.max(credit as usize);
         self.base.try_grow(base).then(|| {
             self.count.grow(1);
@@ -186,14 +186,14 @@ impl Windows {
     }
 
     /// Returns the fair base window, or less while a burst of new streams drains the pool.
-    fn affordable_base(&self) -> usize {
+    fn compute_base_window_bytes(&self) -> usize {
         let burst_limit =
             self.budget.base_windows.available() / (self.budget.window_count.used() / 2).max(1024);
         self.budget.fair_window().min(burst_limit).max(MIN_BASE_WINDOW)
     }
 
     fn raise_base(&mut self, window: &mut Window) {
-        let base = self.affordable_base();
+        let base = self.compute_base_window_bytes();
         if base > window.base as usize && self.base.try_grow(base - window.base as usize) {
             window.base = base as u32;
             self.largest_base = self.largest_base.max(base);
