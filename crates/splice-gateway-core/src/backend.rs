@@ -17,6 +17,7 @@ use crate::{
     close::BackendStatus,
     key::{ClientKey, LinkKey},
     service::Service,
+    traffic::WorkerTraffic,
 };
 
 /// Other workers free budget without waking this one, so clients that wait for it are retried.
@@ -40,6 +41,7 @@ pub(crate) struct Backend<L> {
     pub(crate) move_id: Option<MoveId>,
     /// Link failures since the holder's last input. Only the first few are logged.
     pub(crate) failure_count: u32,
+    pub(crate) traffic: WorkerTraffic,
     move_time: Option<Instant>,
     /// When the source froze, until the target's first input.
     stall_start_time: Option<Instant>,
@@ -50,6 +52,7 @@ pub(crate) struct Backend<L> {
 pub struct LinkOutput<'a, L> {
     pub(crate) upstream: &'a mut Upstream<L>,
     pub(crate) link: LinkId,
+    pub(crate) traffic: &'a mut WorkerTraffic,
 }
 
 impl<L> LinkOutput<'_, L> {
@@ -58,7 +61,9 @@ impl<L> LinkOutput<'_, L> {
     pub fn poll_batch(&mut self, buffer: &mut Vec<u8>, max_len: usize) -> bool {
         let has_output = self.upstream.has_output(self.link);
         if has_output {
+            let previous_len = buffer.len();
             self.upstream.write_output(self.link, buffer, max_len);
+            self.traffic.record_link_transfer(buffer.len() - previous_len);
         }
         has_output
     }
@@ -78,6 +83,7 @@ impl<L: Copy> Backend<L> {
             last_use_time: now,
             move_id: None,
             failure_count: 0,
+            traffic: WorkerTraffic::default(),
             move_time: None,
             stall_start_time: None,
             input_report_time: None,
@@ -97,9 +103,11 @@ impl<L: Copy> Backend<L> {
                 (connection, Some(stream))
             }
             Event::Opened { stream, .. } => (stream, Some(stream)),
-            Event::Data { stream, .. }
-            | Event::Datagram { connection: stream, .. }
-            | Event::Finished { stream, .. }
+            Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } => {
+                self.traffic.message_count += 1;
+                (stream, None)
+            }
+            Event::Finished { stream, .. }
             | Event::Reset { stream, .. }
             | Event::Stopped { stream, .. }
             | Event::Aborted { stream, .. }
@@ -126,8 +134,15 @@ impl<L: Copy> Backend<L> {
         self.failure_count = 0;
         if self.input_report_time.is_none_or(|time| now >= time + INPUT_REPORT_INTERVAL) {
             self.report_input_time(Some(now));
+            self.flush_traffic();
         }
         self.stall_start_time.take().map(|start_time| now - start_time)
+    }
+
+    pub(crate) fn flush_traffic(&mut self) {
+        let sent_count = self.upstream.tunnel_mut().map_or(0, Tunnel::take_sent_message_count);
+        self.traffic.message_count += sent_count;
+        self.traffic.flush_counts(&self.service.traffic);
     }
 
     pub(crate) fn record_link_failure(&mut self) {

@@ -16,6 +16,7 @@ mod service;
 mod service_table;
 #[cfg(test)]
 mod test_support;
+mod traffic;
 mod worker;
 
 pub use action::{Action, ClientEvent, LinkFailure, Observation};

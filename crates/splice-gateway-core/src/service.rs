@@ -15,6 +15,8 @@ use splice_proto::{
     route::{Placement, Route},
 };
 
+use crate::traffic::SharedTraffic;
+
 /// A service may use one more worker, and so one more link, for each this many connections.
 const CONNECTIONS_PER_TUNNEL: usize = 256;
 
@@ -28,7 +30,8 @@ pub struct Service {
     followed_holder: Mutex<Option<(Generation, Placement)>>,
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
-    connection_count: AtomicUsize,
+    pub(crate) connection_count: AtomicUsize,
+    pub(crate) traffic: SharedTraffic,
     balancer: Balancer,
     /// About when the holder last sent anything, unless its link has failed since.
     pub(crate) last_holder_input: Mutex<Option<Instant>>,
@@ -58,6 +61,7 @@ impl Service {
             followed_holder: Mutex::default(),
             worker_indexes: Mutex::default(),
             connection_count: AtomicUsize::new(0),
+            traffic: SharedTraffic::default(),
             balancer,
             last_holder_input: Mutex::default(),
             is_holder_suspected: AtomicBool::new(false),
@@ -125,6 +129,7 @@ impl Service {
     /// Counts a connection that is bound to `worker_index`.
     pub fn create_lease(self: &Arc<Self>, worker_index: usize) -> Lease {
         self.connection_count.fetch_add(1, Relaxed);
+        self.traffic.arrival_count.fetch_add(1, Relaxed);
         self.balancer.connection_counts[worker_index].fetch_add(1, Relaxed);
         Lease { service: self.clone(), worker_index }
     }

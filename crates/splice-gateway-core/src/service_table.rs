@@ -107,6 +107,10 @@ impl ServiceTable {
         std::mem::take(&mut self.url_changes)
     }
 
+    pub fn iter_services(&self) -> impl Iterator<Item = &Service> {
+        self.services.values().map(|(service, _)| &**service)
+    }
+
     pub fn count_services(&self) -> usize {
         self.services.len()
     }
@@ -119,7 +123,7 @@ impl ServiceTable {
 
     /// Returns the services that the gateway dials, and whose holder does not answer.
     pub fn list_silent_services(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
-        (self.services.values().map(|entry| &entry.0))
+        self.iter_services()
             .filter(|service| service.has_connections() || self.suspects.contains(&service.id))
             .filter(|service| !is_answering(service, ping_interval, now))
             .map(|service| service.id)

@@ -44,9 +44,11 @@ impl<L: Copy> WorkerCore<L> {
     ) {
         let (Some(&link), now) = (self.links.get(key), self.now) else { return };
         let Some(backend) = self.mark_dirty(link.service) else { return };
+        let input_bytes = input.len();
         while let Some(event) = backend.upstream.poll_input(link.id, input, now) {
             backend.dispatch_event(event, &mut handle_event);
         }
+        backend.traffic.record_link_transfer(input_bytes - input.len());
         if backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
             && let Some(duration) = backend.record_holder_input(now)
         {
@@ -181,7 +183,8 @@ impl<L: Copy> WorkerCore<L> {
         for index in (0..self.backends[key].links.len()).rev() {
             let backend = &mut self.backends[key];
             let (id, link) = backend.links[index];
-            match write_link(link, LinkOutput { upstream: &mut backend.upstream, link: id }) {
+            let (upstream, traffic) = (&mut backend.upstream, &mut backend.traffic);
+            match write_link(link, LinkOutput { upstream, link: id, traffic }) {
                 Ok(false) => {}
                 Ok(true) => _ = self.mark_dirty(key),
                 Err(error) => self.handle_link_failure(link, LinkFailure::Closed, &error),

@@ -273,6 +273,7 @@ impl<L: Copy> WorkerCore<L> {
         self.next_sweep_time = self.now + SWEEP_INTERVAL;
         let mut idle_keys = Vec::new();
         for (key, backend) in &mut self.backends {
+            backend.flush_traffic();
             if backend.service.has_connections() {
                 backend.last_use_time = self.now;
             } else if self.now >= backend.last_use_time + self.settings.idle_timeout {

@@ -95,9 +95,15 @@ impl<T> Tunnel<T> {
             && self.streams.get(&connection).is_some_and(is_open)
             && self.admit_connection_event(connection, |paused| paused.datagrams);
         if is_accepted {
+            self.writer.message_count += 1;
             self.writer.send_frame(connection, StreamFrame::Datagram, data);
         }
         is_accepted
+    }
+
+    /// Returns the number of writes and datagrams that were logged since the last call.
+    pub fn take_sent_message_count(&mut self) -> u64 {
+        std::mem::take(&mut self.writer.message_count)
     }
 
     /// Ends the sending direction cleanly, after the backlog.

@@ -37,6 +37,8 @@ pub(super) struct Writer {
     is_acknowledgement_requested: bool,
     /// See [`super::Tunnel::take_window_limited`].
     pub is_window_limited: bool,
+    /// Writes and datagrams since `Tunnel::take_sent_message_count`.
+    pub message_count: u64,
     /// When delayed frames and acknowledgements become urgent.
     pub flush_deadline: Option<Instant>,
     /// The latest time that the driver has passed in.
@@ -61,6 +63,7 @@ impl Writer {
             is_ping_outstanding: false,
             is_acknowledgement_requested: false,
             is_window_limited: false,
+            message_count: 0,
             flush_deadline: None,
             now,
             budget: settings.budget.clone(),
@@ -91,6 +94,7 @@ impl Writer {
     /// the peer more than this end, and queue on the link ahead of other streams.
     #[inline]
     pub fn send_data(&mut self, stream: StreamId, offset: u64, payload: &[u8]) {
+        self.message_count += 1;
         if let Some((last_stream, position)) = self.unsent_data
             && last_stream == stream
             && self.log.extend_last_frame(position, payload, MAX_PAYLOAD_BYTES)
