@@ -52,6 +52,7 @@ pub(crate) async fn run(
         launcher: Launcher::new(config_file, &config, client.clone(), directory.clone())?,
         logs: Logs::new(&config, &directory),
         metrics: Metrics::default(),
+        programs: Default::default(),
         reporter: client.spawn_reporter(path::AGENT_REPORTS),
         working_directories: WorkingDirectories::new(directory.services_path()),
         retired_instances: Default::default(),

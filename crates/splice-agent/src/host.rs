@@ -17,6 +17,7 @@ use crate::{
     launcher::Launcher,
     logs::Logs,
     metrics::Metrics,
+    programs::ProgramDigests,
     working_directories::WorkingDirectories,
 };
 
@@ -29,6 +30,7 @@ pub(crate) struct Host {
     pub working_directories: Arc<WorkingDirectories>,
     pub addresses: Arc<AddressManager>,
     pub launcher: Launcher,
+    pub programs: ProgramDigests,
     pub logs: Logs,
     pub metrics: Metrics,
     pub reporter: Reporter<AgentReport>,

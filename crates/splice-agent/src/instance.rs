@@ -6,6 +6,7 @@
 use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 
 use anyhow::Result;
+use futures_util::future::try_join;
 use splice_api::{
     AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, OUTPUT_SEPARATOR,
     strip_process_output,
@@ -101,10 +102,11 @@ impl Supervisor {
         let started_at = Instant::now();
         let stop =
             wait_for_directive(self.assignment.clone(), |directive| directive != Directive::Run);
+        let launch_request = self.host.launcher.fetch_launch_file(self.instance_id);
         let launch_file = tokio::select! {
             biased;
             () = stop => return Ok(None),
-            result = self.host.launcher.fetch_launch_file(self.instance_id) => result?,
+            result = try_join(launch_request, self.wait_for_program_approval()) => result?.0,
         };
         self.reconcile_addresses().await?;
         let assignment = self.assignment.borrow().clone();
@@ -114,6 +116,25 @@ impl Supervisor {
         self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
         Ok(Some(process))
+    }
+
+    /// Returns at once if the program files are those that control expects.
+    async fn wait_for_program_approval(&self) -> Result<()> {
+        let (host, assignment) = (self.host.clone(), self.assignment.borrow().clone());
+        let Some(expected_digest) = assignment.program_digest else { return Ok(()) };
+        let program_digest =
+            spawn_blocking(move || host.programs.compute_digest(&assignment)).await?;
+        if program_digest != expected_digest {
+            let instance_id = self.instance_id;
+            self.host
+                .reporter
+                .send_report(AgentReport::ProgramDiffers { instance_id, program_digest });
+            let is_approved = |it: &AgentInstance| {
+                it.program_digest == Some(program_digest) && it.directive == Directive::Run
+            };
+            self.assignment.clone().wait_for(is_approved).await?;
+        }
+        Ok(())
     }
 
     /// Follows the assignment until `process` exits, and returns the reason for the exit.

@@ -18,6 +18,7 @@ mod launcher;
 mod logs;
 mod metrics;
 mod process;
+mod programs;
 mod sandbox;
 mod syscalls;
 mod working_directories;

@@ -14,6 +14,7 @@ mod moves;
 mod node;
 mod pool;
 mod report;
+mod rollout;
 #[cfg(feature = "openapi")]
 mod schema;
 mod service;
@@ -27,6 +28,7 @@ pub use moves::*;
 pub use node::*;
 pub use pool::*;
 pub use report::*;
+pub use rollout::*;
 pub use service::*;
 pub use splice_proto::{
     frame::Protocol as Scheme,

@@ -164,6 +164,19 @@ pub struct Selection {
     pub labels: BTreeMap<String, String>,
 }
 
+impl std::fmt::Display for Selection {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let mut filters = self.services.clone();
+        filters.extend(self.host.iter().map(|host| format!("on host {host}")));
+        filters.extend(self.group.iter().map(|group| format!("in group {group}")));
+        filters.extend(self.labels.iter().map(|(key, value)| format!("with {key}={value}")));
+        match filters.is_empty() {
+            true => write!(formatter, "all services"),
+            false => write!(formatter, "services {}", filters.join(", ")),
+        }
+    }
+}
+
 /// Asks for one move of each selected service, in random order.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
@@ -222,6 +235,8 @@ pub enum OperationKind {
     Reshuffle,
     PolicyRound,
     Evacuation,
+    Rollout,
+    Rollback,
 }
 
 /// The progress of a group of moves.
@@ -241,11 +256,25 @@ pub struct Operation {
     /// The first 100 failures.
     pub failures: Vec<MoveFailure>,
     pub started_at_ms: u64,
-    /// Set when every move is finished.
+    /// Set when every move is finished, and the targets have been watched.
     pub finished_at_ms: Option<u64>,
+    /// Targets that died or hung after their activation. `failures` lists them too.
+    #[serde(default)]
+    pub lost_count: u32,
+    /// Why the operation cancelled its remaining moves.
+    #[serde(default)]
+    pub halt_reason: Option<String>,
+    /// The operation that reverses a halted rollout.
+    #[serde(default)]
+    pub rollback_id: Option<MapVersion>,
 }
 
 impl Operation {
+    /// Returns whether every move has completed, and no target was lost.
+    pub fn has_succeeded(&self) -> bool {
+        self.completed_count == self.total_count && self.lost_count == 0
+    }
+
     /// Returns the number of moves that are finished, with any outcome.
     pub fn finished_count(&self) -> u32 {
         self.completed_count + self.failed_count + self.cancelled_count
@@ -289,4 +318,7 @@ pub struct PolicyStatus {
     /// The latest round.
     pub operation_id: Option<MapVersion>,
     pub next_round_at_ms: Option<u64>,
+    /// Why the policy only readdresses, until it is set again.
+    #[serde(default)]
+    pub halt_reason: Option<String>,
 }

@@ -151,7 +151,7 @@ pub struct Gateway {
 
 /// An instance's liveness, sent while `InstanceView::should_send_heartbeats` is set.
 ///
-/// An instance sends one for each new roster too, and may when `state_bytes` has changed much.
+/// An instance sends one for each new roster too, and while its service is unresponsive.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default)]
@@ -160,4 +160,6 @@ pub struct InstanceHeartbeat {
     pub state_bytes: Option<u64>,
     /// Answers a new roster. Control keeps these gateways on it, even if it cannot hear them.
     pub linked_gateways: Vec<Incarnation>,
+    /// For how long the service has left a health check unanswered. `None` makes no statement.
+    pub unresponsive_ms: Option<u64>,
 }

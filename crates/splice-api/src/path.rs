@@ -41,6 +41,12 @@ pub const MOVE_BATCHES: &str = "/v1/move-batches";
 pub const RESHUFFLES: &str = "/v1/reshuffles";
 /// GET: `PolicyStatus`. PUT `PolicyUpdate`: `PolicyStatus`.
 pub const RESHUFFLE_POLICY: &str = "/v1/reshuffle-policy";
+/// POST `RolloutRequest`: `OperationPlan`.
+pub const ROLLOUTS: &str = "/v1/rollouts";
+/// POST `Selection`: `RolloutStatus`. It changes nothing.
+pub const ROLLOUT_STATUS: &str = "/v1/rollout-status";
+/// POST `RollbackRequest`: `OperationPlan`.
+pub const ROLLBACKS: &str = "/v1/rollbacks";
 /// GET: `Vec<Operation>`.
 pub const OPERATIONS: &str = "/v1/operations";
 /// GET (waits until it is finished): `Operation`.

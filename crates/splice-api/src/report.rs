@@ -59,6 +59,8 @@ pub enum AgentReport {
     AddressRemoved { instance_id: InstanceId, epoch: Epoch },
     /// The process has exited or will never start, and all its addresses are removed.
     Exited { instance_id: InstanceId, reason: String },
+    /// The host's program files differ from `AgentInstance::program_digest`.
+    ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
 }
 
 impl AgentReport {
@@ -68,6 +70,7 @@ impl AgentReport {
             Self::AddressAdded { instance_id, .. }
             | Self::AddressFailed { instance_id, .. }
             | Self::AddressRemoved { instance_id, .. }
+            | Self::ProgramDiffers { instance_id, .. }
             | Self::Exited { instance_id, .. } => *instance_id,
         }
     }

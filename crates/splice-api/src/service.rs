@@ -39,7 +39,8 @@ impl ServiceSpec {
     }
 }
 
-/// Replaces the fields that are present. `command` and `environment` apply from the next instance.
+/// Replaces the fields that are present. A new command, environment or working directory becomes
+/// the pending revision.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
@@ -87,6 +88,15 @@ pub struct Service {
     /// A gateway serves the URLs that are not pending once it has applied this version and `version`.
     #[serde(default)]
     pub listen_version: MapVersion,
+    /// The number of the running revision, from 1.
+    #[serde(default)]
+    pub revision: u32,
+    /// The revision of `command` and `working_directory`, if it is not the running one.
+    #[serde(default)]
+    pub pending_revision: Option<u32>,
+    /// The running revision or program has not yet been healthy for its minimum time.
+    #[serde(default)]
+    pub is_on_trial: bool,
 }
 
 /// One instance at one private address.

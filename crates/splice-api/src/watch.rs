@@ -155,6 +155,10 @@ pub struct AgentInstance {
     pub directive: Directive,
     /// Set once the instance has reported that it is ready. An instance never starts twice.
     pub pid: Option<u32>,
+    /// The agent starts only program files with this digest. For others it reports
+    /// `AgentReport::ProgramDiffers`, and waits until this or `directive` changes.
+    #[serde(default)]
+    pub program_digest: Option<u64>,
 }
 
 /// What must happen to an instance's process.
@@ -207,7 +211,7 @@ pub struct InstanceView {
     pub activity_query: Option<MapVersion>,
     /// Every live gateway has applied the route whose holder has this epoch.
     pub propagated_epoch: Epoch,
-    /// The instance has no agent, or a silent one. It is taken over unless it sends heartbeats.
+    /// Control checks the health of the instance. Without a live agent, silence leads to a takeover.
     pub should_send_heartbeats: bool,
     /// The reason for `Directive::Stop` is the deletion of the service.
     #[serde(default)]

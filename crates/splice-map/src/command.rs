@@ -9,12 +9,12 @@ use serde_with::As;
 use splice_api::{
     AgentReport, ApiError, Committed, EvacuateRequest, GatewayRegistration, HostRegistration,
     InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation, OperationId,
-    OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, Service, ServiceSpec,
-    ServiceUpdate,
+    OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, RollbackRequest, RolloutRequest,
+    Service, ServiceSpec, ServiceUpdate,
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::{KeyUse, OwnershipStep, RecoveryStep, Stored};
+use crate::{KeyUse, OwnershipStep, RecoveryStep, Stored, WatchStep};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -124,6 +124,8 @@ pub enum Command {
         /// Also revokes the subject's unused keys whose certificates predate this Unix time.
         min_issue_time_s: Option<u64>,
     },
+    StartRollout(#[serde(with = "As::<Stored>")] RolloutRequest),
+    StartRollback(#[serde(with = "As::<Stored>")] RollbackRequest),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
@@ -203,6 +205,7 @@ pub enum Decision {
         service_id: ServiceId,
         step: OwnershipStep,
     },
+    Watch(WatchStep),
 }
 
 /// The result of one proposal.

@@ -8,7 +8,10 @@ use splice_proto::{
     listen::ListenTable,
 };
 
-use crate::{TokenHash, service::ServiceRecord};
+use crate::{
+    TokenHash,
+    service::{ServiceRecord, TrialSubject},
+};
 
 /// The admissible moves of one operation from one host, by due time.
 pub(crate) type MoveQueue = BTreeSet<((u64, MoveId), ServiceId)>;
@@ -35,6 +38,8 @@ pub(crate) struct Index {
     pub changing_ownership: BTreeSet<ServiceId>,
     /// The services to which a stale gateway could deliver a client that they have lost.
     pub unfenced: BTreeSet<ServiceId>,
+    /// The services with which each operation is testing a subject.
+    pub trial_batches: BTreeMap<(OperationId, TrialSubject), BTreeSet<ServiceId>>,
 }
 
 /// The direction of an index update. Both visit the same entries, so they cannot disagree.
@@ -80,6 +85,9 @@ impl Index {
                 let key = (record.status.operation_id, holder.host.clone());
                 edit.apply_to_multimap(&mut self.queues, &key, (record.queue_key(), id));
             }
+        }
+        for key in service.list_trial_batches() {
+            edit.apply_to_multimap(&mut self.trial_batches, &key, id);
         }
         if service.ownership.is_changing() {
             edit.apply_to_set(&mut self.changing_ownership, id);
@@ -141,5 +149,6 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
         .moves
         .iter()
         .any(|record| record.status.phase != MovePhase::Queued || !service.has_agent());
-    !service.is_deleted && (service.is_unavailable() || has_unindexed_move)
+    !service.is_deleted
+        && (service.is_unavailable() || has_unindexed_move || service.get_open_trial().is_some())
 }

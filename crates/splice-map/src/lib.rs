@@ -17,7 +17,7 @@ mod snapshot;
 mod state;
 mod watch;
 
-pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep};
+pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, WatchStep};
 pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;

@@ -154,7 +154,7 @@ impl RouteMap {
         let previous = PreviousOwnership::new(&self.services[&service_id]);
         self.index.edit_definition(Edit::Remove, &self.services[&service_id]);
         self.update_service(service_id, |service, cluster| {
-            service.version = cluster.version;
+            (service.version, service.definition_version) = (cluster.version, None);
             // A start with another definition says nothing about the hosts on which this failed.
             service.recovery.start_failure_hosts.clear();
             update(service, cluster);
@@ -173,6 +173,7 @@ impl RouteMap {
         self.index.edit_activity(Edit::Insert, service);
 
         if previous.route.as_ref() != Some(&service.route) {
+            service.definition_version.get_or_insert(service.version);
             (service.route.version, service.version) = (version, version);
         }
         if service.version == version

@@ -10,7 +10,7 @@ use splice_proto::id::{InstanceId, MoveId, ServiceId};
 
 use crate::{
     RouteMap,
-    service::{HolderFault, MoveRecord, ServiceRecord},
+    service::{MoveRecord, ServiceRecord},
     state::not_found_error,
 };
 
@@ -194,6 +194,9 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         labels: service.spec.labels.clone(),
         group: service.spec.group_name().to_owned(),
         working_directory: service.spec.working_directory.clone(),
+        revision: service.revisions.running.revision_index + 1,
+        pending_revision: service.revisions.get_pending_index().map(|index| index + 1),
+        is_on_trial: service.get_open_trial().is_some(),
     }
 }
 
@@ -209,10 +212,8 @@ pub(crate) fn describe_queue_wait(service: &ServiceRecord) -> String {
 
 /// Returns `None` if the service has a holder that serves.
 pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
-    if let Some(HolderFault::Unreachable { waiting_for } | HolderFault::Missing { waiting_for }) =
-        &service.recovery.holder_fault
-    {
-        return Some(waiting_for.clone());
+    if let Some(fault) = &service.recovery.holder_fault {
+        return Some(fault.get_waiting_for().to_owned());
     }
     if let Some(query) = service.recovery.query {
         let host = &service.get_instance(query.instance_id)?.host;

@@ -13,7 +13,11 @@ use splice_proto::{
     route::GatewayRoster,
 };
 
-use crate::{RouteMap, service::ServiceRecord, state::Group};
+use crate::{
+    RouteMap,
+    service::{InstanceRecord, Revision, ServiceRecord},
+    state::Group,
+};
 
 impl RouteMap {
     /// Returns the group of a registered gateway.
@@ -116,7 +120,9 @@ impl RouteMap {
             directive: instance.directive,
             activity_query: query.map(|query| query.version),
             propagated_epoch: service.propagated_epoch,
-            should_send_heartbeats: service.is_unsupervised(instance, &self.cluster),
+            should_send_heartbeats: service.is_unsupervised(instance, &self.cluster)
+                || (service.is_holder(instance_id)
+                    && (service.get_open_trial().is_some() || service.recovery.is_holder_hung())),
             revoked_key_ids: self.keys().list_revoked_gateway_keys(),
             is_service_deleted: service.is_deleted,
             refusals: service.ownership.refusals.clone(),
@@ -154,21 +160,34 @@ impl RouteMap {
         let mut view = AgentView { origin, ..AgentView::default() };
         for &instance_id in ids {
             match self.find_instance(instance_id) {
-                Some((service, instance)) => view.instances.push(AgentInstance {
-                    instance_id,
-                    service_id: service.id(),
-                    service_name: service.spec.name.clone(),
-                    command: service.spec.command.clone(),
-                    environment: service.spec.environment.clone(),
-                    working_directory: service.spec.working_directory.clone(),
-                    addresses: instance.addresses.clone(),
-                    directive: instance.directive,
-                    pid: instance.pid,
-                }),
+                Some((service, instance)) => {
+                    view.instances.push(self.describe_agent_instance(service, instance))
+                }
                 None => view.removed_instances.push(instance_id),
             }
         }
         view
+    }
+
+    fn describe_agent_instance(
+        &self,
+        service: &ServiceRecord,
+        instance: &InstanceRecord,
+    ) -> AgentInstance {
+        let Revision { command, environment, working_directory } =
+            service.get_revision(instance.build.revision_index);
+        AgentInstance {
+            instance_id: instance.id(),
+            service_id: service.id(),
+            service_name: service.spec.name.clone(),
+            command,
+            environment,
+            working_directory,
+            addresses: instance.addresses.clone(),
+            directive: instance.directive,
+            pid: instance.pid,
+            program_digest: (!self.cluster.is_version_1()).then_some(instance.build.program_digest),
+        }
     }
 }
 

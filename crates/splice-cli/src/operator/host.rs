@@ -8,6 +8,7 @@ use splice_api::{
 };
 
 use super::{
+    moves::RequestOptions,
     operation::{OperationOptions, start_operation},
     output::{format_node_state, format_optional, format_table},
     parse::parse_name,
@@ -24,6 +25,8 @@ pub enum HostCommand {
         host: HostName,
         #[command(flatten)]
         options: OperationOptions,
+        #[command(flatten)]
+        request_options: RequestOptions,
     },
     /// Start no new instances on a host.
     Cordon(HostName),
@@ -50,15 +53,15 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
     let Session { client, output, .. } = session;
     match command {
         HostCommand::List => output.print_response(client.get(path::HOSTS), format_hosts).await,
-        HostCommand::Evacuate { host, options } => {
+        HostCommand::Evacuate { host, options, request_options } => {
             let body = EvacuateRequest {
-                address: options.request.address,
+                address: request_options.address,
                 force: options.force,
                 max_concurrent_moves: options.concurrency,
                 dry_run: options.dry_run,
             };
             let request = client.post(fill_parameter(path::HOST_EVACUATE, host.name)).json(&body);
-            start_operation(session, request, options.request.no_wait).await
+            start_operation(session, request, request_options.no_wait).await
         }
         HostCommand::Cordon(HostName { name }) => {
             let request = client.put(fill_parameter(path::HOST_CORDON, &name));

@@ -9,6 +9,7 @@ mod operation;
 mod output;
 mod parse;
 mod reshuffle;
+mod rollout;
 mod service;
 mod session;
 mod status;
@@ -32,10 +33,13 @@ pub enum OperatorCommand {
     Readdress(moves::ReaddressArguments),
     /// Move all services, or a selection, once. `reshuffle policy` makes it recur.
     Reshuffle(reshuffle::ReshuffleArguments),
+    /// Deploy pending revisions in stages, follow a deployment, or undo it.
+    #[command(subcommand)]
+    Rollout(rollout::RolloutCommand),
     /// Inspect and cancel single moves.
     #[command(subcommand)]
     Moves(moves::MovesCommand),
-    /// Inspect, await and cancel reshuffles and evacuations.
+    /// Inspect, await and cancel reshuffles, rollouts and evacuations.
     #[command(subcommand)]
     Operation(operation::OperationCommand),
     /// List, evacuate, cordon and remove hosts.
@@ -83,6 +87,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
         OperatorCommand::Move(arguments) => moves::run_move(session, arguments).await,
         OperatorCommand::Readdress(arguments) => moves::run_readdress(session, arguments).await,
         OperatorCommand::Reshuffle(arguments) => reshuffle::run_command(session, arguments).await,
+        OperatorCommand::Rollout(command) => rollout::run_command(session, command).await,
         OperatorCommand::Moves(command) => moves::run_command(session, command).await,
         OperatorCommand::Operation(command) => operation::run_command(session, command).await,
         OperatorCommand::Host(command) => host::run_command(session, command).await,

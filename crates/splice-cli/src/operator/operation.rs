@@ -1,4 +1,4 @@
-//! `splice operation`, and what reshuffles and evacuations share.
+//! `splice operation`, and what reshuffles, rollouts and evacuations share.
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
@@ -10,7 +10,6 @@ use splice_client::Request;
 use splice_proto::id::MapVersion;
 
 use super::{
-    moves::RequestOptions,
     output::{ProgressReporter, format_optional, format_table, format_variant},
     session::{LONG_POLL_WAIT, Progress, Session},
 };
@@ -26,8 +25,6 @@ pub struct OperationOptions {
     /// List the services that would move, and change nothing.
     #[arg(long)]
     pub dry_run: bool,
-    #[command(flatten)]
-    pub request: RequestOptions,
 }
 
 #[derive(Subcommand)]
@@ -77,7 +74,8 @@ pub async fn start_operation(session: &Session, request: Request<'_>, no_wait: b
 }
 
 pub fn format_operations(operations: Vec<Operation>) -> String {
-    let header = ["OPERATION", "KIND", "HOST", "REMAINING", "COMPLETED", "FAILED", "CANCELLED"];
+    let header =
+        ["OPERATION", "KIND", "HOST", "REMAINING", "COMPLETED", "FAILED", "CANCELLED", "LOST"];
     let rows = operations.iter().map(|operation| {
         [
             operation.operation_id.to_string(),
@@ -87,17 +85,31 @@ pub fn format_operations(operations: Vec<Operation>) -> String {
             operation.completed_count.to_string(),
             operation.failed_count.to_string(),
             operation.cancelled_count.to_string(),
+            operation.lost_count.to_string(),
         ]
     });
     format_table(header, rows)
 }
 
-/// Fails unless every move completes.
-async fn follow_operation(session: &Session, id: OperationId) -> Result<()> {
+/// Returns the finished operation, and its finished rollback if it has one.
+pub async fn wait_for_result(
+    session: &Session,
+    id: OperationId,
+) -> Result<(Operation, Option<Operation>)> {
     let operation = wait_for_operation(session, id).await?;
-    if operation.completed_count < operation.total_count {
+    Ok(match operation.rollback_id {
+        Some(rollback_id) => (operation, Some(wait_for_operation(session, rollback_id).await?)),
+        None => (operation, None),
+    })
+}
+
+/// Fails unless every move completes and every target survives.
+async fn follow_operation(session: &Session, id: OperationId) -> Result<()> {
+    let (operation, rollback) = wait_for_result(session, id).await?;
+    if !operation.has_succeeded() {
         session.output.print_if_json(&operation)?;
-        bail!(format_operation(&operation));
+        let operations = [&operation].into_iter().chain(&rollback);
+        bail!(operations.map(format_operation).collect::<Vec<_>>().join("\n"));
     }
     session.output.print(&operation, format_operation)
 }
@@ -108,14 +120,15 @@ async fn wait_for_operation(session: &Session, id: OperationId) -> Result<Operat
     let poll = async || {
         let operation: Operation = request.send().await?;
         let remaining_count = count_remaining_moves(&operation);
-        if remaining_count == 0 {
+        if operation.finished_at_ms.is_some() {
             return Ok(Progress::Done(operation));
         }
         let message = format!("moves of operation {id}, {} failed", operation.failed_count);
         progress.update(operation.finished_count().into(), operation.total_count.into(), &message);
-        Ok(Progress::WaitingFor(format!(
-            "{remaining_count} moves, which continue until `splice operation cancel {id}`"
-        )))
+        Ok(Progress::WaitingFor(match remaining_count {
+            0 => format!("the targets to stay healthy; see `splice operation wait {id}`"),
+            count => format!("{count} moves, which continue until `splice operation cancel {id}`"),
+        }))
     };
     session.wait_until(poll).await
 }
@@ -124,7 +137,7 @@ fn count_remaining_moves(operation: &Operation) -> u32 {
     operation.total_count - operation.finished_count()
 }
 
-fn format_operation(operation: &Operation) -> String {
+pub fn format_operation(operation: &Operation) -> String {
     let Operation {
         operation_id, total_count, completed_count, failed_count, cancelled_count, ..
     } = operation;
@@ -133,6 +146,10 @@ fn format_operation(operation: &Operation) -> String {
          failed, {cancelled_count} cancelled",
         format_variant(operation.kind)
     );
+    if operation.lost_count > 0 {
+        text += &format!(", {} targets lost after activation", operation.lost_count);
+    }
+    text.extend(operation.halt_reason.iter().map(|reason| format!("; halted: {reason}")));
     for failure in &operation.failures {
         text += &format!("\n  {}: {}", failure.service, failure.reason);
     }

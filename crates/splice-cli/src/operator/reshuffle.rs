@@ -9,6 +9,7 @@ use splice_api::{
 };
 
 use super::{
+    moves::RequestOptions,
     operation::{OperationOptions, start_operation},
     output::format_variant,
     parse::{create_mode_parser, parse_key_value, parse_seconds, to_milliseconds},
@@ -26,6 +27,8 @@ pub struct ReshuffleArguments {
     spread: Duration,
     #[command(flatten)]
     options: OperationOptions,
+    #[command(flatten)]
+    request_options: RequestOptions,
 }
 
 #[derive(Subcommand)]
@@ -51,6 +54,12 @@ struct Scope {
     /// Whether services get a new process, or only a new private address.
     #[arg(long, default_value = "move", value_parser = create_mode_parser())]
     mode: MoveMode,
+    #[command(flatten)]
+    selectors: Selectors,
+}
+
+#[derive(Args, Default, PartialEq)]
+pub struct Selectors {
     /// Only these services.
     #[arg(long = "service", value_name = "NAME", value_delimiter = ',')]
     services: Vec<String>,
@@ -65,19 +74,18 @@ struct Scope {
     labels: Vec<(String, String)>,
 }
 
-impl Scope {
-    fn into_selection(self) -> Selection {
-        let Self { services, host, group, labels, .. } = self;
-        Selection { services, host, group, labels: labels.into_iter().collect() }
+impl From<Selectors> for Selection {
+    fn from(Selectors { services, host, group, labels }: Selectors) -> Self {
+        Self { services, host, group, labels: labels.into_iter().collect() }
     }
 }
 
 pub async fn run_command(session: &Session, arguments: ReshuffleArguments) -> Result<()> {
-    let ReshuffleArguments { command, scope, spread, options } = arguments;
+    let ReshuffleArguments { command, scope, spread, options, request_options } = arguments;
     let round = ReshuffleRequest {
         mode: scope.mode,
-        selection: scope.into_selection(),
-        address: options.request.address,
+        selection: scope.selectors.into(),
+        address: request_options.address,
         force: options.force,
         spread_ms: to_milliseconds(spread),
         max_concurrent_moves: options.concurrency,
@@ -88,24 +96,20 @@ pub async fn run_command(session: &Session, arguments: ReshuffleArguments) -> Re
         return run_policy(session, arguments).await;
     }
     let request = session.client.post(path::RESHUFFLES).json(&round);
-    start_operation(session, request, options.request.no_wait).await
+    start_operation(session, request, request_options.no_wait).await
 }
 
 pub fn format_policy(status: PolicyStatus) -> String {
     let Some(ReshufflePolicy { mode, interval_ms, selection }) = status.policy else {
         return "reshuffle policy: none".to_owned();
     };
-    let mut filters = selection.services;
-    filters.extend(selection.host.map(|host| format!("on host {host}")));
-    filters.extend(selection.group.map(|group| format!("in group {group}")));
-    filters.extend(selection.labels.iter().map(|(key, value)| format!("with {key}={value}")));
-    let services = if filters.is_empty() {
-        "all services".to_owned()
-    } else {
-        format!("services {}", filters.join(", "))
-    };
     let interval = Duration::from_millis(interval_ms);
-    format!("reshuffle policy: {} {services} every {interval:?}", format_variant(mode))
+    let mut text =
+        format!("reshuffle policy: {} {selection} every {interval:?}", format_variant(mode));
+    if let Some(reason) = status.halt_reason {
+        text += &format!("; HALTED, and only readdresses until it is set again: {reason}");
+    }
+    text
 }
 
 async fn run_policy(session: &Session, arguments: PolicyArguments) -> Result<()> {
@@ -114,7 +118,7 @@ async fn run_policy(session: &Session, arguments: PolicyArguments) -> Result<()>
     let policy = interval.map(|interval| ReshufflePolicy {
         mode: scope.mode,
         interval_ms: to_milliseconds(interval),
-        selection: scope.into_selection(),
+        selection: scope.selectors.into(),
     });
     let request = if policy.is_some() || disable {
         let update = PolicyUpdate { policy, expected_version: None };

@@ -29,7 +29,7 @@ pub enum ServiceCommand {
     Get(ServiceName),
     /// List all services.
     List,
-    /// Replace parts of a definition. A new command or environment applies from the next move.
+    /// Replace parts of a definition. A new command or environment is pending until it is deployed.
     Update {
         #[command(flatten)]
         definition: Definition,
@@ -319,6 +319,7 @@ fn format_service(service: &Service) -> String {
         ("version", service.version.to_string()),
         ("generation", service.generation.to_string()),
         ("epoch", service.epoch.to_string()),
+        ("revision", format_revision(service)),
         ("holder", format_optional(service.holder.as_ref().map(format_instance))),
         ("target", service.target.as_ref().map(format_instance).unwrap_or_default()),
         ("waiting for", service.waiting_for.clone().unwrap_or_default()),
@@ -330,6 +331,13 @@ fn format_service(service: &Service) -> String {
     ];
     let rows = fields.into_iter().filter(|(_, value)| !value.is_empty());
     format_table(["name", &service.name], rows.map(|(key, value)| [key.to_owned(), value]))
+}
+
+fn format_revision(service: &Service) -> String {
+    let mut text = service.revision.to_string();
+    text.extend(service.is_on_trial.then_some(", on trial"));
+    text.extend(service.pending_revision.map(|number| format!(" ({number} is pending)")));
+    text
 }
 
 pub fn format_instance(Instance { host, private_address, pid, .. }: &Instance) -> String {

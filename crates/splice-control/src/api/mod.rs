@@ -31,6 +31,7 @@ mod moves;
 mod nodes;
 mod peer;
 mod registry;
+mod rollouts;
 mod services;
 mod watch;
 
@@ -100,6 +101,9 @@ fn register_endpoints() -> Registry {
             Post RESHUFFLES moves::request_reshuffle, "Move each selected service once";
             Get RESHUFFLE_POLICY moves::get_policy, "Get the recurring reshuffle";
             Put RESHUFFLE_POLICY moves::set_policy, "Set or end the recurring reshuffle";
+            Post ROLLOUTS rollouts::start_rollout, "Deploy pending revisions in stages";
+            Post ROLLOUT_STATUS rollouts::get_status, "Get pending revisions and the latest rollout";
+            Post ROLLBACKS rollouts::start_rollback, "Undo a deployment";
             Get OPERATIONS moves::list_operations, "List batches, reshuffles and evacuations";
             Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";
             Post OPERATION_CANCEL moves::cancel_operation, "Cancel an operation";

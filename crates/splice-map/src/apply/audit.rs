@@ -20,6 +20,8 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
         Command::RequestBatch(batch) => format!("request a batch of {} moves", batch.moves.len()),
         Command::Reshuffle(request) => format!("reshuffle in mode {}", describe_mode(request.mode)),
         Command::Evacuate { host, .. } => format!("evacuate host {host}"),
+        Command::StartRollout(request) => format!("start a rollout of {}", request.selection),
+        Command::StartRollback(request) => format!("undo a deployment among {}", request.selection),
         Command::CancelMove(move_id) => format!("cancel move {move_id}"),
         Command::CancelOperation(operation_id) => format!("cancel operation {operation_id}"),
         Command::SetPolicy(update) => match &update.policy {

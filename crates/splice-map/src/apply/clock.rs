@@ -26,6 +26,9 @@ impl RouteMap {
     /// Visits each time from which a timeout runs, or at which something is due.
     fn visit_timers(&mut self, visit: &impl Fn(&mut u64)) {
         self.cluster.policy.next_round_at_ms.iter_mut().for_each(visit);
+        for watch in self.cluster.watches.values_mut() {
+            watch.activated_at_ms.iter_mut().chain(&mut watch.passed_at_ms).for_each(visit);
+        }
         for health in self.cluster.hosts.values_mut().map(|host| &mut host.health) {
             health.power_off_at_ms.iter_mut().for_each(visit);
             health.quarantine.iter_mut().for_each(|quarantine| visit(&mut quarantine.ends_at_ms));
@@ -44,6 +47,8 @@ fn visit_service_timers(service: &mut ServiceRecord, visit: &impl Fn(&mut u64)) 
     visit(&mut recovery.generation_started_at_ms);
     recovery.query.iter_mut().for_each(|query| visit(&mut query.asked_at_ms));
     service.ownership.pending_urls.iter_mut().for_each(|pending| visit(&mut pending.added_at_ms));
+    service.trial.iter_mut().for_each(|trial| visit(&mut trial.started_at_ms));
+    service.activation.iter_mut().for_each(|activation| visit(&mut activation.at_ms));
     service.join_tokens.values_mut().for_each(visit);
     service.instances.iter_mut().for_each(|instance| visit(&mut instance.launched_at_ms));
     for record in &mut service.moves {

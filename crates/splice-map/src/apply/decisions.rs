@@ -73,6 +73,7 @@ impl RouteMap {
                     service.ownership.apply_step(step, cluster);
                 });
             }
+            Decision::Watch(step) => self.apply_watch_step(step),
             Decision::Recover(step) => self.apply_recovery_step(step),
         }
     }
@@ -88,8 +89,10 @@ impl RouteMap {
     }
 
     fn admit_move(&mut self, move_id: MoveId, host: &str) {
-        let Some((_, record)) = self.find_move(move_id) else { return };
-        if record.request.mode == MoveMode::Readdress || self.accepts_instance(host) {
+        let Some((service, record)) = self.find_move(move_id) else { return };
+        if (record.request.mode == MoveMode::Readdress || self.accepts_instance(host))
+            && self.is_within_batch(service, record, service.plan_target_build(record))
+        {
             self.update_by_move(move_id, |service, cluster| {
                 service.admit_move(move_id, Location::Host(host), cluster)
             });

@@ -10,15 +10,19 @@ mod listen;
 mod nodes;
 mod operations;
 mod ownership;
+mod policy;
 mod recovery;
 mod restore;
+mod rollouts;
+mod selection;
 mod services;
+mod trials;
 
-use splice_api::{ApiError, Committed, ErrorCode, OperationPlan};
+use splice_api::{AgentReport, ApiError, Committed, ErrorCode, OperationPlan};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
 pub(crate) use self::ownership::PreviousOwnership;
-pub use self::{clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep};
+pub use self::{clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep, trials::WatchStep};
 use crate::{
     Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,
     service::ServiceRecord,
@@ -79,6 +83,7 @@ impl RouteMap {
         } else if let Some(action) = action {
             self.cluster.record_audit(&actor, action);
         }
+        self.stop_halted_operations();
         reply
     }
 
@@ -93,6 +98,8 @@ impl RouteMap {
             Command::Evacuate { host, request } => return self.evacuate_host(host, &request),
             Command::CancelMove(move_id) => return self.cancel_move(move_id),
             Command::CancelOperation(operation_id) => return self.cancel_operation(operation_id),
+            Command::StartRollout(request) => return self.start_rollout(&request),
+            Command::StartRollback(request) => return self.start_rollback(&request),
             Command::SetPolicy(update) => return self.set_policy(update),
             Command::Join { token_hash, private_address, host, replace_holder } => {
                 return self.join_service(&token_hash, private_address, &host, replace_holder);
@@ -123,6 +130,9 @@ impl RouteMap {
             }
             Command::AgentReports { host, reports } => {
                 for report in reports {
+                    if let AgentReport::ProgramDiffers { instance_id, program_digest } = report {
+                        self.record_program(&host, instance_id, program_digest);
+                    }
                     self.update_by_instance(report.instance_id(), |service, cluster| {
                         service.handle_agent_report(&host, report, cluster);
                     });

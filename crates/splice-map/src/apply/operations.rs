@@ -1,43 +1,47 @@
-//! Requests for moves: single, batch, reshuffle, evacuation and the recurring policy.
-
-use std::collections::BTreeSet;
+//! Requests for moves: single, batch, reshuffle and evacuation.
 
 use splice_api::{
     ApiError, ErrorCode, EvacuateRequest, MoveBatchRequest, MoveMode, MoveRequest, Operation,
-    OperationId, OperationKind, OperationPlan, PlannedMove, PolicyStatus, PolicyUpdate,
-    ReshuffleRequest, Selection,
+    OperationId, OperationKind, OperationPlan, PlannedMove, ReshuffleRequest, Selection,
 };
 use splice_proto::id::MoveId;
 
 use super::{check_range, check_version};
 use crate::{
     Reply, RouteMap,
-    service::{MoveRecord, MoveSchedule, Position, ServiceRecord},
-    state::count_failure,
+    service::{MoveGoal, MoveRecord, MoveSchedule, Position, ServiceRecord},
+    state::{OperationWatch, count_failure},
 };
 
 const MAX_MOVES_PER_SERVICE: usize = 32;
 const MAX_BATCH_SIZE: usize = 100_000;
 const MAX_ATTEMPTS: u32 = 100;
 const MAX_FINISHED_OPERATIONS: usize = 1_000;
-const MIN_POLICY_INTERVAL_MS: u64 = 100;
-const MAX_PERIOD_MS: u64 = 366 * 24 * 3_600_000;
+pub(super) const MAX_PERIOD_MS: u64 = 366 * 24 * 3_600_000;
 
 /// The parameters that the moves of one operation share.
-struct OperationOptions {
+pub(super) struct OperationOptions {
     kind: OperationKind,
     evacuated_host: Option<String>,
-    spread_ms: u64,
+    pub watch: OperationWatch,
+    pub spread_ms: u64,
     max_concurrent_moves: Option<u32>,
     dry_run: bool,
 }
 
 impl OperationOptions {
-    fn new(kind: OperationKind, dry_run: bool) -> Self {
-        Self { kind, evacuated_host: None, spread_ms: 0, max_concurrent_moves: None, dry_run }
+    pub fn new(kind: OperationKind, dry_run: bool) -> Self {
+        Self {
+            kind,
+            watch: OperationWatch::default(),
+            evacuated_host: None,
+            spread_ms: 0,
+            max_concurrent_moves: None,
+            dry_run,
+        }
     }
 
-    fn with_pacing(self, spread_ms: u64, limit: Option<u32>) -> Result<Self, ApiError> {
+    pub fn with_pacing(self, spread_ms: u64, limit: Option<u32>) -> Result<Self, ApiError> {
         check_range("spread_ms", spread_ms, 0..=MAX_PERIOD_MS)?;
         check_range("max_concurrent_moves", limit.unwrap_or(1), 1..=u32::MAX)?;
         Ok(Self { spread_ms, max_concurrent_moves: limit, ..self })
@@ -46,14 +50,16 @@ impl OperationOptions {
 
 impl RouteMap {
     pub(super) fn request_move(&mut self, request: MoveRequest) -> Result<Reply, ApiError> {
-        let move_id = self.enqueue_move(request, MoveSchedule::default())?;
+        let schedule = MoveSchedule { goal: MoveGoal::UseLatest, ..MoveSchedule::default() };
+        let move_id = self.enqueue_move(request, schedule)?;
         Ok(Reply::Move(Box::new(self.get_move(move_id)?)))
     }
 
     pub(super) fn request_batch(&mut self, batch: MoveBatchRequest) -> Result<Reply, ApiError> {
         check_range("the number of moves", batch.moves.len(), 0..=MAX_BATCH_SIZE)?;
         let options = OperationOptions::new(OperationKind::Batch, batch.dry_run);
-        Ok(Reply::Plan(self.start_operation(batch.moves, &options)))
+        let requests = batch.moves.into_iter().map(|request| (request, MoveGoal::UseLatest));
+        Ok(Reply::Plan(self.start_operation(requests.collect(), &options)))
     }
 
     pub(super) fn request_reshuffle(
@@ -65,7 +71,8 @@ impl RouteMap {
         self.check_selection(&request.selection)?;
         let ReshuffleRequest { mode, address, force, .. } = *request;
         let template = MoveRequest { mode, address, force, ..MoveRequest::default() };
-        let requests = self.build_requests(&request.selection, &template, |_| true);
+        let requests = self
+            .build_requests(&request.selection, |_| Some((template.clone(), MoveGoal::UseLatest)));
         Ok(Reply::Plan(self.start_operation(requests, &options)))
     }
 
@@ -82,7 +89,8 @@ impl RouteMap {
         options.evacuated_host = Some(host.clone());
         let selection = Selection { host: Some(host), ..Selection::default() };
         let template = MoveRequest { address, force, ..MoveRequest::default() };
-        let requests = self.build_requests(&selection, &template, |_| true);
+        let requests =
+            self.build_requests(&selection, |_| Some((template.clone(), MoveGoal::KeepRunning)));
         Ok(Reply::Plan(self.start_operation(requests, &options)))
     }
 
@@ -96,126 +104,70 @@ impl RouteMap {
         self.get_operation(id).map(Reply::Operation)
     }
 
-    pub(super) fn set_policy(&mut self, update: PolicyUpdate) -> Result<Reply, ApiError> {
-        check_version(update.expected_version, self.cluster.policy.version)?;
-        if let Some(policy) = &update.policy {
-            check_range("interval_ms", policy.interval_ms, MIN_POLICY_INTERVAL_MS..=MAX_PERIOD_MS)?;
-            self.check_selection(&policy.selection)?;
-        }
-        let rounds = self.get_unfinished_rounds();
-        self.cancel_moves(|record| is_queued_in(record, &rounds));
-        self.cluster.policy = PolicyStatus {
-            next_round_at_ms: update.policy.as_ref().map(|_| self.cluster.time_ms),
-            policy: update.policy,
-            version: self.version(),
-            operation_id: None,
-        };
-        Ok(Reply::Policy(self.get_policy()))
-    }
-
-    /// Queues one move for each selected service that has none left from an earlier round.
-    pub(super) fn start_policy_round(&mut self, due_at_ms: u64) {
-        let PolicyStatus { policy, next_round_at_ms, .. } = self.get_policy();
-        let Some(policy) = policy.filter(|_| next_round_at_ms == Some(due_at_ms)) else { return };
-        let rounds = self.get_unfinished_rounds();
-        let template = MoveRequest { mode: policy.mode, ..MoveRequest::default() };
-        let requests = self.build_requests(&policy.selection, &template, |service| {
-            !service.moves.iter().any(|record| is_queued_in(record, &rounds))
-        });
-        let mut options = OperationOptions::new(OperationKind::PolicyRound, false);
-        options.spread_ms = policy.interval_ms;
-        self.cluster.policy.operation_id = self.start_operation(requests, &options).operation_id;
-        self.cluster.policy.next_round_at_ms = Some(self.cluster.time_ms + policy.interval_ms);
-    }
-
-    fn get_unfinished_rounds(&self) -> BTreeSet<OperationId> {
-        let operations = self.cluster.operations.values();
-        operations
-            .filter(|round| round.kind == OperationKind::PolicyRound)
-            .filter_map(|round| round.finished_at_ms.is_none().then_some(round.operation_id))
-            .collect()
-    }
-
-    fn cancel_moves(&mut self, predicate: impl Fn(&MoveRecord) -> bool) {
+    pub(super) fn cancel_moves(&mut self, predicate: impl Fn(&MoveRecord) -> bool) {
         let matches = self.iter_unfinished_moves().filter(|record| predicate(record));
         for move_id in matches.map(MoveRecord::id).collect::<Vec<_>>() {
             self.update_by_move(move_id, |service, cluster| service.cancel_move(move_id, cluster));
         }
     }
 
-    fn check_selection(&self, selection: &Selection) -> Result<(), ApiError> {
-        selection.host.iter().try_for_each(|host| self.cluster.get_host(host).map(drop))?;
-        selection.services.iter().try_for_each(|name| self.find_service(name).map(drop))
-    }
-
-    /// Returns a copy of `template` for each selected service, in random order.
-    fn build_requests(
+    pub(super) fn start_operation(
         &mut self,
-        selection: &Selection,
-        template: &MoveRequest,
-        predicate: impl Fn(&ServiceRecord) -> bool,
-    ) -> Vec<MoveRequest> {
-        let names: BTreeSet<_> = selection.services.iter().collect();
-        let is_selected = |service: &ServiceRecord| {
-            let spec = &service.spec;
-            !service.is_deleted
-                && (names.is_empty() || names.contains(&spec.name))
-                && selection.host.as_ref().is_none_or(|host| service.is_running_on(host))
-                && selection.group.as_ref().is_none_or(|group| group == spec.group_name())
-                && selection.labels.iter().all(|(key, value)| spec.labels.get(key) == Some(value))
-        };
-        let mut selected: Vec<_> = (self.services.values())
-            .filter(|service| is_selected(service) && predicate(service))
-            .map(|service| (self.cluster.random.draw_below(u64::MAX), service.spec.name.clone()))
-            .collect();
-        selected.sort_unstable();
-        selected
-            .into_iter()
-            .map(|(_, service)| MoveRequest { service, ..template.clone() })
-            .collect()
-    }
-
-    fn start_operation(
-        &mut self,
-        requests: Vec<MoveRequest>,
+        requests: Vec<(MoveRequest, MoveGoal)>,
         options: &OperationOptions,
     ) -> OperationPlan {
         let move_count = requests.len() as u64;
+        // The operation precedes its moves, because one that is not needed finishes at once.
+        let operation_id =
+            (!options.dry_run).then(|| self.insert_operation(move_count as u32, options));
         let moves: Vec<_> = (0..)
             .zip(requests)
-            .map(|(index, request)| {
-                self.plan_move(request, Position { index, move_count }, options)
+            .map(|(index, (request, goal))| {
+                self.plan_move(request, goal, Position { index, move_count }, options)
             })
             .collect();
-        if options.dry_run {
-            return OperationPlan { operation_id: None, moves };
+        if let Some(id) = operation_id
+            && let Some(operation) = self.cluster.operations.get_mut(&id)
+        {
+            for refused in moves.iter().filter(|planned| planned.move_id.is_none()) {
+                count_failure(operation, &refused.service, refused.refusal.as_deref());
+            }
+            self.cluster.finish_unwatched_operation(id);
         }
-        let (operation_id, now_ms) = (self.version(), self.cluster.time_ms);
-        let mut operation = Operation {
+        OperationPlan { operation_id, moves }
+    }
+
+    fn insert_operation(&mut self, total_count: u32, options: &OperationOptions) -> OperationId {
+        let operation_id = self.version();
+        let operation = Operation {
             operation_id,
             kind: options.kind,
             host: options.evacuated_host.clone(),
             max_concurrent_moves: options.max_concurrent_moves,
-            total_count: moves.len() as u32,
+            total_count,
             completed_count: 0,
             failed_count: 0,
             cancelled_count: 0,
             failures: Vec::new(),
-            started_at_ms: now_ms,
-            finished_at_ms: moves.iter().all(|planned| planned.move_id.is_none()).then_some(now_ms),
+            started_at_ms: self.cluster.time_ms,
+            finished_at_ms: None,
+            lost_count: 0,
+            halt_reason: None,
+            rollback_id: None,
         };
-        for refused in moves.iter().filter(|planned| planned.move_id.is_none()) {
-            count_failure(&mut operation, &refused.service, refused.refusal.as_deref());
-        }
         self.prune_operations();
         self.cluster.operations.insert(operation_id, operation);
-        OperationPlan { operation_id: Some(operation_id), moves }
+        if !self.cluster.is_version_1() {
+            self.cluster.watches.insert(operation_id, options.watch.clone());
+        }
+        operation_id
     }
 
     /// Queues one move of an operation, or in a dry run only checks it.
     fn plan_move(
         &mut self,
         request: MoveRequest,
+        goal: MoveGoal,
         position: Position,
         options: &OperationOptions,
     ) -> PlannedMove {
@@ -230,6 +182,7 @@ impl RouteMap {
                 delay_ms: self.cluster.random.draw_below(options.spread_ms),
                 position: if options.spread_ms == 0 { position } else { Position::default() },
                 evacuated_host: options.evacuated_host.clone(),
+                goal,
             };
             self.enqueue_move(request, schedule).map(Some)
         };
@@ -260,8 +213,7 @@ impl RouteMap {
         check_range("max_attempts", request.max_attempts.unwrap_or(1), 1..=MAX_ATTEMPTS)?;
         if request.mode == MoveMode::Move
             && !request.force
-            && let Some(reason) =
-                service.get_holder().and_then(|holder| holder.move_refusal.as_ref())
+            && let Some(reason) = service.get_move_refusal()
         {
             let message = format!("the move of service {name} is refused: {reason}");
             return Err(ApiError::new(ErrorCode::Refused, message));
@@ -269,6 +221,9 @@ impl RouteMap {
         let refusal = match (request.mode, &request.to) {
             _ if service.moves.len() >= MAX_MOVES_PER_SERVICE => {
                 format!("service {name} already has {MAX_MOVES_PER_SERVICE} unfinished moves")
+            }
+            _ if service.recovery.is_holder_hung() => {
+                format!("the holder of service {name} is hung; only a restart can replace it")
             }
             (MoveMode::Readdress, Some(host)) => format!("a readdress cannot go to host {host}"),
             (MoveMode::Readdress, _) | (_, Some(_)) if !service.has_agent() => {
@@ -302,9 +257,4 @@ impl RouteMap {
             operations.remove(operation_id);
         }
     }
-}
-
-fn is_queued_in(record: &MoveRecord, operations: &BTreeSet<OperationId>) -> bool {
-    record.attempt.is_none()
-        && record.status.operation_id.is_some_and(|id| operations.contains(&id))
 }

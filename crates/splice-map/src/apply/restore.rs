@@ -5,7 +5,7 @@
 //! still active at the same epoch. An empty map first learns the current holders from the nodes.
 
 use splice_api::{
-    ApiError, ErrorCode, HostRegistration, MovePhase, PolicyUpdate, RESTORE_ACTOR, ReshufflePolicy,
+    ApiError, ErrorCode, HostRegistration, MovePhase, RESTORE_ACTOR, ReshufflePolicy,
 };
 use splice_proto::id::{Epoch, Generation, MapVersion, MoveId};
 
@@ -71,8 +71,8 @@ impl RouteMap {
     }
 
     pub(super) fn restore_policy(&mut self, policy: Option<ReshufflePolicy>) {
-        let result = self.set_policy(PolicyUpdate { policy, expected_version: None });
-        self.record_if_skipped("the reshuffle policy", result.map(drop));
+        let result = self.replace_policy(policy);
+        self.record_if_skipped("the reshuffle policy", result);
     }
 
     /// Watchers may have applied changes that this map never had, so each needs a snapshot.
@@ -132,7 +132,7 @@ impl RouteMap {
         self.check_spec(service.id(), &service.spec)?;
         if current.is_some() {
             self.update_definition(service.id(), |current, cluster| {
-                current.spec = service.spec;
+                current.replace_spec(service.spec, cluster);
                 if std::mem::take(&mut current.is_deleted) {
                     current.recovery.fence_version = Some(cluster.version);
                 }
@@ -141,6 +141,8 @@ impl RouteMap {
         }
         let cluster = &mut self.cluster;
         service.ownership = Default::default();
+        (service.trial, service.activation, service.definition_version) = (None, None, None);
+        service.version = cluster.version;
         service.last_epoch = Epoch(cluster.version.0);
         service.last_generation = Generation(cluster.version.0);
         service.recovery = Recovery { has_unknown_instances: true, ..Recovery::default() };

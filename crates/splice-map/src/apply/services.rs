@@ -30,7 +30,7 @@ impl RouteMap {
         update: ServiceUpdate,
     ) -> Result<Reply, ApiError> {
         let service = self.find_service(name)?;
-        check_version(update.expected_version, service.version)?;
+        self.check_definition_version(service, update.expected_version)?;
         let (service_id, current) = (service.id(), service.spec.clone());
         let spec = ServiceSpec {
             listen: update.listen.unwrap_or(current.listen),
@@ -47,8 +47,8 @@ impl RouteMap {
         }
         self.check_spec(service_id, &spec)?;
         self.validate_new_urls(&spec.listen, &service.spec.listen)?;
-        self.update_definition(service_id, |service, _| {
-            service.spec = spec;
+        self.update_definition(service_id, |service, cluster| {
+            service.replace_spec(spec, cluster);
             service.recovery.launch_due_at_ms = 0;
         });
         Ok(self.build_service_reply(service_id))
@@ -57,8 +57,13 @@ impl RouteMap {
     pub(super) fn restart_service(&mut self, name: &str) -> Result<Reply, ApiError> {
         let service_id = self.find_service(name)?.id();
         self.update_service(service_id, |service, cluster| {
+            let is_latest_on_trial = service.get_open_trial().is_some()
+                && service.revisions.get_pending_index().is_none();
             if service.route.holder.is_some() {
                 service.take_over("restarted by an operator".to_owned(), cluster);
+            }
+            if !is_latest_on_trial {
+                service.revisions.running.revision_index = service.revisions.latest_index;
             }
             (service.recovery.failure_count, service.recovery.launch_due_at_ms) = (0, 0);
         });
@@ -71,7 +76,7 @@ impl RouteMap {
         expected_version: Option<MapVersion>,
     ) -> Result<(), ApiError> {
         let service = self.find_service(name)?;
-        check_version(expected_version, service.version)?;
+        self.check_definition_version(service, expected_version)?;
         self.update_definition(service.id(), |service, cluster| {
             for mut status in service.moves.drain(..).map(|record| record.status) {
                 if status.outcome.is_none() {
@@ -106,6 +111,17 @@ impl RouteMap {
             }
         }
         Ok(())
+    }
+
+    /// Accepts every version that the service has had with its current definition.
+    fn check_definition_version(
+        &self,
+        service: &ServiceRecord,
+        expected: Option<MapVersion>,
+    ) -> Result<(), ApiError> {
+        let first_version = service.definition_version.filter(|_| !self.cluster.is_version_1());
+        let versions = first_version.unwrap_or(service.version)..=service.version;
+        check_version(expected.filter(|version| !versions.contains(version)), service.version)
     }
 
     fn build_service_reply(&self, service_id: ServiceId) -> Reply {

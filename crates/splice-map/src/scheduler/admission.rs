@@ -1,6 +1,9 @@
 //! Admission: first instances, then single moves, then the moves of operations by due time.
 
-use std::{cmp::Reverse, collections::BinaryHeap};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BinaryHeap},
+};
 
 use rand::Rng;
 use rustc_hash::FxHashSet;
@@ -13,7 +16,7 @@ use super::{
 use crate::{
     Decision,
     query::describe_queue_wait,
-    service::{MoveRecord, Position, ServiceRecord},
+    service::{MoveRecord, Position, ServiceRecord, TrialSubject},
 };
 
 /// Outside a full scan, a plan ends after it has found this many moves blocked.
@@ -45,7 +48,8 @@ pub(super) fn plan_admissions(
         return false;
     }
     let capacity = Capacity::new(observation, random);
-    let mut admission = Admission { observation, capacity, decisions };
+    let mut admission =
+        Admission { observation, capacity, trial_counts: BTreeMap::new(), decisions };
     for service in launches {
         if !admission.capacity.has_candidates() {
             break;
@@ -62,6 +66,8 @@ pub(super) fn plan_admissions(
 struct Admission<'a, 'b> {
     observation: Observation<'a>,
     capacity: Capacity<'a>,
+    /// The moves that this plan adds to each batch of untried builds.
+    trial_counts: BTreeMap<(OperationId, TrialSubject), usize>,
     decisions: &'b mut Vec<Decision>,
 }
 
@@ -109,6 +115,9 @@ impl<'a> Admission<'a, '_> {
             match self.select_host(service, record, &key.1) {
                 Ok(host) => {
                     self.capacity.reserve_move(service, record, host);
+                    for key in list_trial_batches(service, record) {
+                        *self.trial_counts.entry(key).or_default() += 1;
+                    }
                     self.decisions.push(Decision::Admit { move_id, host: host.to_owned() });
                 }
                 // Smaller moves must not keep overtaking one that needs the whole budget.
@@ -127,6 +136,14 @@ impl<'a> Admission<'a, '_> {
         source_host: &'a str,
     ) -> Result<&'a str, Blocker<'a>> {
         self.check_pacing(record)?;
+        require(!service.recovery.is_holder_hung(), Blocker::HungHolder)?;
+        for key in list_trial_batches(service, record) {
+            let free_count = self.observation.map.count_free_batch_slots(key, service.id());
+            require(
+                self.trial_counts.get(&key).copied().unwrap_or(0) < free_count,
+                Blocker::TrialBatch,
+            )?;
+        }
         self.check_gateways(service.spec.group_name(), record)?;
         if record.request.mode == MoveMode::Readdress {
             return self.capacity.check_readdress(source_host).map(|()| source_host);
@@ -234,11 +251,23 @@ impl<'a> Admission<'a, '_> {
     fn get_progressing_operations(&self) -> FxHashSet<OperationId> {
         let moves = self.observation.map.iter_in_transition().flat_map(|service| &service.moves);
         let in_flight = moves.filter(|record| record.attempt.is_some());
+        let testing = (self.observation.map.cluster.watches.iter())
+            .filter_map(|(&id, watch)| self.observation.is_testing_builds(id, watch).then_some(id));
         in_flight
             .chain(self.iter_admitted())
             .filter_map(|found| found.status.operation_id)
+            .chain(testing)
             .collect()
     }
+}
+
+/// Returns the batches that the queued move `record` would join.
+fn list_trial_batches(
+    service: &ServiceRecord,
+    record: &MoveRecord,
+) -> Vec<(OperationId, TrialSubject)> {
+    let subjects = service.list_trial_subjects(record, service.plan_target_build(record));
+    subjects.into_iter().filter_map(|it| Some((record.status.operation_id?, it))).collect()
 }
 
 fn is_launch_due(service: &ServiceRecord, now_ms: u64) -> bool {

@@ -32,6 +32,10 @@ pub(super) enum Blocker<'a> {
     GroupBudget(&'a str),
     #[error("the budget of its operation (max_concurrent_moves)")]
     OperationBudget,
+    #[error("the previous batch of its operation to stay healthy (min_healthy_ms)")]
+    TrialBatch,
+    #[error("the hung holder to answer its health check")]
+    HungHolder,
     #[error("its turn in its operation (pacing_period_ms)")]
     Pacing,
     #[error("the move budget of host {0} (max_moves_per_host)")]

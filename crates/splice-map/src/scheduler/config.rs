@@ -39,6 +39,12 @@ pub struct SchedulerConfig {
     pub grant_timeout_ms: u64,
     /// The time after which a completed move finishes without confirmation of its source's exit.
     pub retire_timeout_ms: u64,
+    /// An untried revision or program must be healthy for this time before a larger batch follows.
+    pub min_healthy_ms: u64,
+    /// An operation finishes this long after its last activation, and fails if a target exits.
+    pub target_watch_ms: u64,
+    /// A holder that leaves a health check unanswered for this time is hung.
+    pub health_timeout_ms: u64,
     /// An agent or gateway without a heartbeat for this time is not live.
     pub node_timeout_ms: u64,
     /// An unsupervised holder that neither control nor a gateway hears for this time is lost.
@@ -81,6 +87,9 @@ impl Default for SchedulerConfig {
             start_timeout_ms: 30_000,
             grant_timeout_ms: 600_000,
             retire_timeout_ms: 30_000,
+            min_healthy_ms: 10_000,
+            target_watch_ms: 2_000,
+            health_timeout_ms: 10_000,
             node_timeout_ms: 3_000,
             holder_timeout_ms: 3_000,
             outage_timeout_ms: 15_000,

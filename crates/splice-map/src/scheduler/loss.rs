@@ -161,7 +161,7 @@ fn is_running(
             || host.is_some_and(|host| observation.is_host_live(&instance.host, host)))
 }
 
-fn has_recent_heartbeat(observation: Observation, instance: &InstanceRecord) -> bool {
+pub(super) fn has_recent_heartbeat(observation: Observation, instance: &InstanceRecord) -> bool {
     let received = observation.heartbeats.instances.get(&instance.id());
     received.is_some_and(|received| observation.is_recent(received.at_ms, HEARTBEAT_VALIDITY_MS))
 }

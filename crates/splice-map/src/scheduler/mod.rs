@@ -4,6 +4,7 @@ mod admission;
 mod capacity;
 mod config;
 mod gateway_expiry;
+mod health;
 mod liveness;
 mod loss;
 mod ownership;
@@ -73,6 +74,7 @@ impl Monitors {
         observation.check_unsupervised(decisions);
         observation.reclaim_addresses(decisions);
         self.reachability.check_holders(observation, decisions);
+        observation.check_health(decisions);
         self.losses.check_holders(observation, decisions);
         power_off::plan_power_offs(observation, &self.losses, decisions);
         self.gateway_expiry.check_gateways(observation, decisions);
@@ -122,6 +124,11 @@ impl Scheduler {
         self.heartbeats
             .linked_gateways
             .extend(heartbeat.linked_gateways.iter().map(|&it| (it, now_ms)));
+        match heartbeat.unresponsive_ms {
+            Some(0) => self.heartbeats.unresponsive_ms.remove(&instance_id),
+            Some(duration_ms) => self.heartbeats.unresponsive_ms.insert(instance_id, duration_ms),
+            None => None,
+        };
         self.heartbeats.instances.insert(instance_id, Received { heartbeat, at_ms: now_ms });
     }
 

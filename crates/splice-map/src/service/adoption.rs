@@ -3,7 +3,7 @@
 use splice_api::{AddressState, AssignedAddress, Directive, MoveMode, MoveRequest};
 use splice_proto::route::{Grant, Placement, Route};
 
-use super::{InstanceRecord, MoveSchedule, ServiceRecord};
+use super::{InstanceRecord, MoveSchedule, Revision, ServiceRecord};
 use crate::state::{Adoption, Cluster};
 
 /// The label of an instance without an agent that joined after the backup.
@@ -28,6 +28,7 @@ impl ServiceRecord {
         for placement in [holder].into_iter().chain(route.pending.map(|grant| grant.target)) {
             self.adopt_placement(placement, &previous_instances, adoption, cluster)?;
         }
+        self.revisions.running = self.get_holder()?.build;
         route.pending.map_or(Some(()), |grant| self.adopt_grant(holder, grant, cluster))
     }
 
@@ -41,7 +42,7 @@ impl ServiceRecord {
         let Placement { instance_id, epoch, private_address: address, .. } = placement;
         if self.get_instance(instance_id).is_none() {
             let listed = adoption.instances.get(&instance_id);
-            let record =
+            let mut record =
                 match previous_instances.iter().find(|previous| previous.id() == instance_id) {
                     Some(previous) => previous.clone(),
                     None => {
@@ -50,6 +51,12 @@ impl ServiceRecord {
                         self.build_instance(placement, host, cluster)
                     }
                 };
+            if let Some((_, listed)) = listed.filter(|(_, it)| !it.command.is_empty()) {
+                let (command, environment) = (listed.command.clone(), listed.environment.clone());
+                let recorded = self.get_revision(record.build.revision_index);
+                record.build.revision_index =
+                    self.adopt_revision(Revision { command, environment, ..recorded });
+            }
             let pid = record.pid.or(listed.and_then(|(_, instance)| instance.pid));
             self.instances.push(InstanceRecord {
                 addresses: Vec::new(),

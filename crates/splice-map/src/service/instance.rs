@@ -10,7 +10,7 @@ use splice_proto::{
     route::Placement,
 };
 
-use super::{ServiceRecord, adoption::UNKNOWN_PID};
+use super::{Build, ServiceRecord, adoption::UNKNOWN_PID};
 use crate::{Since2, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -35,6 +35,8 @@ pub(crate) struct InstanceRecord {
     /// The version of the latest refusals that it has reported.
     #[serde(with = "As::<Since2>")]
     pub refusals_version: MapVersion,
+    #[serde(with = "As::<Since2>")]
+    pub build: Build,
 }
 
 /// Where a new instance runs.
@@ -63,6 +65,7 @@ impl InstanceRecord {
     pub fn has_equal_view(&self, other: &Self) -> bool {
         (self.id(), self.directive, self.pid) == (other.id(), other.directive, other.pid)
             && self.addresses == other.addresses
+            && self.build == other.build
     }
 }
 
@@ -103,6 +106,7 @@ impl ServiceRecord {
             may_be_active: false,
             refusals_version: MapVersion(0),
             launched_at_ms: cluster.time_ms,
+            build: self.revisions.running,
         }
     }
 

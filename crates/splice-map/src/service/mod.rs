@@ -5,7 +5,9 @@ mod instance;
 mod moves;
 mod ownership;
 mod reports;
+mod revisions;
 mod takeover;
+mod trial;
 
 use std::collections::BTreeMap;
 
@@ -21,7 +23,9 @@ pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
+    revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
     takeover::{ActivityQuery, Recovery},
+    trial::{Activation, Trial, TrialSubject},
 };
 pub use self::{ownership::OwnershipStep, takeover::HolderFault};
 use crate::{Since2, Stored, TokenHash, state::Cluster};
@@ -61,6 +65,15 @@ pub(crate) struct ServiceRecord {
     pub is_deleted: bool,
     #[serde(with = "As::<Since2>")]
     pub ownership: Ownership,
+    #[serde(with = "As::<Since2>")]
+    pub revisions: Revisions,
+    #[serde(with = "As::<Since2>")]
+    pub trial: Option<Box<Trial>>,
+    #[serde(with = "As::<Since2>")]
+    pub activation: Option<Activation>,
+    /// The value of `version` before the moves and takeovers since the last change of `spec`.
+    #[serde(with = "As::<Since2>")]
+    pub definition_version: Option<MapVersion>,
 }
 
 impl ServiceRecord {
@@ -84,6 +97,10 @@ impl ServiceRecord {
             join_tokens: BTreeMap::new(),
             is_deleted: false,
             ownership: Ownership::default(),
+            revisions: Revisions::default(),
+            trial: None,
+            activation: None,
+            definition_version: None,
         }
     }
 
@@ -121,6 +138,11 @@ impl ServiceRecord {
     /// Returns `None` also for a holder that has exited but is not yet fenced.
     pub fn get_holder(&self) -> Option<&InstanceRecord> {
         self.get_instance(self.route.holder?.instance_id)
+    }
+
+    /// Returns why only a forced move can give the service a new process.
+    pub fn get_move_refusal(&self) -> Option<&str> {
+        self.get_holder()?.move_refusal.as_deref()
     }
 
     /// Returns the instance that is meant to hold the service next.
@@ -168,6 +190,7 @@ impl ServiceRecord {
         self.advance_takeover(cluster);
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);
+        self.prune_revisions();
         let is_suspected =
             self.get_holder().is_some_and(|holder| self.is_unsupervised(holder, cluster))
                 || self.recovery.holder_fault.is_some()

@@ -10,8 +10,8 @@ use splice_proto::{
     route::{Grant, Placement},
 };
 
-use super::{Location, ServiceRecord};
-use crate::{Stored, state::Cluster};
+use super::{Location, MoveGoal, ServiceRecord};
+use crate::{Since2, Stored, state::Cluster};
 
 const DEFAULT_MAX_ATTEMPTS: u32 = 3;
 /// The delay before a retry is this, times the number of failed attempts.
@@ -35,6 +35,11 @@ pub(crate) struct MoveRecord {
     /// The target hosts of failed attempts.
     pub failed_hosts: Vec<String>,
     pub is_cancelled: bool,
+    #[serde(with = "As::<Since2>")]
+    pub goal: MoveGoal,
+    /// The digest of the program files that the agent of a target last reported.
+    #[serde(with = "As::<Since2>")]
+    pub reported_digest: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -54,6 +59,7 @@ pub(crate) struct MoveSchedule {
     pub delay_ms: u64,
     pub position: Position,
     pub evacuated_host: Option<String>,
+    pub goal: MoveGoal,
 }
 
 /// A move's index among the moves of its operation that are due at the same time.
@@ -113,6 +119,8 @@ impl MoveRecord {
             attempt: None,
             failed_hosts: Vec::new(),
             is_cancelled: false,
+            goal: schedule.goal,
+            reported_digest: None,
         }
     }
 }
@@ -173,10 +181,15 @@ impl ServiceRecord {
         location: Location,
         cluster: &mut Cluster,
     ) -> Option<Placement> {
-        let request = &self.get_admissible_move().filter(|next| next.id() == move_id)?.request;
+        let record = self.get_admissible_move().filter(|next| next.id() == move_id)?;
+        let (request, build) = (&record.request, self.plan_target_build(record));
         let source = self.route.holder?;
         let target = match request.mode {
-            MoveMode::Move => self.add_instance(location, request.address, cluster)?,
+            MoveMode::Move => {
+                let target = self.add_instance(location, request.address, cluster)?;
+                self.get_instance_mut(target.instance_id)?.build = build;
+                target
+            }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
         self.start_attempt(move_id, source, target, cluster)
@@ -224,11 +237,15 @@ impl ServiceRecord {
         let source = self.route.holder?;
         if source.instance_id != grant.target.instance_id {
             self.deactivate_instance(source.instance_id, Directive::Retire);
+            let target = self.get_instance(grant.target.instance_id);
+            let planned = self.get_active_move().map(|record| self.plan_target_build(record));
+            if let Some(build) = target.map(|instance| instance.build).or(planned) {
+                self.record_activation(build, cluster);
+            }
             if self.get_successor().is_none() {
-                self.take_over(
-                    "the source released to a target that had stopped".to_owned(),
-                    cluster,
-                );
+                let reason = "the source released to a target that had stopped";
+                self.attribute_exit(reason, cluster);
+                self.take_over(reason.to_owned(), cluster);
                 return None;
             }
             self.recovery.reset_after_move();
@@ -281,6 +298,19 @@ impl ServiceRecord {
         self.end_attempt(epoch, reason, true, cluster)
     }
 
+    /// Returns a move whose target has no process yet to the queue. The attempt does not count.
+    pub fn requeue_move(&mut self, move_id: MoveId) -> Option<&mut MoveRecord> {
+        let attempt = self.get_move_mut(move_id)?.attempt.take()?;
+        self.deactivate_instance(attempt.target.instance_id, Directive::Stop);
+        let record = self.get_move_mut(move_id)?;
+        let status = &mut record.status;
+        (status.source, status.target) = (None, None);
+        (status.epoch, status.admitted_at_ms) = (None, None);
+        status.phase = MovePhase::Queued;
+        status.attempt_count -= 1;
+        Some(record)
+    }
+
     pub fn cancel_move(&mut self, move_id: MoveId, cluster: &mut Cluster) -> Option<()> {
         let reason = "cancelled by an operator".to_owned();
         let record = self.get_move_mut(move_id)?;
@@ -299,8 +329,13 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) -> Option<()> {
         let index = self.moves.iter().position(|record| record.id() == move_id)?;
-        let status = self.moves.remove(index).status;
+        let record = self.moves.remove(index);
         self.moves.shrink_to_fit();
+        if outcome == MoveOutcome::Aborted {
+            let subjects = self.list_trial_subjects(&record, self.plan_target_build(&record));
+            cluster.record_abort(&record.status, &subjects);
+        }
+        let status = record.status;
         if status.attempt_count > 0 && outcome != MoveOutcome::Completed {
             self.recovery.start_failure_hosts.clear();
         }
@@ -309,7 +344,7 @@ impl ServiceRecord {
         Some(())
     }
 
-    /// Finishes the moves whose source is gone, and evacuations that another change has achieved.
+    /// Finishes the moves whose source is gone, and those whose aim another change has achieved.
     pub(super) fn finish_settled_moves(&mut self, cluster: &mut Cluster) {
         while let Some(index) = self.moves.iter().position(|record| self.is_settled(record)) {
             self.moves[index].status.is_source_freed = self.moves[index].attempt.is_some();
@@ -323,6 +358,10 @@ impl ServiceRecord {
                 .get_instance(source.instance_id)
                 .is_none_or(|instance| instance.get_address(source.epoch).is_none()),
             (None, Some(host)) => self.get_holder().is_some() && !self.is_running_on(host),
+            (None, None) => {
+                record.goal.get_revision_index() == Some(self.revisions.running.revision_index)
+                    && self.is_idle()
+            }
             _ => false,
         }
     }

@@ -80,6 +80,8 @@ impl ServiceRecord {
                 self.abandon_attempt(epoch, truncate_reason(reason), cluster);
             }
             AgentReport::AddressAdded { .. } | AgentReport::AddressFailed { .. } => {}
+            // `RouteMap::record_program` applies it, because it concerns other services too.
+            AgentReport::ProgramDiffers { .. } => {}
             AgentReport::AddressRemoved { instance_id, epoch } => {
                 self.free_addresses(instance_id, cluster, |assigned| {
                     assigned.epoch == epoch && assigned.state == AddressState::Removing
@@ -105,6 +107,9 @@ impl ServiceRecord {
             let host = &instance.host;
             let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
             if self.is_holder(instance_id) {
+                if cluster.hosts.get(host).is_none_or(|host| !host.is_silent) {
+                    self.attribute_exit(&reason, cluster);
+                }
                 self.recovery.holder_loss.get_or_insert(reason);
             } else {
                 self.abandon_target(instance.first_placement.epoch, reason, cluster);
@@ -121,6 +126,7 @@ impl ServiceRecord {
             return;
         }
         instance.may_be_active = true;
+        let build = instance.build;
         let (placement, host) = (instance.first_placement, instance.host.clone());
         if self.has_agent() {
             let failed_hosts = std::mem::take(&mut self.recovery.start_failure_hosts);
@@ -130,6 +136,11 @@ impl ServiceRecord {
             self.grant_move(placement.epoch, cluster);
         } else {
             self.route.holder = Some(placement);
+            self.revisions.running = build;
+            if self.holder_epoch == Epoch(0) {
+                // A deletion that expects a service without state must fail from now on.
+                (self.version, self.definition_version) = (cluster.version, None);
+            }
             self.holder_epoch = placement.epoch;
             self.spec.host = None;
             self.recovery.failed_host = None;

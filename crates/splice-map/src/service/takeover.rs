@@ -54,6 +54,8 @@ pub enum HolderFault {
     Unreachable { waiting_for: String },
     /// Nothing hears it, but a takeover could not finish. It keeps the service if it returns first.
     Missing { waiting_for: String },
+    /// It does not answer health checks. It keeps the service, because it may resume.
+    Hung { waiting_for: String },
 }
 
 /// An open question to one instance: does it hold the service?
@@ -62,6 +64,15 @@ pub(crate) struct ActivityQuery {
     pub instance_id: InstanceId,
     pub version: MapVersion,
     pub asked_at_ms: u64,
+}
+
+impl HolderFault {
+    pub(crate) fn get_waiting_for(&self) -> &str {
+        let (Self::Unreachable { waiting_for }
+        | Self::Missing { waiting_for }
+        | Self::Hung { waiting_for }) = self;
+        waiting_for
+    }
 }
 
 impl ActivityQuery {
@@ -73,6 +84,10 @@ impl ActivityQuery {
 impl Recovery {
     pub fn is_holder_missing(&self) -> bool {
         matches!(self.holder_fault, Some(HolderFault::Missing { .. }))
+    }
+
+    pub fn is_holder_hung(&self) -> bool {
+        matches!(self.holder_fault, Some(HolderFault::Hung { .. }))
     }
 
     /// Forgets any doubt about the source.
@@ -140,6 +155,7 @@ impl ServiceRecord {
         let (name, generation) = (&self.spec.name, self.route.generation);
         let action = format!("fence generation {generation} of service {name}: {reason}");
         cluster.record_audit("takeover", action);
+        self.end_trial_by_takeover(&reason, cluster);
         if let Some(move_id) = self.get_active_move().map(MoveRecord::id) {
             self.finish_move(move_id, MoveOutcome::Failed, Some(reason.clone()), cluster);
         }

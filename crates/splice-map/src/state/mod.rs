@@ -6,6 +6,7 @@ mod group;
 mod history;
 mod host_health;
 mod keys;
+mod operations;
 
 use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
 
@@ -14,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 use splice_api::{
     AddressPolicy, AddressPool, ApiError, AuditEntry, ErrorCode, HostRegistration, Move,
-    MoveFailure, MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus,
+    MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus,
 };
 use splice_proto::{
     id::{LinkSecret, MapVersion, ServiceId},
@@ -28,10 +29,9 @@ pub(crate) use self::{
     group::{GatewayRecord, Group},
     history::{CommandDigest, History},
     host_health::HostHealth,
+    operations::{OperationWatch, count_failure},
 };
 use crate::{FormatVersion, Since2, Stored, Topic};
-
-const MAX_LISTED_FAILURES: usize = 100;
 
 /// Nodes, address pools, operations and history.
 #[derive(Default, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub(crate) struct Cluster {
     pub keys: Arc<KeyRegistry>,
     #[serde(with = "As::<Since2>")]
     pub adoption: Option<Box<Adoption>>,
+    /// Has an entry for each unfinished operation that started in version 2.
+    #[serde(with = "As::<Since2>")]
+    pub watches: BTreeMap<OperationId, OperationWatch>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,
@@ -64,6 +67,9 @@ pub(crate) struct Cluster {
     /// Collected for the proposal that is being applied.
     #[serde(skip)]
     pub topics: Vec<Topic>,
+    /// The operations whose moves must be cancelled before the proposal is applied completely.
+    #[serde(skip)]
+    pub halted_operations: Vec<OperationId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -163,21 +169,12 @@ impl Cluster {
                 Some(MoveOutcome::Cancelled) => operation.cancelled_count += 1,
                 _ => count_failure(operation, &status.service, status.reason.as_deref()),
             }
-            if operation.finished_count() == operation.total_count {
-                operation.finished_at_ms = Some(self.time_ms);
-            }
-            self.topics.push(Topic::Operation(operation.operation_id));
+            let operation_id = operation.operation_id;
+            self.finish_unwatched_operation(operation_id);
+            self.topics.push(Topic::Operation(operation_id));
         }
         self.topics.push(Topic::Move(status.move_id));
         self.history.push_move(status);
-    }
-}
-
-pub(crate) fn count_failure(operation: &mut Operation, service: &str, reason: Option<&str>) {
-    operation.failed_count += 1;
-    if operation.failures.len() < MAX_LISTED_FAILURES {
-        let reason = reason.unwrap_or_default().to_owned();
-        operation.failures.push(MoveFailure { service: service.to_owned(), reason });
     }
 }
 

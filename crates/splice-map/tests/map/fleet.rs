@@ -24,6 +24,10 @@ pub struct Fleet {
     /// Replaces a host's heartbeat, which otherwise reports no load.
     pub host_loads: BTreeMap<String, AgentHeartbeat>,
     pub state_bytes: u64,
+    /// The digest of the program files on every host. With `None`, agents check none.
+    pub program_digest: Option<u64>,
+    /// Instances that send nothing, although their agent is live.
+    pub paused_instances: BTreeSet<InstanceId>,
     config: SchedulerConfig,
     proposal_count: u64,
 }
@@ -46,6 +50,8 @@ impl Fleet {
             gateway_loads: BTreeMap::new(),
             host_loads: BTreeMap::new(),
             state_bytes: 0,
+            program_digest: None,
+            paused_instances: BTreeSet::new(),
             config,
             proposal_count: 0,
         };
@@ -275,9 +281,22 @@ impl Fleet {
             return self.report_as_agent(host, report);
         }
         if instance.pid.is_none() {
-            return self.report(instance_id, InstanceReport::Ready { pid: 1 });
+            return match self.program_digest.filter(|&it| Some(it) != instance.program_digest) {
+                Some(program_digest) => self.report_as_agent(
+                    host,
+                    AgentReport::ProgramDiffers { instance_id, program_digest },
+                ),
+                None => self.report(instance_id, InstanceReport::Ready { pid: 1 }),
+            };
         }
-        let route = self.get_instance_view(instance_id).route.unwrap();
+        if self.paused_instances.contains(&instance_id) {
+            return;
+        }
+        let view = self.get_instance_view(instance_id);
+        if view.should_send_heartbeats {
+            self.scheduler.record_instance_heartbeat(instance_id, Default::default(), self.now_ms);
+        }
+        let route = view.route.unwrap();
         let holder = route.holder.filter(|holder| holder.instance_id == instance_id);
         let Some((holder, grant)) = holder.zip(route.pending) else { return };
         let (report, unbound_epoch) = if grant.cancel_requested {

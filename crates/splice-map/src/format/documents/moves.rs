@@ -8,6 +8,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, register_layout};
+use crate::Since2;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "MoveMode")]
@@ -178,6 +179,8 @@ enum StoredOperationKind {
     Reshuffle,
     PolicyRound,
     Evacuation,
+    Rollout,
+    Rollback,
 }
 register_layout!(OperationKind, StoredOperationKind);
 
@@ -197,6 +200,12 @@ struct StoredOperation {
     failures: Vec<MoveFailure>,
     started_at_ms: u64,
     finished_at_ms: Option<u64>,
+    #[serde(with = "As::<Since2>")]
+    lost_count: u32,
+    #[serde(with = "As::<Since2>")]
+    halt_reason: Option<String>,
+    #[serde(with = "As::<Since2>")]
+    rollback_id: Option<MapVersion>,
 }
 register_layout!(Operation, StoredOperation);
 
@@ -236,5 +245,32 @@ struct StoredPolicyStatus {
     version: MapVersion,
     operation_id: Option<MapVersion>,
     next_round_at_ms: Option<u64>,
+    #[serde(with = "As::<Since2>")]
+    halt_reason: Option<String>,
 }
 register_layout!(PolicyStatus, StoredPolicyStatus);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RolloutRequest")]
+struct StoredRolloutRequest {
+    #[serde(with = "As::<Stored>")]
+    selection: Selection,
+    canary_count: Option<u32>,
+    min_healthy_ms: Option<u64>,
+    max_concurrent_moves: Option<u32>,
+    skip_rollback: bool,
+    force: bool,
+    dry_run: bool,
+}
+register_layout!(RolloutRequest, StoredRolloutRequest);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RollbackRequest")]
+struct StoredRollbackRequest {
+    #[serde(with = "As::<Stored>")]
+    selection: Selection,
+    max_concurrent_moves: Option<u32>,
+    force: bool,
+    dry_run: bool,
+}
+register_layout!(RollbackRequest, StoredRollbackRequest);

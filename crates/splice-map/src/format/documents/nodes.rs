@@ -57,6 +57,7 @@ enum StoredAgentReport {
     AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
     AddressRemoved { instance_id: InstanceId, epoch: Epoch },
     Exited { instance_id: InstanceId, reason: String },
+    ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
 }
 register_layout!(AgentReport, StoredAgentReport);
 
@@ -151,5 +152,7 @@ struct StoredInstanceHeartbeat {
     state_bytes: Option<u64>,
     #[serde(with = "As::<Since2>")]
     linked_gateways: Vec<Incarnation>,
+    #[serde(with = "As::<Since2>")]
+    unresponsive_ms: Option<u64>,
 }
 register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

@@ -106,6 +106,12 @@ struct StoredService {
     pending_listen: Vec<ListenUrl>,
     #[serde(with = "As::<Since2>")]
     listen_version: MapVersion,
+    #[serde(with = "As::<Since2>")]
+    revision: u32,
+    #[serde(with = "As::<Since2>")]
+    pending_revision: Option<u32>,
+    #[serde(with = "As::<Since2>")]
+    is_on_trial: bool,
 }
 register_layout!(Service, StoredService);
 

@@ -1,0 +1,104 @@
+//! The recurring reshuffle. It never changes what a service runs.
+
+use std::collections::BTreeSet;
+
+use splice_api::{
+    ApiError, ErrorCode, MoveMode, MoveRequest, OperationId, OperationKind, PolicyStatus,
+    PolicyUpdate, ReshufflePolicy,
+};
+
+use super::{
+    check_range, check_version,
+    operations::{MAX_PERIOD_MS, OperationOptions},
+};
+use crate::{
+    Reply, RouteMap,
+    service::{MoveGoal, MoveRecord},
+};
+
+const MIN_POLICY_INTERVAL_MS: u64 = 100;
+
+impl RouteMap {
+    pub(super) fn set_policy(&mut self, update: PolicyUpdate) -> Result<Reply, ApiError> {
+        check_version(update.expected_version, self.cluster.policy.version)?;
+        if let Some(policy) = update.policy.as_ref().filter(|_| !self.cluster.is_version_1()) {
+            self.check_policy_effect(policy)?;
+        }
+        self.replace_policy(update.policy)?;
+        Ok(Reply::Policy(self.get_policy()))
+    }
+
+    pub(super) fn replace_policy(
+        &mut self,
+        policy: Option<ReshufflePolicy>,
+    ) -> Result<(), ApiError> {
+        if let Some(policy) = &policy {
+            check_range("interval_ms", policy.interval_ms, MIN_POLICY_INTERVAL_MS..=MAX_PERIOD_MS)?;
+            self.check_selected_names(&policy.selection)?;
+        }
+        let rounds = self.get_unfinished_rounds();
+        self.cancel_moves(|record| is_queued_in(record, &rounds));
+        self.cluster.policy = PolicyStatus {
+            next_round_at_ms: policy.as_ref().map(|_| self.cluster.time_ms),
+            policy,
+            version: self.version(),
+            operation_id: None,
+            halt_reason: None,
+        };
+        Ok(())
+    }
+
+    /// Queues one move for each selected service that has none left from an earlier round. A
+    /// service that must not get a new process is readdressed.
+    pub(super) fn start_policy_round(&mut self, due_at_ms: u64) {
+        let PolicyStatus { policy, next_round_at_ms, halt_reason, .. } = self.get_policy();
+        let Some(policy) = policy.filter(|_| next_round_at_ms == Some(due_at_ms)) else { return };
+        let (rounds, is_version_1) = (self.get_unfinished_rounds(), self.cluster.is_version_1());
+        let is_single_host = self.cluster.hosts.len() == 1;
+        let requests = self.build_requests(&policy.selection, |service| {
+            if service.moves.iter().any(|record| is_queued_in(record, &rounds))
+                || (halt_reason.is_some() && !service.has_agent())
+            {
+                return None;
+            }
+            let should_stay = halt_reason.is_some()
+                || is_single_host
+                || service.get_move_refusal().is_some()
+                || service.get_open_trial().is_some();
+            let is_readdress = should_stay && service.has_agent() && !is_version_1;
+            let mode = if is_readdress { MoveMode::Readdress } else { policy.mode };
+            Some((MoveRequest { mode, ..MoveRequest::default() }, MoveGoal::KeepRunning))
+        });
+        let mut options = OperationOptions::new(OperationKind::PolicyRound, false);
+        options.spread_ms = policy.interval_ms;
+        self.cluster.policy.operation_id = self.start_operation(requests, &options).operation_id;
+        self.cluster.policy.next_round_at_ms = Some(self.cluster.time_ms + policy.interval_ms);
+    }
+
+    /// Refuses a policy that could change the address of none of the services that it selects.
+    fn check_policy_effect(&self, policy: &ReshufflePolicy) -> Result<(), ApiError> {
+        let ReshufflePolicy { mode, selection, .. } = policy;
+        self.check_selection(selection)?;
+        let services = self.select_services(selection);
+        let is_external = !services.is_empty() && !services.iter().any(|it| it.has_agent());
+        if *mode == MoveMode::Readdress && is_external {
+            let message =
+                format!("an orchestrator chooses the addresses of {selection}: use mode move");
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        Ok(())
+    }
+
+    fn get_unfinished_rounds(&self) -> BTreeSet<OperationId> {
+        let operations = self.cluster.operations.values();
+        operations
+            .filter(|round| round.kind == OperationKind::PolicyRound)
+            .filter_map(|round| round.finished_at_ms.is_none().then_some(round.operation_id))
+            .collect()
+    }
+}
+
+fn is_queued_in(record: &MoveRecord, operations: &BTreeSet<OperationId>) -> bool {
+    record.attempt.is_none()
+        && record.status.operation_id.is_some_and(|id| operations.contains(&id))
+}

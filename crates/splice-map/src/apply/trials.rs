@@ -1,0 +1,152 @@
+//! Keeps untried builds within their operation's batch, and acts on the results of their trials.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{Directive, MoveMode, MoveOutcome, OperationId, OperationKind};
+use splice_proto::id::{Epoch, InstanceId, MoveId, ServiceId};
+
+use crate::{
+    Decision, RouteMap,
+    service::{Build, MoveGoal, MoveRecord, ServiceRecord, TrialSubject},
+    state::Cluster,
+};
+
+/// A decision about the targets of completed moves. The log stores the variants by position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WatchStep {
+    /// The holder of `epoch` has been healthy for its minimum time.
+    PassTrial { service_id: ServiceId, epoch: Epoch },
+    /// The holder of `epoch` does not serve, although it has not exited.
+    FailTrial { service_id: ServiceId, epoch: Epoch, reason: String },
+    /// The operation has watched its last target for long enough.
+    FinishOperation(OperationId),
+}
+
+impl From<WatchStep> for Decision {
+    fn from(step: WatchStep) -> Self {
+        Self::Watch(step)
+    }
+}
+
+/// What becomes of a move whose target must not start with the program files of its host.
+enum Withdrawal {
+    AwaitBatch,
+    Readdress,
+    Skip,
+}
+
+impl RouteMap {
+    /// Returns how many further services the operation may test `subject` with, counting
+    /// `service_id` as one of those.
+    pub(crate) fn count_free_batch_slots(
+        &self,
+        (operation_id, subject): (OperationId, TrialSubject),
+        service_id: ServiceId,
+    ) -> usize {
+        let Some(watch) = self.cluster.watches.get(&operation_id) else { return usize::MAX };
+        let count_others =
+            |batch: &BTreeSet<_>| batch.len() - usize::from(batch.contains(&service_id));
+        let batch = self.index.trial_batches.get(&(operation_id, subject));
+        watch.get_batch_size(subject).saturating_sub(batch.map_or(0, count_others))
+    }
+
+    pub(super) fn is_within_batch(
+        &self,
+        service: &ServiceRecord,
+        record: &MoveRecord,
+        build: Build,
+    ) -> bool {
+        record.status.operation_id.is_none_or(|id| {
+            (service.list_trial_subjects(record, build).into_iter())
+                .all(|subject| self.count_free_batch_slots((id, subject), service.id()) > 0)
+        })
+    }
+
+    /// Lets an instance start with the program files that its agent found, or withdraws it.
+    pub(super) fn record_program(
+        &mut self,
+        host: &str,
+        instance_id: InstanceId,
+        program_digest: u64,
+    ) -> Option<()> {
+        let (service, instance) = self.find_instance(instance_id).filter(|(service, it)| {
+            service.has_agent()
+                && it.host == host
+                && it.directive == Directive::Run
+                && it.pid.is_none()
+        })?;
+        let build = Build { program_digest, ..instance.build };
+        let attempt = (service.get_active_move())
+            .map(|record| (record.id(), self.choose_withdrawal(service, record, build)));
+        self.update_service(service.id(), |service, cluster| {
+            service.get_instance_mut(instance_id)?.build = build;
+            let (move_id, withdrawal) = attempt?;
+            service.get_move_mut(move_id)?.reported_digest = Some(program_digest);
+            withdraw_target(service, move_id, withdrawal?, host, cluster)
+        })?
+    }
+
+    pub(super) fn apply_watch_step(&mut self, step: WatchStep) {
+        let (service_id, epoch, failure) = match step {
+            WatchStep::PassTrial { service_id, epoch } => (service_id, epoch, None),
+            WatchStep::FailTrial { service_id, epoch, reason } => (service_id, epoch, Some(reason)),
+            WatchStep::FinishOperation(id) => return self.cluster.finish_operation(id),
+        };
+        self.update_service(service_id, |service, cluster| match failure {
+            _ if !service.has_holder_epoch(epoch) => {}
+            Some(reason) => service.fail_trial(&reason, cluster),
+            None => service.pass_trial(cluster),
+        });
+    }
+
+    /// Cancels the moves of the operations that this proposal has halted, and starts rollbacks.
+    pub(super) fn stop_halted_operations(&mut self) {
+        while let Some(id) = self.cluster.halted_operations.pop() {
+            self.cancel_moves(|record| record.status.operation_id == Some(id));
+            self.roll_back_halted_rollout(id);
+            self.cluster.finish_unwatched_operation(id);
+        }
+    }
+
+    fn choose_withdrawal(
+        &self,
+        service: &ServiceRecord,
+        record: &MoveRecord,
+        build: Build,
+    ) -> Option<Withdrawal> {
+        let operation = self.cluster.operations.get(&record.status.operation_id?)?;
+        if build == service.revisions.running {
+            (record.goal == MoveGoal::ReplaceProgram).then_some(Withdrawal::Skip)
+        } else if operation.kind == OperationKind::PolicyRound {
+            Some(Withdrawal::Readdress)
+        } else {
+            (!self.is_within_batch(service, record, build)).then_some(Withdrawal::AwaitBatch)
+        }
+    }
+}
+
+fn withdraw_target(
+    service: &mut ServiceRecord,
+    move_id: MoveId,
+    withdrawal: Withdrawal,
+    host: &str,
+    cluster: &mut Cluster,
+) -> Option<()> {
+    let MoveRecord { request, status, .. } = service.requeue_move(move_id)?;
+    match withdrawal {
+        Withdrawal::AwaitBatch => {}
+        Withdrawal::Readdress => {
+            (request.mode, status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
+            status.reason = Some(format!("the program on host {host} is not the running one"));
+        }
+        Withdrawal::Skip => {
+            let operation_id = status.operation_id.take()?;
+            let reason = Some("the service already runs this program".to_owned());
+            service.finish_move(move_id, MoveOutcome::Cancelled, reason, cluster);
+            cluster.operations.get_mut(&operation_id)?.total_count -= 1;
+            cluster.finish_unwatched_operation(operation_id);
+        }
+    }
+    Some(())
+}

@@ -1,0 +1,143 @@
+//! Follows the target of a move after its activation, and charges its loss to the move's operation.
+
+use serde::{Deserialize, Serialize};
+use splice_api::{MoveMode, OperationId};
+
+use super::{Build, Deployment, MoveGoal, MoveRecord, ServiceRecord, revisions::UNKNOWN_PROGRAM};
+use crate::state::Cluster;
+
+/// The exit of a tried build counts against an operation for this time after its activation.
+const ATTRIBUTION_PERIOD_MS: u64 = 30_000;
+
+/// The first run of an untried build.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Trial {
+    /// `None` for a single move, and once the operation has counted the target as lost.
+    pub operation_id: Option<OperationId>,
+    subjects: Vec<TrialSubject>,
+    /// The build with which the service restarts if the trial ends in a takeover.
+    pub previous: Build,
+    pub started_at_ms: u64,
+    /// The holder has been healthy for the minimum time.
+    has_passed: bool,
+}
+
+/// What a trial tests. An operation has a canary and a batch size for each.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum TrialSubject {
+    AnyChange,
+    RevisionChange { digest: u32 },
+    Program { digest: u64 },
+}
+
+/// The activation of a tried build by an operation.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Activation {
+    operation_id: OperationId,
+    pub at_ms: u64,
+}
+
+impl ServiceRecord {
+    pub fn get_open_trial(&self) -> Option<&Trial> {
+        self.trial.as_deref().filter(|trial| !trial.has_passed)
+    }
+
+    /// Returns what is untried if the target of `record` runs `build`.
+    pub fn list_trial_subjects(&self, record: &MoveRecord, build: Build) -> Vec<TrialSubject> {
+        let tried = self.get_tried_build(record);
+        let mut subjects = Vec::new();
+        if record.request.mode == MoveMode::Readdress {
+            return subjects;
+        }
+        if build.revision_index != tried.revision_index {
+            let previous = self.get_revision(tried.revision_index);
+            let digest = self.get_revision(build.revision_index).compute_change_digest(&previous);
+            subjects.push(TrialSubject::RevisionChange { digest });
+        }
+        if ![tried.program_digest, UNKNOWN_PROGRAM].contains(&build.program_digest) {
+            subjects.push(TrialSubject::Program { digest: build.program_digest });
+        }
+        if !subjects.is_empty() {
+            subjects.push(TrialSubject::AnyChange);
+        }
+        subjects
+    }
+
+    /// Returns the batches in which the service's open trial and its active move take part.
+    pub fn list_trial_batches(&self) -> Vec<(OperationId, TrialSubject)> {
+        let trial = self.get_open_trial().map(|it| (it.operation_id, it.subjects.clone()));
+        let attempt = self.get_active_move().zip(self.get_successor()).map(|(record, target)| {
+            (record.status.operation_id, self.list_trial_subjects(record, target.build))
+        });
+        (trial.into_iter().chain(attempt))
+            .flat_map(|(id, subjects)| subjects.into_iter().filter_map(move |it| Some((id?, it))))
+            .collect()
+    }
+
+    /// Records that the source of the active move has released the service to `build`.
+    pub(super) fn record_activation(&mut self, build: Build, cluster: &mut Cluster) -> Option<()> {
+        let record = self.get_active_move()?;
+        let (operation_id, goal) = (record.status.operation_id, record.goal);
+        let subjects = self.list_trial_subjects(record, build);
+        let replaced = std::mem::replace(&mut self.revisions.running, build);
+        let previous = self.get_open_trial().map_or(replaced, |trial| trial.previous);
+        if goal == MoveGoal::UseLatest && build.revision_index != replaced.revision_index {
+            let (version, revision_index) =
+                (operation_id.unwrap_or(cluster.version), build.revision_index);
+            self.revisions.last_deployment = Some(Deployment { version, previous, revision_index });
+        }
+        let at_ms = cluster.time_ms;
+        cluster.record_progress(operation_id, &[]);
+        self.trial.take_if(|_| build != replaced);
+        self.activation = None;
+        if subjects.is_empty() {
+            self.activation = operation_id.map(|operation_id| Activation { operation_id, at_ms });
+            // A build may fail a fixed time after each start, so one process must last the trial.
+            self.trial.iter_mut().for_each(|trial| trial.started_at_ms = at_ms);
+        } else {
+            let trial =
+                Trial { operation_id, subjects, previous, started_at_ms: at_ms, has_passed: false };
+            self.trial = Some(Box::new(trial));
+        }
+        Some(())
+    }
+
+    pub fn pass_trial(&mut self, cluster: &mut Cluster) {
+        if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.has_passed) {
+            trial.has_passed = true;
+            cluster.record_progress(trial.operation_id, &trial.subjects);
+        }
+    }
+
+    /// Halts the trial's operation. The holder keeps the service, and may still pass the trial.
+    pub fn fail_trial(&mut self, reason: &str, cluster: &mut Cluster) {
+        if let Some(operation_id) = self.trial.as_mut().and_then(|it| it.operation_id.take()) {
+            cluster.record_untried_loss(operation_id, &self.spec.name, reason);
+        }
+    }
+
+    /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback.
+    pub(super) fn end_trial_by_takeover(&mut self, reason: &str, cluster: &mut Cluster) {
+        if let Some(trial) = &self.trial
+            && (!trial.has_passed || trial.operation_id.is_some_and(|id| cluster.is_watching(id)))
+        {
+            self.revisions.running = trial.previous;
+            self.fail_trial(reason, cluster);
+        }
+        for record in self.moves.iter().filter(|record| record.status.outcome.is_none()) {
+            if let MoveGoal::Restore(build) = record.goal {
+                self.revisions.running = build;
+            }
+        }
+        (self.trial, self.activation) = (None, None);
+    }
+
+    /// Counts the exit of a tried build against the operation that has just activated it.
+    pub(super) fn attribute_exit(&mut self, reason: &str, cluster: &mut Cluster) {
+        if let Some(Activation { operation_id, at_ms }) = self.activation.take()
+            && cluster.time_ms.saturating_sub(at_ms) < ATTRIBUTION_PERIOD_MS
+        {
+            cluster.record_tried_loss(operation_id, &self.spec.name, reason);
+        }
+    }
+}

@@ -1,0 +1,38 @@
+"""Answers each input with its build's name and a count. Some builds have a fault."""
+
+import os
+import sys
+import time
+
+from splice_sdk import InstanceInfo, Service, run
+
+BUILD = sys.argv[1] if len(sys.argv) > 1 else "installed"
+
+
+class Room(Service):
+    request_count = 0
+
+    def handle_activate(self, instance: InstanceInfo) -> None:
+        self.context.set_timer(0, 0.2)
+
+    def handle_timer(self, key: int) -> None:
+        if BUILD == "dying":
+            os._exit(1)
+        if BUILD == "hanging":
+            time.sleep(3600)
+
+    def handle_data(self, stream: int, data: bytes) -> None:
+        self.request_count += 1
+        self.context.send(stream, f"{BUILD} {self.request_count}\n".encode())
+
+    def snapshot(self) -> bytes:
+        return str(self.request_count).encode()
+
+    def restore(self, snapshot: bytes) -> None:
+        if BUILD == "incompatible":
+            raise ValueError("unsupported snapshot")
+        self.request_count = int(snapshot)
+
+
+if __name__ == "__main__":
+    run(Room)

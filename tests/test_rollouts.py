@@ -1,0 +1,132 @@
+"""Revisions, rollouts and replaced programs, with clients connected throughout."""
+
+import contextlib
+import json
+import socket
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from cluster import REPOSITORY_ROOT, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+
+SERVICE_SOURCE = (REPOSITORY_ROOT / "tests/build_service.py").read_text()
+SERVICE_COUNT = 3
+
+
+class Rooms:
+    """Services on host-1 that share one script, each with one client."""
+
+    def __init__(self, cluster: Cluster, script: Path, stack: contextlib.ExitStack) -> None:
+        self.cluster, self.script = cluster, script
+        self.install_build("first")
+        self.clients: list[socket.socket] = []
+        self.request_count = 0
+        for index in range(SERVICE_COUNT):
+            port = cluster.allocate_port()
+            options = [f"--listen=tcp://0.0.0.0:{port}", "--host=host-1"]
+            options += [f"--env=PYTHONPATH={REPOSITORY_ROOT}/sdk/python/src"]
+            cluster.run_command("service", "create", f"room-{index}", *options, *self.get_command())
+            client = socket.create_connection((cluster.gateways[0].public_ip, port), timeout=30)
+            self.clients.append(stack.enter_context(client))
+        assert self.query_builds() == ["first"] * SERVICE_COUNT
+
+    def get_command(self) -> list[str]:
+        return ["--", SPLICE_BINARY, "sidecar", "--", sys.executable, str(self.script)]
+
+    def install_build(self, build: str) -> None:
+        self.script.write_text(SERVICE_SOURCE.replace('"installed"', f'"{build}"'))
+
+    def update_commands(self, build: str) -> None:
+        for index in range(SERVICE_COUNT):
+            self.cluster.run_command(
+                "service", "update", f"room-{index}", *self.get_command(), build
+            )
+
+    def query_builds(self) -> list[str]:
+        """Return the build that answers each surviving client, and check the service's state."""
+        self.request_count += 1
+        builds = []
+        for client in self.clients:
+            with contextlib.suppress(ConnectionError), client.makefile() as replies:
+                client.sendall(b"?")
+                if reply := replies.readline():
+                    build, request_count = reply.split()
+                    assert int(request_count) == self.request_count
+                    builds.append(build)
+        return builds
+
+    def assert_only_canary_is_lost(self, *arguments: str) -> None:
+        result = self.cluster.run_command(*arguments, "--json", check=False)
+        assert result.returncode == 1
+        assert "halted" in result.stderr
+        assert json.loads(result.stdout)["lost_count"] == 1
+        assert self.query_builds() == ["first"] * (SERVICE_COUNT - 1)
+
+
+@pytest.fixture
+def rooms(tmp_path: Path) -> Iterator[Rooms]:
+    settings = ["min_healthy_ms=600000", "target_watch_ms=0", "health_timeout_ms=4000"]
+    options = ["--control-nodes=1", *(f"--set=control.scheduler.{setting}" for setting in settings)]
+    with (
+        run_dev_cluster(tmp_path / "cluster", *options) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        yield Rooms(cluster, tmp_path / "room.py", stack)
+
+
+def test_rollout_and_undo_keep_every_client(rooms: Rooms) -> None:
+    cluster = rooms.cluster
+    rooms.update_commands("second")
+    assert len(cluster.run_json("rollout", "start", "--dry-run")["moves"]) == SERVICE_COUNT
+    assert len(cluster.run_json("rollout", "status")["pending_services"]) == SERVICE_COUNT
+    cluster.run_command("rollout", "start", "--min-healthy=0.2", "--no-wait")
+    assert cluster.run_json("rollout", "status")["pending_services"] == []
+    assert rooms.query_builds() == ["second"] * SERVICE_COUNT
+    cluster.run_command("rollout", "undo")
+    assert rooms.query_builds() == ["first"] * SERVICE_COUNT
+
+
+@pytest.mark.parametrize("command", ["reshuffle", "rollout start"])
+def test_dying_revision_costs_only_the_canary(rooms: Rooms, command: str) -> None:
+    rooms.update_commands("dying")
+    rooms.assert_only_canary_is_lost(*command.split())
+    assert {service["revision"] for service in rooms.cluster.run_json("service", "list")} == {1}
+
+
+def test_incompatible_revision_blocks_no_evacuation(rooms: Rooms) -> None:
+    rooms.update_commands("incompatible")
+    rooms.cluster.run_command("rollout", "start", "--no-wait")
+    result = rooms.cluster.run_command("rollout", "status", check=False)
+    assert result.returncode == 1
+    assert "unsupported snapshot" in result.stderr
+    rooms.cluster.run_command("host", "evacuate", "host-1")
+    assert rooms.query_builds() == ["first"] * SERVICE_COUNT
+
+
+def test_replaced_script_is_untried(rooms: Rooms) -> None:
+    cluster = rooms.cluster
+    rooms.install_build("dying")
+    cluster.run_command("reshuffle", "policy", "--interval=0.3")
+    wait_until(
+        lambda: (
+            sum(
+                (move["mode"], move["outcome"]) == ("readdress", "completed")
+                for move in cluster.run_json("moves", "list")
+            )
+            >= 2 * SERVICE_COUNT
+        ),
+        "two rounds of readdresses",
+    )
+    cluster.run_command("reshuffle", "policy", "--disable")
+    assert rooms.query_builds() == ["first"] * SERVICE_COUNT
+    rooms.assert_only_canary_is_lost("host", "evacuate", "host-1")
+
+
+def test_rollout_deploys_a_script_only_if_its_content_changed(rooms: Rooms) -> None:
+    for build, expected_count in [("first", 0), ("second", SERVICE_COUNT)]:
+        rooms.install_build(build)
+        operation = rooms.cluster.run_json("rollout", "start", "--min-healthy=0")
+        assert operation["completed_count"] == expected_count
+        assert rooms.query_builds() == [build] * SERVICE_COUNT
