@@ -41,3 +41,15 @@ measured. An upgraded connection frees the HTTP state, and its per-message path 
   cannot see a head that exceeds the socket's receive buffer.
 - After an error status the gateway reads until the client closes. Closing with unread input sends a
   reset, which can destroy the response.
+
+## After the response
+
+The first version followed a response after writing it, and waited for the service to close its stream.
+That left a service three ways to affect the next request of a pooled connection, which may be another
+service's. Output after the response reached the client as the answer to that request. A reset after the
+response destroyed the connection. A server that never closed blocked it for good.
+
+The gateway now follows the response before it writes, so it can withhold the surplus, and it treats any
+end of a stream with a complete exchange as clean for the client. Closing the client's connection on a
+surplus was rejected, because it fails the innocent next request. Ending every stream at the last byte of
+its response would remove the wait, but each forwarded server would see a reset after each request.

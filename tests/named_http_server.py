@@ -1,8 +1,15 @@
-"""An unmodified keep-alive HTTP server that answers with its name, the path and a body checksum."""
+"""An unmodified keep-alive HTTP server that answers with its name, the path and a body checksum.
+
+Some paths make it misbehave after its response.
+"""
 
 import http.server
 import os
+import socket
+import struct
 import sys
+import threading
+import time
 import zlib
 
 
@@ -16,6 +23,16 @@ class Handler(http.server.BaseHTTPRequestHandler):
         self.send_header("Content-Length", str(len(reply)))
         self.end_headers()
         self.wfile.write(reply)
+        if self.path == "/answer-twice":
+            time.sleep(0.2)
+            self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Length: 7\r\n\r\nsurplus")
+        elif self.path == "/reset":
+            time.sleep(0.2)
+            self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            os.close(self.connection.detach())
+            self.close_connection = True
+        elif self.path == "/hang":
+            threading.Event().wait()
 
     def do_POST(self) -> None:
         self.do_GET()

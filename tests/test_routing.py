@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster
 from lab import run_lab
 from payload import generate_payload
 from sidecar_commands import wrap_in_sidecar
@@ -111,6 +111,21 @@ def test_each_request_of_a_pooled_connection_reaches_its_own_service(
         with connect("ws://d.test/", sock=client) as websocket:
             websocket.send("request")
             assert str(websocket.recv(TIMEOUT_S)).split()[3] == f"{scheme}-d"
+
+
+@pytest.mark.parametrize("path", ["/answer-twice", "/reset", "/hang"])
+def test_service_that_has_answered_cannot_affect_the_next_request(
+    tmp_path: Path, path: str
+) -> None:
+    options = "--gateways=1", "--set=gateway.timeouts.linger_ms=1000"
+    with run_dev_cluster(tmp_path, *options) as cluster:
+        port = cluster.allocate_port()
+        for name in "ab":
+            create_http_server(cluster, name, f"ws://0.0.0.0:{port}?server_name={name}.test")
+        with open_socket(cluster, "ws", port, "") as client, client.makefile("rb") as reader:
+            for name, target in [("a", path), ("b", "/")]:
+                client.sendall(f"GET {target} HTTP/1.1\r\nHost: {name}.test\r\n\r\n".encode())
+                assert read_response(reader) == (200, f"{name} {target} 0")
 
 
 @pytest.mark.parametrize("scheme", ["ws", "wss"])

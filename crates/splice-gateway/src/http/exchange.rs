@@ -58,19 +58,21 @@ impl Exchange {
         Ok(taken_len)
     }
 
-    /// Follows the response through `data`, the next bytes that the client was sent.
-    pub(crate) fn record_output(&mut self, data: &[u8]) {
-        let is_valid = match &mut self.response {
+    /// Follows the response through `data`, the next bytes from the service. Returns how many of
+    /// them lie past its end. A client would take those for the response to its next request.
+    pub(crate) fn record_output(&mut self, data: &[u8]) -> usize {
+        let surplus_len = match &mut self.response {
             Response::Head(buffer) => {
                 buffer.push_bytes(data);
-                self.parse_response_heads().is_ok()
+                self.parse_response_heads().ok()
             }
-            Response::Body(body) => body.consume_bytes(data).is_ok_and(|len| len == data.len()),
-            Response::Upgraded => true,
+            Response::Body(body) => body.consume_bytes(data).ok().map(|len| data.len() - len),
+            Response::Upgraded => Some(0),
         };
-        if !is_valid {
+        surplus_len.unwrap_or_else(|| {
             self.response = Response::Body(Body::UntilClose);
-        }
+            0
+        })
     }
 
     /// Records that the service sends no more.
@@ -108,7 +110,8 @@ impl Exchange {
     }
 
     /// Skips the interim responses, and starts the body of the final one (RFC 9112, section 6.3).
-    fn parse_response_heads(&mut self) -> Result<(), &'static str> {
+    /// Returns what [`Self::record_output`] does.
+    fn parse_response_heads(&mut self) -> Result<usize, &'static str> {
         while let Response::Head(buffer) = &mut self.response
             && let Some((status, framing)) = buffer.parse_response()?
         {
@@ -125,8 +128,8 @@ impl Exchange {
                 _ => Response::Body(framing.body),
             };
             self.request.framing.is_persistent &= framing.is_persistent;
-            self.record_output(&rest);
+            return Ok(self.record_output(&rest));
         }
-        Ok(())
+        Ok(0)
     }
 }

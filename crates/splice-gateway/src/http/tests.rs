@@ -90,13 +90,16 @@ fn service_gets_exactly_one_request_however_the_bytes_are_split() {
         (UPGRADE, "HTTP/1.1 401 Unauthorized\r\nContent-Length: 0\r\n\r\n"),
     ];
     for (request, response) in exchanges {
+        let output = format!("{response}{OK}");
+        assert_eq!(start_exchange(request).record_output(output.as_bytes()), OK.len());
         for part_len in 1..200 {
             let mut exchange = start_exchange(&format!("{request}{NEXT}"));
             assert_eq!(take_all_input(&mut exchange, part_len), request);
             for part in response.as_bytes().chunks(part_len) {
                 assert!(!exchange.is_complete(), "{response}");
-                exchange.record_output(part);
+                assert_eq!(exchange.record_output(part), 0);
             }
+            assert_eq!(exchange.record_output(OK.as_bytes()), OK.len());
             assert!(exchange.is_reusable() && !exchange.has_deliverable_input(), "{response}");
             assert_eq!(exchange.into_next_head().bytes, NEXT.as_bytes());
         }
@@ -125,7 +128,6 @@ fn connection_is_not_reused_unless_both_messages_allow_it() {
         (GET, &OK.replace("OK", "OK\r\nConnection: close")),
         (GET, "HTTP/1.1 200 OK\r\n\r\nbody without a length"),
         (GET, &OK.replace(": 2", ": 3")),
-        (GET, &OK.replace(": 2", ": 1")),
         (GET, "HTTP/1.1 101 Switching Protocols\r\n\r\n"),
         (GET, "not HTTP\r\n\r\n"),
     ] {

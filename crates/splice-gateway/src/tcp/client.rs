@@ -76,7 +76,7 @@ impl Client {
             unflushed_len: 0,
             withheld_len: 0,
             relayed_len: 0,
-            undelivered_len: 0,
+            undelivered_len: u32::MAX,
             input_state: InputState::Open,
             output_state: OutputState::Open,
             has_error_event: false,
@@ -86,7 +86,18 @@ impl Client {
         }
     }
 
-    /// Writes the backlog and `staged`, then reads once.
+    /// Returns the part of the service's next `payload` that the client may get. Output past the end
+    /// of an HTTP response ends the tunnel stream, which the service sees as a reset.
+    #[inline]
+    pub(super) fn admit_output<'a>(&mut self, payload: &'a [u8]) -> Option<IoSlice<'a>> {
+        let admitted_len = payload.len() - self.stream.record_output(payload);
+        if admitted_len < payload.len() && self.output_state == OutputState::Open {
+            self.output_state = OutputState::Finishing;
+        }
+        (admitted_len > 0).then(|| IoSlice::new(&payload[..admitted_len]))
+    }
+
+    /// Writes the backlog and `staged`, which has passed [`Self::admit_output`], then reads once.
     #[inline]
     pub(super) fn relay_bytes(
         &mut self,
@@ -94,6 +105,12 @@ impl Client {
         core: &mut Core,
         buffer: &mut ReadBuffer,
     ) -> io::Result<()> {
+        // A reset would destroy a whole response, and the next request, which may be another service's.
+        if matches!(self.output_state, OutputState::Aborted(_))
+            && self.stream.is_exchange_complete()
+        {
+            (self.input_state, self.output_state) = (InputState::Ended, OutputState::Finishing);
+        }
         self.withheld_len += staged.iter().map(|slice| slice.len() as u32).sum::<u32>();
         let consumed_len = match self.write_output(staged) {
             Ok(flushed_len) => {
@@ -133,7 +150,7 @@ impl Client {
         self.withheld_len
     }
 
-    /// Returns whether `undelivered_len` has fallen.
+    /// Returns whether `undelivered_len` has fallen, which it has at the first sample.
     pub(super) fn update_undelivered_len(&mut self) -> bool {
         let chunks = self.backlog.iter().flat_map(|backlog| backlog.list_chunks());
         let len = chunks.map(<[u8]>::len).sum::<usize>()

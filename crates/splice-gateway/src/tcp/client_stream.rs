@@ -96,17 +96,23 @@ impl ClientStream {
 
     #[inline]
     pub(super) fn write_vectored(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
-        let written_len = self.stream.write_vectored(slices)?;
-        if let Some(http) = &mut self.http {
-            let mut remaining_len = written_len;
-            for slice in slices {
-                let written = &slice[..slice.len().min(remaining_len)];
-                http.exchange.record_output(written);
-                remaining_len -= written.len();
-            }
-            self.remove_upgraded_exchange();
-        }
-        Ok(written_len)
+        self.stream.write_vectored(slices)
+    }
+
+    /// Takes note of the service's next bytes before they are written. Returns the length of their
+    /// suffix that follows the end of an HTTP response, and must not be written.
+    #[inline]
+    pub(super) fn record_output(&mut self, data: &[u8]) -> usize {
+        let Some(http) = &mut self.http else { return 0 };
+        let surplus_len = http.exchange.record_output(data);
+        self.remove_upgraded_exchange();
+        surplus_len
+    }
+
+    /// Returns whether the service has been given a whole HTTP request, and has answered it in full.
+    #[inline]
+    pub(super) fn is_exchange_complete(&self) -> bool {
+        self.http.as_ref().is_some_and(|http| http.exchange.is_complete())
     }
 
     pub(super) fn flush(&mut self) -> io::Result<bool> {

@@ -2,7 +2,7 @@
 
 use std::{
     collections::VecDeque,
-    io::{self, ErrorKind, IoSlice},
+    io::{self, ErrorKind},
     mem,
     rc::Rc,
 };
@@ -126,11 +126,13 @@ impl Clients {
             let Some(client) = self.table.get_mut(key) else { continue };
             client.is_queued = false;
             slices.clear();
-            slices.extend(staging.list_payloads(client.staged.take()).map(IoSlice::new));
+            let payloads = staging.list_payloads(client.staged.take());
+            slices.extend(payloads.filter_map(|payload| client.admit_output(payload)));
             let previous_relayed_len = client.relayed_len;
             let result = client.relay_bytes(&mut slices, core, &mut self.read_buffer);
             let has_relayed = client.relayed_len != previous_relayed_len;
             self.socket_buffers.record_traffic(key, client);
+            end_overdue_exchange(key, client, core);
             if client.is_queued {
                 self.queue.push_back(key);
             }
@@ -173,6 +175,17 @@ impl Clients {
         self.registry.deregister(&mut connection.stream).ok()?;
         origin.is_reused = true;
         Some(UnroutedConnection { phase: Box::new(Phase::Request(connection)), origin })
+    }
+}
+
+/// Ends the stream of a service that has answered and does not close it. The next request waits.
+#[inline]
+fn end_overdue_exchange(key: ClientKey, client: &mut Client, core: &mut Core) {
+    if (client.input_state, client.output_state) == (InputState::Ended, OutputState::Open)
+        && client.stream.is_exchange_complete()
+        && core.check_linger_timeout(key, Linger::BeforeReset, false)
+    {
+        (client.output_state, client.is_queued) = (OutputState::Finishing, true);
     }
 }
 
