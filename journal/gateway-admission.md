@@ -47,3 +47,13 @@ it, and the connection flood was worse than in 0.1.0. The quiet runs themselves 
 the scheduler dominates these figures, and they need a quiet machine. An otherwise idle worker will
 probably miss the goal there too, since a request can wait for a slice of 0.2 ms in each direction.
 Meeting it would take handshake threads of their own, or a rate limit that a NAT's reconnects would hit.
+
+## Established QUIC connections
+
+Only unfinished QUIC handshakes were limited at first. An established connection needs no descriptor,
+and no window until it opens a stream, so one address could add connections until the gateway ran out
+of memory. Charging each connection to `buffer_mib` was rejected, because idle players would then take
+the buffers of busy ones. A fixed limit for each address would refuse a carrier NAT on an idle gateway.
+So the connections have a count of their own, under the same rule as descriptors. The default of
+200,000 is a choice, not a measurement: it keeps 100,000 connections from one address below the
+threshold of pressure.

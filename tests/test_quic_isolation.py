@@ -2,9 +2,11 @@
 
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from aioquic.buffer import encode_uint_var
+from aioquic.quic.packet import QuicErrorCode
 
 from cluster import Cluster, run_dev_cluster
 from pressure import read_heap_bytes
@@ -110,3 +112,23 @@ def test_one_address_cannot_take_every_handshake(cluster: Cluster, address: Addr
     client = QuicClient(cluster, address)
     client.rebind_socket("127.0.0.77")
     LedgerStream(client).exchange_requests()
+
+
+def test_one_address_cannot_take_every_connection(tmp_path: Path) -> None:
+    options = "--gateways=1", "--set=gateway.limits.max_quic_connections=16"
+    with run_dev_cluster(tmp_path, *options) as cluster:
+        address = cluster.gateways[0].public_ip, cluster.create_service("ledger", "quic")["quic"]
+        clients = []
+
+        def is_admitted(source_ip: str) -> bool:
+            client = QuicClient(cluster, address)
+            clients.append(client)
+            client.rebind_socket(source_ip)
+            client.run_until(lambda: client.is_connected or client.close_event)
+            if client.close_event:
+                assert client.close_event.error_code == QuicErrorCode.CONNECTION_REFUSED
+            return client.is_connected
+
+        assert [is_admitted("127.0.0.70") for _ in range(15)] == [True] * 14 + [False]
+        assert [is_admitted(f"127.0.0.{number}") for number in (71, 72, 73)] == [True, True, False]
+        LedgerStream(clients[0]).exchange_requests()

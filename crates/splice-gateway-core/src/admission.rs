@@ -17,9 +17,9 @@ const UNCOUNTED_PER_PROCESS: usize = 32;
 /// An event loop's epoll instance and waker.
 const UNCOUNTED_PER_WORKER: usize = 4;
 const DEFAULT_RESERVE_DIVISOR: usize = 16;
-/// Sources are limited only once less than this fraction of the clients' descriptors is free.
+/// Sources are limited only once less than this fraction of the capacity is free.
 const PRESSURE_DIVISOR: usize = 8;
-/// A source is then refused if it holds more than this fraction of the free descriptors.
+/// A source is then refused if it holds more than this fraction of the free capacity.
 const SOURCE_SHARE_DIVISOR: usize = 8;
 /// One IPv6 subscriber commonly has a whole prefix of this length.
 const IPV6_SOURCE_PREFIX_LEN: u32 = 48;
@@ -34,16 +34,19 @@ pub struct Admission {
     /// Listening sockets. Their descriptors may come from the reserve.
     pub listeners: Counter,
     tcp_clients: SourceCounter,
+    quic_clients: SourceCounter,
     descriptor_limit: usize,
     client_descriptor_limit: usize,
     is_accepting: AtomicBool,
 }
 
-/// Why a client gets no descriptor.
+/// Why a client is not admitted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     #[error("only limits.reserved_descriptors are free")]
     GatewayFull,
+    #[error("the gateway has limits.max_quic_connections connections")]
+    QuicLimit,
     #[error("the gateway is nearly full, and this address has {0} connections")]
     SourceShare(usize),
 }
@@ -99,11 +102,16 @@ impl Admission {
         let permit = self.tcp_clients.acquire_permit(ip);
         let free_count = (self.client_descriptor_limit.checked_sub(self.count_used_descriptors()))
             .ok_or(Refusal::GatewayFull)?;
-        let is_under_pressure = free_count < self.client_descriptor_limit / PRESSURE_DIVISOR;
-        if is_under_pressure && held_count > free_count / SOURCE_SHARE_DIVISOR {
-            return Err(Refusal::SourceShare(held_count));
-        }
-        Ok(permit)
+        check_source_share(held_count, free_count, self.client_descriptor_limit).map(|()| permit)
+    }
+
+    /// Counts a QUIC connection from `ip`, of which there may be `max_count`.
+    pub fn admit_quic_client(&self, ip: IpAddr, max_count: usize) -> Result<SourcePermit, Refusal> {
+        let held_count = self.quic_clients.get_source_count(ip);
+        let permit = self.quic_clients.acquire_permit(ip);
+        let free_count =
+            max_count.checked_sub(self.quic_clients.get_count()).ok_or(Refusal::QuicLimit)?;
+        check_source_share(held_count, free_count, max_count).map(|()| permit)
     }
 
     /// Returns whether even a TCP client from a new source would be refused.
@@ -119,6 +127,18 @@ impl Admission {
     fn count_used_descriptors(&self) -> usize {
         self.tcp_clients.get_count() + self.links.get_count() + self.listeners.get_count()
     }
+}
+
+fn check_source_share(
+    held_count: usize,
+    free_count: usize,
+    max_count: usize,
+) -> Result<(), Refusal> {
+    let is_under_pressure = free_count < max_count / PRESSURE_DIVISOR;
+    if is_under_pressure && held_count > free_count / SOURCE_SHARE_DIVISOR {
+        return Err(Refusal::SourceShare(held_count));
+    }
+    Ok(())
 }
 
 impl Counter {

@@ -84,6 +84,8 @@ pub struct CertificateFiles {
 pub struct Limits {
     /// Unfinished client TLS handshakes. Past it, each new client displaces the oldest handshake.
     pub max_handshakes: usize,
+    /// QUIC and WebTransport connections. They need no descriptor, so nothing else bounds them.
+    pub max_quic_connections: usize,
     /// Descriptors that clients cannot use, so that links can. Default: 1/16 of the limit.
     pub reserved_descriptors: Option<usize>,
     /// `SO_RCVBUF` and `SO_SNDBUF` of a client socket that is not in a bulk transfer.
@@ -161,6 +163,7 @@ impl Config {
             ("worker_count", self.get_worker_count() as u64, 1..=MAX_WORKER_COUNT as u64),
             ("buffer_mib", self.buffer_mib as u64, 1..=1 << 20),
             ("limits.max_handshakes", limits.max_handshakes as u64, 1..=1 << 24),
+            ("limits.max_quic_connections", limits.max_quic_connections as u64, 1..=1 << 24),
             (
                 "limits.client_socket_buffer_bytes",
                 limits.client_socket_buffer_bytes as u64,
@@ -205,6 +208,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             max_handshakes: 4096,
+            max_quic_connections: 200_000,
             reserved_descriptors: None,
             client_socket_buffer_bytes: 64 * 1024,
             close_logs_per_s: 100,

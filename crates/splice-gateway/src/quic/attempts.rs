@@ -2,11 +2,12 @@
 
 use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
-use splice_gateway_core::{CloseReason, CloseRecord};
+use splice_gateway_core::{CloseReason, CloseRecord, SourcePermit};
 use splice_io::prefetch::PrefetchBox;
+use splice_proto::frame::AbortReason;
 
 use super::{
-    QuicDriver,
+    QuicDriver, QuicResources,
     client::Client,
     connection::Connection,
     hello::Hello,
@@ -56,11 +57,19 @@ impl QuicDriver {
         let Some((hello, packets)) = self.router.add_initial(id, datagram.packet, self.now) else {
             return self.endpoint.ignore(incoming);
         };
-        let Some(attempt) = self.route_attempt(hello, packets, datagram) else {
-            self.resources.recorder.record_close(CloseRecord::new(
-                CloseReason::NoService,
-                datagram.path.client_address,
-            ));
+        let QuicResources { admission, config, recorder, .. } = &*self.resources;
+        let address = datagram.path.client_address;
+        let max_count = config.limits.max_quic_connections;
+        let permit = match admission.admit_quic_client(address.ip(), max_count) {
+            Ok(permit) => permit,
+            Err(refusal) => {
+                let record = CloseRecord::new(AbortReason::BudgetExhausted.into(), address);
+                recorder.record_close(record.with_detail(refusal));
+                return self.refuse_attempt(incoming, datagram);
+            }
+        };
+        let Some(attempt) = self.route_attempt(hello, packets, datagram, permit) else {
+            recorder.record_close(CloseRecord::new(CloseReason::NoService, address));
             return self.refuse_attempt(incoming, datagram);
         };
         self.endpoint.ignore(incoming);
@@ -81,6 +90,7 @@ impl QuicDriver {
         hello: Hello,
         packets: Vec<Vec<u8>>,
         datagram: &Datagram,
+        connection_permit: SourcePermit,
     ) -> Option<Attempt> {
         let Path { client_address, public_address, .. } = datagram.path;
         let protocols: Vec<_> = hello.protocols.iter().map(Vec::as_slice).collect();
@@ -90,13 +100,15 @@ impl QuicDriver {
         if found.is_err() && destination.scheme != Scheme::WebTransport {
             return None;
         }
+        let handshakes = &self.resources.admission.quic_handshakes;
         Some(Attempt {
             listener: datagram.listener.clone(),
             path: datagram.path,
             packets,
             destination: destination.into(),
             lease: found.ok().map(|found| found.service.assign_worker()),
-            permit: self.resources.admission.quic_handshakes.acquire_permit(client_address.ip()),
+            handshake_permit: handshakes.acquire_permit(client_address.ip()),
+            connection_permit,
         })
     }
 

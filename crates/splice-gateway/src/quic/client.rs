@@ -63,18 +63,19 @@ pub(super) struct Client {
     unreported_close: Option<Box<(CloseReason, Option<String>)>>,
     /// A WebTransport request sets or changes it.
     lease: Option<Lease>,
+    _permit: SourcePermit,
 }
 
 impl Client {
     pub(super) fn new(index: u32, session: Session, attempt: Attempt, core: &mut Core) -> Self {
-        let Attempt { destination, path, lease, permit, .. } = attempt;
+        let Attempt { destination, path, lease, handshake_permit, connection_permit, .. } = attempt;
         let service = lease.as_ref().map(|lease| &lease.service);
         let create_leg = |client| Leg::QuicConnection(QuicClientKey { index, client });
         let client = core.add_client(destination.scheme, path.client_address, service, create_leg);
         Self {
             session,
             key: QuicClientKey { index, client },
-            phase: Phase::Handshaking(destination, permit),
+            phase: Phase::Handshaking(destination, handshake_permit),
             streams: Substreams::default(),
             deadline: None,
             held_datagram: None,
@@ -82,6 +83,7 @@ impl Client {
             is_service_closed: false,
             unreported_close: None,
             lease,
+            _permit: connection_permit,
         }
     }
 

@@ -30,7 +30,8 @@ pub(crate) struct Attempt {
     pub(super) destination: Box<Destination>,
     /// `None` if only the path of a WebTransport request can select a service.
     pub(super) lease: Option<Lease>,
-    pub(super) permit: SourcePermit,
+    pub(super) handshake_permit: SourcePermit,
+    pub(super) connection_permit: SourcePermit,
 }
 
 /// A datagram on its way to another worker.
