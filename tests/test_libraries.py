@@ -82,13 +82,13 @@ class Service:
     def select_value(self, python: T, typescript: T) -> T:
         return python if self.language == "python" else typescript
 
-    def connect_client(self, **options: Any) -> ClientConnection:
+    def connect_client(self, source_ip: str = "127.0.0.1") -> ClientConnection:
         return connect(
             "ws://{}:{}".format(*self.address),
             proxy=None,
             close_timeout=1,
             max_queue=None,
-            **options,
+            source_address=(source_ip, 0),
         )
 
     def read_value(self, client: ClientConnection, expression: str) -> Any:
@@ -227,6 +227,22 @@ def test_long_queue_moves_with_the_service(service: Service) -> None:
             assert client.recv(TIMEOUT_S) == str(index)
 
 
+def test_move_does_not_renew_the_quota_of_a_queued_stream(service: Service) -> None:
+    def send_messages() -> None:
+        with contextlib.suppress(ConnectionClosed):
+            while True:
+                client.send(service.select_value("asyncio.sleep(0.1)", "sleep(100)").ljust(4000))
+
+    with ThreadPoolExecutor() as executor, service.connect_client() as client:
+        executor.submit(send_messages)
+        try:
+            moves = [service.cluster.run_json("move", service.name) for _ in range(10)]
+        finally:
+            client.socket.shutdown(socket.SHUT_RDWR)
+    sizes = [move["statistics"]["state_bytes"] for move in moves]
+    assert sizes[-1] - sizes[1] < 2 << 20, sizes  # Each move would add a quota of 512 KiB.
+
+
 def test_freeze_timeout_aborts_the_move_until_the_hold_is_released(service: Service) -> None:
     holds = service.select_value("close_reasons", "closeReasons")
     with service.connect_client() as client:
@@ -276,7 +292,7 @@ def test_connection_churn_leaves_bounded_work(service: Service) -> None:
     with service.connect_client() as bystander:
         with pytest.raises(InvalidStatus, match="503"):
             leave_queued_messages(service, 200)
-        with service.connect_client(source_address=("127.0.0.2", 0)) as newcomer:
+        with service.connect_client("127.0.0.2") as newcomer:
             for client in (bystander, newcomer):
                 assert service.read_value(client, "state.count") == 0
 

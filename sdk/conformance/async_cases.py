@@ -127,6 +127,18 @@ def check_termination_waits_for_handlers(sidecar: FakeSidecar) -> None:
     assert sidecar.process.wait(TIMEOUT_S) == 0
 
 
+def check_finished_service_stops_after_its_close_handlers(sidecar: FakeSidecar) -> None:
+    sidecar.send_frames(Frame("Version", 2))
+    activate_service(sidecar)
+    sidecar.send_frames(build_instruction("finish_service"))
+    sidecar.expect_frames(Frame("FinishService"))
+    sidecar.send_frames(
+        build_json_event("Close", SLOW_ID, CLOSE_REASON), Frame("Stop", 0, b'"finished"')
+    )
+    sidecar.expect_report("close", SLOW_ID, CLOSE_REASON)
+    assert sidecar.process.wait(TIMEOUT_S) == 0
+
+
 def check_snapshot_waits_for_handlers_callbacks_and_holds(sidecar: FakeSidecar) -> None:
     activate_service(sidecar)
     for mode in ["handler", "callback", "call", "hold"]:

@@ -39,6 +39,7 @@ EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {
 SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()} | {
     82: "Respond",
     83: "StartResponse",
+    84: "FinishService",
 }
 
 

@@ -34,7 +34,7 @@ pub(crate) struct Host {
     pub logs: Logs,
     pub metrics: Metrics,
     pub reporter: Reporter<AgentReport>,
-    /// Sources of completed moves. One scan serves all, so that a storm does not make one each.
+    /// Sources of completed moves, and instances of finished services. One scan serves all.
     pub retired_instances: Mutex<Vec<ExitedInstance>>,
 }
 

@@ -8,8 +8,8 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use anyhow::Result;
 use futures_util::future::try_join;
 use splice_api::{
-    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, OUTPUT_SEPARATOR,
-    strip_process_output,
+    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, FINISH_FILE_NAME,
+    OUTPUT_SEPARATOR, strip_process_output,
 };
 use splice_proto::id::{Epoch, InstanceId};
 use tokio::{
@@ -86,6 +86,9 @@ impl Supervisor {
         };
         tracing::info!(reason = strip_process_output(&reason), "the instance ended");
         self.host.addresses.remove_all_addresses(self.instance_id).await;
+        if self.has_service_finished() {
+            self.host.reporter.send_report(AgentReport::Finished { instance_id: self.instance_id });
+        }
         let Self { host, instance_id, mut assignment, log, .. } = self;
         host.reporter.send_report(AgentReport::Exited { instance_id, reason });
 
@@ -95,6 +98,11 @@ impl Supervisor {
             host.directory.remove_instance(instance_id);
             host.logs.retire_log(log);
         });
+    }
+
+    /// The instance may have crashed before control took its own report of the finish.
+    fn has_service_finished(&self) -> bool {
+        self.host.directory.instance_path(self.instance_id).join(FINISH_FILE_NAME).exists()
     }
 
     /// Returns `None` if the instance is told to stop first.
@@ -155,10 +163,12 @@ impl Supervisor {
         let directory = host.directory.instance_path(self.instance_id);
         let exited = ExitedInstance { directory, leader: process.record().clone() };
         let directive = self.assignment.borrow().directive;
-        match directive {
-            Directive::Retire => host.record_retirement(exited),
-            _ => drop(spawn_blocking(|| kill_descendants(&[exited])).await),
+        // No later generation waits for the fence of these, so their scan can be shared.
+        if directive == Directive::Retire || self.has_service_finished() {
+            host.record_retirement(exited);
+            return reason;
         }
+        drop(spawn_blocking(|| kill_descendants(&[exited])).await);
         if directive != Directive::Run {
             return reason;
         }

@@ -44,6 +44,9 @@ pub enum InstanceReport {
     RefusesMoves { reason: String },
     /// It refuses the new streams that `InstanceView::refusals` of `version` cover.
     RefusalsApplied { version: MapVersion },
+    /// The service has finished, and is deleted once its holder is gone. It needs
+    /// `InstanceView::can_finish`.
+    Finished,
 }
 
 /// A fact about an instance on the host that the caller's certificate names.
@@ -61,6 +64,8 @@ pub enum AgentReport {
     Exited { instance_id: InstanceId, reason: String },
     /// The host's program files differ from `AgentInstance::program_digest`.
     ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
+    /// Precedes `Exited` if the instance has left its `FINISH_FILE_NAME`.
+    Finished { instance_id: InstanceId },
 }
 
 impl AgentReport {
@@ -71,6 +76,7 @@ impl AgentReport {
             | Self::AddressFailed { instance_id, .. }
             | Self::AddressRemoved { instance_id, .. }
             | Self::ProgramDiffers { instance_id, .. }
+            | Self::Finished { instance_id }
             | Self::Exited { instance_id, .. } => *instance_id,
         }
     }

@@ -222,6 +222,12 @@ pub struct InstanceView {
     /// The instance accepts no link with one of these keys.
     #[serde(default)]
     pub revoked_key_ids: Vec<String>,
+    /// Control accepts `InstanceReport::Finished`.
+    #[serde(default)]
+    pub can_finish: bool,
+    /// That report is committed.
+    #[serde(default)]
+    pub is_finished: bool,
     /// Report `RefusalsApplied` for each new version.
     #[serde(default)]
     pub refusals: Refusals,

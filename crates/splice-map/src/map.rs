@@ -141,7 +141,11 @@ impl RouteMap {
             instances: service.instances.clone(),
         };
         let result = update(service, &mut self.cluster);
+        let is_finished = service.recovery.is_finished;
         self.publish_service(service_id, &previous);
+        if is_finished {
+            self.delete_finished_service(service_id);
+        }
         Some(result)
     }
 

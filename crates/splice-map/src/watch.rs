@@ -99,6 +99,8 @@ impl RouteMap {
                 propagated_epoch: Epoch::default(),
                 should_send_heartbeats: false,
                 is_service_deleted: false,
+                can_finish: false,
+                is_finished: false,
                 refusals: Default::default(),
                 is_move_urgent: false,
                 revoked_key_ids: Vec::new(),
@@ -125,6 +127,8 @@ impl RouteMap {
                     && (service.get_open_trial().is_some() || service.recovery.is_holder_hung())),
             revoked_key_ids: self.keys().list_revoked_gateway_keys(),
             is_service_deleted: service.is_deleted,
+            can_finish: !self.cluster.is_version_1(),
+            is_finished: service.recovery.is_finished,
             refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),
         };

@@ -24,6 +24,9 @@ pub struct Options {
     pub copy_ahead_duration: Duration,
     /// How long the holder waits to be moved after SIGTERM before it resets its clients.
     pub termination_timeout: Duration,
+    /// How long [`finish_service`](crate::Context::finish_service) waits for slow clients to take
+    /// their output, before it resets them.
+    pub finish_timeout: Duration,
     /// The longest that input and timers wait to be handled in a batch, while the event loop is
     /// busy and competes for a CPU. With a free CPU nothing waits. Zero turns this off.
     pub max_batching_delay: Duration,
@@ -54,6 +57,7 @@ impl Default for Options {
             freeze_timeout: Duration::from_secs(1),
             copy_ahead_duration: Duration::from_millis(1500),
             termination_timeout: Duration::from_secs(25),
+            finish_timeout: Duration::from_secs(60),
             max_batching_delay: Duration::from_millis(3),
             websocket_ping_interval: Duration::from_secs(20),
             raw_websocket: false,
@@ -70,6 +74,7 @@ impl Options {
             &mut self.freeze_timeout,
             &mut self.copy_ahead_duration,
             &mut self.termination_timeout,
+            &mut self.finish_timeout,
             &mut self.max_batching_delay,
             &mut self.websocket_ping_interval,
         ] {

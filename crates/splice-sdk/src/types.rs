@@ -120,7 +120,7 @@ pub enum Activation {
 pub enum StopReason {
     /// Another instance continues the service.
     Moved,
-    /// The service was deleted or taken over, or this is the target of an aborted move.
+    /// The service finished, was deleted or was taken over, or this is the target of an aborted move.
     Retired,
     /// The process was told to terminate and the service could not be moved.
     Terminated,

@@ -30,6 +30,9 @@ pub struct SidecarArguments {
     /// How long a holder waits for its move after SIGTERM.
     #[arg(long, value_name = "MS", default_value_t = Options::default().termination_timeout.as_millis() as u32)]
     termination_timeout_ms: u32,
+    /// How long a finished service waits for slow clients to take their output.
+    #[arg(long, value_name = "MS", default_value_t = Options::default().finish_timeout.as_millis() as u32)]
+    finish_timeout_ms: u32,
     /// Abort a move whose pause lasts this long.
     #[arg(long, value_name = "MS", default_value_t = Options::default().freeze_timeout.as_millis() as u32)]
     freeze_timeout_ms: u32,
@@ -59,6 +62,7 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
     let options = Options {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),
         termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
+        finish_timeout: Duration::from_millis(arguments.finish_timeout_ms.into()),
         message_limit_bytes: arguments.message_limit_bytes,
         request_body_limit_bytes: arguments.request_body_limit_bytes,
         backlog_limit_bytes: arguments.backlog_limit_bytes,

@@ -55,6 +55,7 @@ function runInstruction(context: Context, instruction: string): unknown {
     respond: () => context.respond(target, value, extra, headers),
     start_response: () => context.startResponse(target, value, extra),
     accept_websocket: () => context.acceptWebSocket(target, value, extra),
+    finish_service: () => context.finishService(),
     defer: () =>
       deferCallback(context, target, value * 1000, () =>
         runInstruction(context, JSON.stringify(extra)),

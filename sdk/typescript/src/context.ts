@@ -153,6 +153,16 @@ export class Context {
     this.#sendCommand(Command.CloseConnection, connection, encodeUint64s([code]));
   }
 
+  /** Closes every client cleanly after its output, and has the service deleted. */
+  finishService(): void {
+    if (this.isActive && this.state.protocolVersion < 2) {
+      throw new Error("finishService needs a sidecar with protocol version 2");
+    }
+    this.#sendCommand(Command.FinishService, 0);
+    // The caller may exit before the next microtask.
+    this.state.writer.flushFrames();
+  }
+
   /** Calls `handleTimer(key)` once. It replaces the timer with that key, and survives moves. */
   setTimer(key: number, delayMs: number): void {
     checkType(delayMs, "number", "delayMs");

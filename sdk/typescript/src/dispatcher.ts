@@ -76,7 +76,7 @@ export class Dispatcher {
   }
 
   async #handleStop(reason: StopReason): Promise<void> {
-    if (reason === "terminated") {
+    if (reason === "terminated" || reason === "finished") {
       const timeout = setTimeout(TERMINATION_TIMEOUT_MS, undefined, { ref: false });
       await Promise.race([callWhenIdle(this.state, () => {}), timeout]);
     }

@@ -4,7 +4,7 @@ import type { Payload } from "./values.js";
 
 export type Awaitable<T> = T | PromiseLike<T>;
 
-export type StopReason = "moved" | "retired" | "terminated";
+export type StopReason = "moved" | "retired" | "terminated" | "finished";
 
 export interface InstanceInfo {
   service_name: string;

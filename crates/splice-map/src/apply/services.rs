@@ -77,7 +77,20 @@ impl RouteMap {
     ) -> Result<(), ApiError> {
         let service = self.find_service(name)?;
         self.check_definition_version(service, expected_version)?;
-        self.update_definition(service.id(), |service, cluster| {
+        self.mark_deleted(service.id());
+        Ok(())
+    }
+
+    /// Deletes a finished service, unless its holder is still closing its clients.
+    pub(crate) fn delete_finished_service(&mut self, service_id: ServiceId) {
+        let service = self.services.get(&service_id);
+        if service.is_some_and(|service| !service.is_deleted && service.route.holder.is_none()) {
+            self.mark_deleted(service_id);
+        }
+    }
+
+    fn mark_deleted(&mut self, service_id: ServiceId) {
+        self.update_definition(service_id, |service, cluster| {
             for mut status in service.moves.drain(..).map(|record| record.status) {
                 if status.outcome.is_none() {
                     status.outcome = Some(MoveOutcome::Failed);
@@ -88,7 +101,6 @@ impl RouteMap {
             service.end_generation();
             service.is_deleted = true;
         });
-        Ok(())
     }
 
     /// Checks that `spec` is well-formed and conflicts with no service other than `service_id`.

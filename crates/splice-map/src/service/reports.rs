@@ -47,6 +47,7 @@ impl ServiceRecord {
             InstanceReport::RefusalsApplied { version } => {
                 self.record_applied_refusals(instance_id, version);
             }
+            InstanceReport::Finished => self.handle_finished(instance_id, cluster),
             InstanceReport::MoveRequested => {
                 if self.is_holder(instance_id) {
                     self.ensure_move_requested(cluster);
@@ -87,6 +88,7 @@ impl ServiceRecord {
                     assigned.epoch == epoch && assigned.state == AddressState::Removing
                 });
             }
+            AgentReport::Finished { instance_id } => self.handle_finished(instance_id, cluster),
             AgentReport::Exited { instance_id, reason } => {
                 self.handle_exit(instance_id, reason, cluster);
             }
@@ -100,6 +102,19 @@ impl ServiceRecord {
         self.instances.retain(|instance| instance.id() != instance_id);
     }
 
+    /// A fenced instance cannot end a later generation, which may have clients of its own.
+    fn handle_finished(&mut self, instance_id: InstanceId, cluster: &mut Cluster) {
+        let is_fenced =
+            self.get_instance(instance_id).is_none_or(|it| it.directive != Directive::Run);
+        if self.is_deleted || self.recovery.is_finished || is_fenced && self.route.holder.is_some()
+        {
+            return;
+        }
+        self.definition_version.get_or_insert(self.version);
+        (self.recovery.is_finished, self.version) = (true, cluster.version);
+        cluster.record_audit("instance", format!("finish service {}", self.spec.name));
+    }
+
     fn handle_stop(&mut self, instance_id: InstanceId, reason: String, cluster: &mut Cluster) {
         if let Some(instance) = self.get_instance(instance_id)
             && instance.directive == Directive::Run
@@ -107,7 +122,9 @@ impl ServiceRecord {
             let host = &instance.host;
             let reason = truncate_reason(format!("the instance on host {host} stopped: {reason}"));
             if self.is_holder(instance_id) {
-                if cluster.hosts.get(host).is_none_or(|host| !host.is_silent) {
+                if !self.recovery.is_finished
+                    && cluster.hosts.get(host).is_none_or(|host| !host.is_silent)
+                {
                     self.attribute_exit(&reason, cluster);
                 }
                 self.recovery.holder_loss.get_or_insert(reason);

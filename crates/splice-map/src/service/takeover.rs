@@ -45,6 +45,9 @@ pub(crate) struct Recovery {
     /// The version that last changed `holder_fault`.
     #[serde(with = "As::<Since2>")]
     pub fault_version: MapVersion,
+    /// The service has finished, so the end of its generation deletes it.
+    #[serde(with = "As::<Since2>")]
+    pub is_finished: bool,
 }
 
 /// Why a holder that is not fenced does not serve.
@@ -152,6 +155,9 @@ impl ServiceRecord {
 
     /// Fences the current generation, holder and pending target alike.
     pub fn take_over(&mut self, reason: String, cluster: &mut Cluster) {
+        if self.recovery.is_finished {
+            return self.end_generation();
+        }
         let (name, generation) = (&self.spec.name, self.route.generation);
         let action = format!("fence generation {generation} of service {name}: {reason}");
         cluster.record_audit("takeover", action);

@@ -2,6 +2,7 @@
 
 mod addresses;
 mod admission;
+mod finish;
 mod fleet;
 mod formats;
 mod handover;

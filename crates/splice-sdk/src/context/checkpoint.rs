@@ -35,6 +35,9 @@ struct Undelivered(
 impl Context {
     /// Stops all events, and returns the checkpoint of the tunnels.
     pub(crate) fn freeze_holder(&mut self, epoch: Epoch) -> Result<Vec<u8>> {
+        if self.is_finishing() {
+            return Err(TransferError::Finished);
+        }
         let mut tunnels = Vec::new();
         let is_frozen = self.holder.freeze(epoch, &mut tunnels);
         is_frozen.then_some(tunnels).ok_or(TransferError::NotPrepared(epoch))

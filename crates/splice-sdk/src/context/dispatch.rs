@@ -3,7 +3,7 @@
 use std::time::Instant;
 
 use splice_proto::{
-    frame::StreamKind,
+    frame::{AbortReason, StreamKind},
     id::{self, LinkId, TunnelId},
     tunnel::Event,
 };
@@ -46,7 +46,9 @@ impl Context {
     pub(crate) fn dispatch_local_events(&mut self, service: &mut impl Service) {
         self.dispatch_notifications(service);
         while let Some(key) = self.timers.pop_expired(self.now) {
-            self.call_service(|context| service.handle_timer(context, key));
+            if !self.is_finishing() {
+                self.call_service(|context| service.handle_timer(context, key));
+            }
             self.dispatch_notifications(service);
         }
         self.sweep_streams();
@@ -117,6 +119,9 @@ impl Context {
             }
             Event::Datagram { connection, data } => {
                 self.receive_datagram(service, ConnectionId(find_id(connection)?), data);
+            }
+            Event::Opened { stream, .. } if self.is_finishing() => {
+                self.remove_leg(Leg { tunnel, stream }, AbortReason::ServiceDeleted);
             }
             Event::Opened { stream, kind: StreamKind::Connection(info) } => {
                 self.accept_connection(service, Leg { tunnel, stream }, *info);

@@ -5,6 +5,7 @@ mod checkpoint;
 mod close;
 mod dispatch;
 mod ending;
+mod finish;
 pub(crate) mod handlers;
 mod input;
 mod keepalive;
@@ -63,6 +64,7 @@ pub struct Context {
     /// Records for the other instance of a move.
     pub(crate) record_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
+    pub(crate) finish: Option<finish::Finish>,
     pub(crate) options: Options,
     /// `None` in a simulation, where services have no descriptors.
     pub(crate) registry: Option<Registry>,
@@ -250,6 +252,7 @@ impl Context {
             is_move_urgent: false,
             record_writer: RecordWriter::default(),
             failure: None,
+            finish: None,
             registry: None,
             clock: None,
             instance: InstanceInfo {

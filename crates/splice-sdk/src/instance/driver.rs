@@ -19,6 +19,9 @@ pub trait Driver {
 
     fn queue_report(&mut self, report: InstanceReport);
 
+    /// Records on the host that the service has finished, for an agent to report after a crash.
+    fn record_finish(&mut self) {}
+
     /// Tells control that these gateways are alive, even if it cannot hear them itself.
     fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>);
 }

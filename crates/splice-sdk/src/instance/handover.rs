@@ -36,6 +36,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     pub(super) fn start_source(&mut self, grant: &Grant, driver: &mut impl Driver<Socket = K>) {
         let epoch = grant.target.epoch;
+        if self.context.is_finishing() {
+            return self.refuse_move_after_finish(epoch);
+        }
         if let Some(reason) = self.context.options.move_refusal.clone().filter(|_| !grant.force) {
             return self.context.holder.abort_move(epoch, MoveFailure::Refused(reason));
         }

@@ -46,6 +46,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.lifecycle.is_service_deleted = Some(view.is_service_deleted);
             return self.request_exit(StopReason::Retired);
         };
+        self.finish.handle_view(view);
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);
@@ -95,10 +96,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// `query_deletion` is called to learn whether the service is deleted.
     pub fn shut_down(&mut self, reason: StopReason, query_deletion: impl FnOnce() -> bool) {
         if self.context.is_active() {
-            let relayed_deletion =
-                self.context.holder.refusals().is_service_deleted.then_some(true);
+            let known_deletion = (self.context.is_finishing()
+                || self.context.holder.refusals().is_service_deleted)
+                .then_some(true);
             self.context.abort_all(
-                match relayed_deletion
+                match known_deletion
                     .or(self.lifecycle.is_service_deleted)
                     .unwrap_or_else(query_deletion)
                 {
@@ -128,7 +130,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let now = self.context.now;
         if deadline <= now {
             self.request_exit(StopReason::Terminated);
-        } else if self.context.is_active() && self.lifecycle.next_move_request <= Some(now) {
+        } else if self.context.is_active()
+            && !self.context.is_finishing()
+            && self.lifecycle.next_move_request <= Some(now)
+        {
             self.lifecycle.next_move_request = Some(now + MOVE_REQUEST_INTERVAL);
             driver.queue_report(InstanceReport::MoveRequested);
         }

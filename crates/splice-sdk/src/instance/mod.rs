@@ -1,6 +1,7 @@
 //! The logic of one instance, from its start to its exit, without sockets, threads or a clock.
 
 mod driver;
+mod finish;
 mod handover;
 mod lifecycle;
 mod links;
@@ -8,6 +9,7 @@ mod links;
 use std::{sync::Arc, time::Instant};
 
 pub use driver::{Driver, Socket};
+use finish::FinishProgress;
 use lifecycle::Lifecycle;
 use links::Links;
 use splice_api::{InstanceReport, Launch};
@@ -42,6 +44,7 @@ pub struct Instance<S, K: Socket> {
     /// The connection to the other instance of `source` or `target`.
     channel: Option<Channel<K>>,
     lifecycle: Lifecycle,
+    finish: FinishProgress,
     read_buffer: K::Buffer,
 }
 
@@ -62,6 +65,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             target: launch.is_move_target.then(Target::default),
             channel: None,
             lifecycle: Lifecycle::new(launch.roster.version),
+            finish: FinishProgress::default(),
             read_buffer: K::Buffer::default(),
         }
     }
@@ -122,6 +126,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.run_mailbox_tasks();
             self.context.dispatch_local_events(&mut self.service);
         }
+        self.advance_finish(driver);
         if self.source.is_some() {
             // Replies must not wait for a slice of state, or for the pause.
             self.write_links();
@@ -140,10 +145,15 @@ impl<S: Service, K: Socket> Instance<S, K> {
             return self.context.now;
         }
         let local_deadline = self.context.next_local_deadline().filter(|_| self.is_delivering());
-        [local_deadline, self.next_transfer_deadline(), self.lifecycle.termination_deadline]
-            .into_iter()
-            .flatten()
-            .fold(self.context.holder.next_timeout(), Instant::min)
+        [
+            local_deadline,
+            self.next_transfer_deadline(),
+            self.lifecycle.termination_deadline,
+            self.get_finish_deadline(),
+        ]
+        .into_iter()
+        .flatten()
+        .fold(self.context.holder.next_timeout(), Instant::min)
     }
 
     /// Returns whether the driver may delay the next turn to batch its input.
@@ -171,6 +181,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
     }
 
     fn write_links(&mut self) {
+        if self.is_finish_unrecorded() {
+            return;
+        }
         self.links.write_output(&mut self.context.holder);
     }
 

@@ -2,6 +2,7 @@
 
 use std::{
     io::{self, ErrorKind},
+    path::PathBuf,
     time::{Duration, Instant},
 };
 
@@ -30,6 +31,7 @@ struct EventLoop {
     poll: Poll,
     control: Control,
     acceptor: Acceptor,
+    finish_file: Option<PathBuf>,
 }
 
 pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Result<(), RunError> {
@@ -52,7 +54,7 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     instance.context.clock = Some(Instant::now);
     instance.context.registry = Some(poll.registry().try_clone()?);
 
-    let mut event_loop = EventLoop { poll, control, acceptor };
+    let mut event_loop = EventLoop { poll, control, acceptor, finish_file: startup.finish_file };
     let outcome = match startup.is_terminated {
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
@@ -188,6 +190,12 @@ impl Driver for EventLoop {
 
     fn queue_report(&mut self, report: InstanceReport) {
         self.control.queue_report(report);
+    }
+
+    fn record_finish(&mut self) {
+        if let Some(Err(error)) = self.finish_file.as_ref().map(std::fs::File::create) {
+            tracing::warn!(%error, "cannot record the finish for the agent");
+        }
     }
 
     fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>) {

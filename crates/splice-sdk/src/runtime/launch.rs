@@ -5,15 +5,15 @@ use std::{
     fmt::Display,
     fs, io,
     net::{SocketAddr, ToSocketAddrs},
-    path::Path,
+    path::{Path, PathBuf},
     pin::pin,
     time::Duration,
 };
 
 use mio::net::TcpListener;
 use splice_api::{
-    ErrorCode, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchResponse,
-    path,
+    ErrorCode, FINISH_FILE_NAME, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION,
+    LaunchFile, LaunchResponse, path,
 };
 use splice_client::ControlClient;
 use splice_identity::SigningRequest;
@@ -34,6 +34,8 @@ pub(super) struct Startup {
     pub(super) file: LaunchFile,
     pub(super) listener: TcpListener,
     pub(super) has_agent: bool,
+    /// Tells the agent, if there is one, that the service has finished.
+    pub(super) finish_file: Option<PathBuf>,
     /// SIGTERM arrived during the join. The instance only reports its stop, which frees the move.
     pub(super) is_terminated: bool,
 }
@@ -45,7 +47,8 @@ pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, Run
             RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
-        Ok(Startup { file, listener, has_agent: true, is_terminated: false })
+        let finish_file = Some(path.with_file_name(FINISH_FILE_NAME));
+        Ok(Startup { file, listener, has_agent: true, finish_file, is_terminated: false })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
         join_cluster(token.trim().to_owned(), terminate).await
     } else {
@@ -95,7 +98,7 @@ async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, 
         certificate_chain_pem,
         private_key_pem,
     };
-    Ok(Startup { file, listener, has_agent: false, is_terminated })
+    Ok(Startup { file, listener, has_agent: false, finish_file: None, is_terminated })
 }
 
 /// Repeats `request` until the service needs an instance. Also returns whether SIGTERM has arrived.

@@ -11,6 +11,8 @@ use crate::Error;
 /// Why a transfer failed. A source then aborts its move, and a target tells its source.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum TransferError {
+    #[error("the service has finished")]
+    Finished,
     #[error("the connection between source and target failed: {0}")]
     Connection(#[from] io::Error),
     #[error("the state transfer made no progress for {0:?}")]

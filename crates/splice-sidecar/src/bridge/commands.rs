@@ -148,6 +148,7 @@ pub(super) fn apply_command(
         Command::SetTimer => {
             context.set_timer(id, Duration::from_micros(payload.try_get_u64_le()?))
         }
+        Command::FinishService => context.finish_service(),
         Command::CancelTimer => context.cancel_timer(id),
         Command::Respond | Command::StartResponse => {
             context.respond(stream, decode_response(command, stream, payload, answers)?);

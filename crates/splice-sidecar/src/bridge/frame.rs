@@ -68,6 +68,7 @@ pub(super) enum Command {
     FinishConnection = 81,
     Respond = 82,
     StartResponse = 83,
+    FinishService = 84,
 }
 
 /// The type of a frame by which the service takes part in the start or in a handover.

@@ -57,6 +57,8 @@ pub(crate) struct Bridge {
     window: EventWindow,
     subprotocols: Vec<String>,
     closed_streams: ClosedStreams,
+    /// The service has sent `FinishService`, after which it may exit at any time.
+    is_finished: bool,
 }
 
 impl Bridge {
@@ -74,6 +76,7 @@ impl Bridge {
             child,
             requests,
             has_converged: false,
+            is_finished: false,
             has_unsynced_parts: false,
             snapshot: Vec::new(),
             answers,
@@ -216,7 +219,9 @@ impl Bridge {
 
     /// While the service is behind, input stays in the SDK, where it holds the clients' credit.
     fn flush_events(&mut self, context: &mut Context) {
-        if let Err(error) = self.channel.write_output() {
+        if let Err(error) = self.channel.write_output()
+            && !self.is_finished
+        {
             context.fail(format!("{error:#}"));
         } else if self.channel.backlog_bytes() > MAX_EVENT_BACKLOG_BYTES {
             context.fail(format!(
@@ -234,9 +239,15 @@ impl Service for Bridge {
     }
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {
-        let result =
-            if key == EXIT_KEY { self.child.ensure_running() } else { self.read_frames(context) };
-        if let Err(error) = result {
+        // The commands that precede an exit still count.
+        let mut result = self.read_frames(context);
+        if key == EXIT_KEY {
+            result = self.child.ensure_running().and(result);
+        }
+        self.is_finished = context.is_finishing();
+        if let Err(error) = result
+            && !self.is_finished
+        {
             context.fail(format!("{error:#}"));
         }
     }
@@ -259,9 +270,11 @@ impl Service for Bridge {
     }
 
     fn handle_stop(&mut self, reason: StopReason) {
-        self.push_json_event(Event::Stop, 0, &json!(reason));
+        let payload = if self.is_finished { json!("finished") } else { json!(reason) };
+        self.push_json_event(Event::Stop, 0, &payload);
         let _ = self.channel.write_output();
-        self.child.finish_stop(reason);
+        // No takeover waits for a finished service, so it gets the longer timeout.
+        self.child.finish_stop(if self.is_finished { StopReason::Terminated } else { reason });
     }
 
     fn handle_request(

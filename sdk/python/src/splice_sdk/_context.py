@@ -154,6 +154,12 @@ class Context:
         """Abort a QUIC connection and its streams."""
         self._send_command(Command.CLOSE_CONNECTION, connection, encode_error_code(code))
 
+    def finish_service(self) -> None:
+        """Close every client cleanly after its output, and have the service deleted."""
+        if self._state.is_active and self._state.protocol_version < 2:
+            raise RuntimeError("finish_service needs a sidecar with protocol version 2")
+        self._send_command(Command.FINISH_SERVICE, 0)
+
     def set_timer(self, key: int, delay_s: float) -> None:
         """Call `handle_timer(key)` once. It replaces a timer with that key and survives moves."""
         self._send_command(Command.SET_TIMER, key, encode_delay(delay_s))

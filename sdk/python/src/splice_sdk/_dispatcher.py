@@ -76,7 +76,7 @@ class Dispatcher:
         return None
 
     async def _handle_stop(self, reason: StopReason) -> None:
-        if reason == "terminated":
+        if reason in ("terminated", "finished"):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(wait_until_idle(self._state), TERMINATION_TIMEOUT_S)
         self.stop_service()

@@ -67,6 +67,7 @@ class Command(IntEnum):
     FINISH_CONNECTION = 81
     RESPOND = 82
     START_RESPONSE = 83
+    FINISH_SERVICE = 84
 
 
 class Reply(IntEnum):

@@ -58,6 +58,7 @@ class Connection(asyncio.Protocol):
         try:
             await self._result
         finally:
+            self._flush_output()
             self._transport.abort()
             if self._blocking_task:
                 self._blocking_task.cancel()

@@ -11,7 +11,7 @@ Payload: TypeAlias = Union[str, bytes, bytearray, "memoryview[Any]", "array[Any]
 Completion = Awaitable[None] | None
 # Pairs may repeat a name. Text is encoded as Latin-1.
 Headers = Mapping[str, str | bytes] | Iterable[tuple[str | bytes, str | bytes]]
-StopReason = Literal["moved", "retired", "terminated"]
+StopReason = Literal["moved", "retired", "terminated", "finished"]
 
 
 class InstanceInfo(TypedDict):

@@ -58,6 +58,7 @@ enum StoredAgentReport {
     AddressRemoved { instance_id: InstanceId, epoch: Epoch },
     Exited { instance_id: InstanceId, reason: String },
     ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
+    Finished { instance_id: InstanceId },
 }
 register_layout!(AgentReport, StoredAgentReport);
 
@@ -99,6 +100,7 @@ enum StoredInstanceReport {
     RefusalsApplied {
         version: MapVersion,
     },
+    Finished,
 }
 register_layout!(InstanceReport, StoredInstanceReport);
 

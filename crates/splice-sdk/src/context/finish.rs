@@ -1,0 +1,61 @@
+//! Ends the whole service, as when a match is over.
+
+use std::time::Instant;
+
+use splice_proto::{id::TunnelId, tunnel::Tunnel};
+
+use super::Context;
+use crate::HttpResponse;
+
+pub(crate) struct Finish {
+    /// Clients that have not taken their output by then are reset.
+    pub(crate) deadline: Instant,
+    /// The tunnels that have not been idle since the finish.
+    undrained_tunnels: Vec<TunnelId>,
+}
+
+impl Context {
+    /// Closes every client cleanly after its output, and then has the service deleted. It is
+    /// neither moved nor restarted after this call.
+    ///
+    /// WebSockets close with status 1000, and unanswered requests get status 503. New clients are
+    /// refused, and timers stop. The close handlers still run, and then `handle_stop`.
+    pub fn finish_service(&mut self) {
+        self.assert_active();
+        if self.is_finishing() {
+            return;
+        }
+        self.finish = Some(Finish {
+            deadline: self.now + self.options.finish_timeout,
+            undrained_tunnels: self.holder.tunnels().map(Tunnel::id).collect(),
+        });
+        let mut streams: Vec<_> = (self.table.streams.iter())
+            .map(|(&stream, state)| (stream, state.framing.is_incomplete_request()))
+            .collect();
+        streams.sort_unstable();
+        for (stream, is_incomplete_request) in streams {
+            if is_incomplete_request {
+                self.refuse_request(stream, HttpResponse::error(503, "the service has finished"));
+            } else {
+                self.close(stream);
+            }
+        }
+        for connection in self.table.connections.keys().copied().collect::<Vec<_>>() {
+            self.finish_connection(connection);
+        }
+    }
+
+    /// Returns whether the service has called [`finish_service`](Self::finish_service).
+    pub fn is_finishing(&self) -> bool {
+        self.finish.is_some()
+    }
+
+    /// Returns whether the gateways need nothing more from a finishing instance, or its time is up.
+    ///
+    /// A gateway completes a TCP close on its own, but a QUIC close only while it has the tunnel.
+    pub(crate) fn poll_finish_drained(&mut self) -> bool {
+        let Some(Finish { deadline, undrained_tunnels }) = &mut self.finish else { return false };
+        undrained_tunnels.retain(|&id| self.holder.tunnel(id).is_some_and(|it| !it.is_idle()));
+        undrained_tunnels.is_empty() || *deadline <= self.now
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes a finishing service to its exit. See `journal/match-lifecycle.md`.
+
+use std::{mem, time::Instant};
+
+use splice_api::{InstanceReport, InstanceView};
+use splice_proto::{holder::MoveFailure, id::Epoch};
+
+use super::{Driver, Instance, Socket};
+use crate::{Service, StopReason, transfer::TransferError};
+
+/// Who knows that the service has finished.
+#[derive(Default)]
+pub(super) struct FinishProgress {
+    is_recorded_on_host: bool,
+    can_report: bool,
+    is_reported: bool,
+    is_committed: bool,
+}
+
+impl FinishProgress {
+    pub(super) fn handle_view(&mut self, view: &InstanceView) {
+        (self.can_report, self.is_committed) = (view.can_finish, view.is_finished);
+    }
+}
+
+impl<S: Service, K: Socket> Instance<S, K> {
+    /// Returns whether output must wait, so that no client sees the end of a service that a crash
+    /// could still restart.
+    pub(super) fn is_finish_unrecorded(&self) -> bool {
+        self.context.is_finishing() && !self.finish.is_recorded_on_host
+    }
+
+    pub(super) fn get_finish_deadline(&self) -> Option<Instant> {
+        let finish = self.context.finish.as_ref().filter(|_| self.tasks.is_some())?;
+        Some(if self.is_finish_unrecorded() { self.context.now } else { finish.deadline })
+    }
+
+    pub(super) fn advance_finish(&mut self, driver: &mut impl Driver<Socket = K>) {
+        if !self.context.is_finishing() {
+            return;
+        }
+        if !mem::replace(&mut self.finish.is_recorded_on_host, true) {
+            driver.record_finish();
+        }
+        if self.finish.can_report && !mem::replace(&mut self.finish.is_reported, true) {
+            driver.queue_report(InstanceReport::Finished);
+        }
+        if let Some(source) = &self.source {
+            self.refuse_move_after_finish(source.epoch);
+            self.apply_actions(driver);
+        }
+        if self.context.poll_finish_drained() {
+            self.stop_service(StopReason::Retired);
+            if self.finish.is_committed {
+                self.request_exit(StopReason::Retired);
+            }
+        }
+    }
+
+    pub(super) fn refuse_move_after_finish(&mut self, epoch: Epoch) {
+        let failure = MoveFailure::Refused(TransferError::Finished.to_string());
+        self.context.holder.abort_move(epoch, failure);
+    }
+}
