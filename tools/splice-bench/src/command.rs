@@ -24,6 +24,7 @@ use crate::{
         prepare::{PrepareArguments, prepare_directory},
     },
     local_run::LocalBenchmark,
+    matches::{MatchesArguments, run_matches},
     peers::command::{PeersArguments, run_peers},
     report::{Report, RunReport, text},
     role_command::{RoleCommand, run_role},
@@ -49,6 +50,8 @@ pub enum BenchCommand {
     Peers(PeersArguments),
     /// Measure the stall of Splice beside backend redials and reconnects through HAProxy.
     Baselines(BaselineArguments),
+    /// Measure how soon new matches accept clients, while others finish.
+    Matches(MatchesArguments),
     #[command(flatten)]
     Role(RoleCommand),
 }
@@ -107,7 +110,7 @@ pub struct DemoArguments {
 }
 
 #[derive(Debug, clap::Args)]
-struct WorkDirectory {
+pub(crate) struct WorkDirectory {
     /// Keep the nodes' data and logs under this directory. By default, only a failure keeps them.
     #[arg(long, value_name = "DIR")]
     directory: Option<PathBuf>,
@@ -133,6 +136,9 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Merge(arguments) => merge_runs(&arguments),
         BenchCommand::Peers(arguments) => run_peers(arguments),
         BenchCommand::Baselines(arguments) => run_baselines(&arguments),
+        BenchCommand::Matches(arguments) => arguments
+            .work
+            .run_task(|directory| run_until_interrupted(run_matches(&arguments, directory))),
         BenchCommand::Role(command) => run_role(command),
     }
 }

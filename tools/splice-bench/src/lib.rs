@@ -23,6 +23,7 @@ mod fleet;
 mod linearizability;
 mod local_run;
 mod machine;
+mod matches;
 mod peers;
 mod plan;
 mod progress;

@@ -27,6 +27,9 @@ pub enum RoleCommand {
         #[arg(long)]
         index: u16,
     },
+    /// Runs one match of `bench matches`.
+    #[command(hide = true)]
+    MatchService,
     /// Runs one gateway of the redial baseline.
     #[command(hide = true)]
     BaselineRelay {
@@ -58,6 +61,7 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
         RoleCommand::BaselineBackend { directory, coordinator, index, has_preamble } => {
             baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
         }
+        RoleCommand::MatchService => crate::matches::service::run_match_service(),
         RoleCommand::Client { coordinator } => crate::client::run_client(coordinator),
         RoleCommand::Service { coordinator, index } => {
             crate::service::run_service(coordinator, index)

@@ -11,7 +11,7 @@ mod quic;
 mod tcp;
 mod timers;
 pub mod tls;
-mod websocket;
+pub mod websocket;
 
 use std::net::SocketAddr;
 
