@@ -4,6 +4,7 @@
 //! while it is idle. [`socket`] holds the socket options of links and client legs.
 //! The `quic` feature adds the UDP sockets of quinn-proto's drivers.
 
+mod failure;
 mod pacer;
 pub mod prefetch;
 pub mod socket;
@@ -15,5 +16,5 @@ mod tls;
 pub mod udp;
 
 pub use pacer::Pacer;
-pub use stream::{Read, ReadBuffer, Stream};
+pub use stream::{Read, ReadBuffer, Stream, StreamState};
 pub use tls::MAX_TLS_WRITE_LEN;

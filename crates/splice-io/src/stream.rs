@@ -3,6 +3,7 @@
 use std::{
     fmt,
     io::{self, ErrorKind, IoSlice},
+    mem,
     net::Shutdown,
     os::fd::AsFd,
     sync::Arc,
@@ -18,9 +19,15 @@ use rustls::{
     ClientConfig, ServerConfig,
     pki_types::{CertificateDer, ServerName},
 };
+use serde::{Deserialize, Serialize};
 use socket2::SockRef;
 
-use crate::{syscalls, tcp::Tcp, tls::Tls};
+use crate::{
+    failure::Failure,
+    syscalls,
+    tcp::Tcp,
+    tls::{Handshake, Session, SessionState},
+};
 
 const READ_BUFFER_LEN: usize = 256 * 1024;
 
@@ -56,7 +63,27 @@ impl Default for ReadBuffer {
     }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+/// Everything but the socket that a [`Stream`] needs to continue in another process.
+///
+/// It holds the TLS keys. Its serialized form is positional, and other versions read it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StreamState {
+    session: Option<SessionState>,
+    #[serde(with = "serde_bytes")]
+    unsent_output: Vec<u8>,
+    output_state: OutputState,
+    failure: Option<Failure>,
+}
+
+enum Encryption {
+    None,
+    Handshaking(Box<Handshake>),
+    Established(Box<Session>),
+    /// The keys of a complete handshake were unusable.
+    Failed,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 enum OutputState {
     Open,
     /// The FIN waits for buffered ciphertext.
@@ -80,7 +107,7 @@ enum OutputState {
 /// arrived before the failure.
 pub struct Stream {
     tcp: Tcp,
-    tls: Option<Box<Tls>>,
+    encryption: Encryption,
     output_state: OutputState,
     /// The kernel reports a reset once, and a clean end to later reads.
     failure: Option<ErrorKind>,
@@ -89,12 +116,12 @@ pub struct Stream {
 impl Stream {
     /// Wraps an unencrypted connection.
     pub fn plain(socket: TcpStream) -> Self {
-        Self { tcp: Tcp::new(socket), tls: None, output_state: OutputState::Open, failure: None }
+        Self::new(socket, Encryption::None)
     }
 
     /// Wraps the server side of a TLS connection.
     pub fn accept_tls(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
-        Ok(Self { tls: Some(Box::new(Tls::accept(config)?)), ..Self::plain(socket) })
+        Ok(Self::new(socket, Encryption::Handshaking(Handshake::accept(config)?.into())))
     }
 
     /// Wraps the client side of a TLS connection. `socket` may still be connecting.
@@ -103,7 +130,37 @@ impl Stream {
         config: Arc<ClientConfig>,
         server_name: ServerName<'static>,
     ) -> io::Result<Self> {
-        Ok(Self { tls: Some(Box::new(Tls::connect(config, server_name)?)), ..Self::plain(socket) })
+        let handshake = Handshake::connect(config, server_name)?;
+        Ok(Self::new(socket, Encryption::Handshaking(handshake.into())))
+    }
+
+    /// Continues an exported stream on a duplicate of its socket. It makes no system call and
+    /// encrypts nothing, and the stream counts as readable and writable.
+    pub fn import_state(socket: TcpStream, state: StreamState) -> io::Result<Self> {
+        let session = state.session.map(Session::import_state).transpose()?.map(Box::new);
+        let mut stream =
+            Self::new(socket, session.map_or(Encryption::None, Encryption::Established));
+        stream.tcp.unsent_output = state.unsent_output;
+        (stream.output_state, stream.failure) = (state.output_state, state.failure.map(Into::into));
+        Ok(stream)
+    }
+
+    /// Copies the state, or returns `None` during the TLS handshake.
+    ///
+    /// Afterwards only one of this stream and its imported copies may be used, even for reading.
+    /// Otherwise two records could be encrypted with the same nonce.
+    pub fn export_state(&self) -> Option<StreamState> {
+        let session = match &self.encryption {
+            Encryption::None => None,
+            Encryption::Established(session) => Some(session.export_state()),
+            Encryption::Handshaking(_) | Encryption::Failed => return None,
+        };
+        Some(StreamState {
+            session,
+            unsent_output: self.tcp.unsent_output.clone(),
+            output_state: self.output_state,
+            failure: self.failure.map(Into::into),
+        })
     }
 
     /// Records the readiness that `event` reports.
@@ -114,12 +171,22 @@ impl Stream {
     /// Advances the TCP and TLS handshakes, and returns whether both are complete.
     /// An accepted plain stream needs no call.
     pub fn handshake(&mut self) -> io::Result<bool> {
-        self.run_operation(|tcp, tls| match tls {
-            Some(tls) => tls.handshake(tcp),
-            None => match (tcp.socket.peer_addr(), tcp.socket.take_error()?) {
+        self.run_operation(|tcp, encryption| match encryption {
+            Encryption::None => match (tcp.socket.peer_addr(), tcp.socket.take_error()?) {
                 (_, Some(error)) => Err(error),
                 (peer_address, None) => Ok(peer_address.is_ok()),
             },
+            Encryption::Handshaking(handshake) => {
+                let is_complete = handshake.exchange_records(tcp)?;
+                if is_complete
+                    && let Encryption::Handshaking(handshake) =
+                        mem::replace(encryption, Encryption::Failed)
+                {
+                    *encryption = Encryption::Established(handshake.into_session(tcp)?.into());
+                }
+                Ok(is_complete)
+            }
+            Encryption::Established(_) | Encryption::Failed => tcp.flush().map(|_| true),
         })
     }
 
@@ -134,9 +201,12 @@ impl Stream {
     pub fn read_into<'a>(&mut self, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
         let has_space = !buffer.is_empty();
         self.tcp.is_readable |= self.failure.is_some();
-        let result = match &mut self.tls {
-            Some(tls) => tls.read(&mut self.tcp, buffer),
-            None => self.tcp.read(buffer),
+        let result = match &mut self.encryption {
+            Encryption::None => self.tcp.read(buffer),
+            Encryption::Established(session) => session.read(&mut self.tcp, buffer),
+            Encryption::Handshaking(_) | Encryption::Failed => {
+                return if self.handshake()? { self.read_into(buffer) } else { Ok(Read::Blocked) };
+            }
         };
         match (result, self.failure) {
             (result, None) => result.inspect_err(|error| self.failure = Some(error.kind())),
@@ -159,16 +229,16 @@ impl Stream {
         if self.output_state != OutputState::Open {
             return Err(io::Error::new(ErrorKind::BrokenPipe, "write after finish"));
         }
-        self.run_operation(|tcp, tls| match tls {
-            Some(tls) => tls.write(tcp, slices),
-            None => tcp.write(slices),
+        self.run_operation(|tcp, encryption| match encryption {
+            Encryption::None => tcp.write(slices),
+            Encryption::Established(session) => session.write(tcp, slices),
+            Encryption::Handshaking(_) | Encryption::Failed => Ok(0),
         })
     }
 
     /// Sends retained ciphertext and a pending FIN. Returns whether the kernel has all output.
     pub fn flush(&mut self) -> io::Result<bool> {
-        let is_flushed =
-            self.run_operation(|tcp, tls| tls.map_or(Ok(true), |tls| tls.flush(tcp)))?;
+        let is_flushed = self.run_operation(|tcp, _| tcp.flush())?;
         if is_flushed && self.output_state == OutputState::Finishing {
             self.output_state = OutputState::Finished;
             self.run_operation(|tcp, _| {
@@ -187,7 +257,11 @@ impl Stream {
     pub fn finish(&mut self) -> io::Result<bool> {
         if self.output_state == OutputState::Open {
             self.output_state = OutputState::Finishing;
-            self.run_operation(|_, tls| tls.map_or(Ok(()), Tls::queue_close_notify))?;
+            self.run_operation(|tcp, encryption| match encryption {
+                Encryption::None => Ok(()),
+                Encryption::Established(session) => session.queue_close_notify(tcp),
+                _ => Err(io::Error::new(ErrorKind::InvalidData, "finish during the TLS handshake")),
+            })?;
         }
         self.flush()
     }
@@ -208,7 +282,7 @@ impl Stream {
     pub fn is_readable(&self) -> bool {
         self.tcp.is_readable
             || self.failure.is_some()
-            || self.tls.as_ref().is_some_and(|tls| tls.has_input())
+            || self.get_session().is_some_and(Session::has_input)
     }
 
     /// Returns whether a write may accept bytes.
@@ -218,7 +292,7 @@ impl Stream {
 
     /// Returns the length of the ciphertext that waits for [`flush`](Self::flush).
     pub fn buffered_output_len(&self) -> usize {
-        self.tls.as_ref().map_or(0, |tls| tls.buffered_output_len())
+        self.tcp.unsent_output.len()
     }
 
     /// Returns the length of the output, here or in the kernel, that the peer has not acknowledged.
@@ -232,38 +306,39 @@ impl Stream {
     }
 
     pub fn is_encrypted(&self) -> bool {
-        self.tls.is_some()
-    }
-
-    /// Returns the lower-case server name that the client of an accepted TLS stream sent.
-    pub fn server_name(&self) -> Option<&str> {
-        self.tls.as_ref()?.server_name()
-    }
-
-    /// Returns the negotiated ALPN identifier.
-    pub fn alpn_protocol(&self) -> Option<&[u8]> {
-        self.tls.as_ref()?.state().alpn_protocol()
+        !matches!(self.encryption, Encryption::None)
     }
 
     /// Returns the peer's certificate chain, leaf first, once the handshake has authenticated it.
+    /// An imported stream has none.
     pub fn peer_certificates(&self) -> Option<&[CertificateDer<'static>]> {
-        let state = self.tls.as_ref()?.state();
-        state.peer_certificates().filter(|_| !state.is_handshaking())
+        self.get_session()?.peer_certificates.as_deref()
+    }
+
+    fn new(socket: TcpStream, encryption: Encryption) -> Self {
+        Self { tcp: Tcp::new(socket), encryption, output_state: OutputState::Open, failure: None }
+    }
+
+    fn get_session(&self) -> Option<&Session> {
+        match &self.encryption {
+            Encryption::Established(session) => Some(session),
+            _ => None,
+        }
     }
 
     fn has_unread_input(&self) -> bool {
-        self.tls.as_ref().is_some_and(|tls| tls.has_input())
+        self.get_session().is_some_and(Session::has_input)
             || matches!(self.tcp.socket.peek(&mut [0]), Ok(1))
     }
 
     fn run_operation<T>(
         &mut self,
-        operation: impl FnOnce(&mut Tcp, Option<&mut Tls>) -> io::Result<T>,
+        operation: impl FnOnce(&mut Tcp, &mut Encryption) -> io::Result<T>,
     ) -> io::Result<T> {
         if let Some(kind) = self.failure {
             return Err(kind.into());
         }
-        operation(&mut self.tcp, self.tls.as_deref_mut())
+        operation(&mut self.tcp, &mut self.encryption)
             .inspect_err(|error| self.failure = Some(error.kind()))
     }
 }

@@ -17,11 +17,19 @@ pub(crate) struct Tcp {
     /// A short read no longer proves that the socket is drained, and no later event will report
     /// what remains: a FIN, an error, or the data behind an urgent mark.
     must_read_until_blocked: bool,
+    /// Output that the socket has not accepted. It precedes every later write.
+    pub(crate) unsent_output: Vec<u8>,
 }
 
 impl Tcp {
     pub(crate) fn new(socket: TcpStream) -> Self {
-        Self { socket, is_readable: true, is_writable: true, must_read_until_blocked: false }
+        Self {
+            socket,
+            is_readable: true,
+            is_writable: true,
+            must_read_until_blocked: false,
+            unsent_output: Vec::new(),
+        }
     }
 
     pub(crate) fn handle_event(&mut self, event: &Event) {
@@ -50,6 +58,29 @@ impl Tcp {
     }
 
     pub(crate) fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        if self.flush()? { self.send_slices(slices) } else { Ok(0) }
+    }
+
+    /// Writes `data`, and retains what the socket does not accept.
+    pub(crate) fn write_or_retain(&mut self, data: &[u8]) -> io::Result<()> {
+        let written_len = self.write(&[IoSlice::new(data)])?;
+        self.unsent_output.extend_from_slice(&data[written_len..]);
+        Ok(())
+    }
+
+    /// Returns whether the kernel has all output.
+    #[inline]
+    pub(crate) fn flush(&mut self) -> io::Result<bool> {
+        if !self.unsent_output.is_empty() {
+            let output = std::mem::take(&mut self.unsent_output);
+            let result = self.send_slices(&[IoSlice::new(&output)]);
+            self.unsent_output = output;
+            remove_prefix(&mut self.unsent_output, result?);
+        }
+        Ok(self.unsent_output.is_empty())
+    }
+
+    fn send_slices(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
         let slices = &slices[..slices.len().min(MAX_SLICE_COUNT)];
         let total_len: usize = slices.iter().map(|slice| slice.len()).sum();
         if !self.is_writable || total_len == 0 {
@@ -62,6 +93,15 @@ impl Tcp {
         .unwrap_or(0);
         self.is_writable = written_len == total_len;
         Ok(written_len)
+    }
+}
+
+/// Removes `prefix_len` bytes from `buffer`, and frees its allocation if none remain.
+pub(crate) fn remove_prefix(buffer: &mut Vec<u8>, prefix_len: usize) {
+    if prefix_len == buffer.len() {
+        *buffer = Vec::new();
+    } else {
+        buffer.drain(..prefix_len);
     }
 }
 

@@ -1,136 +1,236 @@
-//! The only user of rustls's unbuffered API, which rustls 0.24 replaces.
+//! An established TLS connection over a [`Tcp`] socket. Records pass through per-thread scratch
+//! space, and a connection allocates only for what remains: a partial record or unread plaintext.
 
-use std::io::{self, ErrorKind};
-
-use rustls::{
-    CommonState,
-    client::UnbufferedClientConnection,
-    server::UnbufferedServerConnection,
-    unbuffered::{ConnectionState, EncodeError, EncodeTlsData, UnbufferedStatus},
+use std::{
+    cell::RefCell,
+    io::{self, ErrorKind, IoSlice},
+    mem,
 };
 
-/// Evaluates `$body` for either side, whose connection types share no trait.
-macro_rules! with_connection {
-    ($session:expr, $connection:ident => $body:expr) => {
-        match $session {
-            Session::Client($connection) => $body,
-            Session::Server($connection) => $body,
-        }
-    };
+use rustls::pki_types::CertificateDer;
+use serde::{Deserialize, Serialize};
+
+use super::{
+    cipher::{MAX_FRAGMENT_LEN, RECORD_OVERHEAD, get_record_len},
+    records::{MAX_RECORD_LEN, RecordLayer, RecordLayerState},
+};
+use crate::{
+    Read,
+    failure::Failure,
+    tcp::{Tcp, remove_prefix},
+};
+
+/// The most plaintext that is encrypted for one write system call.
+pub const MAX_TLS_WRITE_LEN: usize = 15 * MAX_FRAGMENT_LEN;
+
+const MIN_READ_LEN: usize = 512;
+const SCRATCH_LEN: usize = 256 * 1024;
+
+thread_local! {
+    static SCRATCH: RefCell<Box<[u8]>> = RefCell::new(vec![0; SCRATCH_LEN].into());
 }
 
-pub(super) enum Session {
-    Client(UnbufferedClientConnection),
-    Server(UnbufferedServerConnection),
+pub(crate) struct Session {
+    records: RecordLayer,
+    partial_record: Vec<u8>,
+    /// Decrypted bytes beyond the limit of the last read.
+    unread_plaintext: Vec<u8>,
+    /// Why the input failed. It is reported after the plaintext that preceded it.
+    input_error: Option<io::Error>,
+    pub(crate) peer_certificates: Option<Box<[CertificateDer<'static>]>>,
 }
 
-/// What to encrypt once all input is processed.
-pub(super) enum Payload<'a> {
-    None,
-    Data(&'a [u8]),
-    CloseNotify,
-}
-
-/// The inputs and outputs of one [`Session::process_records`] call.
-pub(super) struct Exchange<'a> {
-    pub(super) payload: Payload<'a>,
-    /// Receives the ciphertext of `payload`.
-    pub(super) ciphertext: &'a mut [u8],
-    /// Receives handshake records and alerts. They precede `ciphertext` on the wire.
-    pub(super) control_records: &'a mut Vec<u8>,
-    pub(super) handle_plaintext: &'a mut dyn FnMut(&[u8]),
-    pub(super) is_peer_closed: &'a mut bool,
-}
-
-/// The lengths that one [`Session::process_records`] call consumed and produced.
-#[derive(Default)]
-pub(super) struct Progress {
-    pub(super) consumed_len: usize,
-    pub(super) ciphertext_len: usize,
+/// Everything that a [`Session`] needs to continue.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct SessionState {
+    records: RecordLayerState,
+    #[serde(with = "serde_bytes")]
+    partial_record: Vec<u8>,
+    #[serde(with = "serde_bytes")]
+    unread_plaintext: Vec<u8>,
+    input_failure: Option<Failure>,
 }
 
 impl Session {
-    pub(super) fn state(&self) -> &CommonState {
-        with_connection!(self, connection => connection)
+    /// Starts with the `input` that followed the handshake.
+    pub(super) fn new(
+        records: RecordLayer,
+        peer_certificates: Option<Box<[CertificateDer<'static>]>>,
+        mut input: Vec<u8>,
+        tcp: &mut Tcp,
+    ) -> Self {
+        let (partial_record, unread_plaintext, input_error) = Default::default();
+        let mut session =
+            Self { records, partial_record, unread_plaintext, input_error, peer_certificates };
+        session.decrypt_input(tcp, &mut input, &mut []);
+        session
     }
 
-    /// Processes every complete record of `input`, then encrypts the payload. The next call's
-    /// `input` starts with the bytes that this one did not consume, as this one left them.
-    pub(super) fn process_records(
-        &mut self,
-        input: &mut [u8],
-        mut exchange: Exchange,
-    ) -> io::Result<Progress> {
-        let mut progress = Progress::default();
-        loop {
-            match self.run_step(input, &mut exchange, &mut progress) {
-                Ok(true) => {}
-                Ok(false) => return Ok(progress),
-                Err(error) => {
-                    // Collects the alert that explains the failure to the peer.
-                    while self.state().wants_write()
-                        && matches!(self.run_step(input, &mut exchange, &mut progress), Ok(true))
-                    {
-                    }
-                    return Err(error);
-                }
-            }
+    pub(crate) fn import_state(state: SessionState) -> io::Result<Self> {
+        if state.partial_record.len() > MAX_RECORD_LEN {
+            return Err(convert_error(format!("partial_record exceeds {MAX_RECORD_LEN} bytes")));
         }
-    }
-
-    /// Returns whether another step is needed.
-    fn run_step(
-        &mut self,
-        input: &mut [u8],
-        exchange: &mut Exchange,
-        progress: &mut Progress,
-    ) -> io::Result<bool> {
-        let input = &mut input[progress.consumed_len..];
-        with_connection!(self, connection => {
-            handle_status(connection.process_tls_records(input), exchange, progress)
+        Ok(Self {
+            records: RecordLayer::new(state.records, None),
+            partial_record: state.partial_record,
+            unread_plaintext: state.unread_plaintext,
+            input_error: state.input_failure.map(|failure| ErrorKind::from(failure).into()),
+            peer_certificates: None,
         })
     }
+
+    pub(crate) fn export_state(&self) -> SessionState {
+        SessionState {
+            records: self.records.export_state(),
+            partial_record: self.partial_record.clone(),
+            unread_plaintext: self.unread_plaintext.clone(),
+            input_failure: self.input_error.as_ref().map(|error| error.kind().into()),
+        }
+    }
+
+    pub(crate) fn has_input(&self) -> bool {
+        !self.unread_plaintext.is_empty()
+            || self.records.is_peer_closed()
+            || self.input_error.is_some()
+    }
+
+    pub(crate) fn read<'a>(&mut self, tcp: &mut Tcp, buffer: &'a mut [u8]) -> io::Result<Read<'a>> {
+        let mut read_len = self.unread_plaintext.len().min(buffer.len());
+        if read_len > 0 {
+            buffer[..read_len].copy_from_slice(&self.unread_plaintext[..read_len]);
+            remove_prefix(&mut self.unread_plaintext, read_len);
+        }
+        while read_len == 0 && !buffer.is_empty() && tcp.is_readable && !self.has_input() {
+            read_len =
+                SCRATCH.with_borrow_mut(|scratch| self.receive_records(tcp, scratch, buffer))?;
+        }
+        if read_len > 0 {
+            return Ok(Read::Data(&buffer[..read_len]));
+        }
+        match &mut self.input_error {
+            _ if !self.unread_plaintext.is_empty() => Ok(Read::Blocked),
+            Some(error) => Err(mem::replace(error, error.kind().into())),
+            None if self.records.is_peer_closed() => Ok(Read::End),
+            None => Ok(Read::Blocked),
+        }
+    }
+
+    pub(crate) fn write(&mut self, tcp: &mut Tcp, slices: &[IoSlice]) -> io::Result<usize> {
+        self.check_input_error()?;
+        let total_len = slices.iter().map(|slice| slice.len()).sum();
+        let mut plaintext = Plaintext { current: &[], following: slices, remaining_len: total_len };
+        while plaintext.remaining_len > 0 && tcp.flush()? && tcp.is_writable {
+            SCRATCH.with_borrow_mut(|scratch| self.send_records(tcp, scratch, &mut plaintext))?;
+        }
+        Ok(total_len - plaintext.remaining_len)
+    }
+
+    pub(crate) fn queue_close_notify(&mut self, tcp: &mut Tcp) -> io::Result<()> {
+        self.check_input_error()?;
+        self.records.queue_close_notify(&mut tcp.unsent_output);
+        Ok(())
+    }
+
+    fn check_input_error(&self) -> io::Result<()> {
+        self.input_error.as_ref().map_or(Ok(()), |error| Err(error.kind().into()))
+    }
+
+    /// Reads once, about as much as fills `output` or completes the partial record. Returns the
+    /// length of the plaintext in `output`.
+    fn receive_records(
+        &mut self,
+        tcp: &mut Tcp,
+        scratch: &mut [u8],
+        output: &mut [u8],
+    ) -> io::Result<usize> {
+        let start = self.partial_record.len();
+        let end = (output.len() + output.len().div_ceil(MAX_FRAGMENT_LEN) * RECORD_OVERHEAD)
+            .max(get_record_len(&self.partial_record).unwrap_or(0))
+            .clamp(start + MIN_READ_LEN, SCRATCH_LEN);
+        let read_len = read_ciphertext(tcp, &mut scratch[start..end])?;
+        if read_len == 0 {
+            return Ok(0);
+        }
+        if start > 0 {
+            scratch[..start].copy_from_slice(&mem::take(&mut self.partial_record));
+        }
+        Ok(self.decrypt_input(tcp, &mut scratch[..start + read_len], output))
+    }
+
+    /// Returns the length of the plaintext in `output`, and retains the excess.
+    fn decrypt_input(&mut self, tcp: &mut Tcp, input: &mut [u8], output: &mut [u8]) -> usize {
+        let (mut output_len, unsent_len) = (0, tcp.unsent_output.len());
+        let result = self.records.open_records(input, &mut tcp.unsent_output, |data| {
+            let (head, excess) = data.split_at(data.len().min(output.len() - output_len));
+            output[output_len..][..head.len()].copy_from_slice(head);
+            output_len += head.len();
+            self.unread_plaintext.extend_from_slice(excess);
+        });
+        match result {
+            Ok(remainder) => self.partial_record = remainder.to_vec(),
+            Err(error) => self.input_error = Some(convert_error(error)),
+        }
+        if tcp.unsent_output.len() > unsent_len {
+            // Sends the alert. The next flush repeats a write error.
+            let _ = tcp.flush();
+        }
+        output_len
+    }
+
+    /// Encrypts up to [`MAX_TLS_WRITE_LEN`] bytes and writes once.
+    fn send_records(
+        &mut self,
+        tcp: &mut Tcp,
+        scratch: &mut [u8],
+        plaintext: &mut Plaintext,
+    ) -> io::Result<()> {
+        let mut ciphertext_len = 0;
+        for _ in 0..plaintext.remaining_len.min(MAX_TLS_WRITE_LEN).div_ceil(MAX_FRAGMENT_LEN) {
+            ciphertext_len += self
+                .records
+                .seal_data(&mut scratch[ciphertext_len..], |buffer| plaintext.copy_prefix(buffer))
+                .map_err(|_| convert_error("the TLS 1.2 key has reached its record limit"))?;
+        }
+        tcp.write_or_retain(&scratch[..ciphertext_len])
+    }
 }
 
-fn handle_status<Side>(
-    status: UnbufferedStatus<Side>,
-    exchange: &mut Exchange,
-    progress: &mut Progress,
-) -> io::Result<bool> {
-    progress.consumed_len += status.discard;
-    match status.state.map_err(convert_error)? {
-        ConnectionState::ReadTraffic(mut traffic) => {
-            while let Some(record) = traffic.next_record() {
-                let record = record.map_err(convert_error)?;
-                progress.consumed_len += record.discard;
-                (exchange.handle_plaintext)(record.payload);
-            }
-        }
-        ConnectionState::EncodeTlsData(record) => append_record(record, exchange.control_records)?,
-        ConnectionState::TransmitTlsData(transmission) => transmission.done(),
-        ConnectionState::PeerClosed => *exchange.is_peer_closed = true,
-        ConnectionState::WriteTraffic(mut traffic) => {
-            progress.ciphertext_len = match exchange.payload {
-                Payload::None => Ok(0),
-                Payload::Data(data) => traffic.encrypt(data, exchange.ciphertext),
-                Payload::CloseNotify => traffic.queue_close_notify(exchange.ciphertext),
-            }
-            .map_err(convert_error)?;
-            return Ok(false);
-        }
-        _ if matches!(exchange.payload, Payload::None) => return Ok(false),
-        state => return Err(convert_error(format!("cannot write in TLS state {state:?}"))),
-    }
-    Ok(true)
+/// The part of a list of slices that is not encrypted yet.
+struct Plaintext<'a> {
+    current: &'a [u8],
+    following: &'a [IoSlice<'a>],
+    remaining_len: usize,
 }
 
-fn append_record<Side>(mut record: EncodeTlsData<Side>, output: &mut Vec<u8>) -> io::Result<()> {
-    if let Err(EncodeError::InsufficientSize(size)) = record.encode(&mut []) {
-        let start = output.len();
-        output.resize(start + size.required_size, 0);
-        record.encode(&mut output[start..]).map_err(convert_error)?;
+impl Plaintext<'_> {
+    /// Moves as many bytes as fit to `buffer`, and returns their count.
+    fn copy_prefix(&mut self, buffer: &mut [u8]) -> usize {
+        let (prefix_len, mut offset) = (self.remaining_len.min(buffer.len()), 0);
+        while offset < prefix_len {
+            if self.current.is_empty() {
+                (self.current, self.following) = (&self.following[0], &self.following[1..]);
+            }
+            let part;
+            (part, self.current) =
+                self.current.split_at(self.current.len().min(prefix_len - offset));
+            buffer[offset..][..part.len()].copy_from_slice(part);
+            offset += part.len();
+        }
+        self.remaining_len -= prefix_len;
+        prefix_len
     }
-    Ok(())
+}
+
+/// Reads once. Returns 0 if no input is available.
+pub(super) fn read_ciphertext(tcp: &mut Tcp, buffer: &mut [u8]) -> io::Result<usize> {
+    match tcp.read(buffer)? {
+        Read::Data(data) => Ok(data.len()),
+        Read::Blocked => Ok(0),
+        Read::End => {
+            let message = "peer closed the connection without TLS close_notify";
+            Err(io::Error::new(ErrorKind::UnexpectedEof, message))
+        }
+    }
 }
 
 pub(super) fn convert_error(

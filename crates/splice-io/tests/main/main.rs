@@ -1,0 +1,5 @@
+//! Tests of `Stream` on loopback.
+
+mod fixture;
+mod openssl;
+mod stream;
