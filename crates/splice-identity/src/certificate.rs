@@ -49,6 +49,11 @@ impl CertificateInfo {
         })
     }
 
+    /// Like [`Self::parse`], for the first certificate of `chain_pem`.
+    pub fn parse_chain(chain_pem: &str) -> Result<Self, Error> {
+        Self::parse(&parse_certificates(chain_pem, "certificate chain")?[0])
+    }
+
     /// Returns whether a standard TLS client would refuse the certificate as not yet valid at `now`.
     pub fn is_postdated(&self, now: SystemTime) -> bool {
         now + CLOCK_SKEW_ALLOWANCE < self.issued_at

@@ -5,7 +5,7 @@ use splice_api::{
     ApiError, Committed, ErrorCode, JoinRequest, JoinToken, JoinTokenRequest, Launch,
     LaunchRequest, LaunchResponse, RenewalRequest, RenewalResponse,
 };
-use splice_identity::Identity;
+use splice_identity::{CertificateInfo, Identity};
 use splice_map::{Command, FormatVersion, TokenHash};
 use splice_proto::id::{InstanceId, ServiceId};
 
@@ -104,6 +104,10 @@ pub(super) async fn renew_certificate(
         ));
     }
     let certificate_chain_pem = call.node.certificates.sign_request(&request.csr_pem, identity)?;
+    // The request may name another key, and a removal revokes only those that are recorded.
+    let certificate = CertificateInfo::parse_chain(&certificate_chain_pem);
+    call.consensus.admit_key(&certificate.expect("this node has just encoded it")).await?;
+    call.caller.check_key(&call.consensus).await?;
     Ok(Json::new(&RenewalResponse { certificate_chain_pem }))
 }
 

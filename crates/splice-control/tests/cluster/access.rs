@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 use splice_api::{
-    AgentView, ErrorCode, InstanceReport, JoinToken, LaunchResponse, Service, ServiceSpec,
-    WatchEvent, path,
+    AgentView, ErrorCode, InstanceReport, JoinToken, LaunchResponse, RenewalResponse, Service,
+    ServiceSpec, WatchEvent, path,
 };
 use splice_client::{ControlClient, Error};
 use splice_control::build_openapi_document;
@@ -148,6 +148,25 @@ async fn certificate_is_issued_only_for_a_committed_launch_and_speaks_only_for_i
             ErrorCode::Forbidden
         );
     }
+}
+
+#[tokio::test]
+async fn removal_revokes_an_unused_key_that_a_renewal_certified() {
+    let cluster = Cluster::start(1).await;
+    let agent = cluster.create_client("agent/host");
+    let registration = json!({ "pool": "127.0.0.1:7000-7099" });
+    agent.post(path::AGENT_REGISTER).json(&registration).send_for_bytes().await.unwrap();
+    let key = SigningRequest::generate().unwrap();
+    let renewal = agent.post(path::CERTIFICATE_RENEWAL).json(&json!({ "csr_pem": key.csr_pem }));
+    let chain = renewal.send::<RenewalResponse>().await.unwrap().certificate_chain_pem;
+    let removal_path = path::fill_parameter(path::HOST, "host") + "?force=true";
+    cluster.operator.delete(&removal_path).send_for_bytes().await.unwrap();
+
+    let credentials =
+        Credentials::from_pem(cluster.root.certificate_pem(), &chain, &key.private_key_pem);
+    let client = ControlClient::new(agent.addresses().to_vec(), &credentials.unwrap());
+    let result = client.post(path::AGENT_REGISTER).json(&registration).send_for_bytes().await;
+    assert_eq!(get_error_code(result), ErrorCode::Forbidden);
 }
 
 #[tokio::test]

@@ -100,7 +100,8 @@ impl KeyRegistry {
             own_ids.splice(..0, missing_ids);
         }
         for (subject, &time_s) in &backup.min_issue_times_s {
-            self.min_issue_times_s.entry(subject.clone()).or_insert(time_s);
+            let own_time_s = self.min_issue_times_s.entry(subject.clone()).or_default();
+            *own_time_s = time_s.max(*own_time_s);
         }
         self.revoked.extend(backup.revoked.clone());
         for key_ids in self.active.values_mut() {
@@ -141,6 +142,19 @@ mod tests {
             assert!(keys.check_key(&build_key("unused", 9)).is_err());
             assert_eq!(keys.check_key(&build_key("kept", 1)), Ok(true));
             assert_eq!(keys.check_key(&build_key("reissued", 10)), Ok(false));
+        }
+    }
+
+    #[test]
+    fn restore_keeps_the_later_revocation_of_unused_keys() {
+        for times_s in [[10, 20], [20, 10]] {
+            let [mut keys, backup] = times_s.map(|time_s| {
+                let mut keys = KeyRegistry::default();
+                keys.revoke_unused_keys("operator/a", time_s);
+                keys
+            });
+            keys.merge_backup(&backup);
+            assert!(keys.check_key(&build_key("unused", 15)).is_err());
         }
     }
 }
