@@ -14,10 +14,10 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::{Buf, BytesMut};
-use rustix::{buffer::spare_capacity, io::Errno};
+use rustix::{buffer::spare_capacity, io::Errno, net::sockopt::socket_peercred, process::geteuid};
 
 use super::frame::{Event, Frame, PROTOCOL_VERSION, Reply};
-use crate::child::{Child, ChildArguments};
+use crate::child::{Child, ChildArguments, is_descendant};
 
 const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 /// With this much unwritten output, the service is behind and its input should pause.
@@ -50,8 +50,9 @@ impl Channel {
             UnixListener::bind(&path).with_context(|| format!("cannot bind {}", path.display()))?;
         listener.set_nonblocking(true)?;
         let mut child = Child::spawn(arguments, SOCKET_VARIABLE, &path.to_string_lossy())?;
-        let (socket, _) =
-            child.wait_for_start("connect to the sidecar", || Ok(listener.accept().ok()))?;
+        let (socket, _) = child.wait_for_start("connect to the sidecar", || {
+            Ok(listener.accept().ok().filter(|(socket, _)| is_own_service(socket)))
+        })?;
         socket.set_nonblocking(true)?;
         let mut channel = Self::new(socket);
         child.wait_for_start("send its hello", || channel.read_hello())?;
@@ -152,6 +153,19 @@ impl AsFd for Channel {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// Other instances share the sidecar's user, and Landlock does not stop them from connecting. The
+/// only other user that can reach the socket is root, such as a service in a container.
+fn is_own_service(socket: &UnixStream) -> bool {
+    let is_own =
+        socket_peercred(socket).is_ok_and(|peer| peer.uid != geteuid() || is_descendant(peer.pid));
+    if !is_own {
+        tracing::warn!(
+            "refused a connection from a process that the sidecar's child did not start"
+        );
+    }
+    is_own
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use std::{
     process::{ChildStdin, Command, Stdio},
 };
 
-use procfs::process::all_processes;
+use procfs::process::{Process, all_processes};
 use rustix::process::{
     Pid, Signal, WaitOptions, getpid, kill_process, set_child_subreaper,
     set_parent_process_death_signal, waitpid,
@@ -53,6 +53,13 @@ pub(super) fn kill_descendants() {
             let _ = waitpid(Some(pid), WaitOptions::empty());
         }
     }
+}
+
+/// Returns whether `pid` descends from the sidecar. Orphans do, because the sidecar adopts them.
+pub(crate) fn is_descendant(pid: Pid) -> bool {
+    let read_parent =
+        |pid: &Pid| Pid::from_raw(Process::new(pid.as_raw_nonzero().get()).ok()?.stat().ok()?.ppid);
+    std::iter::successors(read_parent(&pid), read_parent).any(|ancestor| ancestor == getpid())
 }
 
 fn list_children() -> Vec<Pid> {

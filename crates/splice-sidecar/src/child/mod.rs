@@ -13,6 +13,7 @@ use std::{
 };
 
 use anyhow::{Context as _, Result, bail, ensure};
+pub(crate) use descendants::is_descendant;
 use rustix::{
     event::{PollFd, PollFlags, poll},
     io::retry_on_intr,
