@@ -15,9 +15,14 @@ use super::{frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_de
 pub(super) struct Connection {
     inner: quinn_proto::Connection,
     pub(super) limits: InputLimits,
-    /// The first end that the client sent on each stream that is still being read. quinn sees
-    /// every end as a FIN.
-    stream_ends: FxHashMap<StreamId, InputEnd>,
+    /// Has the ended streams that are still being read. quinn sees every end as a FIN.
+    stream_ends: FxHashMap<StreamId, StreamEnds>,
+}
+
+/// A client may reset a stream after its FIN, instead of retransmitting what was lost.
+struct StreamEnds {
+    first_end: InputEnd,
+    reset_code: Option<u64>,
 }
 
 impl Connection {
@@ -36,7 +41,11 @@ impl Connection {
         for (id, end) in scan.stream_ends {
             let has_input = id.dir() == Dir::Bi || id.initiator() == Side::Client;
             if is_accepted && has_input && self.inner.recv_stream(id).received_reset().is_ok() {
-                self.stream_ends.entry(id).or_insert(end);
+                let new_ends = StreamEnds { first_end: end, reset_code: None };
+                let ends = self.stream_ends.entry(id).or_insert(new_ends);
+                if let InputEnd::Reset(code) = end {
+                    ends.reset_code = Some(code);
+                }
             }
         }
         is_accepted
@@ -50,6 +59,7 @@ impl Connection {
         mut limit: usize,
         mut handle_data: impl FnMut(&[u8]),
     ) -> Option<InputEnd> {
+        let ends = self.stream_ends.get(&id);
         let mut stream = self.inner.recv_stream(id);
         // Dropping `chunks` queues the window updates.
         let mut chunks = stream.read(true).ok()?;
@@ -64,11 +74,9 @@ impl Connection {
                         return None;
                     }
                 }
-                Ok(None) => break *self.stream_ends.get(&id).unwrap_or(&InputEnd::Finished),
+                Ok(None) => break ends.map_or(InputEnd::Finished, |ends| ends.first_end),
                 // A client does not fill the gaps of a stream that it has reset.
-                Err(ReadError::Blocked) => {
-                    break *self.stream_ends.get(&id).filter(|&&end| end != InputEnd::Finished)?;
-                }
+                Err(ReadError::Blocked) => break InputEnd::Reset(ends?.reset_code?),
                 Err(ReadError::Reset(code)) => break InputEnd::Reset(code.into()),
             }
         };
