@@ -2,6 +2,7 @@
 
 import pickle
 import time
+from collections import Counter
 from dataclasses import dataclass, field
 
 from payload import generate_payload
@@ -15,6 +16,7 @@ class State:
     # The byte count of each stream that carries no commands.
     input_sizes: dict[int, int] = field(default_factory=dict)
     paused_streams: list[int] = field(default_factory=list)
+    datagram_counts: Counter[int] = field(default_factory=Counter)
     is_pausing: bool = False
     observer: int = 0
 
@@ -62,6 +64,8 @@ class ScriptedQuicService(Service):
                     self.context.resume_reading(self.state.paused_streams.pop())
             case "delay_snapshot":
                 self.snapshot_delay_ms = argument
+            case "sleep":
+                time.sleep(argument / 1000)
             case "send":
                 self.context.send(stream, generate_payload(argument))
                 self.context.finish(stream)
@@ -85,6 +89,7 @@ class ScriptedQuicService(Service):
         self.context.finish(stream)
 
     def handle_datagram(self, connection: int, data: bytes) -> None:
+        self.state.datagram_counts[connection] += 1
         self.context.send_datagram(connection, data)
 
     def handle_finish(self, stream: int) -> None:
@@ -101,6 +106,8 @@ class ScriptedQuicService(Service):
         self.report_event(f"connection {reason['name']} {reason['code']}")
         if text := reason.get("reason"):
             self.report_event(f"reason {text}")
+        if datagram_count := self.state.datagram_counts.pop(connection, 0):
+            self.report_event(f"datagrams before the close: {datagram_count}")
 
     def report_event(self, event: str) -> None:
         self.context.send(self.state.observer, f"{event}\n")

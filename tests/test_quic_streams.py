@@ -50,6 +50,13 @@ def wait_for_event(client: QuicClient, observer_id: int, expected: str) -> None:
         pass
 
 
+def exchange_datagram(client: QuicClient) -> None:
+    client.run_until(lambda: client.is_connected)
+    client.datagrams.clear()
+    client.send_datagram(b"echo")
+    client.run_until(lambda: client.datagrams)
+
+
 def encode_stream_error(client: QuicClient, code: int) -> int:
     return code + (FIRST_WEBTRANSPORT_ERROR if isinstance(client, WebTransportClient) else 0)
 
@@ -197,6 +204,42 @@ def test_input_precedes_the_code_and_reason_of_a_close(connect: Connect, code: i
     wait_for_event(observer, observer_id, "reason adiós")
 
 
+def test_datagrams_precede_the_close_of_their_connection(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    observer_id = send_commands(observer, "observe")
+    wait_for_event(observer, observer_id, "observing")
+    exchange_datagram(client)
+    send_commands(observer, "sleep 500")
+    for _ in range(199):
+        client.send_datagram(b"next")
+    client.flush_datagrams()
+    client.close_session(7, "")
+    wait_for_event(observer, observer_id, "datagrams before the close: 200")
+
+
+def test_paused_upload_outlives_its_gateway(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    port = create_scripted_service(cluster)["quic"]
+    client, observer = (QuicClient(cluster, (node.public_ip, port)) for node in cluster.gateways)
+    observer_id = send_commands(observer, "observe 1")
+    wait_for_event(observer, observer_id, "observing")
+    upload_id = client.open_stream(is_unidirectional=True)
+    for index in range(2):
+        client.quic.send_stream_data(upload_id, bytes(100), end_stream=bool(index))
+        client.flush_packets()
+        # The echo shows that the instance has everything before it.
+        exchange_datagram(client)
+
+    gateway = cluster.gateways[0]
+    gateway.kill()
+    cluster.restart_node(gateway)
+    wait_until(gateway.is_ready, "the gateway to restart")
+    exchange_datagram(QuicClient(cluster, client.address))
+    send_commands(observer, "resume")
+    assert observer.read_line(observer_id) == b"input 200"
+    assert observer.read_line(observer_id) == b"connection gateway_lost 0"
+
+
 def test_input_precedes_the_reset_of_its_stream(connect: Connect) -> None:
     observer, client = connect(), connect()
     observer_id, upload_id = start_paused_upload(observer, client, has_fin=False)
@@ -220,6 +263,19 @@ def test_reset_streams_with_gaps_return_their_credit(
         client.quic._streams[stream_id].sender.highest_offset = 1000
         client.quic.reset_stream(stream_id, 8)
         wait_for_event(client, observer_id, "stream client_reset 8")
+
+
+def test_reset_after_a_fin_ends_a_stream_that_has_a_gap(
+    cluster: Cluster, ports: dict[str, int]
+) -> None:
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, ports["quic"]))
+    observer_id = send_commands(client, "observe")
+    wait_for_event(client, observer_id, "observing")
+    stream_id, offset, code = client.open_stream(is_unidirectional=True), 9, 8
+    client.send_frames(bytes([0x0F, stream_id, offset, 1]) + b"x")  # STREAM with FIN
+    exchange_datagram(client)
+    client.send_frames(bytes([0x04, stream_id, code, offset + 1]))  # RESET_STREAM
+    wait_for_event(client, observer_id, f"stream client_reset {code}")
 
 
 def test_input_precedes_the_timeout_of_a_vanished_client(

@@ -16,7 +16,9 @@ pub enum Action<T> {
     Close { link: LinkId, reason: CloseReason },
     /// The instance holds the service: start service code, and report `Active` to control.
     Activated { epoch: Epoch },
-    /// Tell the service that these streams have failed.
+    /// The tunnel's gateway restarted or timed out. An `Aborted` event follows for each stream.
+    GatewayLost { tunnel: TunnelId, stream_count: usize },
+    /// The tunnel broke the protocol: tell the service that these streams have failed.
     TunnelLost { tunnel: TunnelId, reason: AbortReason, streams: Vec<(StreamId, T)> },
     /// A move begins: connect to the target and copy state ahead, or call `abort_move`.
     StartTransfer(Grant),

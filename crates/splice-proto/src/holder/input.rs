@@ -159,7 +159,7 @@ impl<T> Holder<T> {
         let tunnel_id = self.links[&id].tunnel_id.or(hello.tunnel);
         let tunnel_id = tunnel_id.unwrap_or_else(|| self.create_tunnel(id, hello));
         let Some(link) = self.links.get_mut(&id) else { return Ok(()) };
-        let owned = self.tunnels.get_mut(&tunnel_id);
+        let owned = self.tunnels.get_mut(&tunnel_id).filter(|owned| !owned.owner.is_lost);
         let Some(owned) = owned.filter(|owned| owned.owner.name == link.gateway_name) else {
             link.link.send_message(LinkMessage::UnknownTunnel);
             link.is_finished = true;
@@ -191,7 +191,7 @@ impl<T> Holder<T> {
     fn create_tunnel(&mut self, link: LinkId, hello: Hello) -> TunnelId {
         let (name, process) = (self.links[&link].gateway_name.clone(), hello.gateway);
         // A restarted gateway has lost the clients of its earlier process.
-        self.drop_lost_tunnels(|owner| {
+        self.abort_lost_tunnels(|owner| {
             owner.name == name
                 && owner.process.boot_id != process.boot_id
                 && owner.process.incarnation < process.incarnation
@@ -199,8 +199,13 @@ impl<T> Holder<T> {
         let id = TunnelId(self.next_tunnel_id);
         self.next_tunnel_id += 1;
         let tunnel = Tunnel::new(id, Side::Instance, Arc::clone(&self.settings), self.now);
-        let owner =
-            Owner { name, process, detached_duration: Duration::ZERO, tunnel_timeout_ms: None };
+        let owner = Owner {
+            name,
+            process,
+            detached_duration: Duration::ZERO,
+            tunnel_timeout_ms: None,
+            is_lost: false,
+        };
         self.tunnels.insert(id, OwnedTunnel { tunnel, owner });
         id
     }

@@ -126,6 +126,10 @@ struct Owner {
     /// The limit on `detached_duration`, if the gateway has sent one.
     #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     tunnel_timeout_ms: Option<u32>,
+    /// No link may attach the tunnel again. It stays until the driver has delivered the input of
+    /// its streams, and has removed them.
+    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
+    is_lost: bool,
 }
 
 impl<T> Holder<T> {
@@ -184,6 +188,11 @@ impl<T> Holder<T> {
     pub fn tunnel_mut(&mut self, id: TunnelId) -> Option<&mut Tunnel<T>> {
         let id = self.is_running().then_some(id);
         find_tunnel(&mut self.tunnels, id)
+    }
+
+    /// Returns whether the tunnel's streams are aborted, although their events may be pending.
+    pub fn is_gateway_lost(&self, id: TunnelId) -> bool {
+        self.tunnels.get(&id).is_some_and(|owned| owned.owner.is_lost)
     }
 
     /// Returns all tunnels, in no particular order.
@@ -247,13 +256,18 @@ impl<T> Holder<T> {
     }
 
     /// Moves backlogs into the logs, and returns the next event that no link input carries:
-    /// `Writable`, or `Aborted` after an overflow.
+    /// `Writable`, or `Aborted` after an overflow or the loss of a gateway.
     pub fn poll_event(&mut self) -> Option<(TunnelId, Event<'static>)> {
         if !self.is_running() {
             return None;
         }
         self.enforce_backlog_budget();
-        self.tunnels.iter_mut().find_map(|(id, owned)| Some((*id, owned.tunnel.poll_event()?)))
+        self.tunnels.iter_mut().find_map(|(&id, owned)| match owned.tunnel.poll_event()? {
+            Event::Aborted { stream, .. } if owned.owner.is_lost => {
+                Some((id, Event::Aborted { stream, reason: AbortReason::GatewayLost }))
+            }
+            event => Some((id, event)),
+        })
     }
 
     /// Aborts the streams with the largest and longest stalls while backlogs exceed their pool.
@@ -341,11 +355,20 @@ impl<T> Holder<T> {
         }
     }
 
-    fn drop_lost_tunnels(&mut self, is_lost: impl Fn(&Owner) -> bool) {
-        let lost = self.tunnels.iter().filter(|(_, owned)| is_lost(&owned.owner));
-        for id in lost.map(|(id, _)| *id).collect::<Vec<_>>() {
-            self.drop_tunnel(id, AbortReason::GatewayLost);
+    fn abort_lost_tunnels(&mut self, is_lost: impl Fn(&Owner) -> bool) {
+        let mut lost_ids = Vec::new();
+        for (&id, owned) in &mut self.tunnels {
+            if is_lost(&owned.owner) && !std::mem::replace(&mut owned.owner.is_lost, true) {
+                owned.tunnel.abort_all_streams();
+                let stream_count = owned.tunnel.stream_count();
+                self.actions.push_back(Action::GatewayLost { tunnel: id, stream_count });
+                lost_ids.push(id);
+            }
         }
+        for id in lost_ids {
+            self.close_links(CloseReason::Obsolete, |link| link.tunnel_id == Some(id));
+        }
+        self.tunnels.retain(|_, owned| !owned.owner.is_lost || owned.tunnel.stream_count() > 0);
     }
 }
 

@@ -61,7 +61,7 @@ impl<T> Holder<T> {
             self.links.values().filter_map(GatewayLink::attached_tunnel_id).collect();
         // Counting after the check gives a tunnel at least the whole timeout.
         let default_timeout = self.settings.tunnel_timeout;
-        self.drop_lost_tunnels(|owner| {
+        self.abort_lost_tunnels(|owner| {
             owner.detached_duration >= select_timeout(owner.tunnel_timeout_ms, default_timeout)
         });
         for (_, owned) in self.tunnels.iter_mut().filter(|(id, _)| !attached.contains(id)) {

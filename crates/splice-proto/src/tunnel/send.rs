@@ -160,6 +160,16 @@ impl<T> Tunnel<T> {
         })
     }
 
+    /// Aborts every stream and frees the log, because the peer is gone for good. Each stream is
+    /// reported like an overflow.
+    pub(crate) fn abort_all_streams(&mut self) {
+        let mut ids: Vec<_> = self.streams.keys().copied().collect();
+        ids.sort_unstable();
+        ids.into_iter().for_each(|id| self.abort_for_overflow(id));
+        self.writer.flush();
+        self.handle_acknowledgement(self.log_end()).expect("the log's end is a valid position");
+    }
+
     pub(crate) fn abort_for_overflow(&mut self, id: StreamId) {
         self.abort_stream(id, AbortReason::BacklogOverflow);
         self.overflowed.push(id);

@@ -98,6 +98,10 @@ fn both_ends_drop_a_detached_tunnel_at_the_timeout_of_the_gateway() {
     assert_eq!(fixture.at_gateway.aborted, [(stream, AbortReason::GatewayLost)]);
     fixture.unreachable_epochs.clear();
     fixture.advance_time(Duration::from_secs(4));
+    assert_eq!(fixture.at_service.aborted, [(stream, AbortReason::GatewayLost)]);
+    let tunnel = fixture.instances[0].tunnel_mut(expired_id).unwrap();
+    tunnel.remove_stream(stream, AbortReason::GatewayLost);
+    fixture.advance_time(Duration::from_secs(2));
     assert!(fixture.instances[0].tunnel(expired_id).is_none());
     assert_ne!(fixture.gateway_tunnel().id(), expired_id);
 }

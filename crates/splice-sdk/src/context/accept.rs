@@ -163,7 +163,7 @@ impl Context {
         }
     }
 
-    fn update_gateway_pause(&mut self, client: ClientId) {
+    pub(super) fn update_gateway_pause(&mut self, client: ClientId) {
         if let Some(is_paused) = self.queues.poll_gateway_pause(client)
             && let Some((state, tunnel)) = self.find_connection(ConnectionId(client.0))
         {

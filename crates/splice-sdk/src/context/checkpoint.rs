@@ -11,6 +11,7 @@ use splice_proto::{id::Epoch, version::deserialize_since};
 
 use super::{
     Context,
+    keepalive::KeepaliveSnapshot,
     queues::QueueSnapshot,
     table::{ConnectionState, Notification, StreamState, StreamTable},
 };
@@ -25,11 +26,11 @@ type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState
 /// The last id, removed copies, undelivered notifications, and streams with waiting input.
 type Queues = (u64, Vec<u64>, VecDeque<Notification>, IndexSet<StreamId>);
 
-/// The clients' queues, pending failures and close statuses.
+/// The clients' queues, pending failures, close statuses and the progress toward the next pings.
 #[derive(Deserialize)]
 struct Undelivered(
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
-    (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>),
+    (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>, KeepaliveSnapshot),
 );
 
 impl Context {
@@ -90,17 +91,19 @@ impl Context {
             connections.iter().filter(|(_, state)| !state.is_copied || state.is_dirty).collect(),
         );
         let queues = (last_id, removed_copies, notifications, waiting_streams);
-        let undelivered = (self.queues.get_snapshot(), pending_failures, close_statuses);
+        let keepalive = self.keepalive.create_snapshot(self.now);
+        let undelivered = (self.queues.get_snapshot(), pending_failures, close_statuses, keepalive);
         Ok(postcard::to_vec(&(entries, queues, self.timers.snapshot(self.now), undelivered))?)
     }
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
         let (entries, queues, timers, undelivered): (Entries, Queues, TimerSnapshot, Undelivered) =
             postcard::from_bytes_exact(record)?;
-        let (removed_copies, client_queues);
+        let (removed_copies, client_queues, keepalive);
         let table = &mut self.table;
         (table.last_id, removed_copies, table.notifications, table.waiting_streams) = queues;
-        (client_queues, table.pending_failures, table.close_statuses) = undelivered.0;
+        (client_queues, table.pending_failures, table.close_statuses, keepalive) = undelivered.0;
+        self.keepalive.restore_snapshot(keepalive, self.now);
         self.queues.restore_snapshot(client_queues);
         for id in removed_copies {
             table.streams.remove(&StreamId(id));
@@ -125,6 +128,9 @@ impl Context {
     /// An entry that is replaced was steady, and so held no memory.
     fn insert_entries(&mut self, (streams, connections): Entries) -> Result {
         for (_, state) in &streams {
+            if let Some(connection) = state.info.connection.filter(|_| state.is_retained) {
+                self.queues.add_retained_stream(connection.into());
+            }
             self.request_bytes += state.framing.request_bytes();
             let reserved_bytes = &mut self.reassembly_pool.reserved_bytes;
             *reserved_bytes = (reserved_bytes.checked_add(state.framing.reassembly_bytes()))

@@ -132,6 +132,15 @@ impl Context {
         }
     }
 
+    /// The tunnel refuses the last bytes of `stream` after an abort whose event is pending. An
+    /// overflow must not look like a clean close. The input of a lost gateway is still delivered.
+    pub(super) fn handle_refused_output(&mut self, stream: StreamId) {
+        let state = self.table.streams.get(&stream);
+        if state.is_some_and(|state| !self.holder.is_gateway_lost(state.leg.tunnel)) {
+            self.abort_stream(stream, AbortReason::BacklogOverflow);
+        }
+    }
+
     fn abort_connection(&mut self, connection: ConnectionId, reason: AbortReason) {
         self.remove_connection(connection, reason, reason.into());
     }
@@ -148,9 +157,8 @@ impl Context {
             let (code, reason) = websocket_status.unwrap_or((close_code, ""));
             encode_close(code, reason, &mut close_frame);
         }
-        // This also fails after an earlier overflow whose event is not delivered yet.
         if tunnel.send_data(state.leg.stream, &close_frame).is_err() {
-            self.abort_stream(stream, AbortReason::BacklogOverflow);
+            self.handle_refused_output(stream);
         } else if close_frame.is_empty() {
             tunnel.finish_stream(state.leg.stream);
         }
@@ -171,6 +179,10 @@ impl Context {
             self.table.notifications.push_back(Notification::StreamClosed(stream, reason));
         } else if state.framing.is_http_exchange() {
             self.table.notifications.push_back(Notification::HttpClosed(stream, reason));
+        }
+        if let Some(connection) = state.info.connection.filter(|_| state.is_retained) {
+            self.queues.remove_retained_stream(connection.into());
+            self.update_gateway_pause(connection.into());
         }
         match state.info.connection {
             Some(connection) => self.remove_if_drained(connection),

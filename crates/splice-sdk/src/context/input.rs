@@ -13,6 +13,7 @@ use super::{
 };
 use crate::{
     CloseReason, CloseStatus, Message, Service, StreamId,
+    http::encoder::BodyCoding,
     websocket::{
         decoder::Decoded,
         frame::{
@@ -75,10 +76,21 @@ impl Context {
             || state.is_paused
             || state.unread_input.is_some()
         {
+            let has_client_ended = state.input_state != InputState::Open && !state.is_sending;
+            if let Some(connection) = state.info.connection
+                && has_client_ended
+                && state.is_paused
+                && !mem::replace(&mut state.is_retained, true)
+            {
+                self.queues.add_retained_stream(connection.into());
+                self.update_gateway_pause(connection.into());
+            }
             return;
         }
         match &state.framing {
             Framing::Handshake(_) | Framing::Upload(_) => self.close(stream),
+            // The gateway ends the input at the last byte of a response.
+            Framing::Response(BodyCoding::Length { remaining_bytes: 0 }) => self.close(stream),
             // A client that gives up a long poll sends only a FIN.
             Framing::Unanswered(_) | Framing::Response(_) => {
                 self.abort_stream(stream, AbortReason::Client(0));

@@ -1,9 +1,12 @@
 //! Pings WebSockets without output, so that proxies and NATs keep their connections.
 //!
 //! Sending costs nothing for this. A pass over all WebSockets compares each one's send offset with
-//! that of the previous pass, in slices that are spread over the pass.
+//! that of the previous pass, in slices that are spread over the pass. A move continues the pass, or
+//! frequent moves would suppress every ping.
 
 use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
 
 use super::{Context, table::Framing};
 use crate::{
@@ -22,14 +25,28 @@ pub(super) struct Keepalive {
     unchecked_streams: Vec<StreamId>,
     pass_duration: Duration,
     slice_interval: Duration,
+    /// It wraps around.
+    pass_number: u8,
+    pass_end_time: Instant,
+    /// The source of a move left the current pass unfinished, so it starts again.
+    is_pass_interrupted: bool,
 }
 
-/// What the last pass found for one WebSocket.
-#[derive(Default)]
+/// The progress of the passes, in a checkpoint.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct KeepaliveSnapshot {
+    pass_number: u8,
+    remaining_duration: Duration,
+    is_pass_interrupted: bool,
+}
+
+/// What the passes have found for one WebSocket. An outdated copy can only delay one ping.
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct OutputActivity {
     /// The low bits of the send offset. A collision only causes a needless ping.
     offset: u16,
-    idle_pass_count: u8,
+    /// The last pass that found output, or sent a ping.
+    pass_number: u8,
 }
 
 impl Keepalive {
@@ -40,44 +57,71 @@ impl Keepalive {
             unchecked_streams: Vec::new(),
             pass_duration,
             slice_interval: pass_duration,
+            pass_number: 0,
+            pass_end_time: now,
+            is_pass_interrupted: false,
         }
+    }
+
+    pub(super) fn create_snapshot(&self, now: Instant) -> KeepaliveSnapshot {
+        KeepaliveSnapshot {
+            pass_number: self.pass_number,
+            remaining_duration: self.pass_end_time.saturating_duration_since(now),
+            is_pass_interrupted: self.is_pass_interrupted || !self.unchecked_streams.is_empty(),
+        }
+    }
+
+    pub(super) fn restore_snapshot(&mut self, snapshot: KeepaliveSnapshot, now: Instant) {
+        self.pass_number = snapshot.pass_number;
+        self.pass_end_time = now + snapshot.remaining_duration.min(self.pass_duration);
+        self.is_pass_interrupted = snapshot.is_pass_interrupted;
+        let slice_time = if self.is_pass_interrupted { now } else { self.pass_end_time };
+        self.deadline = self.deadline.and(Some(slice_time));
+    }
+
+    fn start_pass(&mut self, websockets: Vec<StreamId>, now: Instant) {
+        if !std::mem::take(&mut self.is_pass_interrupted) {
+            self.pass_number = self.pass_number.wrapping_add(1);
+            self.pass_end_time = now + self.pass_duration;
+        }
+        let slice_count = websockets.len().div_ceil(STREAMS_PER_SLICE).max(1);
+        self.slice_interval =
+            self.pass_end_time.saturating_duration_since(now) / slice_count as u32;
+        self.unchecked_streams = websockets;
     }
 }
 
 impl Context {
     pub(super) fn ping_idle_websockets(&mut self) {
         let keepalive = &mut self.keepalive;
-        let Some(deadline) = keepalive.deadline.filter(|&time| time <= self.now) else { return };
-        let streams = &mut keepalive.unchecked_streams;
-        let mut slice_time = deadline;
-        if streams.is_empty() {
+        let Some(mut slice_time) = keepalive.deadline.filter(|&time| time <= self.now) else {
+            return;
+        };
+        if keepalive.unchecked_streams.is_empty() {
             let websockets = (self.table.streams.iter())
                 .filter(|(_, state)| matches!(state.framing, Framing::WebSocket { .. }));
-            *streams = websockets.map(|(&stream, _)| stream).collect();
-            let slice_count = streams.len().div_ceil(STREAMS_PER_SLICE).max(1);
-            keepalive.slice_interval = keepalive.pass_duration / slice_count as u32;
+            keepalive.start_pass(websockets.map(|(&stream, _)| stream).collect(), self.now);
             slice_time = self.now;
         }
         keepalive.deadline = Some(slice_time + keepalive.slice_interval);
         let mut ping = Vec::new();
         encode_frame(Opcode::Ping, &[], &mut ping);
+        let streams = &mut keepalive.unchecked_streams;
         for stream in streams.split_off(streams.len().saturating_sub(STREAMS_PER_SLICE)) {
             self.ping_if_idle(stream, &ping);
         }
     }
 
     fn ping_if_idle(&mut self, stream: StreamId, ping: &[u8]) {
+        let pass_number = self.keepalive.pass_number;
         let Some((state, tunnel)) = self.find_stream(stream) else { return };
         let offset = tunnel.offsets(state.leg.stream).map_or(0, |offsets| offsets.sent as u16);
         let activity = &mut state.output_activity;
-        let is_idle = std::mem::replace(&mut activity.offset, offset) == offset
-            && tunnel.backlog_bytes(state.leg.stream) == 0;
-        activity.idle_pass_count = if is_idle { activity.idle_pass_count + 1 } else { 0 };
-        if activity.idle_pass_count == PASSES_PER_INTERVAL {
-            *activity = OutputActivity {
-                offset: offset.wrapping_add(ping.len() as u16),
-                idle_pass_count: 0,
-            };
+        if activity.offset != offset || tunnel.backlog_bytes(state.leg.stream) > 0 {
+            *activity = OutputActivity { offset, pass_number };
+        } else if pass_number.wrapping_sub(activity.pass_number) >= PASSES_PER_INTERVAL {
+            *activity =
+                OutputActivity { offset: offset.wrapping_add(ping.len() as u16), pass_number };
             self.send_raw(stream, ping);
         }
     }

@@ -20,6 +20,8 @@ const OPEN_BYTES: usize = 1024;
 const DATAGRAM_OVERHEAD_BYTES: usize = 2 * size_of::<ClientEvent>() + 32;
 /// The gateway pauses a connection's datagrams, or its opens, from this size until half has drained.
 const PAUSE_BYTES: usize = 128 << 10;
+/// The charge for a paused stream that the client has ended, so that QUIC's limit no longer counts it.
+const RETAINED_STREAM_BYTES: usize = PAUSE_BYTES / 1024;
 /// Only a connection on a gateway that ignores the pause, as release 0.1.0 does, gets this far.
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 
@@ -41,7 +43,7 @@ pub(super) type QueueSnapshot = FxHashMap<ClientId, Queue>;
 pub(super) struct ClientQueues {
     /// No client's events are delivered.
     pub(super) is_paused: bool,
-    /// Has only clients that are paused or have events.
+    /// Has only clients that are paused, or have events or retained streams.
     queues: FxHashMap<ClientId, Queue>,
     /// The order of service. It may name clients that are gone.
     ready_clients: VecDeque<ClientId>,
@@ -147,6 +149,17 @@ impl ClientQueues {
         queue.byte_count <= MAX_QUEUE_BYTES
     }
 
+    pub(super) fn add_retained_stream(&mut self, client: ClientId) {
+        self.queues.entry(client).or_default().byte_count += RETAINED_STREAM_BYTES;
+    }
+
+    pub(super) fn remove_retained_stream(&mut self, client: ClientId) {
+        if let Some(queue) = self.queues.get_mut(&client) {
+            queue.byte_count -= RETAINED_STREAM_BYTES;
+            self.schedule_client(client);
+        }
+    }
+
     /// Returns the number of clients that wait for a visit.
     pub(super) fn count_ready_clients(&self) -> usize {
         if self.is_paused { 0 } else { self.ready_clients.len() }
@@ -239,11 +252,11 @@ impl ClientQueues {
         if queue.is_paused || queue.is_ready {
             return;
         }
-        if queue.events.is_empty() {
-            self.queues.remove(&client);
-        } else {
+        if !queue.events.is_empty() {
             queue.is_ready = true;
             self.ready_clients.push_back(client);
+        } else if queue.byte_count == 0 && queue.gateway_pause == PausedEvents::default() {
+            self.queues.remove(&client);
         }
     }
 

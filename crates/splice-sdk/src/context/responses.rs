@@ -59,7 +59,7 @@ impl Context {
         if std::mem::take(&mut state.is_sending)
             && tunnel.send_data(state.leg.stream, last_bytes).is_err()
         {
-            return self.abort_stream(stream, AbortReason::BacklogOverflow);
+            self.handle_refused_output(stream);
         }
         let failure = self.table.pending_failures.get(&stream.0).copied();
         self.close_cleanly(stream, None, failure.unwrap_or(CloseReason::Finished));

@@ -11,6 +11,7 @@ use splice_proto::{
     holder::Holder,
     id::{self, TunnelId},
     tunnel::Tunnel,
+    version::deserialize_since,
 };
 
 use super::{keepalive::OutputActivity, requests::Upload};
@@ -69,8 +70,11 @@ pub(super) struct StreamState {
     /// The checks that have found a pending failure behind paused input.
     #[serde(skip)]
     pub(super) failure_check_count: u8,
-    #[serde(skip)]
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub(super) output_activity: OutputActivity,
+    /// The client has ended this paused stream, which counts against its connection's opens.
+    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
+    pub(super) is_retained: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -186,6 +190,7 @@ impl StreamState {
             is_queued: _,
             failure_check_count: _,
             output_activity: _,
+            is_retained: false,
         } = self
         else {
             return false;
@@ -255,6 +260,7 @@ impl StreamTable {
             is_queued: false,
             failure_check_count: 0,
             output_activity: OutputActivity::default(),
+            is_retained: false,
         };
         self.streams.insert(id, state);
     }

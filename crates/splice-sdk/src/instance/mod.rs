@@ -196,6 +196,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     self.links.remove(link);
                 }
                 Action::Activated { epoch } => driver.queue_report(self.handle_activated(epoch)),
+                Action::GatewayLost { tunnel, stream_count } => {
+                    tracing::info!(%tunnel, stream_count, "tunnel lost with its gateway");
+                }
                 Action::TunnelLost { tunnel, reason, streams } => {
                     tracing::info!(%tunnel, ?reason, stream_count = streams.len(), "tunnel lost");
                     for (_, id) in streams {

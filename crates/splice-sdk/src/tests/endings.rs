@@ -44,6 +44,32 @@ fn unread_input_precedes_a_reset_also_across_a_move() {
 }
 
 #[test]
+fn unread_input_outlives_its_gateway_also_across_a_move() {
+    let mut harness = Harness::new(Options::default());
+    let websocket = harness.connect_websocket();
+    harness.context.set_input_paused(true);
+    let connection = harness.connect_client(Protocol::Quic);
+    let upload = harness.open_stream(StreamKind::Substream { connection, is_bidirectional: false });
+    harness.send_data(websocket, &encode_client_frame(true, Opcode::Text, b"last"));
+    harness.send_data(upload, b"upload");
+    FINISH(harness.tunnel(), upload);
+    assert!(harness.tunnel().send_datagram(connection, b"a"));
+    harness.exchange_frames();
+    harness.restart_gateway();
+    assert!(harness.service.events.is_empty());
+
+    harness.move_service();
+    assert_eq!(harness.service.received_bytes, 10);
+    harness.service.events.sort();
+    assert_eq!(
+        harness.service.events,
+        ["connection 2 gateway_lost", "datagram a", "stream 1 gateway_lost", "stream 3 finished"]
+    );
+    harness.advance_time(3);
+    assert_eq!(harness.context.holder.tunnels().count(), 1);
+}
+
+#[test]
 fn service_that_never_resumes_gets_the_input_and_the_reset_after_a_timeout() {
     let mut harness = Harness::new(Options::default());
     let connection = harness.connect_client(Protocol::Quic);
@@ -148,4 +174,22 @@ fn only_websockets_without_output_are_pinged() {
     assert!(idle_clients.into_iter().all(|client| harness.take_received(client) == b"\x89\x00"));
     assert_eq!(harness.take_received(busy), b"\x81\x01a".repeat(4));
     assert_eq!(harness.take_received(tcp), b"");
+}
+
+#[test]
+fn frequent_moves_neither_suppress_nor_add_pings() {
+    for move_interval_s in [1, 8] {
+        let mut harness = Harness::new(Options::default());
+        let idle_clients: Vec<_> = (0..300).map(|_| harness.connect_websocket()).collect();
+        let busy = harness.connect_websocket();
+        for _ in 0..40 / move_interval_s {
+            harness.advance_time(move_interval_s);
+            harness.send_data(busy, &encode_client_frame(true, Opcode::Text, b"a"));
+            harness.move_service();
+            assert_eq!(harness.take_received(busy), b"\x81\x01a");
+        }
+        for client in idle_clients {
+            assert_eq!(harness.take_received(client), b"\x89\x00");
+        }
+    }
 }

@@ -140,10 +140,8 @@ impl Harness {
             pending: None,
         };
         context.holder.handle_route(&route);
-        let settings = Arc::new(Settings::new(Budget::for_instance(1 << 30)));
-        let gateway = GatewayProcess { boot_id: 1, incarnation: Incarnation(1) };
         let mut harness = Self {
-            upstream: Upstream::new(settings, gateway, Arc::new([]), &route, context.now),
+            upstream: create_upstream(1, &route, &context),
             service: Echo::default(),
             context,
             clients: BTreeMap::new(),
@@ -210,6 +208,13 @@ impl Harness {
         self.upstream.handle_link_closed(self.link.0, self.context.now);
         self.context.holder.handle_link_closed(self.link.1);
         self.advance_time(1);
+    }
+
+    /// Replaces the gateway by a later process, whose new tunnel displaces the old one.
+    pub(super) fn restart_gateway(&mut self) {
+        self.context.holder.handle_link_closed(self.link.1);
+        self.upstream = create_upstream(2, &self.route, &self.context);
+        self.exchange_frames();
     }
 
     /// Runs both sides until neither has output.
@@ -315,6 +320,12 @@ pub(super) fn restore_checkpoint(checkpoint: &Checkpoint, context: &mut Context)
     }
     target.poll_service(&mut service, context)?;
     Ok(service)
+}
+
+fn create_upstream(boot_id: u64, route: &Route, context: &Context) -> Upstream<()> {
+    let settings = Arc::new(Settings::new(Budget::for_instance(1 << 30)));
+    let gateway = GatewayProcess { boot_id, incarnation: Incarnation(boot_id) };
+    Upstream::new(settings, gateway, Arc::new([]), route, context.now)
 }
 
 fn create_placement(epoch: u64) -> Placement {

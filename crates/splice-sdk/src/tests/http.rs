@@ -105,6 +105,19 @@ fn streamed_response_is_framed_for_its_request() {
 }
 
 #[test]
+fn streamed_response_that_has_its_declared_length_ends_cleanly() {
+    for (body, expected_name) in [("ab", "finished"), ("a", "client_reset")] {
+        let (mut harness, client) = send_request(DEFERRED_REQUEST);
+        let response = create_streamed_response().with_header("content-length", "2");
+        harness.context.respond(STREAM, response);
+        harness.context.send(STREAM, body);
+        harness.tunnel().finish_stream(client);
+        assert!(read_response(&mut harness, client).ends_with(body));
+        assert_eq!(harness.service.events, [format!("request 1 {expected_name}")]);
+    }
+}
+
+#[test]
 fn wrong_content_length_is_a_visible_failure() {
     for body in ["a", "abc"] {
         let (mut harness, client) = send_request(DEFERRED_REQUEST);

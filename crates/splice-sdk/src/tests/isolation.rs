@@ -9,7 +9,7 @@ use splice_proto::{
 
 use super::harness::{Harness, POISON};
 use crate::{
-    ClientId, Options,
+    ClientId, Options, StreamId,
     websocket::{decoder::tests::encode_client_frame, frame::Opcode},
 };
 
@@ -78,6 +78,33 @@ fn full_queue_pauses_only_its_own_connection_at_the_gateway() {
         assert_eq!(harness.service.events.len(), 1 + stream_count + 128);
         assert!(harness.tunnel().send_datagram(connection, b"accepted"));
     }
+}
+
+#[test]
+fn ended_streams_that_the_service_keeps_paused_hold_back_further_opens() {
+    let mut harness = Harness::new(Options::default());
+    let connection = harness.connect_client(Protocol::Quic);
+    let kind = StreamKind::Substream { connection, is_bidirectional: false };
+    let mut stream_count = 0;
+    while let Ok(stream) = harness.tunnel().open_stream(kind.clone(), ()) {
+        harness.exchange_frames();
+        harness.context.pause_reading(StreamId(2 + stream_count));
+        harness.send_data(stream, b"a");
+        harness.tunnel().finish_stream(stream);
+        harness.exchange_frames();
+        stream_count += 1;
+        assert!(stream_count <= 1024);
+    }
+    harness.move_service();
+    assert_eq!(harness.tunnel().open_stream(kind.clone(), ()), Err(OpenError::LogFull));
+    assert!(harness.tunnel().send_datagram(connection, b"a"));
+    harness.exchange_frames();
+    assert_eq!(harness.service.events, ["datagram a"]);
+
+    (0..stream_count).for_each(|index| harness.context.resume_reading(StreamId(2 + index)));
+    harness.exchange_frames();
+    assert_eq!(harness.service.received_bytes as u64, stream_count);
+    harness.open_stream(kind);
 }
 
 #[test]
