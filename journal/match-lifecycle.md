@@ -51,3 +51,14 @@ variation is unexplained: two of the three new runs missed 100 ms. With `--lobby
 times were 34 and 58 ms, and one client was reset by the lobby because its gateway was stale.
 
 The remaining profile is flat. Raft and its log take 36% of the CPU time, and no function has over 5%.
+
+Those runs preceded the agents' check of program files, which adds one commit before each first start.
+Three alternating runs with `--count 1500 --lifetime-ms 700` and new seeds, at a load average of about 30:
+
+| build | p50, ms | p99, ms |
+|---|---|---|
+| Without the check | 38, 49, 70 | 60, 76, 122 |
+| With it, and with other changes of the same hour | 50, 54, 70 | 82, 86, 305 |
+
+At that load, 3,000 matches on the later build had a p99 of 112 ms, and 262 ms with `--lobby`. A first
+instance cannot simply skip the wait: control ignores a program's digest once the instance is ready.
