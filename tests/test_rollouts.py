@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import os
+import signal
 import socket
 import sys
 from collections.abc import Iterator
@@ -130,3 +132,31 @@ def test_rollout_deploys_a_script_only_if_its_content_changed(rooms: Rooms) -> N
         operation = rooms.cluster.run_json("rollout", "start", "--min-healthy=0")
         assert operation["completed_count"] == expected_count
         assert rooms.query_builds() == [build] * SERVICE_COUNT
+
+
+def test_hanging_revision_halts_the_rollout_and_is_reported(rooms: Rooms) -> None:
+    cluster = rooms.cluster
+    rooms.update_commands("hanging")
+    result = cluster.run_command("rollout", "start", check=False)
+    assert result.returncode == 1
+    assert "hung holder" in result.stderr
+    [canary] = cluster.run_json("status")["unavailable_services"]
+    assert (canary["generation"], canary["revision"]) == (1, 2)
+    assert cluster.run_json("service", "restart", canary["name"])["revision"] == 1
+    assert rooms.query_builds() == ["first"] * (SERVICE_COUNT - 1)
+
+
+def test_hung_service_is_reported_until_it_resumes_with_its_state(rooms: Rooms) -> None:
+    def is_reported() -> bool:
+        return "hung holder" in rooms.cluster.run_command("status").stdout
+
+    sidecar_pid = rooms.cluster.get_holder("room-0")["pid"]
+    children = Path(f"/proc/{sidecar_pid}/task/{sidecar_pid}/children").read_text().split()
+    [child_pid] = [
+        int(pid) for pid in children if Path(f"/proc/{pid}/exe").samefile(sys.executable)
+    ]
+    os.kill(child_pid, signal.SIGSTOP)
+    wait_until(is_reported, "the report of the hang")
+    os.kill(child_pid, signal.SIGCONT)
+    wait_until(lambda: not is_reported(), "the end of the report")
+    assert rooms.query_builds() == ["first"] * SERVICE_COUNT

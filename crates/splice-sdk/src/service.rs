@@ -99,6 +99,12 @@ pub trait Service {
     /// The [timer](Context::set_timer) `key` expired.
     fn handle_timer(&mut self, context: &mut Context, key: u64) {}
 
+    /// Answers a health check, which begins about every 2 s. It is polled on each turn until it is
+    /// ready. Stay pending while a thread or process that clients depend on does not respond.
+    fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
+        Poll::Ready(())
+    }
+
     /// Returns the keys of the state that is copied ahead of the pause, while clients are served.
     ///
     /// Call [`Context::mark_dirty`] whenever a part is changed, added or removed. Keep each part

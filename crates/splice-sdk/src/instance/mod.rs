@@ -6,7 +6,7 @@ mod handover;
 mod lifecycle;
 mod links;
 
-use std::{sync::Arc, time::Instant};
+use std::{sync::Arc, task::Poll, time::Instant};
 
 pub use driver::{Driver, Socket};
 use finish::FinishProgress;
@@ -103,6 +103,14 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn handle_service_io(&mut self, key: u32) {
         if self.tasks.is_some() {
             self.service.handle_io(&mut self.context, key);
+        }
+    }
+
+    /// Passes a health check to the service. A move has its own timeouts, so it needs none.
+    pub fn poll_health(&mut self) -> Poll<()> {
+        match self.is_delivering() {
+            true => self.service.poll_health(&mut self.context),
+            false => Poll::Ready(()),
         }
     }
 

@@ -6,20 +6,19 @@ use std::{
     time::Duration,
 };
 
-use splice_api::{
-    HEARTBEAT_INTERVAL, InstanceHeartbeat, InstanceReport, InstanceView, WatchEvent, path,
-};
+use splice_api::{InstanceHeartbeat, InstanceReport, InstanceView, WatchEvent, path};
 use splice_client::{ControlClient, Reporter};
 use splice_identity::Credentials;
 use splice_proto::id::Incarnation;
 use tokio::{
     signal::unix::{Signal, SignalKind, signal},
     sync::{oneshot, watch},
-    time::{sleep, timeout},
+    time::timeout,
 };
 
 use super::{
     RunError,
+    health::HealthCheck,
     launch::{Startup, obtain_launch},
 };
 
@@ -37,6 +36,7 @@ pub(super) enum ControlEvent {
 /// The event loop's handle to the control thread. Dropping it ends the thread.
 pub(super) struct Control {
     pub(super) credentials: Credentials,
+    pub(super) health_check: HealthCheck,
     client: ControlClient,
     events: mpsc::Receiver<ControlEvent>,
     /// Held until the end of the turn, because waking the thread must not lengthen a pause.
@@ -65,11 +65,15 @@ impl Control {
         let reporter = client.spawn_reporter(path::INSTANCE_REPORTS);
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+        let (heartbeat_switch, should_send) = watch::channel(false);
+        let health_check = HealthCheck::default();
+        runtime.spawn(health_check.clone().run_checks(client.clone(), waker.clone(), should_send));
         runtime.spawn(forward_events(
             client.clone(),
             credentials.clone(),
             terminate,
             event_sender,
+            heartbeat_switch,
             waker,
         ));
         let (_stop_sender, stop_receiver) = oneshot::channel();
@@ -78,7 +82,16 @@ impl Control {
             .spawn(move || runtime.block_on(stop_receiver))?;
         let (queued_reports, runtime) = (Vec::new(), handle.clone());
         Ok((
-            Self { credentials, client, events, queued_reports, reporter, runtime, _stop_sender },
+            Self {
+                credentials,
+                health_check,
+                client,
+                events,
+                queued_reports,
+                reporter,
+                runtime,
+                _stop_sender,
+            },
             startup,
         ))
     }
@@ -137,39 +150,28 @@ async fn forward_events(
     credentials: Credentials,
     mut terminate: Signal,
     sender: mpsc::Sender<ControlEvent>,
+    heartbeat_switch: watch::Sender<bool>,
     waker: Arc<mio::Waker>,
 ) {
     let mut views = client.watch::<InstanceView>(path::INSTANCE_WATCH);
-    let (heartbeat_switch, is_enabled) = watch::channel(false);
-    tokio::spawn(send_heartbeats(client, is_enabled));
     loop {
         let event = tokio::select! {
-                    _ = terminate.recv() => ControlEvent::Terminate,
-                    event = views.next_event() => match event {
-                        Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
-        credentials.set_revoked_keys(view.revoked_key_ids.clone());
-                            heartbeat_switch.send_replace(view.should_send_heartbeats);
-                            ControlEvent::View(Box::new(view))
-                        }
-                        Ok(WatchEvent::Keepalive { .. }) => continue,
-                        Err(error) => {
-                            tracing::warn!(%error, "control refused the instance's watch");
-                            continue;
-                        }
-                    },
-                };
+            _ = terminate.recv() => ControlEvent::Terminate,
+            event = views.next_event() => match event {
+                Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
+                    credentials.set_revoked_keys(view.revoked_key_ids.clone());
+                    heartbeat_switch.send_replace(view.should_send_heartbeats);
+                    ControlEvent::View(Box::new(view))
+                }
+                Ok(WatchEvent::Keepalive { .. }) => continue,
+                Err(error) => {
+                    tracing::warn!(%error, "control refused the instance's watch");
+                    continue;
+                }
+            },
+        };
         if sender.send(event).is_err() || waker.wake().is_err() {
             return;
-        }
-    }
-}
-
-async fn send_heartbeats(client: ControlClient, mut is_enabled: watch::Receiver<bool>) {
-    let client = client.with_heartbeat_retries().with_timeout(2 * HEARTBEAT_INTERVAL);
-    while is_enabled.wait_for(|&is_enabled| is_enabled).await.is_ok() {
-        let request = client.post(path::INSTANCE_HEARTBEAT).json(&InstanceHeartbeat::default());
-        if let (Err(error), ()) = tokio::join!(request.send::<()>(), sleep(HEARTBEAT_INTERVAL)) {
-            tracing::debug!(%error, "cannot send a heartbeat");
         }
     }
 }

@@ -98,6 +98,7 @@ impl EventLoop {
                 return Ok(reason);
             }
             events.iter().for_each(|event| self.handle_event(event, instance));
+            self.control.health_check.answer_if_pending(|| instance.poll_health().is_ready());
             instance.run_turn(self);
             self.control.send_reports();
             self.admit_peer(instance)?;

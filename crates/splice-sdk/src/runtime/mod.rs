@@ -3,6 +3,7 @@
 mod acceptor;
 mod control;
 mod event_loop;
+mod health;
 mod launch;
 mod socket;
 pub(crate) mod token;

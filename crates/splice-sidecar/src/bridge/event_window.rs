@@ -35,7 +35,7 @@ struct Limits {
 pub(super) struct EventWindow {
     /// Nothing pauses until this is known. A service of protocol version 1 that has little input
     /// needs no `Pong` otherwise, and may not implement it.
-    is_ping_answered: bool,
+    pub is_ping_answered: bool,
     size_units: usize,
     /// The units of `current_batch` and `unanswered_batches`.
     used_units: usize,
@@ -127,6 +127,16 @@ impl EventWindow {
         let is_due = is_due || is_probe_due;
         if is_due {
             self.unanswered_batches.push_back((now, std::mem::take(&mut self.current_batch)));
+        }
+        is_due
+    }
+
+    /// Returns whether a health check needs a `Ping`, because no `Pong` is outstanding.
+    #[must_use]
+    pub fn poll_health_ping(&mut self, now: Instant) -> bool {
+        let is_due = self.unanswered_batches.is_empty();
+        if is_due {
+            self.unanswered_batches.push_back((now, Batch::default()));
         }
         is_due
     }

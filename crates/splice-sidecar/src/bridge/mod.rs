@@ -55,6 +55,8 @@ pub(crate) struct Bridge {
     answers: PendingAnswers,
     quotas: InputQuotas,
     window: EventWindow,
+    /// The service has sent a frame since the last health check ended.
+    has_responded: bool,
     subprotocols: Vec<String>,
     closed_streams: ClosedStreams,
     /// The service has sent `FinishService`, after which it may exit at any time.
@@ -72,6 +74,7 @@ impl Bridge {
         let quotas = InputQuotas::new(options);
         Ok(Self {
             window: EventWindow::new(channel.version),
+            has_responded: false,
             channel,
             child,
             requests,
@@ -89,6 +92,7 @@ impl Bridge {
     fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
         let is_congested = self.channel.is_congested();
         self.channel.read_frames(|Frame { frame_type, id, payload }| {
+            self.has_responded = true;
             if let Some(command) = Command::from_repr(frame_type) {
                 ensure!(
                     self.requests.accepts_commands(),
@@ -250,6 +254,16 @@ impl Service for Bridge {
         {
             context.fail(format!("{error:#}"));
         }
+    }
+
+    fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
+        if mem::take(&mut self.has_responded) || !self.window.is_ping_answered {
+            return Poll::Ready(());
+        }
+        if self.requests.accepts_events() && self.window.poll_health_ping(context.now()) {
+            self.channel.push_event(Event::Ping, 0, &[]);
+        }
+        Poll::Pending
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
