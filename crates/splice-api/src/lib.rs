@@ -1,15 +1,16 @@
 //! Types of Splice's HTTP/JSON control API and watch streams.
 //!
 //! [`path`] lists each call with its request and response type. A field named `*_at_ms` is a Unix
-//! time in milliseconds on the leader's clock. No type needs a self-describing format, so each
-//! also encodes with postcard.
+//! time in milliseconds on the leader's clock.
 
 pub mod path;
 
 mod cluster;
+mod endpoints;
 mod error;
 mod inventory;
 mod launch;
+mod load;
 mod moves;
 mod node;
 mod pool;
@@ -21,9 +22,11 @@ mod service;
 mod watch;
 
 pub use cluster::*;
+pub use endpoints::*;
 pub use error::*;
 pub use inventory::*;
 pub use launch::*;
+pub use load::*;
 pub use moves::*;
 pub use node::*;
 pub use pool::*;

@@ -125,6 +125,7 @@ pub struct GatewayHeartbeat {
     pub supports_extended_urls: bool,
     /// The version of the refusals that each instance of a `RouteFence` has acknowledged to it.
     pub relayed_refusals: std::collections::BTreeMap<splice_proto::id::InstanceId, MapVersion>,
+    pub profile: crate::GatewayProfile,
 }
 
 /// Why a gateway cannot accept a service's clients.

@@ -19,11 +19,17 @@ pub const REVOCATIONS: &str = "/v1/revocations";
 /// POST: `DashboardSession`.
 pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 
-/// GET: `Vec<Service>`. POST `ServiceSpec`: `Service`.
+/// GET: `Vec<Service>`. POST `ServiceSpec`: `CreatedService`.
 pub const SERVICES: &str = "/v1/services";
 /// GET (waits for a holder): `Service`. PATCH `ServiceUpdate`: `Service`.
 /// DELETE with `VersionQuery`: `Committed`.
 pub const SERVICE: &str = "/v1/services/{name}";
+/// GET: `Endpoints`.
+pub const SERVICE_ENDPOINTS: &str = "/v1/services/{name}/endpoints";
+/// GET: `Vec<Endpoints>`, ordered by service name.
+pub const ENDPOINTS: &str = "/v1/endpoints";
+/// GET: `Vec<ServiceLoad>`, ordered by service name.
+pub const SERVICE_LOADS: &str = "/v1/service-loads";
 /// POST: `Service`. Fences the current generation and starts the next. Connections are reset.
 pub const SERVICE_RESTART: &str = "/v1/services/{name}/restart";
 /// POST `JoinTokenRequest`: `JoinToken`. DELETE revokes all of the service's tokens: `Committed`.
@@ -85,6 +91,8 @@ pub const GATEWAY_REGISTER: &str = "/v1/gateway/register";
 pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 /// Gateway role. POST `GatewayHeartbeat`: `null`.
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
+/// Gateway role. POST `GatewayLoadReport`: `null`.
+pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
 /// Gateway role. POST `GatewayStop`: `Committed`.
 pub const GATEWAY_STOP: &str = "/v1/gateway/stop";
 /// Gateway role. POST `GatewayInventory`: `null`.
@@ -96,6 +104,8 @@ pub const AGENT_REGISTER: &str = "/v1/agent/register";
 pub const AGENT_WATCH: &str = "/v1/agent/watch";
 /// Agent role. POST `AgentHeartbeat`: `null`.
 pub const AGENT_HEARTBEAT: &str = "/v1/agent/heartbeat";
+/// Agent role. POST `AgentLoadReport`: `null`.
+pub const AGENT_LOAD: &str = "/v1/agent/load";
 /// Agent role. POST `Vec<AgentReport>`: `Committed`.
 pub const AGENT_REPORTS: &str = "/v1/agent/reports";
 /// Agent role. POST `LaunchRequest`: `LaunchResponse`.

@@ -6,8 +6,11 @@ use bytes::Bytes;
 use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{AgentHeartbeat, ApiError, GatewayHeartbeat, InstanceHeartbeat, Status};
-use splice_map::{Command, FormatVersion, Proposal, RouteMap, Scheduler, Stored};
+use splice_api::{
+    AgentHeartbeat, AgentLoadReport, ApiError, CreatedService, GatewayHeartbeat, GatewayLoadReport,
+    InstanceHeartbeat, Status,
+};
+use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, Scheduler, Stored};
 use splice_proto::id::{InstanceId, ServiceId};
 use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
 
@@ -46,6 +49,7 @@ pub(crate) enum LeaderRequest {
     Rejoin(MemberId, Peer),
     /// A running member asks to be the only voter with its name.
     Promote(MemberId, Peer),
+    ListServiceLoads,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -55,6 +59,8 @@ pub(crate) enum Heartbeat {
     Instance(InstanceId, #[serde(with = "As::<Stored>")] InstanceHeartbeat),
     /// A process is waiting to join the service.
     Standby(ServiceId),
+    GatewayLoad(String, #[serde(with = "As::<Stored>")] GatewayLoadReport),
+    AgentLoad(String, #[serde(with = "As::<Stored>")] AgentLoadReport),
 }
 
 impl LeaderRequest {
@@ -128,6 +134,9 @@ impl Consensus {
             LeaderRequest::ListGateways => {
                 encode_json(&self.read_scheduler(Scheduler::list_gateways).await?)
             }
+            LeaderRequest::ListServiceLoads => encode_json(
+                &self.read_scheduler(|scheduler, map, _| scheduler.list_service_loads(map)).await?,
+            ),
             LeaderRequest::ListMembers => {
                 self.confirm_leadership().await?;
                 encode_json(&self.list_members())
@@ -200,9 +209,16 @@ impl Consensus {
         command: Command,
     ) -> Result<Vec<u8>, ApiError> {
         let time_ms = self.leader_state.clock.get_time_ms();
+        let is_creation = matches!(command, Command::CreateService(_));
         let proposal = encode_proposal(version, time_ms, actor, idempotency_key, command);
         let response = self.raft.client_write(proposal).await.map_err(convert_raft_error)?;
-        Ok(response.data.expect("the state machine answers each proposal")?.to_json())
+        match response.data.expect("the state machine answers each proposal")? {
+            Reply::Service(service) if is_creation => {
+                let endpoints = self.replica.map.read().await.get_endpoints(&service.name).ok();
+                Ok(encode_json(&CreatedService { service: *service, endpoints }))
+            }
+            reply => Ok(reply.to_json()),
+        }
     }
 
     async fn record_heartbeats(&self, heartbeats: Vec<Heartbeat>) -> Result<(), ApiError> {
@@ -213,6 +229,12 @@ impl Consensus {
                 Heartbeat::Gateway(name, load) => {
                     scheduler.record_gateway_heartbeat(&name, load, now_ms);
                     self.leader_state.gateway_heartbeat.notify_one();
+                }
+                Heartbeat::GatewayLoad(name, report) => {
+                    scheduler.record_gateway_load(&name, &report, now_ms)
+                }
+                Heartbeat::AgentLoad(host, report) => {
+                    scheduler.record_agent_load(&*self.replica.map.read().await, &host, &report)
                 }
                 Heartbeat::Standby(service_id) => scheduler.record_standby(service_id, now_ms),
                 Heartbeat::Agent(host, load) => {

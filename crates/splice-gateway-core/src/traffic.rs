@@ -5,6 +5,10 @@ use std::{
     sync::atomic::{AtomicU64, Ordering::Relaxed},
 };
 
+use splice_api::ServiceTraffic;
+
+use crate::Service;
+
 /// The payload of a TCP segment at an MTU of 1,500.
 const SEGMENT_BYTES: usize = 1448;
 
@@ -21,6 +25,21 @@ pub(crate) struct SharedTraffic {
 pub(crate) struct WorkerTraffic {
     pub(crate) message_count: u64,
     packet_count: u64,
+}
+
+impl Service {
+    /// Returns the traffic since the last call, or `None` if the service has had no client.
+    pub fn take_traffic(&self) -> Option<ServiceTraffic> {
+        let traffic = ServiceTraffic {
+            service_id: self.id,
+            connection_count: self.connection_count.load(Relaxed) as u64,
+            arrival_count: self.traffic.arrival_count.swap(0, Relaxed),
+            message_count: self.traffic.message_count.swap(0, Relaxed),
+            packet_count: self.traffic.packet_count.swap(0, Relaxed),
+        };
+        (traffic.connection_count + traffic.arrival_count + traffic.message_count > 0)
+            .then_some(traffic)
+    }
 }
 
 impl WorkerTraffic {

@@ -30,6 +30,13 @@ pub struct Config {
     /// machine's addresses.
     #[serde(default)]
     pub public_ips: Vec<IpAddr>,
+    /// The addresses that endpoints and DNS give to clients, if NAT makes them differ from
+    /// `public_ips`.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub advertised_ips: Vec<IpAddr>,
+    /// Gateways with equal values fail together, so a service prefers gateways with different ones.
+    /// Default: the machine's boot id.
+    pub failure_domain: Option<String>,
     /// Binds one wildcard socket per port instead of one socket per address, for AnyIP and TPROXY.
     /// Off by default because it occupies the port on every address of the machine.
     #[serde(default)]
@@ -142,6 +149,8 @@ impl Config {
             link_write_delay_us: None,
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
+            advertised_ips: Vec::new(),
+            failure_domain: None,
             bind_wildcard: false,
             reuse_port: false,
             worker_count: None,
@@ -157,6 +166,9 @@ impl Config {
     /// Checks the value ranges that the types do not express.
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
+        if let Some(domain) = &self.failure_domain {
+            splice_api::validate_name("failure domain", domain)?;
+        }
         let (limits, timeouts) = (&self.limits, &self.timeouts);
         const HOUR_MS: u64 = 3_600_000;
         for (key, value, range) in [

@@ -14,7 +14,7 @@ use splice_api::{
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::{KeyUse, OwnershipStep, RecoveryStep, Stored, WatchStep};
+use crate::{AffinityStep, KeyUse, OwnershipStep, RecoveryStep, Stored, WatchStep};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -206,6 +206,7 @@ pub enum Decision {
         step: OwnershipStep,
     },
     Watch(WatchStep),
+    Steer(AffinityStep),
 }
 
 /// The result of one proposal.

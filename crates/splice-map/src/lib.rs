@@ -4,6 +4,7 @@
 //! the leader's time and a random seed, so the replicas stay identical. Only the leader runs a
 //! [`Scheduler`], which reads the map and the heartbeats and returns the next commands to propose.
 
+mod affinity;
 mod apply;
 mod change_log;
 mod command;
@@ -17,6 +18,7 @@ mod snapshot;
 mod state;
 mod watch;
 
+pub use affinity::{AffinityStep, GatewayWeight};
 pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, WatchStep};
 pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Stored};

@@ -1,6 +1,7 @@
 //! Operator commands. Each is a thin client of the control API.
 
 mod cluster;
+mod endpoints;
 mod gateway;
 mod host;
 mod key;

@@ -5,13 +5,14 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use clap::{Args, Subcommand};
 use splice_api::{
-    Committed, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service, ServiceSpec,
-    ServiceUpdate, VersionQuery,
+    Committed, CreatedService, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service,
+    ServiceSpec, ServiceUpdate, VersionQuery,
     path::{self, fill_parameter},
 };
 use splice_proto::id::MapVersion;
 
 use super::{
+    endpoints::{attach_endpoints, print_endpoints},
     output::{format_optional, format_table},
     parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
     session::{LONG_POLL_WAIT, Progress, Session},
@@ -27,6 +28,8 @@ pub enum ServiceCommand {
     Create(CreateArguments),
     /// Show one service.
     Get(ServiceName),
+    /// Show where clients should connect: the service's preferred live gateways, best first.
+    Endpoints(ServiceName),
     /// List all services.
     List,
     /// Replace parts of a definition. A new command or environment is pending until it is deployed.
@@ -117,6 +120,7 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
             let request = client.get(fill_parameter(path::SERVICE, name));
             output.print_response(request, |service| format_service(&service)).await
         }
+        ServiceCommand::Endpoints(ServiceName { name }) => print_endpoints(session, &name).await,
         ServiceCommand::List => {
             output.print_response(client.get(path::SERVICES), format_services).await
         }
@@ -176,9 +180,9 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         working_directory: resolve_directory(definition.working_directory)?
             .filter(|path| !path.is_empty()),
     };
-    let service = session.client.post(path::SERVICES).json(&spec).send().await?;
+    let created: CreatedService = session.client.post(path::SERVICES).json(&spec).send().await?;
     if external || no_wait {
-        return session.output.print(&service, format_service);
+        return session.output.print(&created, |created| format_service(&created.service));
     }
     let service = wait_for_start(session, &spec.name).await?;
     if service.epoch.0 == 0 {
@@ -271,7 +275,8 @@ async fn print_when_served(session: &Session, service: &Service) -> Result<()> {
     let poll = async || check_gateways(service, request.send().await?);
     let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
     result.with_context(|| format!("service {} is registered but not served", service.name))?;
-    session.output.print(service, format_service)
+    let document = attach_endpoints(session, service.clone()).await?;
+    session.output.print(&document, |_| format_service(service))
 }
 
 fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progress<()>> {

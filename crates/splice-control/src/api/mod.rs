@@ -21,6 +21,7 @@ use self::{
 use crate::node::Node;
 
 mod access;
+mod affinity;
 mod body;
 mod call;
 mod cluster;
@@ -89,6 +90,9 @@ fn register_endpoints() -> Registry {
             Get SERVICE services::get_service, "Get a service, or wait for its holder";
             Patch SERVICE services::update_service, "Change a service's definition";
             Delete SERVICE services::delete_service, "Delete a service";
+            Get SERVICE_ENDPOINTS affinity::get_endpoints, "Get a service's preferred gateways";
+            Get ENDPOINTS affinity::list_endpoints, "List every service's preferred gateways";
+            Get SERVICE_LOADS affinity::list_service_loads, "List every service's measured load";
             Post SERVICE_RESTART services::restart_service, "Start a new generation, with resets";
             Post SERVICE_JOIN_TOKENS issuance::create_join_token, "Create a join token";
             Delete SERVICE_JOIN_TOKENS issuance::revoke_join_tokens, "Revoke all join tokens";
@@ -133,6 +137,7 @@ fn register_endpoints() -> Registry {
             Post GATEWAY_REGISTER nodes::register_gateway, "Register a new incarnation";
             Get GATEWAY_WATCH watch::watch_gateway, "Watch the routes of the gateway's group";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
+            Post GATEWAY_LOAD affinity::record_gateway_load, "Report each service's traffic";
             Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
             Post GATEWAY_INVENTORY nodes::record_gateway_inventory, "List routes after a restore";
         }
@@ -141,6 +146,7 @@ fn register_endpoints() -> Registry {
             Post AGENT_INVENTORY nodes::record_agent_inventory, "List instances after a restore";
             Get AGENT_WATCH watch::watch_agent, "Watch the host's instances";
             Post AGENT_HEARTBEAT nodes::record_agent_heartbeat, "Report liveness and load";
+            Post AGENT_LOAD affinity::record_agent_load, "Report each instance's CPU time";
             Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";
             Post AGENT_UNKNOWN_SERVICES nodes::find_unknown_services, "Find deleted services";
             Post AGENT_LAUNCH issuance::launch_instance, "Get a committed launch's certificate";

@@ -1,6 +1,8 @@
 //! Operators' calls on services.
 
-use splice_api::{Committed, Service, ServiceSpec, ServiceUpdate, VersionQuery, WaitQuery};
+use splice_api::{
+    Committed, CreatedService, Service, ServiceSpec, ServiceUpdate, VersionQuery, WaitQuery,
+};
 use splice_map::{Command, Topic};
 
 use super::{
@@ -12,7 +14,7 @@ pub(super) async fn list_services(call: Call, _: NoBody) -> JsonResult<Vec<Servi
     call.read_list(|map, _| map.list_services()).await
 }
 
-pub(super) async fn create_service(call: Call, spec: ServiceSpec) -> JsonResult<Service> {
+pub(super) async fn create_service(call: Call, spec: ServiceSpec) -> JsonResult<CreatedService> {
     call.write(Command::CreateService(spec)).await
 }
 

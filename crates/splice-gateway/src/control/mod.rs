@@ -1,6 +1,7 @@
 //! The control thread: starts the workers, follows the route map, and shuts down.
 
 mod listeners;
+mod load_reports;
 mod process_lock;
 mod relay;
 mod session;
@@ -82,6 +83,7 @@ pub(crate) async fn run_control_thread(
     let result = tokio::select! {
         result = session.follow_map(lock.id) => result,
         () = session.send_heartbeats() => Ok(()),
+        () = session.report_load() => Ok(()),
         () = session.relay_refusals() => Ok(()),
         () = reset_log.write_lines() => Ok(()),
         () = sample_gauges(&session, &data_path) => Ok(()),

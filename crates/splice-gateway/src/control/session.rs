@@ -24,6 +24,7 @@ use tokio::time::{sleep, timeout};
 
 use super::{
     listeners::Listeners,
+    load_reports::{build_profile, send_load_reports},
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
     view_copy::ViewCopy,
 };
@@ -141,6 +142,11 @@ impl Session {
                 () = self.send_delayed_heartbeats() => {}
             }
         }
+    }
+
+    /// Reports each service's traffic. It never returns.
+    pub(super) async fn report_load(&self) {
+        send_load_reports(&self.client, &self.services).await;
     }
 
     /// Relays refusals until their instances acknowledge them. Heartbeats report that to control.
@@ -299,6 +305,10 @@ impl Session {
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
             supports_extended_urls: true,
+            profile: build_profile(
+                &data_path.config,
+                self.lifecycle.get() != Lifecycle::Running || data_path.admission.is_full(),
+            ),
             relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
         })

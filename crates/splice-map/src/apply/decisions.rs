@@ -74,6 +74,7 @@ impl RouteMap {
                 });
             }
             Decision::Watch(step) => self.apply_watch_step(step),
+            Decision::Steer(step) => self.apply_affinity_step(step),
             Decision::Recover(step) => self.apply_recovery_step(step),
         }
     }

@@ -118,6 +118,7 @@ impl RouteMap {
             removed_version: None,
             machine_id,
             is_stopped: false,
+            steering: Default::default(),
         };
         group.gateways.push(record);
         group.roster_version = version;

@@ -21,6 +21,7 @@ impl RouteMap {
             self.cluster.check_schedulable(host)?;
         }
         self.insert_service(Box::new(ServiceRecord::new(service_id, spec, self.version())));
+        self.assign_initial_gateways(service_id);
         Ok(self.build_service_reply(service_id))
     }
 

@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
 use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
 
-use super::SchedulerConfig;
+use super::{SchedulerConfig, load::LoadTable};
 use crate::{
     RouteMap,
     service::{InstanceRecord, ServiceRecord},
@@ -50,6 +50,7 @@ pub(super) struct Observation<'a> {
     pub map: &'a RouteMap,
     pub config: &'a SchedulerConfig,
     pub heartbeats: &'a Heartbeats,
+    pub loads: &'a LoadTable,
     pub now_ms: u64,
 }
 

@@ -1,11 +1,13 @@
 //! The leader's planner. It holds only what a new leader can learn again from heartbeats.
 
 mod admission;
+mod balance;
 mod capacity;
 mod config;
 mod gateway_expiry;
 mod health;
 mod liveness;
+mod load;
 mod loss;
 mod ownership;
 mod power_off;
@@ -14,6 +16,7 @@ mod registration;
 mod replacement;
 mod silence;
 mod status;
+mod steering;
 mod supervision;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
@@ -24,9 +27,11 @@ pub use self::config::SchedulerConfig;
 use self::{
     gateway_expiry::GatewayExpiry,
     liveness::{Heartbeats, Observation, Received},
+    load::LoadTable,
     loss::LossDetector,
     reachability::ReachabilityMonitor,
     registration::PendingRegistrations,
+    steering::SteeringPlanner,
 };
 use crate::{Command, Decision, RecoveryStep, RouteMap};
 
@@ -41,6 +46,10 @@ const ADMISSION_HOSTS_PER_MS: u64 = 100;
 const MIN_QUEUE_SCAN_INTERVAL_MS: u64 = 250;
 /// The period grows with the queue, which limits the scan to this many moves a millisecond.
 const SCANNED_MOVES_PER_MS: u64 = 10;
+/// The shortest period of the balancing round, which visits every service.
+const MIN_BALANCING_INTERVAL_MS: u64 = 500;
+/// The period grows with the map, which limits the round to this many services a millisecond.
+const BALANCED_SERVICES_PER_MS: u64 = 5;
 
 /// Chooses launches, admissions, timeouts and takeovers. Create one on each election.
 ///
@@ -49,6 +58,7 @@ const SCANNED_MOVES_PER_MS: u64 = 10;
 pub struct Scheduler {
     config: SchedulerConfig,
     heartbeats: Heartbeats,
+    loads: LoadTable,
     monitors: Monitors,
     random: ChaCha12Rng,
     planned_at_ms: u64,
@@ -57,6 +67,7 @@ pub struct Scheduler {
     liveness_checked_at_ms: u64,
     admitted_at_ms: u64,
     queue_scanned_at_ms: u64,
+    balanced_at_ms: u64,
 }
 
 /// The checks that remember what this leader has observed without interruption.
@@ -66,6 +77,7 @@ struct Monitors {
     reachability: ReachabilityMonitor,
     gateway_expiry: GatewayExpiry,
     registrations: PendingRegistrations,
+    steering: SteeringPlanner,
 }
 
 impl Monitors {
@@ -88,6 +100,7 @@ impl Scheduler {
         Self {
             config,
             heartbeats: Heartbeats::new(now_ms),
+            loads: LoadTable::default(),
             monitors: Monitors::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
             planned_at_ms: now_ms,
@@ -95,6 +108,7 @@ impl Scheduler {
             liveness_checked_at_ms: now_ms,
             admitted_at_ms: now_ms,
             queue_scanned_at_ms: now_ms,
+            balanced_at_ms: now_ms,
         }
     }
 
@@ -140,7 +154,7 @@ impl Scheduler {
     /// Returns the commands to propose next.
     ///
     /// Its cost grows with the work in progress and, while moves are due, with the number of
-    /// hosts. It does not grow with the number of services.
+    /// hosts. Only a periodic balancing round visits every service.
     pub fn plan(&mut self, map: &RouteMap, now_ms: u64) -> Vec<Command> {
         if now_ms.abs_diff(self.planned_at_ms) > MAX_PLAN_GAP_MS {
             self.heartbeats.restart_observation(now_ms);
@@ -155,9 +169,21 @@ impl Scheduler {
         let scan_interval_ms =
             MIN_QUEUE_SCAN_INTERVAL_MS.max(map.index.moves.len() as u64 / SCANNED_MOVES_PER_MS);
         let should_scan = poll_timer(&mut self.queue_scanned_at_ms, scan_interval_ms, now_ms);
+        let balancing_interval_ms =
+            MIN_BALANCING_INTERVAL_MS.max(map.services.len() as u64 / BALANCED_SERVICES_PER_MS);
+        let should_balance = !map.cluster.is_version_1()
+            && poll_timer(&mut self.balanced_at_ms, balancing_interval_ms, now_ms);
+        if should_balance {
+            self.loads.update_totals(map, now_ms);
+        }
 
-        let observation =
-            Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms };
+        let observation = Observation {
+            map,
+            config: &self.config,
+            heartbeats: &self.heartbeats,
+            loads: &self.loads,
+            now_ms,
+        };
         if let Some(adoption) = &map.cluster.adoption {
             let is_due = adoption.list_awaited_gateways(&map.cluster).is_empty()
                 && (adoption.has_all_instances(&map.cluster)
@@ -170,6 +196,10 @@ impl Scheduler {
         if should_check_liveness {
             self.monitors.run_checks(observation, &mut decisions);
         }
+        if should_balance {
+            self.monitors.steering.plan_assignments(observation, &mut decisions);
+        }
+        observation.check_gateway_profiles(&mut decisions);
         observation.check_transitions(&mut decisions);
         observation.check_ownership(&mut decisions);
         let admission_interval_ms = map.cluster.hosts.len() as u64 / ADMISSION_HOSTS_PER_MS;
@@ -187,7 +217,13 @@ impl Scheduler {
     }
 
     fn observe<'a>(&'a self, map: &'a RouteMap, now_ms: u64) -> Observation<'a> {
-        Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms }
+        Observation {
+            map,
+            config: &self.config,
+            heartbeats: &self.heartbeats,
+            loads: &self.loads,
+            now_ms,
+        }
     }
 }
 

@@ -41,8 +41,13 @@ impl Scheduler {
         command: &Command,
         now_ms: u64,
     ) -> Result<(), ApiError> {
-        let observation =
-            Observation { map, config: &self.config, heartbeats: &self.heartbeats, now_ms };
+        let observation = Observation {
+            map,
+            config: &self.config,
+            heartbeats: &self.heartbeats,
+            loads: &self.loads,
+            now_ms,
+        };
         let (node, subject, predecessor) = match command {
             Command::RegisterGateway { name, registration } => (
                 Node::Gateway(name.clone()),

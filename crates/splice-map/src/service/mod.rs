@@ -74,6 +74,9 @@ pub(crate) struct ServiceRecord {
     /// The value of `version` before the moves and takeovers since the last change of `spec`.
     #[serde(with = "As::<Since2>")]
     pub definition_version: Option<MapVersion>,
+    /// Names of gateways. `GatewayPool::resolve_set` substitutes for those that are unavailable.
+    #[serde(with = "As::<Since2>")]
+    pub preferred_gateways: Vec<String>,
 }
 
 impl ServiceRecord {
@@ -91,6 +94,7 @@ impl ServiceRecord {
             instances: Vec::new(),
             moves: Vec::new(),
             previous_holder: None,
+            preferred_gateways: Vec::new(),
             state_bytes: 0,
             suspected_version: None,
             recovery: Recovery::default(),

@@ -5,7 +5,7 @@ use serde_with::As;
 use splice_api::GatewayPeer;
 use splice_proto::{id::MapVersion, route::GatewayRoster};
 
-use crate::{Since2, Stored};
+use crate::{Since2, Stored, affinity::GatewaySteering};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Group {
@@ -33,6 +33,8 @@ pub(crate) struct GatewayRecord {
     /// The process of the latest incarnation has confirmed its exit.
     #[serde(with = "As::<Since2>")]
     pub is_stopped: bool,
+    #[serde(with = "As::<Since2>")]
+    pub steering: GatewaySteering,
 }
 
 impl Group {

@@ -2,6 +2,8 @@
 
 mod addresses;
 mod admission;
+mod affinity;
+mod client_model;
 mod finish;
 mod fleet;
 mod formats;
@@ -17,4 +19,5 @@ mod restore;
 mod revisions;
 mod rollouts;
 mod services;
+mod steering;
 mod takeover;

@@ -16,7 +16,7 @@ pub struct HostName(String);
 
 impl HostName {
     /// Normalizes a TLS server name or an HTTP authority. Ignores letter case, a port, final dots
-    /// and the label of [`format_gateway_host_name`].
+    /// and the label of [`format_gateway_label`].
     pub fn new(authority: &str) -> Self {
         let host = authority.split_once(':').map_or(authority, |(host, _port)| host);
         let name = host.trim_end_matches('.').to_ascii_lowercase();
@@ -34,11 +34,19 @@ impl HostName {
     }
 }
 
-/// Returns a name that DNS can point at one gateway, and that routes like `shared_name` on every
-/// gateway. A certificate for `*.SHARED_NAME` covers it.
-pub fn format_gateway_host_name(gateway: &str, shared_name: &str) -> String {
-    let label = gateway.replace(['.', '_'], "-").to_ascii_lowercase();
-    format!("{GATEWAY_LABEL_PREFIX}{label}.{shared_name}")
+/// Returns the DNS label of a gateway. `LABEL.NAME` routes like `NAME` on every gateway, and a
+/// certificate for `*.NAME` covers it. A gateway name that is not a valid label gets a checksum,
+/// which keeps `a.b` apart from `a_b`.
+pub fn format_gateway_label(gateway: &str) -> String {
+    let mut stem = gateway.replace(|symbol: char| !symbol.is_ascii_alphanumeric(), "-");
+    stem.make_ascii_lowercase();
+    let mut label = format!("{GATEWAY_LABEL_PREFIX}{stem}");
+    if stem != gateway || stem.ends_with('-') || label.len() > MAX_LABEL_BYTES {
+        let suffix = format!("-{:08x}", crc32fast::hash(gateway.as_bytes()));
+        label.truncate(MAX_LABEL_BYTES - suffix.len());
+        label += &suffix;
+    }
+    label
 }
 
 /// Returns the keys that cover `key`, most specific first. A key is a name, `.DOMAIN` for

@@ -84,7 +84,7 @@ impl Client {
         match self.spelling {
             1 => format!("{}.:443", self.name.to_uppercase()),
             2 if self.name.is_empty() => "[::1]:443".to_owned(),
-            2 => format_gateway_host_name("Gateway_1.eu", self.name),
+            2 => format!("{}.{}", format_gateway_label("Gateway_1.eu"), self.name),
             _ => self.name.to_owned(),
         }
     }
@@ -283,5 +283,18 @@ proptest! {
     fn removal_leaves_no_entry((urls, mut table) in generate_table()) {
         urls.iter().enumerate().for_each(|(index, url)| table.remove(url, &index));
         prop_assert_eq!(table, ListenTable::default());
+    }
+}
+
+#[test]
+fn gateway_labels_are_valid_and_distinct() {
+    assert_eq!(format_gateway_label("gateway-1"), "via--gateway-1");
+    let long_names = ["1", "2"].map(|suffix| "g".repeat(62) + suffix);
+    let names = ["a-b", "a.b", "a_b", "A-b", "a-", "a.", &long_names[0], &long_names[1]];
+    let labels = std::collections::BTreeSet::from(names.map(format_gateway_label));
+    assert_eq!(labels.len(), names.len());
+    for label in labels {
+        assert!(label.len() <= 63 && !label.ends_with('-'), "{label}");
+        assert!(label.bytes().all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'-')));
     }
 }

@@ -4,6 +4,7 @@
 //! change. A new field or variant of an API type does not compile until its layout here has it.
 
 mod inventories;
+mod loads;
 mod moves;
 mod nodes;
 mod replies;

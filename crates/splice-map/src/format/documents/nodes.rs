@@ -137,6 +137,8 @@ struct StoredGatewayHeartbeat {
     supports_extended_urls: bool,
     #[serde(with = "As::<Since2>")]
     relayed_refusals: std::collections::BTreeMap<InstanceId, MapVersion>,
+    #[serde(with = "As::<Since2<Stored>>")]
+    profile: GatewayProfile,
 }
 register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
 
