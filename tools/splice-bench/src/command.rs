@@ -16,7 +16,7 @@ use crate::{
     baseline::{BaselineArguments, run_baselines},
     binaries::Binaries,
     demo,
-    driver::RunKind,
+    driver::{RunKind, Steering},
     fleet::{
         driver::{DriverArguments, run_driver},
         machine::{MachineArguments, run_machine},
@@ -64,6 +64,9 @@ pub struct RunArguments {
     /// The workload's size table.
     #[arg(long, value_enum, default_value = "small")]
     size: SizeName,
+    /// How clients choose their gateway.
+    #[arg(long, value_enum, default_value_t)]
+    steering: Steering,
     /// Run only the first seed.
     #[arg(long)]
     quick: bool,
@@ -154,6 +157,7 @@ fn run_workload(arguments: &RunArguments) -> Result<()> {
         size_name: arguments.size,
         settings: arguments.overrides.settings.clone(),
         client_process_count: arguments.client_processes.map(usize::from),
+        steering: arguments.steering,
         uses_lab: arguments.lab,
         binaries: arguments.binaries.clone(),
     };

@@ -31,6 +31,7 @@ pub async fn run_storm(directory: &Path) -> Result<()> {
         settings: Vec::new(),
         client_process_count: Some(2),
         uses_lab: false,
+        steering: Default::default(),
         binaries: Binaries::default(),
     };
     let run = benchmark.run_once(directory, benchmark.workload.seed, RunKind::Full).await?;

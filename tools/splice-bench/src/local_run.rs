@@ -16,7 +16,7 @@ use splice_lab::{
 use crate::{
     binaries::Binaries,
     coordinator::Coordinator,
-    driver::{Driver, RunKind},
+    driver::{Driver, RunKind, Steering},
     fault::{FaultRunner, Participant},
     machine::Machine,
     report::RunReport,
@@ -32,6 +32,7 @@ pub struct LocalBenchmark {
     pub size_name: SizeName,
     pub settings: Vec<Setting>,
     pub client_process_count: Option<usize>,
+    pub steering: Steering,
     pub uses_lab: bool,
     pub binaries: Binaries,
 }
@@ -52,6 +53,7 @@ impl LocalBenchmark {
         let mut scenario =
             Scenario::new(&self.workload, self.size_name, seed, &topology, directory)?;
         scenario.binaries = self.binaries.clone();
+        scenario.steering = self.steering;
         if let Some(count) = self.client_process_count {
             scenario.spec.client_process_count = count;
         }

@@ -13,6 +13,7 @@ use splice_init::{
 
 use crate::{
     binaries::Binaries,
+    driver::Steering,
     plan::{Plan, RunSpec},
     workload::{Size, SizeName, Workload},
 };
@@ -25,6 +26,7 @@ pub struct Scenario {
     pub topology: Topology,
     pub client: ControlClient,
     pub binaries: Binaries,
+    pub steering: Steering,
 }
 
 impl Scenario {
@@ -48,6 +50,7 @@ impl Scenario {
             spec,
             topology: topology.clone(),
             binaries: Binaries::default(),
+            steering: Steering::default(),
             client: create_operator_client(cluster_directory)?,
         })
     }

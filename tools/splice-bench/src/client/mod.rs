@@ -241,8 +241,12 @@ impl<'a> Generator<'a> {
             self.link.submit_observations(recorder);
         }
         while let Some(directive) = self.link.poll_directive()? {
-            if let Directive::Fault(fault) = directive {
-                self.handle_fault(&fault);
+            match directive {
+                Directive::Fault(fault) => self.handle_fault(&fault),
+                Directive::Endpoints { service, gateways } => {
+                    self.population.set_endpoints(service, gateways)
+                }
+                _ => {}
             }
         }
         Ok(())

@@ -22,6 +22,8 @@ pub struct Population<'a> {
     dials: TimerQueue<usize>,
     /// The gateways of each current crash or pause, by fault id.
     outages: BTreeMap<usize, Vec<usize>>,
+    /// The preferred gateways of each service. Empty unless clients are steered.
+    endpoints: BTreeMap<u16, Vec<usize>>,
 }
 
 struct Slot<'a> {
@@ -62,7 +64,7 @@ impl<'a> Population<'a> {
         let slots: Vec<_> =
             plan.list_slots(spec, process_index).into_iter().map(create_slot).collect();
         let dials = slots.iter().map(|slot| slot.next_dial).zip(0..).collect();
-        Self { spec, plan, slots, dials, outages: BTreeMap::new() }
+        Self { spec, plan, slots, dials, outages: BTreeMap::new(), endpoints: BTreeMap::new() }
     }
 
     pub fn get_slot_count(&self) -> usize {
@@ -77,8 +79,7 @@ impl<'a> Population<'a> {
     pub fn pop_dial(&mut self, now: Micros) -> Option<Dial<'a>> {
         let (due, index) = self.dials.pop_expired(now)?;
         let slot = &mut self.slots[index];
-        let (SlotPlan { service, gateway, room, protocol, is_probe, .. }, script) =
-            (slot.plan, slot.script);
+        let (SlotPlan { service, room, protocol, is_probe, .. }, script) = (slot.plan, slot.script);
         slot.next_dial = NEVER;
         if due >= script.phases.drain_start {
             return None;
@@ -99,7 +100,7 @@ impl<'a> Population<'a> {
         };
         let may_overflow = !matches!(limiter, ReadLimiter::Unlimited);
         let is_timed = script.is_timed && !may_overflow && path.is_none();
-        let gateway = self.select_live_gateway(gateway.into(), &mut random);
+        let gateway = self.select_live_gateway(self.slots[index].plan, &mut random);
         let label = ClientLabel { id, service, gateway: gateway as u16, protocol, is_probe };
         let client = ClientTraits { label, room, is_timed, may_overflow, ending, ends_at };
         let service = &self.plan.services[usize::from(service)];
@@ -137,8 +138,16 @@ impl<'a> Population<'a> {
         }
     }
 
-    fn select_live_gateway(&self, preferred: usize, random: &mut Random) -> usize {
+    pub fn set_endpoints(&mut self, service: u16, gateways: Vec<usize>) {
+        self.endpoints.insert(service, gateways);
+    }
+
+    fn select_live_gateway(&self, slot: SlotPlan, random: &mut Random) -> usize {
         let is_live = |gateway: &usize| !self.outages.values().any(|down| down.contains(gateway));
+        let endpoints = self.endpoints.get(&slot.service).into_iter().flatten().copied();
+        let endpoints: Vec<_> = endpoints.filter(is_live).collect();
+        let position = (slot.index as usize).checked_rem(endpoints.len());
+        let preferred = position.map_or(slot.gateway.into(), |position| endpoints[position]);
         if is_live(&preferred) {
             return preferred;
         }
@@ -196,6 +205,24 @@ mod tests {
         let (plan, scripts) = (Plan::new(&spec), [Script::new(&spec, &spec.size.groups[0])]);
         let mut population = Population::new(&spec, &plan, &scripts, 0);
         std::iter::from_fn(|| Some(population.pop_dial(NEVER - 1)?.due)).collect()
+    }
+
+    #[test]
+    fn each_dial_follows_the_current_endpoints() {
+        let mut spec = create_spec("protocols = { tcp = 1 }", "");
+        spec.gateway_ips = (1..=6).map(|host| [127, 0, 0, host].into()).collect();
+        let (plan, scripts) = (Plan::new(&spec), [Script::new(&spec, &spec.size.groups[0])]);
+        let mut population = Population::new(&spec, &plan, &scripts, 0);
+        let mut dial_gateways = |endpoints: &[usize]| {
+            for service in 0..plan.services.len() {
+                population.set_endpoints(service as u16, endpoints.to_vec());
+            }
+            let dials = (0..200).map(|_| population.pop_dial(NEVER - 1).unwrap());
+            Vec::from_iter(dials.map(|dial| dial.client.label.gateway).collect::<BTreeSet<_>>())
+        };
+        assert_eq!(dial_gateways(&[]), [0, 1, 2, 3, 4, 5]);
+        assert_eq!(dial_gateways(&[1, 4]), [1, 4]);
+        assert_eq!(dial_gateways(&[0, 4, 5]), [0, 4, 5]);
     }
 
     #[test]

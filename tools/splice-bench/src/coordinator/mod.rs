@@ -92,6 +92,12 @@ impl Coordinator {
         ramp_start
     }
 
+    /// Makes the new clients of `service` dial the gateways with the indexes `gateways`.
+    pub fn publish_endpoints(&self, service: usize, gateways: Vec<usize>) {
+        let directive = Directive::Endpoints { service: service as u16, gateways };
+        self.state.lock().publish_directive(directive);
+    }
+
     /// Records the first request for a move of `service` by entry `entry` of `moves`.
     pub fn begin_move(&self, entry: usize, service: usize) -> WindowId {
         WindowId(self.state.lock().begin_move(entry, service as u16))

@@ -213,6 +213,7 @@ impl State {
         let services = match directive {
             Directive::Move(window) => &mut self.services[window.service.into()..][..1],
             Directive::Pause { service, .. } => &mut self.services[service.into()..][..1],
+            Directive::Endpoints { .. } => &mut [],
             _ => &mut self.services[..],
         };
         for audience in services.iter_mut().chain([&mut self.clients]) {

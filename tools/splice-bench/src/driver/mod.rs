@@ -4,16 +4,18 @@ mod history;
 mod moves;
 mod selection;
 mod services;
+mod steering;
 mod summary;
 
 use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
+pub use steering::Steering;
 pub use summary::MoveSummary;
 use tokio::time::{sleep, timeout};
 
-use self::{history::History, moves::MoveRunner};
+use self::{history::History, moves::MoveRunner, steering::EndpointPublisher};
 use crate::{
     coordinator::{Coordinator, TrafficReport},
     fault::{FaultRecord, FaultRunner},
@@ -46,6 +48,8 @@ pub struct DriverResult {
     pub workload: String,
     pub seed: u64,
     pub has_moves: bool,
+    #[serde(default)]
+    pub steering: Steering,
     pub goal: Goal,
     pub node_names: Vec<String>,
     pub skipped_fields: Vec<String>,
@@ -61,6 +65,7 @@ pub struct DriverResult {
 pub struct Driver<'a> {
     scenario: &'a Scenario,
     pub coordinator: Coordinator,
+    endpoints: Option<EndpointPublisher<'a>>,
 }
 
 impl RunKind {
@@ -81,7 +86,8 @@ impl<'a> Driver<'a> {
         timeout(CLIENT_TIMEOUT, coordinator.wait_for_clients()).await.with_context(|| {
             format!("not all {process_count} client processes connected in {CLIENT_TIMEOUT:?}")
         })?;
-        Ok(Self { scenario, coordinator })
+        let endpoints = EndpointPublisher::start(scenario, &coordinator).await?;
+        Ok(Self { scenario, coordinator, endpoints })
     }
 
     /// Starts the ramp.
@@ -103,8 +109,15 @@ impl<'a> Driver<'a> {
             self.show_ramp_progress(clock).await;
             moves.run_entries().await
         };
-        let events =
-            async { tokio::try_join!(run_moves, faults.run_faults(), history.poll_nodes()) };
+        let follow_endpoints = async {
+            if let Some(endpoints) = &self.endpoints {
+                endpoints.follow_changes(&self.coordinator).await;
+            }
+            Ok(())
+        };
+        let events = async {
+            tokio::try_join!(run_moves, faults.run_faults(), history.poll_nodes(), follow_endpoints)
+        };
         tokio::select! {
             Err(error) = events => return Err(error),
             () = clock.sleep_until(scenario.get_end_s()) => {}
@@ -115,6 +128,7 @@ impl<'a> Driver<'a> {
             workload: scenario.workload.name.clone(),
             seed: scenario.spec.seed,
             has_moves: kind == RunKind::Full,
+            steering: scenario.steering,
             goal: scenario.workload.goal,
             node_names: scenario.topology.nodes.iter().map(|node| node.name.clone()).collect(),
             skipped_fields: faults.list_skipped_fields(),

@@ -19,6 +19,7 @@ use splice_lab::files;
 
 use crate::{
     binaries::Binaries,
+    driver::Steering,
     scenario::Scenario,
     workload::{SizeName, Workload},
 };
@@ -42,6 +43,8 @@ struct FleetPlan {
     client_process_ips: Vec<IpAddr>,
     #[serde(default)]
     binaries: Binaries,
+    #[serde(default)]
+    steering: Steering,
 }
 
 impl FleetPlan {
@@ -59,6 +62,7 @@ impl FleetPlan {
         )?;
         scenario.spec.client_process_count = self.client_process_ips.len();
         scenario.binaries = self.binaries.clone();
+        scenario.steering = self.steering;
         Ok(scenario)
     }
 

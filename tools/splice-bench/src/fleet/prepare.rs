@@ -19,6 +19,7 @@ use splice_lab::files;
 use super::{FLEET_PLAN_FILE, FLEET_PLAN_FORMAT_VERSION, FleetPlan};
 use crate::{
     binaries::Binaries,
+    driver::Steering,
     fault::draw_gateways,
     scenario::{Scenario, configure_nodes, get_address_count},
     workload::{Size, SizeName, Workload},
@@ -64,6 +65,9 @@ pub struct PrepareArguments {
     /// The total number of client processes. The default follows from the workload.
     #[arg(long, value_name = "N")]
     client_processes: Option<NonZeroUsize>,
+    /// How clients choose their gateway.
+    #[arg(long, value_enum, default_value_t)]
+    steering: Steering,
     #[command(flatten)]
     overrides: SettingArguments,
     #[command(flatten)]
@@ -94,6 +98,7 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
         topology,
         driver_ip: arguments.driver,
         binaries: arguments.binaries.clone(),
+        steering: arguments.steering,
         client_process_ips: arguments
             .clients
             .0

@@ -200,7 +200,7 @@ impl Router {
             }
             Directive::Start { origin } => return self.clock.set_origin(origin),
             Directive::Fault(_) => (true, true),
-            Directive::Watch(_) | Directive::Resume => (true, false),
+            Directive::Watch(_) | Directive::Resume | Directive::Endpoints { .. } => (true, false),
             Directive::Move(_) | Directive::Pause { .. } | Directive::Finish => (false, true),
         };
         // A receiver is gone only while the process exits.

@@ -78,6 +78,11 @@ pub enum Directive {
     Resume,
     /// Requests the final report.
     Finish,
+    /// The indexes of the gateways that the new clients of a service dial.
+    Endpoints {
+        service: u16,
+        gateways: Vec<usize>,
+    },
 }
 
 /// The interval in which due messages count towards the stall of one move.
