@@ -72,9 +72,14 @@ fn rollback_includes_a_move_that_completes_after_the_halt() {
     fleet.set_command(0..2, "new");
     let plan = fleet.start_operation(build_rollout());
     let (canary, second) = (&plan.moves[0].service, &plan.moves[1].service);
+    // Stops at the admission: one step of the instances can both grant and complete a move.
     while fleet.get_service(second).target.is_none() {
-        fleet.step();
+        assert!(fleet.now_ms < 60_000, "the second move was not admitted");
+        fleet.step_instances();
+        fleet.tick();
     }
+    let target = fleet.get_service(second).target.unwrap().instance_id;
+    fleet.report(target, InstanceReport::Ready { pid: 1 });
     let source = fleet.get_holder(second).instance_id;
     let grant = fleet.get_instance_view(source).route.unwrap().pending.unwrap();
     fleet.report_exit(fleet.get_holder(canary).instance_id);
