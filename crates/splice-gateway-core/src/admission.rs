@@ -105,6 +105,16 @@ impl Admission {
         check_source_share(held_count, free_count, self.client_descriptor_limit).map(|()| permit)
     }
 
+    /// Counts the descriptor of a TCP client that an earlier process has admitted.
+    pub fn inherit_client(&self, ip: IpAddr) -> SourcePermit {
+        self.tcp_clients.acquire_permit(ip)
+    }
+
+    /// Returns the number of TCP and QUIC connections, whether routed or not.
+    pub fn count_clients(&self) -> usize {
+        self.tcp_clients.get_count() + self.quic_clients.get_count()
+    }
+
     /// Counts a QUIC connection from `ip`, of which there may be `max_count`.
     pub fn admit_quic_client(&self, ip: IpAddr, max_count: usize) -> Result<SourcePermit, Refusal> {
         let held_count = self.quic_clients.get_source_count(ip);
@@ -124,7 +134,8 @@ impl Admission {
         self.descriptor_limit.saturating_sub(self.count_used_descriptors())
     }
 
-    fn count_used_descriptors(&self) -> usize {
+    /// Returns the descriptors of clients, links and listeners.
+    pub fn count_used_descriptors(&self) -> usize {
         self.tcp_clients.get_count() + self.links.get_count() + self.listeners.get_count()
     }
 }

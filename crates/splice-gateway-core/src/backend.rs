@@ -28,6 +28,9 @@ const MAX_DELAYED_LEN: u64 = 4 << 10;
 
 pub(crate) struct Backend<L> {
     pub(crate) service: Arc<Service>,
+    /// It carries QUIC clients. They stay in this process in an upgrade, so they share no tunnel
+    /// with the others.
+    pub(crate) is_multiplexed: bool,
     pub(crate) upstream: Upstream<L>,
     /// The tunnels that were lost. See `TunnelKey`.
     pub(crate) reset_count: u32,
@@ -70,9 +73,15 @@ impl<L> LinkOutput<'_, L> {
 }
 
 impl<L: Copy> Backend<L> {
-    pub(crate) fn new(service: Arc<Service>, upstream: Upstream<L>, now: Instant) -> Self {
+    pub(crate) fn new(
+        service: Arc<Service>,
+        is_multiplexed: bool,
+        upstream: Upstream<L>,
+        now: Instant,
+    ) -> Self {
         Self {
             service,
+            is_multiplexed,
             upstream,
             reset_count: 0,
             links: Vec::new(),
@@ -121,10 +130,15 @@ impl<L: Copy> Backend<L> {
         }
     }
 
-    pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
+    /// Lets the service's later backends start from this one's holder.
+    pub(crate) fn publish_holder(&self) {
         if let Some(&holder) = self.upstream.holder() {
             self.service.record_followed_holder(self.upstream.generation(), holder);
         }
+    }
+
+    pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
+        self.publish_holder();
         self.move_time = Some(now);
         self.stall_start_time = freeze_duration.and_then(|duration| now.checked_sub(duration));
     }

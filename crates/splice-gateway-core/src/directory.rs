@@ -7,11 +7,13 @@ use std::{
 };
 
 use parking_lot::{RwLock, RwLockWriteGuard};
+use serde::{Deserialize, Serialize};
 use splice_api::Scheme;
 use splice_proto::{
     frame::ConnectionInfo,
-    id::{MapVersion, ServiceId},
+    id::{Generation, MapVersion, ServiceId},
     listen::{Dial, HostName, ListenTable, Preamble, RoutePath, RouteStamp},
+    route::Placement,
 };
 
 use crate::service::Service;
@@ -35,7 +37,7 @@ pub(crate) struct Entries {
 }
 
 /// Everything that selects a client's service.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Destination {
     pub scheme: Scheme,
     pub address: SocketAddr,
@@ -47,6 +49,14 @@ pub struct Destination {
     offered_alpn: Vec<Box<[u8]>>,
     /// The version of the map that the last lookup read.
     map_version: MapVersion,
+}
+
+/// Where a service was last seen.
+#[derive(Serialize, Deserialize)]
+pub struct FollowedHolder {
+    service_id: ServiceId,
+    generation: Generation,
+    placement: Placement,
 }
 
 /// The result of a lookup.
@@ -78,6 +88,25 @@ impl Directory {
     /// could match a less specific URL than in either version.
     pub(crate) fn lock_entries(&self) -> RwLockWriteGuard<'_, Entries> {
         self.entries.write()
+    }
+
+    pub fn get_service(&self, id: ServiceId) -> Option<Arc<Service>> {
+        self.entries.read().services.get(&id).cloned()
+    }
+
+    /// Returns the latest holders that workers have followed. A stale map does not have them.
+    pub fn list_followed_holders(&self) -> Vec<FollowedHolder> {
+        let get_holder = |service: &Arc<Service>| {
+            let (generation, placement) = (*service.followed_holder.lock())?;
+            Some(FollowedHolder { service_id: service.id, generation, placement })
+        };
+        self.entries.read().services.values().filter_map(get_holder).collect()
+    }
+
+    pub fn record_followed_holder(&self, holder: FollowedHolder) {
+        if let Some(service) = self.get_service(holder.service_id) {
+            service.record_followed_holder(holder.generation, holder.placement);
+        }
     }
 
     /// Returns what the clients of the TCP `address` send first, or `None` if it has no URL.

@@ -27,7 +27,7 @@ pub struct Service {
     /// `None` once the service is deleted.
     route: Mutex<Option<Route>>,
     /// The latest holder that a worker has followed. It is ahead of `route` while the map is stale.
-    followed_holder: Mutex<Option<(Generation, Placement)>>,
+    pub(crate) followed_holder: Mutex<Option<(Generation, Placement)>>,
     /// The workers that have carried its connections. Reusing them reuses their links.
     worker_indexes: Mutex<Vec<usize>>,
     pub(crate) connection_count: AtomicUsize,
@@ -128,8 +128,21 @@ impl Service {
 
     /// Counts a connection that is bound to `worker_index`.
     pub fn create_lease(self: &Arc<Self>, worker_index: usize) -> Lease {
-        self.connection_count.fetch_add(1, Relaxed);
         self.traffic.arrival_count.fetch_add(1, Relaxed);
+        self.inherit_lease(worker_index)
+    }
+
+    /// Records that `worker_index` inherits a tunnel, so that new connections use its link.
+    pub fn inherit_tunnel(&self, worker_index: usize) {
+        let mut indexes = self.worker_indexes.lock();
+        if !indexes.contains(&worker_index) {
+            indexes.push(worker_index);
+        }
+    }
+
+    /// Like [`Self::create_lease`], for a connection that is no new arrival.
+    pub fn inherit_lease(self: &Arc<Self>, worker_index: usize) -> Lease {
+        self.connection_count.fetch_add(1, Relaxed);
         self.balancer.connection_counts[worker_index].fetch_add(1, Relaxed);
         Lease { service: self.clone(), worker_index }
     }

@@ -1,6 +1,8 @@
 //! What both ends keep for one link: its cursors in the two logs, and its unsent link messages.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
+
+use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{Frame, LinkMessage, Message, ProtocolError},
@@ -36,6 +38,17 @@ pub(crate) struct Link {
     pub probe_time: Option<Instant>,
 }
 
+/// A [`Link`] on its way to another process.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct LinkState {
+    #[serde(with = "serde_bytes")]
+    outbox: Vec<u8>,
+    send_cursor: Option<u64>,
+    receive_cursor: Option<u64>,
+    wire_version: u32,
+    time_since_input: Duration,
+}
+
 impl Link {
     pub fn new(now: Instant) -> Self {
         Self {
@@ -46,6 +59,18 @@ impl Link {
             last_input: now,
             probe_time: None,
         }
+    }
+
+    pub fn export_state(&self, now: Instant) -> LinkState {
+        let Self { send_cursor, receive_cursor, wire_version, .. } = *self;
+        let (outbox, time_since_input) = (self.outbox.clone(), now - self.last_input);
+        LinkState { outbox, send_cursor, receive_cursor, wire_version, time_since_input }
+    }
+
+    pub fn import_state(state: LinkState, now: Instant) -> Self {
+        let LinkState { outbox, send_cursor, receive_cursor, wire_version, .. } = state;
+        let last_input = now.checked_sub(state.time_since_input).unwrap_or(now);
+        Self { outbox, send_cursor, receive_cursor, wire_version, last_input, probe_time: None }
     }
 
     pub fn record_input(&mut self, now: Instant) {

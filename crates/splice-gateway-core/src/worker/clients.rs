@@ -34,18 +34,18 @@ pub enum Linger {
 
 /// The part of a client that no message needs. Its driver has the rest.
 pub(super) struct Client<L> {
-    leg: L,
-    phase: Phase,
+    pub(super) leg: L,
+    pub(super) phase: Phase,
     /// When the phase times out. An open client has one only while it lingers.
-    deadline: Option<Instant>,
+    pub(super) deadline: Option<Instant>,
     /// `None` while only a later request can select it.
-    service: Option<Arc<Service>>,
-    scheme: Scheme,
-    address: SocketAddr,
-    start_time: Instant,
+    pub(super) service: Option<Arc<Service>>,
+    pub(super) scheme: Scheme,
+    pub(super) address: SocketAddr,
+    pub(super) start_time: Instant,
 }
 
-enum Phase {
+pub(super) enum Phase {
     Handshaking,
     /// The service has no tunnel yet, no link, or no space for another stream.
     Waiting(ServiceKey, Box<ConnectionInfo>, Box<RouteStamp>),
@@ -64,7 +64,7 @@ impl<L: Copy> WorkerCore<L> {
         service: Option<&Arc<Service>>,
         create_leg: impl FnOnce(ClientKey) -> L,
     ) -> ClientKey {
-        service.and_then(|service| self.follow_service(service));
+        service.and_then(|service| self.follow_service(service, scheme.is_multiplexed()));
         let key = self.clients.insert_with_key(|key| Client {
             leg: create_leg(key),
             phase: Phase::Handshaking,
@@ -92,7 +92,7 @@ impl<L: Copy> WorkerCore<L> {
             return;
         };
         client.service = Some(service.clone());
-        let Some(service) = self.follow_service(service) else {
+        let Some(service) = self.follow_service(service, info.protocol.is_multiplexed()) else {
             return self.fail_client(key, AbortReason::ServiceDeleted.into());
         };
         self.clients[key].phase = Phase::Waiting(service, info, stamp);
@@ -132,9 +132,11 @@ impl<L: Copy> WorkerCore<L> {
     pub fn close_client(&mut self, key: ClientKey, reason: CloseReason, detail: Option<String>) {
         self.set_client_timer(key, None);
         let Some(client) = self.clients.remove(key) else { return };
-        let service =
-            client.service.as_ref().and_then(|service| self.service_keys.get(&service.id));
-        let backend = service.and_then(|&key| self.backends.get(key));
+        let service = client
+            .service
+            .as_ref()
+            .and_then(|service| self.find_backend_key(service.id, client.scheme.is_multiplexed()));
+        let backend = service.and_then(|key| self.backends.get(key));
         let mut record = Box::new(CloseRecord {
             service: client.service,
             scheme: Some(client.scheme),
@@ -248,7 +250,7 @@ impl<L: Copy> WorkerCore<L> {
         self.actions.push_back(Action::Client(client.leg, ClientEvent::Opened(stream)));
     }
 
-    fn set_client_timer(&mut self, key: ClientKey, timeout: Option<Duration>) {
+    pub(super) fn set_client_timer(&mut self, key: ClientKey, timeout: Option<Duration>) {
         let Some(client) = self.clients.get_mut(key) else { return };
         let deadline = timeout.map(|timeout| self.now + timeout);
         if let Some(previous) = mem::replace(&mut client.deadline, deadline) {

@@ -18,9 +18,9 @@ use crate::{
 
 #[derive(Clone, Copy)]
 pub(super) struct Link {
-    service: ServiceKey,
-    id: LinkId,
-    epoch: Epoch,
+    pub(super) service: ServiceKey,
+    pub(super) id: LinkId,
+    pub(super) epoch: Epoch,
 }
 
 impl<L: Copy> WorkerCore<L> {
@@ -97,6 +97,7 @@ impl<L: Copy> WorkerCore<L> {
         }
         if self.now >= self.next_sweep_time {
             self.remove_idle_backends();
+            self.redial_outdated_links();
         }
     }
 

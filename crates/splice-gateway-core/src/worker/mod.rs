@@ -4,6 +4,7 @@ mod clients;
 mod links;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 use std::{
     cmp::Reverse,
@@ -18,6 +19,7 @@ pub use clients::Linger;
 use links::Link;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
+use smallvec::SmallVec;
 use splice_proto::{
     frame::{AbortReason, GatewayProcess},
     id::ServiceId,
@@ -25,6 +27,7 @@ use splice_proto::{
     tunnel::Tunnel,
     upstream::Upstream,
 };
+pub use transfer::{BackendKeys, BackendState, ImportedBackend};
 
 use crate::{
     action::{Action, ClientEvent},
@@ -71,7 +74,9 @@ pub struct WorkerCore<L> {
     now: Instant,
     map: Arc<MapUpdate>,
     backends: SlotMap<ServiceKey, Backend<L>>,
-    service_keys: FxHashMap<ServiceId, ServiceKey>,
+    /// A service has one backend for QUIC clients and one for the others. An upgrade to fewer
+    /// workers adds more, which get no new clients.
+    service_keys: FxHashMap<ServiceId, SmallVec<[ServiceKey; 2]>>,
     links: SlotMap<LinkKey, Link>,
     clients: SlotMap<ClientKey, Client<L>>,
     actions: VecDeque<Action<L>>,
@@ -163,7 +168,7 @@ impl<L: Copy> WorkerCore<L> {
     /// generation is open, and the worker may confirm `update.version`.
     pub fn handle_map_update(&mut self, update: Arc<MapUpdate>) {
         for id in &update.changed_services {
-            if let Some(&key) = self.service_keys.get(id) {
+            for key in self.list_backend_keys(*id) {
                 self.refresh_route(key);
             }
         }
@@ -181,14 +186,37 @@ impl<L: Copy> WorkerCore<L> {
         // Without a link, the gateway would report a healthy holder without clients as unreachable.
         for (service, worker_index) in &update.suspects {
             if *worker_index == self.worker_index {
-                self.follow_service(service);
+                let keys = self.list_backend_keys(service.id);
+                let is_multiplexed = keys.iter().any(|&key| self.backends[key].is_multiplexed);
+                self.follow_service(service, is_multiplexed);
             }
         }
     }
 
+    fn list_backend_keys(&self, id: ServiceId) -> SmallVec<[ServiceKey; 2]> {
+        self.service_keys.get(&id).cloned().unwrap_or_default()
+    }
+
+    fn find_backend_key(&self, id: ServiceId, is_multiplexed: bool) -> Option<ServiceKey> {
+        let mut keys = self.service_keys.get(&id)?.iter().copied();
+        keys.find(|&key| self.backends[key].is_multiplexed == is_multiplexed)
+    }
+
+    fn insert_backend(&mut self, backend: Backend<L>) -> ServiceKey {
+        let keys = self.service_keys.entry(backend.service.id).or_default();
+        let key = self.backends.insert(backend);
+        keys.push(key);
+        self.mark_dirty(key);
+        key
+    }
+
     /// Returns the key of `service` unless it is deleted, and dials it if it has no backend yet.
-    fn follow_service(&mut self, service: &Arc<Service>) -> Option<ServiceKey> {
-        let known_key = self.service_keys.get(&service.id).copied();
+    fn follow_service(
+        &mut self,
+        service: &Arc<Service>,
+        is_multiplexed: bool,
+    ) -> Option<ServiceKey> {
+        let known_key = self.find_backend_key(service.id, is_multiplexed);
         if let Some(backend) = known_key.and_then(|key| self.backends.get_mut(key))
             && Arc::ptr_eq(&backend.service, service)
         {
@@ -205,10 +233,7 @@ impl<L: Copy> WorkerCore<L> {
         let gateway = GatewayProcess { boot_id, incarnation: self.map.incarnation };
         let networks = self.map.private_networks.clone();
         let upstream = Upstream::new(tunnel.clone(), gateway, networks, &route, self.now);
-        let key = self.backends.insert(Backend::new(service.clone(), upstream, self.now));
-        self.service_keys.insert(service.id, key);
-        self.mark_dirty(key);
-        Some(key)
+        Some(self.insert_backend(Backend::new(service.clone(), is_multiplexed, upstream, self.now)))
     }
 
     fn refresh_route(&mut self, key: ServiceKey) {
@@ -223,8 +248,7 @@ impl<L: Copy> WorkerCore<L> {
     /// Closes a service's links. It has clients only if it was deleted.
     fn remove_backend(&mut self, key: ServiceKey) {
         self.run_upstream_actions(key);
-        let Some(backend) = self.backends.remove(key) else { return };
-        self.service_keys.remove(&backend.service.id);
+        let Some(backend) = self.take_backend(key) else { return };
         backend.links.iter().for_each(|&(_, link)| self.remove_link(link));
         let reason = AbortReason::ServiceDeleted;
         for (_, &leg) in backend.upstream.tunnel().into_iter().flat_map(Tunnel::contexts) {
@@ -233,6 +257,16 @@ impl<L: Copy> WorkerCore<L> {
         for client in backend.waiting_clients {
             self.fail_client(client, reason.into());
         }
+    }
+
+    fn take_backend(&mut self, key: ServiceKey) -> Option<Backend<L>> {
+        let backend = self.backends.remove(key)?;
+        let mut keys = self.service_keys.remove(&backend.service.id).unwrap_or_default();
+        keys.retain(|other| *other != key);
+        if !keys.is_empty() {
+            self.service_keys.insert(backend.service.id, keys);
+        }
+        Some(backend)
     }
 
     #[inline]

@@ -1,4 +1,4 @@
-//! Encodes and restores the instance's end of a tunnel.
+//! Encodes and restores one end of a tunnel: an instance's in a move, a gateway's in an upgrade.
 
 use std::{collections::VecDeque, ops::Range, sync::Arc, time::Instant};
 
@@ -9,6 +9,7 @@ use serde_bytes::Bytes;
 use super::{
     ReceivedBuffers, SentBuffers, Side, Tunnel,
     backlog::{Backlog, Buffer},
+    stream::Stream,
     writer::Writer,
 };
 use crate::{
@@ -63,6 +64,42 @@ struct SegmentRun {
 
 impl<T: Serialize> Tunnel<T> {
     pub(crate) fn write_checkpoint(&self, copies: &SentBuffers, output: &mut Vec<u8>) {
+        append_encoded(&(self.build_header(copies), &self.streams), output);
+    }
+}
+
+impl<T: DeserializeOwned> Tunnel<T> {
+    pub(crate) fn read_checkpoint(
+        input: &mut &[u8],
+        copies: &ReceivedBuffers,
+        settings: &Arc<Settings>,
+        now: Instant,
+    ) -> Result<Self, CheckpointError> {
+        Self::restore_state(take_decoded(input)?, take_decoded(input)?, copies, settings, now)
+    }
+}
+
+impl<T> Tunnel<T> {
+    /// Returns a checkpoint in which no stream has a context.
+    pub(crate) fn export_state(&self) -> Vec<u8> {
+        let streams = self.streams.iter().map(|(id, stream)| (id, stream.copy_state::<()>()));
+        let (streams, mut output) = (streams.collect::<Vec<_>>(), Vec::new());
+        append_encoded(&(self.build_header(&SentBuffers::default()), streams), &mut output);
+        output
+    }
+
+    /// Restores the result of [`Self::export_state`].
+    pub(crate) fn import_state(
+        mut input: &[u8],
+        settings: &Arc<Settings>,
+        now: Instant,
+    ) -> Result<Self, CheckpointError> {
+        let (header, streams): (_, Vec<(StreamId, Stream<()>)>) = take_decoded(&mut input)?;
+        let streams = streams.iter().map(|(id, stream)| (*id, stream.copy_state())).collect();
+        Self::restore_state(header, streams, &ReceivedBuffers::default(), settings, now)
+    }
+
+    fn build_header(&self, copies: &SentBuffers) -> Header<'_> {
         let log = &self.writer.log;
         let mut header = Header {
             id: self.id,
@@ -100,25 +137,23 @@ impl<T: Serialize> Tunnel<T> {
                 }
             }
         }
-        append_encoded(&(header, &self.streams), output);
+        header
     }
-}
 
-impl<T: DeserializeOwned> Tunnel<T> {
-    pub(crate) fn read_checkpoint(
-        input: &mut &[u8],
+    fn restore_state(
+        header: Header,
+        streams: FxHashMap<StreamId, Stream<T>>,
         copies: &ReceivedBuffers,
         settings: &Arc<Settings>,
         now: Instant,
     ) -> Result<Self, CheckpointError> {
-        let header: Header = take_decoded(input)?;
         if header.log_start.max(header.received).max(header.next_local_stream) > u64::MAX / 2
             || header.copied_buffer_count != copies.0.len()
         {
             return Err(CheckpointError::Malformed);
         }
         let mut tunnel = Self {
-            streams: take_decoded(input)?,
+            streams,
             next_local_stream: header.next_local_stream,
             next_remote_stream: header.next_remote_stream,
             writer: Writer::new(settings, header.log_start, header.received, now),
@@ -167,6 +202,6 @@ pub(crate) fn take_decoded<'a, V: Deserialize<'a>>(
 fn released_checkpoint_types_decode() {
     crate::version::CheckpointVersion::FIRST.run_decoder(|| {
         splice_golden::assert_samples_decode!("tunnel_header", Header);
-        splice_golden::assert_samples_decode!("tunnel_stream", super::Stream<u64>);
+        splice_golden::assert_samples_decode!("tunnel_stream", Stream<u64>);
     });
 }

@@ -80,6 +80,24 @@ impl<T> Stream<T> {
         }
     }
 
+    /// Copies the fields that are serialized, except the context.
+    pub fn copy_state<U>(&self) -> Stream<U> {
+        Stream {
+            context: None,
+            is_removed: self.is_removed,
+            send_state: self.send_state,
+            send_offset: self.send_offset,
+            send_credit: self.send_credit,
+            is_blocked: self.is_blocked,
+            is_queued: self.is_queued,
+            backlog: None,
+            is_receiving: self.is_receiving,
+            receive_offset: self.receive_offset,
+            window: self.window,
+            connection: None,
+        }
+    }
+
     pub fn backlog_bytes(&self) -> usize {
         self.backlog.as_ref().map_or(0, |backlog| backlog.size())
     }

@@ -2,7 +2,15 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{frame::LinkMessage, id::LinkId, link::Link, route::Placement, settings::Settings};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    frame::LinkMessage,
+    id::LinkId,
+    link::{Link, LinkState},
+    route::Placement,
+    settings::Settings,
+};
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
@@ -22,7 +30,27 @@ pub(super) struct Dialer {
 enum State {
     Waiting { dial_time: Instant },
     Dialing { id: LinkId, deadline: Instant },
-    Established { id: LinkId, link: Link },
+    Established { id: LinkId, link: Link, timeouts: AnnouncedTimeouts },
+}
+
+/// The timeouts in a link's `Hello`. An inherited link may have others than this process.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+struct AnnouncedTimeouts {
+    link: Duration,
+    tunnel: Duration,
+}
+
+impl From<&Settings> for AnnouncedTimeouts {
+    fn from(settings: &Settings) -> Self {
+        Self { link: settings.link_timeout, tunnel: settings.tunnel_timeout }
+    }
+}
+
+/// A [`Dialer`] on its way to another process, which repeats an unfinished dial.
+#[derive(Serialize, Deserialize)]
+pub(super) struct DialerState {
+    placement: Placement,
+    link: Option<(LinkId, LinkState, AnnouncedTimeouts)>,
 }
 
 /// What a [`Dialer`] needs from its owner when its timeout has passed.
@@ -34,6 +62,32 @@ pub(super) enum Request {
 impl Dialer {
     pub fn new(placement: Placement, now: Instant) -> Self {
         Self { placement, state: State::Waiting { dial_time: now }, backoff: Duration::ZERO }
+    }
+
+    pub fn export_state(&self, now: Instant) -> DialerState {
+        let link = match &self.state {
+            State::Established { id, link, timeouts } => {
+                Some((*id, link.export_state(now), *timeouts))
+            }
+            State::Waiting { .. } | State::Dialing { .. } => None,
+        };
+        DialerState { placement: self.placement, link }
+    }
+
+    pub fn import_state(state: DialerState, now: Instant) -> Self {
+        let mut dialer = Self::new(state.placement, now);
+        if let Some((id, link, timeouts)) = state.link {
+            dialer.state = State::Established { id, link: Link::import_state(link, now), timeouts };
+        }
+        dialer
+    }
+
+    /// Returns the link if its peer applies other timeouts than those of `settings`.
+    pub fn find_outdated_link(&self, settings: &Settings) -> Option<LinkId> {
+        match self.state {
+            State::Established { id, timeouts, .. } if timeouts != settings.into() => Some(id),
+            _ => None,
+        }
     }
 
     pub fn link_id(&self) -> Option<LinkId> {
@@ -62,8 +116,8 @@ impl Dialer {
         self.state = State::Dialing { id, deadline };
     }
 
-    pub fn handle_established(&mut self, id: LinkId, now: Instant) {
-        self.state = State::Established { id, link: Link::new(now) };
+    pub fn handle_established(&mut self, id: LinkId, settings: &Settings, now: Instant) {
+        self.state = State::Established { id, link: Link::new(now), timeouts: settings.into() };
     }
 
     pub fn handle_closed(&mut self, now: Instant) {

@@ -2,6 +2,7 @@
 
 mod dialer;
 mod input;
+mod state;
 
 use std::{
     collections::VecDeque,
@@ -11,6 +12,7 @@ use std::{
 
 use dialer::{Dialer, Request};
 use ipnet::IpNet;
+pub use state::UpstreamState;
 
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
@@ -160,7 +162,7 @@ impl<T> Upstream<T> {
         if dialer.placement.instance_id != peer {
             return self.close_link(link, CloseReason::Identity, now);
         }
-        dialer.handle_established(link, now);
+        dialer.handle_established(link, &self.settings, now);
         dialer.send_message(LinkMessage::Version(INITIAL_WIRE_VERSION));
         dialer.send_message(LinkMessage::Hello(Hello {
             gateway: self.gateway,

@@ -97,6 +97,31 @@ impl Fixture {
         self.core.open_client(key, service, info, destination.create_stamp(service.id));
     }
 
+    /// Moves `service`'s backends to a new core with `tunnel_timeout`. Returns their clients, and
+    /// the old core.
+    pub(super) fn upgrade_core(
+        &mut self,
+        service: &Arc<Service>,
+        tunnel_timeout: Duration,
+    ) -> (Vec<(ClientKey, Option<StreamKey>)>, WorkerCore<ClientKey>) {
+        let tunnel = Arc::new(Settings { tunnel_timeout, ..(*self.core.settings.tunnel).clone() });
+        let settings = WorkerSettings { tunnel, ..self.core.settings.clone() };
+        let mut successor = WorkerCore::new(0, settings, self.now);
+        successor.handle_map_update(create_update(Vec::new()));
+        let (mut links, mut clients) = (BTreeMap::new(), Vec::new());
+        self.core.flush_actions();
+        self.run_actions();
+        for (state, keys) in self.core.export_backends() {
+            let imported = successor.import_backend(service, state, |key| key).unwrap();
+            let pairs = imported.links.iter().zip(&keys.links);
+            links.extend(pairs.map(|((new_key, _), old_key)| (*new_key, self.links[old_key])));
+            clients.extend(imported.clients);
+        }
+        self.core.release_backends();
+        (self.links, self.events) = (links, BTreeMap::new());
+        (clients, std::mem::replace(&mut self.core, successor))
+    }
+
     /// Returns the events of a client since the last call.
     pub(super) fn take_events(&mut self, key: ClientKey) -> Vec<ClientEvent> {
         (0..4).for_each(|_| self.run_turn());

@@ -1,6 +1,7 @@
 //! The client lifecycle and the service table of one worker, on a fake clock.
 
 mod fixture;
+mod transfer;
 
 use fixture::*;
 use splice_proto::{

@@ -1,0 +1,80 @@
+//! Backends that move to another core.
+
+use std::time::Duration;
+
+use splice_api::Scheme;
+use splice_proto::{frame::AbortReason, id::InstanceId};
+
+use super::fixture::*;
+use crate::{ClientEvent::*, CloseReason, Destination};
+
+const TUNNEL_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[test]
+fn stream_continues_on_the_same_link_with_its_unsent_data() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let key = fixture.connect_client(&service);
+    let stream = fixture.expect_stream(key);
+    fixture.send_data(stream, b"a");
+    fixture.core.get_tunnel(stream.tunnel).unwrap().send_data(stream.id, b"b").unwrap();
+    let links = Vec::from_iter(fixture.links.values().copied());
+    let (clients, mut predecessor) = fixture.upgrade_core(&service, TUNNEL_TIMEOUT);
+    fixture.send_data(clients[0].1.unwrap(), b"c");
+    fixture.advance_time(10);
+    assert_eq!(fixture.received[&InstanceId(1)], b"abc");
+    assert!(fixture.links.values().eq(&links));
+    assert!(predecessor.poll_action().is_none() && predecessor.is_flushed());
+}
+
+#[test]
+fn changed_timeout_replaces_the_link_once_and_keeps_the_stream() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let key = fixture.connect_client(&service);
+    fixture.expect_stream(key);
+    let (_, first_link) = *fixture.links.values().next().unwrap();
+    let (clients, _) = fixture.upgrade_core(&service, 2 * TUNNEL_TIMEOUT);
+    fixture.advance_time(5);
+    fixture.send_data(clients[0].1.unwrap(), b"a");
+    assert_eq!(fixture.received[&InstanceId(1)], b"a");
+    assert_eq!(Vec::from_iter(fixture.links.values().map(|it| it.1.0)), [first_link.0 + 1]);
+}
+
+#[test]
+fn timeouts_of_a_waiting_client_and_of_a_detached_tunnel_continue() {
+    let mut fixture = Fixture::new();
+    let [detached, unreachable] = [1, 2].map(|id| fixture.create_service(id, id as u64));
+    let key = fixture.connect_client(&detached);
+    fixture.expect_stream(key);
+    fixture.is_reachable = false;
+    fixture.advance_time(TUNNEL_TIMEOUT.as_secs() - 1);
+    let (clients, _) = fixture.upgrade_core(&detached, TUNNEL_TIMEOUT);
+    assert_eq!(fixture.take_events(clients[0].0), []);
+    fixture.advance_time(2);
+    assert_eq!(fixture.take_events(clients[0].0), [TunnelLost(AbortReason::GatewayLost)]);
+
+    fixture.publish_route(&detached, None);
+    fixture.connect_client(&unreachable);
+    fixture.advance_time(CONNECT_TIMEOUT_S - 1);
+    let (clients, _) = fixture.upgrade_core(&unreachable, TUNNEL_TIMEOUT);
+    assert_eq!(fixture.take_events(clients[0].0), []);
+    fixture.advance_time(1);
+    assert_eq!(fixture.take_events(clients[0].0), [Failed(CloseReason::ConnectTimeout)]);
+}
+
+#[test]
+fn quic_client_keeps_a_tunnel_of_its_own_in_the_predecessor() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let destination = Destination::from_address(Scheme::Quic, ([192, 0, 2, 1], 1).into());
+    let quic_key = fixture.core.add_client(Scheme::Quic, destination.address, None, |key| key);
+    let info = destination.describe_connection(destination.address).into();
+    fixture.core.open_client(quic_key, &service, info, destination.create_stamp(service.id));
+    let tcp_key = fixture.connect_client(&service);
+    let [quic_stream, tcp_stream] = [quic_key, tcp_key].map(|key| fixture.expect_stream(key));
+    let (clients, mut predecessor) = fixture.upgrade_core(&service, TUNNEL_TIMEOUT);
+    assert_eq!(clients.len(), 1);
+    assert_eq!(predecessor.get_tunnel(quic_stream.tunnel).unwrap().stream_count(), 1);
+    assert!(predecessor.get_tunnel(tcp_stream.tunnel).is_none());
+}

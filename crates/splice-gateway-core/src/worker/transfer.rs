@@ -1,0 +1,223 @@
+//! Moves backends, with their links and clients, to the process that replaces this one. Those of
+//! QUIC clients stay.
+
+use std::{
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+use slotmap::SecondaryMap;
+use splice_api::Scheme;
+use splice_proto::{
+    frame::ConnectionInfo,
+    id::{MoveId, ServiceId, StreamId},
+    listen::RouteStamp,
+    route::Placement,
+    tunnel::CheckpointError,
+    upstream::{Upstream, UpstreamState},
+};
+
+use super::{
+    WorkerCore,
+    clients::{Client, Phase},
+    links::Link,
+};
+use crate::{
+    backend::Backend,
+    key::{ClientKey, LinkKey, ServiceKey, StreamKey, TunnelKey},
+    service::Service,
+};
+
+/// Links that a worker replaces in one sweep. Their clients wait for all of these handshakes.
+const MAX_REDIAL_COUNT: usize = 16;
+
+/// One backend and its clients, without the drivers' parts. Its serialized form is positional.
+#[derive(Serialize, Deserialize)]
+pub struct BackendState {
+    pub service_id: ServiceId,
+    upstream: UpstreamState,
+    move_id: Option<MoveId>,
+    time_since_holder_input: Option<Duration>,
+    clients: Vec<ClientState>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClientState {
+    phase: PhaseState,
+    timeout: Option<Duration>,
+    scheme: Scheme,
+    address: SocketAddr,
+    age: Duration,
+}
+
+#[derive(Serialize, Deserialize)]
+enum PhaseState {
+    Waiting(Box<ConnectionInfo>, Box<RouteStamp>),
+    Open(StreamId),
+}
+
+/// The links and clients of a [`BackendState`], whose other parts the drivers export.
+#[derive(Default)]
+pub struct BackendKeys {
+    pub links: Vec<LinkKey>,
+    pub clients: Vec<ClientKey>,
+}
+
+/// The new names of a [`BackendKeys`]' entries, in the same order.
+pub struct ImportedBackend {
+    pub links: Vec<(LinkKey, Placement)>,
+    /// A client without a stream gets `ClientEvent::Opened` or `ClientEvent::Failed` later.
+    pub clients: Vec<(ClientKey, Option<StreamKey>)>,
+}
+
+impl<L: Copy> WorkerCore<L> {
+    /// Queues the actions that would wait for the end of the next turn.
+    pub fn flush_actions(&mut self) {
+        for key in self.dirty_services.clone() {
+            self.run_upstream_actions(key);
+        }
+    }
+
+    /// Copies each backend that can move. Call [`Self::flush_actions`] and run the actions first.
+    /// Afterwards, either continue as before or call [`Self::release_backends`].
+    pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
+        self.list_transferable_keys().into_iter().map(|(key, keys)| {
+            let Backend { service, upstream, move_id, .. } = &self.backends[key];
+            let clients = keys.clients.iter().map(|&key| &self.clients[key]);
+            let state = BackendState {
+                service_id: service.id,
+                upstream: upstream.export_state(self.now),
+                move_id: *move_id,
+                time_since_holder_input: service.last_holder_input.lock().map(|it| self.now - it),
+                clients: clients.map(|client| export_client(client, self.now)).collect(),
+            };
+            (state, keys)
+        })
+    }
+
+    /// Forgets what [`Self::export_backends`] has copied. The drivers drop the returned links and
+    /// clients without using their sockets.
+    pub fn release_backends(&mut self) -> BackendKeys {
+        let mut released = BackendKeys::default();
+        for (key, keys) in self.list_transferable_keys() {
+            for &client in &keys.clients {
+                self.set_client_timer(client, None);
+                self.clients.remove(client);
+            }
+            keys.links.iter().for_each(|&link| _ = self.links.remove(link));
+            for (_, dial) in self.take_backend(key).into_iter().flat_map(|backend| backend.links) {
+                self.remove_link(dial);
+            }
+            released.links.extend(keys.links);
+            released.clients.extend(keys.clients);
+        }
+        released
+    }
+
+    /// Continues a backend of `service`. It causes no action before the next turn.
+    pub fn import_backend(
+        &mut self,
+        service: &Arc<Service>,
+        state: BackendState,
+        create_leg: impl Fn(ClientKey) -> L,
+    ) -> Result<ImportedBackend, CheckpointError> {
+        let (settings, pools) = (self.settings.tunnel.clone(), self.map.private_networks.clone());
+        let upstream = Upstream::import_state(state.upstream, settings, pools, self.now)?;
+        let key = self.insert_backend(Backend::new(service.clone(), false, upstream, self.now));
+        *service.last_holder_input.lock() =
+            state.time_since_holder_input.and_then(|duration| self.now.checked_sub(duration));
+        let (backend, mut links) = (&mut self.backends[key], Vec::new());
+        backend.move_id = state.move_id;
+        backend.publish_holder();
+        for (id, placement) in backend.upstream.iter_established_links() {
+            let link = self.links.insert(Link { service: key, id, epoch: placement.epoch });
+            backend.links.push((id, link));
+            links.push((link, placement));
+        }
+        let clients = state.clients.into_iter().map(|it| self.import_client(key, it, &create_leg));
+        Ok(ImportedBackend { links, clients: clients.collect::<Result<_, _>>()? })
+    }
+
+    /// Gives changed timeouts to the instances, a few links at a time.
+    pub(super) fn redial_outdated_links(&mut self) {
+        let keys: Vec<_> = (self.backends.iter_mut())
+            .filter_map(|(key, it)| it.upstream.redial_outdated_link(self.now).then_some(key))
+            .take(MAX_REDIAL_COUNT)
+            .collect();
+        keys.into_iter().for_each(|key| _ = self.mark_dirty(key));
+    }
+
+    /// A client whose tunnel is lost belongs to no backend. It ends in this process.
+    fn list_transferable_keys(&self) -> SecondaryMap<ServiceKey, BackendKeys> {
+        let mut all_keys = SecondaryMap::new();
+        let is_waiting = |key: &ClientKey| {
+            matches!(self.clients.get(*key), Some(Client { phase: Phase::Waiting(..), .. }))
+        };
+        for (key, backend) in self.backends.iter().filter(|(_, backend)| !backend.is_multiplexed) {
+            let find_link = |(id, _)| {
+                backend.links.iter().find(|link| link.0 == id).expect("each link was dialled").1
+            };
+            let links = backend.upstream.iter_established_links().map(find_link).collect();
+            let clients = backend.waiting_clients.iter().copied().filter(is_waiting).collect();
+            all_keys.insert(key, BackendKeys { links, clients });
+        }
+        for (key, client) in &self.clients {
+            if let Phase::Open(StreamKey { tunnel, .. }) = client.phase
+                && let Some(keys) = all_keys.get_mut(tunnel.service)
+                && self.backends[tunnel.service].reset_count == tunnel.reset_count
+            {
+                keys.clients.push(key);
+            }
+        }
+        all_keys
+    }
+
+    fn import_client(
+        &mut self,
+        service: ServiceKey,
+        state: ClientState,
+        create_leg: impl Fn(ClientKey) -> L,
+    ) -> Result<(ClientKey, Option<StreamKey>), CheckpointError> {
+        let (phase, stream) = match state.phase {
+            PhaseState::Waiting(info, stamp) => (Phase::Waiting(service, info, stamp), None),
+            PhaseState::Open(id) => {
+                let stream = StreamKey { tunnel: TunnelKey { service, reset_count: 0 }, id };
+                (Phase::Open(stream), Some(stream))
+            }
+        };
+        let backend = &mut self.backends[service];
+        let key = self.clients.insert_with_key(|key| Client {
+            leg: create_leg(key),
+            phase,
+            deadline: None,
+            service: Some(backend.service.clone()),
+            scheme: state.scheme,
+            address: state.address,
+            start_time: self.now.checked_sub(state.age).unwrap_or(self.now),
+        });
+        match (stream, backend.upstream.tunnel_mut()) {
+            (None, _) => backend.waiting_clients.push_back(key),
+            (Some(stream), Some(tunnel)) => tunnel.set_context(stream.id, create_leg(key)),
+            (Some(_), None) => return Err(CheckpointError::Malformed),
+        }
+        self.set_client_timer(key, state.timeout);
+        Ok((key, stream))
+    }
+}
+
+fn export_client<L>(client: &Client<L>, now: Instant) -> ClientState {
+    let phase = match &client.phase {
+        Phase::Waiting(_, info, stamp) => PhaseState::Waiting(info.clone(), stamp.clone()),
+        Phase::Open(stream) => PhaseState::Open(stream.id),
+        Phase::Handshaking | Phase::Failed => unreachable!("such a client is not transferable"),
+    };
+    ClientState {
+        phase,
+        timeout: client.deadline.map(|deadline| deadline - now),
+        scheme: client.scheme,
+        address: client.address,
+        age: now - client.start_time,
+    }
+}
