@@ -86,6 +86,9 @@ def test_refusals_give_the_reason_and_one_json_document(cluster: Cluster) -> Non
         (["reshuffle", "--concurrency=0"], "invalid_request", "max_concurrent_moves is 0"),
     ]:
         assert json.loads(assert_fails(cluster, message, "--json", *arguments))["code"] == code
+    assert_fails(
+        cluster, "x has no gateway", "service", "create", "b", "--group=x", listen, *LEDGER
+    )
     assert_fails(cluster, "ASCII letters", "service", "get", "../status")
     assert_fails(cluster, "the scheme must be", "service", "create", "b", "--listen=x://", *LEDGER)
 

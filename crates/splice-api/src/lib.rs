@@ -5,6 +5,7 @@
 
 pub mod path;
 
+mod apply;
 mod cluster;
 mod endpoints;
 mod error;
@@ -21,6 +22,7 @@ mod schema;
 mod service;
 mod watch;
 
+pub use apply::*;
 pub use cluster::*;
 pub use endpoints::*;
 pub use error::*;

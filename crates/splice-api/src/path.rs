@@ -21,6 +21,8 @@ pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
 
 /// GET: `Vec<Service>`. POST `ServiceSpec`: `CreatedService`.
 pub const SERVICES: &str = "/v1/services";
+/// POST `ApplyRequest`: `ApplyResult`.
+pub const SERVICE_BATCHES: &str = "/v1/service-batches";
 /// GET (waits for a holder): `Service`. PATCH `ServiceUpdate`: `Service`.
 /// DELETE with `VersionQuery`: `Committed`.
 pub const SERVICE: &str = "/v1/services/{name}";

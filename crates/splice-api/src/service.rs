@@ -53,6 +53,12 @@ pub struct ServiceUpdate {
     /// An empty path returns to the service's own directory.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub working_directory: Option<String>,
+    /// Adds or replaces these variables, and keeps the others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub set_environment: BTreeMap<String, String>,
+    /// Removes these variables, if they exist.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unset_environment: Vec<String>,
 }
 
 /// A service and its route. It omits the environment, which may hold secrets.

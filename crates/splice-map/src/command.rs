@@ -7,10 +7,10 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{
-    AgentReport, ApiError, Committed, EvacuateRequest, GatewayRegistration, HostRegistration,
-    InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation, OperationId,
-    OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, RollbackRequest, RolloutRequest,
-    Service, ServiceSpec, ServiceUpdate,
+    AgentReport, ApiError, ApplyResult, Committed, EvacuateRequest, GatewayRegistration,
+    HostRegistration, InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation,
+    OperationId, OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, RollbackRequest,
+    RolloutRequest, Service, ServiceSpec, ServiceUpdate,
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
@@ -126,6 +126,7 @@ pub enum Command {
     },
     StartRollout(#[serde(with = "As::<Stored>")] RolloutRequest),
     StartRollback(#[serde(with = "As::<Stored>")] RollbackRequest),
+    ApplyServices(#[serde(with = "As::<Vec<Stored>>")] Vec<ServiceSpec>),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
@@ -227,6 +228,7 @@ pub enum Reply {
     Operation(#[serde(with = "As::<Stored>")] Operation),
     Policy(#[serde(with = "As::<Stored>")] PolicyStatus),
     Launch(#[serde(with = "As::<Box<Stored>>")] Box<Launch>),
+    Changes(#[serde(with = "As::<Stored>")] ApplyResult),
 }
 
 impl Reply {
@@ -239,6 +241,7 @@ impl Reply {
             Self::Plan(document) => serde_json::to_vec(document),
             Self::Operation(document) => serde_json::to_vec(document),
             Self::Policy(document) => serde_json::to_vec(document),
+            Self::Changes(document) => serde_json::to_vec(document),
             Self::Launch(document) => serde_json::to_vec(document),
         };
         body.expect("API documents have only string keys")

@@ -1,10 +1,12 @@
 //! Operator commands. Each is a thin client of the control API.
 
+mod apply;
 mod cluster;
 mod endpoints;
 mod gateway;
 mod host;
 mod key;
+mod manifest;
 mod moves;
 mod operation;
 mod output;
@@ -28,6 +30,8 @@ pub enum OperatorCommand {
     /// Create, inspect, change and delete services.
     #[command(subcommand)]
     Service(service::ServiceCommand),
+    /// Create and change the services that files define, and show the differences.
+    Apply(apply::ApplyArguments),
     /// Move a service to a new process, with its state and connections.
     Move(moves::MoveArguments),
     /// Give a service's process a new private address.
@@ -85,6 +89,7 @@ async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result
     match command {
         OperatorCommand::Status => status::print_status(session).await,
         OperatorCommand::Service(command) => service::run_command(session, command).await,
+        OperatorCommand::Apply(arguments) => apply::run_command(session, arguments).await,
         OperatorCommand::Move(arguments) => moves::run_move(session, arguments).await,
         OperatorCommand::Readdress(arguments) => moves::run_readdress(session, arguments).await,
         OperatorCommand::Reshuffle(arguments) => reshuffle::run_command(session, arguments).await,

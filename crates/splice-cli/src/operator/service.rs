@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use splice_api::{
     Committed, CreatedService, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service,
@@ -20,7 +20,7 @@ use super::{
 
 const DEFAULT_START_TIMEOUT: Duration = Duration::from_secs(60);
 /// A command that fails to start this many times in a row is reported as broken.
-const MAX_START_FAILURES: u32 = 4;
+pub const MAX_START_FAILURES: u32 = 4;
 
 #[derive(Subcommand)]
 pub enum ServiceCommand {
@@ -33,20 +33,14 @@ pub enum ServiceCommand {
     /// List all services.
     List,
     /// Replace parts of a definition. A new command or environment is pending until it is deployed.
-    Update {
-        #[command(flatten)]
-        definition: Definition,
-        /// Fail unless the service has this version.
-        #[arg(long, value_name = "VERSION")]
-        expected_version: Option<u64>,
-    },
+    Update(UpdateArguments),
     /// Replace a hung holder with an empty instance. Its connections are reset and its state is lost.
     Restart(ServiceName),
     /// Stop a service and remove it. Its connections are reset.
     Delete {
         #[command(flatten)]
         service: ServiceName,
-        /// Fail unless the service has this version.
+        /// Fail if the definition has changed since the service had this version.
         #[arg(long, value_name = "VERSION")]
         expected_version: Option<u64>,
     },
@@ -112,6 +106,21 @@ pub struct CreateArguments {
     no_wait: bool,
 }
 
+#[derive(Args)]
+pub struct UpdateArguments {
+    #[command(flatten)]
+    definition: Definition,
+    /// Set one environment variable and keep the others, whereas --env replaces them all.
+    #[arg(long = "set-env", value_name = "KEY=VALUE", value_parser = parse_key_value)]
+    set_environment: Vec<(String, String)>,
+    /// Remove one environment variable.
+    #[arg(long = "unset-env", value_name = "KEY")]
+    unset_environment: Vec<String>,
+    /// Fail if the definition has changed since the service had this version.
+    #[arg(long, value_name = "VERSION")]
+    expected_version: Option<u64>,
+}
+
 pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<()> {
     let Session { client, output, .. } = session;
     match command {
@@ -124,9 +133,7 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
         ServiceCommand::List => {
             output.print_response(client.get(path::SERVICES), format_services).await
         }
-        ServiceCommand::Update { definition, expected_version } => {
-            update_service(session, definition, expected_version.map(MapVersion)).await
-        }
+        ServiceCommand::Update(arguments) => update_service(session, arguments).await,
         ServiceCommand::Restart(ServiceName { name }) => {
             client.post(fill_parameter(path::SERVICE_RESTART, &name)).send::<Service>().await?;
             let service = wait_for_start(session, &name).await?;
@@ -180,6 +187,13 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         working_directory: resolve_directory(definition.working_directory)?
             .filter(|path| !path.is_empty()),
     };
+    if let Some(group) = spec.group.as_ref().filter(|_| !no_wait) {
+        let gateways: Vec<Gateway> = session.client.get(path::GATEWAYS).send().await?;
+        ensure!(
+            gateways.iter().any(|gateway| gateway.group == *group),
+            "group {group} has no gateway; pass --no-wait to register the service before its gateways"
+        );
+    }
     let created: CreatedService = session.client.post(path::SERVICES).json(&spec).send().await?;
     if external || no_wait {
         return session.output.print(&created, |created| format_service(&created.service));
@@ -193,11 +207,14 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
     print_when_served(session, &service).await
 }
 
-async fn update_service(
-    session: &Session,
-    definition: Definition,
-    expected_version: Option<MapVersion>,
-) -> Result<()> {
+async fn update_service(session: &Session, arguments: UpdateArguments) -> Result<()> {
+    let UpdateArguments { definition, set_environment, unset_environment, expected_version } =
+        arguments;
+    ensure!(
+        !unset_environment.iter().any(|key| key.contains('=')),
+        "--unset-env takes KEY, not KEY=VALUE"
+    );
+    let expected_version = expected_version.map(MapVersion);
     let update = ServiceUpdate {
         listen: collect_unless_empty(definition.listen),
         command: collect_unless_empty(resolve_program(definition.command)?),
@@ -205,7 +222,13 @@ async fn update_service(
         labels: collect_unless_empty(definition.labels),
         expected_version,
         working_directory: resolve_directory(definition.working_directory)?,
+        set_environment: set_environment.into_iter().collect(),
+        unset_environment,
     };
+    ensure!(
+        update != ServiceUpdate { expected_version, ..ServiceUpdate::default() },
+        "no change is given; see `splice service update --help`"
+    );
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
     print_when_served(session, &request.json(&update).send().await?).await
 }
@@ -238,7 +261,7 @@ async fn wait_for_start(session: &Session, name: &str) -> Result<Service> {
     result.with_context(|| format!("service {name} is registered but has no holder"))
 }
 
-fn check_started(service: &Service) -> Result<()> {
+pub fn check_started(service: &Service) -> Result<()> {
     if service.holder.is_none() {
         let Service { name, failure_count, last_failure, .. } = service;
         let reason = format_optional(last_failure.as_ref());
@@ -279,7 +302,7 @@ async fn print_when_served(session: &Session, service: &Service) -> Result<()> {
     session.output.print(&document, |_| format_service(service))
 }
 
-fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progress<()>> {
+pub fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<Progress<()>> {
     gateways.retain(|gateway| gateway.is_live && gateway.group == service.group);
     if gateways.is_empty() {
         eprintln!("warning: group {} has no live gateway, so no client can connect", service.group);

@@ -87,6 +87,7 @@ fn register_endpoints() -> Registry {
         Access::Role(Role::Operator) => {
             Get SERVICES services::list_services, "List services";
             Post SERVICES services::create_service, "Create a service";
+            Post SERVICE_BATCHES services::apply_services, "Create or change many services";
             Get SERVICE services::get_service, "Get a service, or wait for its holder";
             Patch SERVICE services::update_service, "Change a service's definition";
             Delete SERVICE services::delete_service, "Delete a service";

@@ -1,12 +1,13 @@
 //! Operators' calls on services.
 
 use splice_api::{
-    Committed, CreatedService, Service, ServiceSpec, ServiceUpdate, VersionQuery, WaitQuery,
+    ApplyRequest, ApplyResult, Committed, CreatedService, Service, ServiceSpec, ServiceUpdate,
+    VersionQuery, WaitQuery,
 };
 use splice_map::{Command, Topic};
 
 use super::{
-    body::NoBody,
+    body::{Json, NoBody},
     call::{Call, JsonResult},
 };
 
@@ -16,6 +17,16 @@ pub(super) async fn list_services(call: Call, _: NoBody) -> JsonResult<Vec<Servi
 
 pub(super) async fn create_service(call: Call, spec: ServiceSpec) -> JsonResult<CreatedService> {
     call.write(Command::CreateService(spec)).await
+}
+
+pub(super) async fn apply_services(call: Call, request: ApplyRequest) -> JsonResult<ApplyResult> {
+    let ApplyRequest { services, dry_run } = request;
+    if !dry_run {
+        return call.write(Command::ApplyServices(services)).await;
+    }
+    call.consensus.wait_for_barrier().await?;
+    let result = call.consensus.replica.read_in_background(move |map| map.diff_services(&services));
+    Ok(Json::new(&result.await?))
 }
 
 pub(super) async fn get_service(call: Call<WaitQuery>, _: NoBody) -> JsonResult<Service> {

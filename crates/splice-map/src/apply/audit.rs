@@ -9,6 +9,7 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
     Some(match command {
         Command::CreateService(spec) => format!("create service {}", spec.name),
         Command::UpdateService { name, .. } => format!("update service {name}"),
+        Command::ApplyServices(specs) => format!("apply {} service definitions", specs.len()),
         Command::DeleteService { name, .. } => format!("delete service {name}"),
         Command::RestartService { name } => format!("restart service {name}"),
         Command::RequestMove(request) => {

@@ -15,6 +15,8 @@ mod recovery;
 mod restore;
 mod rollouts;
 mod selection;
+mod service_batch;
+mod service_diff;
 mod services;
 mod trials;
 
@@ -91,6 +93,7 @@ impl RouteMap {
         match command {
             Command::CreateService(spec) => return self.create_service(spec),
             Command::UpdateService { name, update } => return self.redefine_service(&name, update),
+            Command::ApplyServices(specs) => return self.apply_services(specs),
             Command::RestartService { name } => return self.restart_service(&name),
             Command::RequestMove(request) => return self.request_move(request),
             Command::RequestBatch(request) => return self.request_batch(request),

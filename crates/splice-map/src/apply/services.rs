@@ -1,12 +1,17 @@
 //! Creating, updating, restarting and deleting services.
 
 use serde_with::ser::SerializeAsWrap;
-use splice_api::{ApiError, ErrorCode, MoveOutcome, ServiceSpec, ServiceUpdate, validate_name};
+use splice_api::{
+    ApiError, ErrorCode, LAUNCH_FILE_VARIABLE, MoveOutcome, ServiceSpec, ServiceUpdate,
+    validate_name,
+};
 use splice_proto::id::{MapVersion, ServiceId};
 
 use super::{check_range, check_version, listen::is_literal_conflict};
 use crate::{
-    FormatVersion, Reply, RouteMap, Stored, query::describe_service, service::ServiceRecord,
+    FormatVersion, Reply, RouteMap, Stored,
+    query::describe_service,
+    service::{Revision, ServiceRecord},
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -16,10 +21,7 @@ impl RouteMap {
     pub(super) fn create_service(&mut self, spec: ServiceSpec) -> Result<Reply, ApiError> {
         let service_id = ServiceId(self.cluster.random.draw_id());
         self.check_spec(service_id, &spec)?;
-        self.validate_new_urls(&spec.listen, &[])?;
-        if let Some(host) = &spec.host {
-            self.cluster.check_schedulable(host)?;
-        }
+        self.check_change(None, &spec)?;
         self.insert_service(Box::new(ServiceRecord::new(service_id, spec, self.version())));
         self.assign_initial_gateways(service_id);
         Ok(self.build_service_reply(service_id))
@@ -33,7 +35,7 @@ impl RouteMap {
         let service = self.find_service(name)?;
         self.check_definition_version(service, update.expected_version)?;
         let (service_id, current) = (service.id(), service.spec.clone());
-        let spec = ServiceSpec {
+        let mut spec = ServiceSpec {
             listen: update.listen.unwrap_or(current.listen),
             command: update.command.unwrap_or(current.command),
             environment: update.environment.unwrap_or(current.environment),
@@ -42,17 +44,45 @@ impl RouteMap {
                 .filter(|path| !path.is_empty()),
             ..current
         };
-        if spec.command.is_empty() == service.has_agent() {
-            let message = format!("command of service {name} cannot change to or from empty");
-            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        for key in &update.unset_environment {
+            if update.set_environment.contains_key(key) {
+                let message = format!("environment variable {key:?} is both set and unset");
+                return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+            }
+            spec.environment.remove(key);
         }
+        spec.environment.extend(update.set_environment);
+        check_same_kind(&service.spec, &spec)?;
         self.check_spec(service_id, &spec)?;
-        self.validate_new_urls(&spec.listen, &service.spec.listen)?;
+        self.check_change(Some(&service.spec), &spec)?;
+        self.replace_definition(service_id, spec);
+        Ok(self.build_service_reply(service_id))
+    }
+
+    pub(super) fn replace_definition(&mut self, service_id: ServiceId, spec: ServiceSpec) {
         self.update_definition(service_id, |service, cluster| {
             service.replace_spec(spec, cluster);
             service.recovery.launch_due_at_ms = 0;
         });
-        Ok(self.build_service_reply(service_id))
+    }
+
+    /// Checks what `spec` adds to the `current` definition, or to none. A service may keep a setting
+    /// that release 0.1.0 accepted.
+    pub(super) fn check_change(
+        &self,
+        current: Option<&ServiceSpec>,
+        spec: &ServiceSpec,
+    ) -> Result<(), ApiError> {
+        self.validate_new_urls(&spec.listen, current.map_or(&[], |current| &current.listen))?;
+        match (current, &spec.host) {
+            (Some(current), _) => check_same_kind(current, spec)?,
+            (None, Some(host)) => self.cluster.check_schedulable(host)?,
+            (None, None) => {}
+        }
+        match find_ineffective_setting(current, spec).filter(|_| !self.cluster.is_version_1()) {
+            Some(message) => Err(ApiError::new(ErrorCode::InvalidRequest, message)),
+            None => Ok(()),
+        }
     }
 
     pub(super) fn restart_service(&mut self, name: &str) -> Result<Reply, ApiError> {
@@ -142,7 +172,38 @@ impl RouteMap {
     }
 }
 
-fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Result<(), ApiError> {
+fn find_ineffective_setting(current: Option<&ServiceSpec>, spec: &ServiceSpec) -> Option<String> {
+    if current.is_some_and(|it| Revision::from_spec(it) == Revision::from_spec(spec)) {
+        return None;
+    }
+    let has_launch_settings =
+        !spec.environment.is_empty() || spec.working_directory.is_some() || spec.host.is_some();
+    Some(match spec.command.first() {
+        None if has_launch_settings => {
+            "environment, working_directory and host need a command".to_owned()
+        }
+        Some(program) if program.is_empty() => "the program of command is empty".to_owned(),
+        Some(_) if spec.environment.contains_key(LAUNCH_FILE_VARIABLE) => {
+            format!("environment variable {LAUNCH_FILE_VARIABLE} is set by the agent")
+        }
+        _ => return None,
+    })
+}
+
+/// Checks what is fixed for the life of a service.
+fn check_same_kind(current: &ServiceSpec, spec: &ServiceSpec) -> Result<(), ApiError> {
+    let (name, group) = (&spec.name, current.group_name());
+    let message = if spec.command.is_empty() != current.command.is_empty() {
+        format!("command of service {name} cannot change to or from empty")
+    } else if spec.group_name() != group {
+        format!("group cannot change from {group} to {}", spec.group_name())
+    } else {
+        return Ok(());
+    };
+    Err(ApiError::new(ErrorCode::InvalidRequest, message))
+}
+
+pub(super) fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Result<(), ApiError> {
     let reject = |message| Err(ApiError::new(ErrorCode::InvalidRequest, message));
     validate_name("service", &spec.name)?;
     validate_name("group", spec.group_name())?;

@@ -3,6 +3,7 @@
 use std::num::NonZeroU32;
 
 use serde::{Deserialize, Serialize};
+use splice_api::HEARTBEAT_INTERVAL;
 
 /// The `[scheduler]` table of a control node. The leader's values apply.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -68,6 +69,25 @@ pub struct SchedulerConfig {
     pub fence_command_timeout_ms: u64,
     /// The number of different hosts for which `fence_command` may run within an hour.
     pub max_fenced_hosts_per_hour: NonZeroU32,
+}
+
+impl SchedulerConfig {
+    /// Describes a setting with which healthy nodes would be silent, or no move could succeed.
+    pub fn find_invalid_setting(&self) -> Option<String> {
+        let heartbeat_ms = HEARTBEAT_INTERVAL.as_millis() as u64;
+        let lower_bounds = [
+            ("node_timeout_ms", self.node_timeout_ms, heartbeat_ms),
+            ("health_timeout_ms", self.health_timeout_ms, 2 * heartbeat_ms),
+            ("gateway_removal_timeout_ms", self.gateway_removal_timeout_ms, heartbeat_ms),
+            ("holder_timeout_ms", self.holder_timeout_ms, 0),
+            ("start_timeout_ms", self.start_timeout_ms, 0),
+            ("grant_timeout_ms", self.grant_timeout_ms, 0),
+            ("fence_command_timeout_ms", self.fence_command_timeout_ms, 0),
+        ];
+        let (key, value, bound) =
+            lower_bounds.into_iter().find(|(_, value, bound)| value <= bound)?;
+        Some(format!("scheduler.{key} is {value}, but must exceed {bound}"))
+    }
 }
 
 impl Default for SchedulerConfig {

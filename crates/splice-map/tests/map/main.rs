@@ -18,6 +18,7 @@ mod registration;
 mod restore;
 mod revisions;
 mod rollouts;
+mod service_batches;
 mod services;
 mod steering;
 mod takeover;

@@ -48,3 +48,22 @@ enum StoredErrorCode {
     Internal,
 }
 register_layout!(ErrorCode, StoredErrorCode);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ApplyResult")]
+struct StoredApplyResult {
+    #[serde(with = "As::<Vec<Stored>>")]
+    changes: Vec<ServiceChange>,
+    unchanged_count: u32,
+}
+register_layout!(ApplyResult, StoredApplyResult);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "ServiceChange")]
+struct StoredServiceChange {
+    name: String,
+    is_created: bool,
+    changes_revision: bool,
+    diff: Vec<String>,
+}
+register_layout!(ServiceChange, StoredServiceChange);

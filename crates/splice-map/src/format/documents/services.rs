@@ -77,6 +77,10 @@ struct StoredServiceUpdate {
     expected_version: Option<MapVersion>,
     #[serde(with = "As::<Since2>")]
     working_directory: Option<String>,
+    #[serde(with = "As::<Since2>")]
+    set_environment: BTreeMap<String, String>,
+    #[serde(with = "As::<Since2>")]
+    unset_environment: Vec<String>,
 }
 register_layout!(ServiceUpdate, StoredServiceUpdate);
 

@@ -1,0 +1,140 @@
+//! Reads the files of `splice apply`. No error quotes a line, which may hold a secret.
+
+use std::{
+    fs::File,
+    io::{self, Read},
+    path::{Path, PathBuf},
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use serde::Deserialize;
+use splice_api::ServiceSpec;
+
+/// The limit of an API request.
+const MAX_FILE_BYTES: usize = 8 << 20;
+const EXTENSIONS: [&str; 4] = ["json", "toml", "yaml", "yml"];
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Manifest {
+    services: Vec<ServiceSpec>,
+}
+
+/// Reads a file, each manifest in a directory, or for `-` the standard input.
+pub fn read_manifests(path: &Path) -> Result<Vec<ServiceSpec>> {
+    let mut specs = Vec::new();
+    for file in list_files(path).with_context(|| format!("cannot list {}", path.display()))? {
+        specs.extend(
+            read_manifest(&file).with_context(|| format!("cannot read {}", file.display()))?,
+        );
+    }
+    ensure!(!specs.is_empty(), "{} defines no services", path.display());
+    Ok(specs)
+}
+
+fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
+    if !path.is_dir() {
+        return Ok(vec![path.to_owned()]);
+    }
+    let mut files =
+        path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
+    files.retain(|file| EXTENSIONS.iter().any(|extension| has_extension(file, extension)));
+    files.sort();
+    Ok(files)
+}
+
+fn read_manifest(path: &Path) -> Result<Vec<ServiceSpec>> {
+    let input: Box<dyn Read> =
+        if path == "-" { Box::new(io::stdin()) } else { Box::new(File::open(path)?) };
+    let text = io::read_to_string(input.take(MAX_FILE_BYTES as u64 + 1))?;
+    ensure!(text.len() <= MAX_FILE_BYTES, "it exceeds {MAX_FILE_BYTES} bytes");
+    let mut specs =
+        if has_extension(path, "toml") { parse_toml(&text)? } else { parse_yaml(&text)? };
+    let directory = path.parent().unwrap_or(path);
+    for spec in &mut specs {
+        let program = spec.command.first_mut().filter(|program| program.contains('/'));
+        spec.working_directory.take_if(|path| path.is_empty());
+        for path in program.into_iter().chain(&mut spec.working_directory) {
+            *path = std::path::absolute(directory.join(&path))?.to_string_lossy().into_owned();
+        }
+    }
+    Ok(specs)
+}
+
+fn parse_toml(text: &str) -> Result<Vec<ServiceSpec>> {
+    let manifest: Manifest = toml::from_str(text).map_err(|error| {
+        let offset = error.span().map_or(0, |span| span.start);
+        let line_number = 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count();
+        // Such a message has the form "invalid type: VALUE, expected TYPE".
+        let type_error = error.message().strip_prefix("invalid type");
+        match type_error.and_then(|message| message.rsplit_once(", expected ")) {
+            Some((_, expected)) => anyhow!("line {line_number}: expected {expected}"),
+            None => anyhow!("line {line_number}: {}", error.message()),
+        }
+    })?;
+    Ok(manifest.services)
+}
+
+/// Parses any number of YAML documents. JSON is one.
+fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
+    // Thousands of services may share one anchor, or have a document each.
+    let options = serde_saphyr::options! {
+        with_snippet: false,
+        budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false, max_documents: MAX_FILE_BYTES },
+    };
+    let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)?;
+    Ok(manifests.into_iter().flat_map(|manifest| manifest.services).collect())
+}
+
+fn has_extension(path: &Path, extension: &str) -> bool {
+    path.extension().is_some_and(|found| found.eq_ignore_ascii_case(extension))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const YAML: &str =
+        "services:\n- name: a\n  listen: [tcp://0.0.0.0:1]\n  environment: {KEY: 1.10}\n";
+    const TOML: &str =
+        "[[services]]\nname = 'a'\nlisten = ['tcp://0.0.0.0:1']\nenvironment.KEY = '1.10'\n";
+    const JSON: &str = "{\"services\": [{\n\t\"name\": \"a\", \"listen\": [\"tcp://0.0.0.0:1\"],\n\
+                        \t\"environment\": {\"KEY\": \"1.10\"}}]}";
+
+    fn read_text(file_name: &str, text: &str) -> Result<Vec<ServiceSpec>> {
+        let directory = tempfile::tempdir()?;
+        std::fs::write(directory.path().join(file_name), text)?;
+        read_manifests(directory.path())
+    }
+
+    #[test]
+    fn formats_and_windows_conventions_give_the_same_definition() {
+        let expected = [ServiceSpec {
+            name: "a".to_owned(),
+            listen: vec!["tcp://0.0.0.0:1".parse().unwrap()],
+            environment: [("KEY".to_owned(), "1.10".to_owned())].into(),
+            ..ServiceSpec::default()
+        }];
+        for (file_name, text) in [("a.yaml", YAML), ("a.toml", TOML), ("a.json", JSON)] {
+            assert_eq!(read_text(file_name, text).unwrap(), expected);
+            let windows_text = format!("\u{feff}{}", text.replace('\n', "\r\n\r\n"));
+            assert_eq!(read_text(&file_name.to_uppercase(), &windows_text).unwrap(), expected);
+        }
+    }
+
+    #[test]
+    fn errors_name_the_line_and_not_its_value() {
+        for (file_name, text) in [
+            ("a.toml", TOML.replace("'1.10'", "7654321")),
+            ("a.toml", TOML.replace("'1.10'", "'7654321")),
+            ("a.yaml", YAML.replace("1.10", "[7654321]")),
+            ("a.yaml", YAML.replace("{KEY: 1.10}", "KEY=7654321")),
+            ("a.yaml", YAML.replace("1.10", "*7654321")),
+            ("a.yaml", YAML.replace("1.10}", "!7654321 }")),
+            ("a.yaml", YAML.replace("1.10", "7654321, KEY: 7654321")),
+        ] {
+            let message = format!("{:#}", read_text(file_name, &text).unwrap_err());
+            assert!(message.contains("line 4") && !message.contains("7654321"), "{message}");
+        }
+    }
+}
