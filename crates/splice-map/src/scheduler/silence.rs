@@ -1,6 +1,9 @@
 //! What the silence of all nodes together says about the network.
 
-use std::{collections::BTreeMap, mem::discriminant};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    mem::discriminant,
+};
 
 use splice_proto::id::InstanceId;
 
@@ -61,10 +64,24 @@ impl SilenceTracker {
     }
 
     /// Returns whether `outage_node_count` nodes of one role that fell silent near `time_ms` are
-    /// still silent.
+    /// still silent. The agents of one machine count once, unless no other machine has a live one.
     pub fn is_outage_at(&self, observation: Observation, time_ms: u64) -> bool {
+        let hosts = &observation.map.cluster.hosts;
+        let get_machine_id = |name: &String| Some(hosts.get(name)?.registration.origin?.machine_id);
+        let live_machine_ids: BTreeSet<_> = (hosts.iter())
+            .filter(|(name, host)| observation.is_host_live(name, host))
+            .filter_map(|(name, _)| get_machine_id(name))
+            .collect();
+        let mut counted_machine_ids = BTreeSet::new();
+        let mut is_separate_failure = |node: &Node| match node {
+            Node::Host(name) if !live_machine_ids.is_empty() => get_machine_id(name)
+                .is_none_or(|id| live_machine_ids.contains(&id) || counted_machine_ids.insert(id)),
+            _ => true,
+        };
         let roles: Vec<_> = (self.silent_nodes.iter())
-            .filter(|(_, silence)| silence.began_near(observation, time_ms))
+            .filter(|(node, silence)| {
+                silence.began_near(observation, time_ms) && is_separate_failure(node)
+            })
             .map(|(node, _)| discriminant(node))
             .collect();
         let min_count = observation.config.outage_node_count.get() as usize;
