@@ -1,13 +1,11 @@
 """Release 0.1.0's data opens, and its cluster upgrades under load as docs/deployment.md says."""
 
 import asyncio
-import contextlib
 import json
 import os
 import shutil
 import signal
 import tarfile
-from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import Any
 
@@ -23,7 +21,8 @@ from cluster import (
     run_splice,
     wait_until,
 )
-from ledger_clients import SCHEMES, Ledger, ReplyChecker, open_channel
+from ledger_clients import SCHEMES, Ledger
+from ledger_load import run_clients
 from sidecar_commands import build_example_command
 
 GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
@@ -53,31 +52,6 @@ def test_released_control_disk_opens_whole(tmp_path: Path) -> None:
 
 def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
     return [[service[key] for key in DEFINITION_KEYS] for service in services]
-
-
-@contextlib.asynccontextmanager
-async def run_clients(ledgers: list[Ledger], gateway: Node) -> AsyncIterator[None]:
-    """Keep a verified client of each scheme and service busy on `gateway`."""
-    is_stopping = False
-
-    async def run_client(ledger: Ledger, scheme: str) -> None:
-        checker = ReplyChecker(ledger)
-        async with open_channel(ledger, gateway.public_ip, scheme) as channel:
-            await started.wait()
-            while not is_stopping or checker.sequence == 0:
-                request = b"x" * (1 + checker.sequence * 37 % 3000)
-                await channel.send_request(request)
-                checker.check_reply(request, await asyncio.wait_for(channel.receive_reply(), 30))
-            await channel.close_cleanly(checker.sequence)
-
-    started = asyncio.Barrier(len(ledgers) * len(SCHEMES) + 1)
-    async with asyncio.TaskGroup() as tasks:
-        for ledger in ledgers:
-            for scheme in SCHEMES:
-                tasks.create_task(run_client(ledger, scheme))
-        await started.wait()
-        yield
-        is_stopping = True
 
 
 def restart_node(cluster: Cluster, node: Node, should_erase_disk: bool = False) -> None:

@@ -15,7 +15,7 @@ use splice_api::{
 };
 use splice_client::ControlClient;
 use splice_identity::Credentials;
-use splice_node::Readiness;
+use splice_node::{Readiness, ReloadSignal};
 use splice_proto::id::InstanceId;
 use tokio::{sync::watch, time::timeout};
 
@@ -39,17 +39,25 @@ const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
 /// Runs the agent. It returns only with an error.
 pub(crate) async fn run(
+    reload_signal: ReloadSignal,
     config_file: &Path,
     config: Config,
     credentials: Credentials,
 ) -> Result<()> {
-    let client = ControlClient::new(config.control_addresses.clone(), &credentials);
+    let client = ControlClient::new(config.control_addresses.resolve()?, &credentials);
     let directory = DataDirectory::create(&config.data_directory)?;
     let _lock = directory.lock().await?;
+    client.spawn_discovery(config.control_addresses.clone(), &config.data_directory);
     let host = Arc::new(Host {
         origin: read_origin(&config).context("cannot identify the machine and data_directory")?,
         addresses: AddressManager::open(config.interface.as_deref())?,
-        launcher: Launcher::new(config_file, &config, client.clone(), directory.clone())?,
+        launcher: Launcher::new(
+            config_file,
+            &config,
+            client.clone(),
+            directory.clone(),
+            credentials.clone(),
+        )?,
         logs: Logs::new(&config, &directory),
         metrics: Metrics::default(),
         programs: Default::default(),
@@ -57,20 +65,55 @@ pub(crate) async fn run(
         working_directories: WorkingDirectories::new(directory.services_path()),
         retired_instances: Default::default(),
         directory,
-        config,
+        config: watch::Sender::new(config),
     });
     let readiness = Readiness::default();
-    let (address, registry) = (host.config.metrics_address, host.metrics.build_registry());
+    let (address, registry) = (host.get_config().metrics_address, host.metrics.build_registry());
     splice_node::spawn_monitoring_server(address, registry, readiness.clone(), &credentials)
         .await?;
 
-    register_host(&client, &host).await?;
-    tokio::spawn(client.clone().renew_certificate_periodically(credentials));
+    let apply_config = async |config| apply_config(&client, &credentials, &host, config).await;
+    tokio::select! {
+        result = serve_host(&client, &credentials, host.clone(), &readiness) => result,
+        () = reload_signal.run_reloads(apply_config) => Ok(()),
+    }
+}
+
+async fn apply_config(
+    client: &ControlClient,
+    credentials: &Credentials,
+    host: &Host,
+    config: Config,
+) -> Result<()> {
+    let replacement = credentials.load_replacement(&config.credentials)?;
+    let addresses = config.control_addresses.resolve_in_background().await?;
+    let get_registered =
+        |config: Config| (config.pool, config.max_instances, config.failure_domain);
+    if get_registered(config.clone()) != get_registered(host.get_config()) {
+        let client = ControlClient::new([addresses, client.addresses()].concat(), &replacement);
+        timeout(STALE_VIEW_TIMEOUT, register_host(&client, &config, host.origin))
+            .await
+            .context("no control node confirmed the new registration")??;
+    }
+    client.set_addresses(config.control_addresses.clone()).await?;
+    credentials.replace_with(&replacement);
+    host.config.send_replace(config);
+    Ok(())
+}
+
+async fn serve_host(
+    client: &ControlClient,
+    credentials: &Credentials,
+    host: Arc<Host>,
+    readiness: &Readiness,
+) -> Result<()> {
+    register_host(client, &host.get_config(), host.origin).await?;
+    tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     tokio::spawn(heartbeat::send_heartbeats(client.clone(), host.clone()));
     tokio::spawn(host.clone().reconcile_periodically());
-    let retention = Duration::from_secs(host.config.deleted_service_retention_s);
+    let retention = Duration::from_secs(host.get_config().deleted_service_retention_s);
     tokio::spawn(host.working_directories.clone().collect_periodically(client.clone(), retention));
-    follow_view(&client, host, &readiness).await
+    follow_view(client, host, readiness).await
 }
 
 fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
@@ -82,8 +125,7 @@ fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
     })
 }
 
-async fn register_host(client: &ControlClient, host: &Host) -> Result<()> {
-    let Host { ref config, origin, .. } = *host;
+async fn register_host(client: &ControlClient, config: &Config, origin: AgentOrigin) -> Result<()> {
     let capacity = splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
     let max_instances = config.max_instances.or(capacity.try_into().ok());
     let failure_domain = config.failure_domain.clone().or_else(|| splice_node::read_boot_id().ok());
@@ -125,7 +167,7 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                 }
             }
             Ok(Err(error)) if error.code() == Some(ErrorCode::NotFound) => {
-                register_host(client, &host).await?;
+                register_host(client, &host.get_config(), host.origin).await?;
             }
             Ok(Err(error)) => {
                 if error.code() == Some(ErrorCode::Conflict) {

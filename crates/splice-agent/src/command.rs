@@ -3,7 +3,7 @@
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Role};
 pub use splice_node::NodeArguments as AgentArguments;
-use splice_node::ShutdownSignal;
+use splice_node::{ReloadSignal, ShutdownSignal};
 
 use crate::{Config, agent, launcher::create_sandbox};
 
@@ -30,8 +30,9 @@ pub fn run_agent(arguments: AgentArguments) -> Result<()> {
         .build()?;
     runtime.block_on(async {
         let mut shutdown = ShutdownSignal::install()?;
+        let reload_signal = ReloadSignal::install(&arguments.config, &config)?;
         tokio::select! {
-            result = agent::run(&arguments.config, config, credentials) => result,
+            result = agent::run(reload_signal, &arguments.config, config, credentials) => result,
             () = shutdown.wait() => Ok(()),
         }
     })

@@ -7,14 +7,15 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 use splice_api::AddressPool;
+use splice_client::ControlAddresses;
 use splice_identity::CredentialFiles;
-use splice_node::NodeConfig;
+use splice_node::{NodeConfig, ReloadableConfig};
 
 /// The contents of an agent's TOML file. The host's name comes from the certificate.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
-    pub control_addresses: Vec<SocketAddr>,
+    pub control_addresses: ControlAddresses,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_address: SocketAddr,
     /// The private addresses that this host's instances may get.
@@ -65,6 +66,19 @@ impl Config {
         });
         serde_json::from_value(required_fields).expect("every other field has a default")
     }
+}
+
+impl ReloadableConfig for Config {
+    const RELOADABLE_KEYS: &[&str] = &[
+        "control_addresses",
+        "pool",
+        "max_instances",
+        "failure_domain",
+        "retire_timeout_ms",
+        "stop_timeout_ms",
+        "log_limit_bytes",
+    ];
+    const RESTART_ADVICE: &str = "restart the agent, which keeps its instances";
 }
 
 impl NodeConfig for Config {

@@ -7,7 +7,7 @@ use std::{
 
 use splice_api::{AgentOrigin, AgentReport};
 use splice_client::Reporter;
-use tokio::task::spawn_blocking;
+use tokio::{sync::watch, task::spawn_blocking};
 
 use crate::{
     Config,
@@ -24,7 +24,7 @@ use crate::{
 const RECONCILIATION_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(crate) struct Host {
-    pub config: Config,
+    pub config: watch::Sender<Config>,
     pub origin: AgentOrigin,
     pub directory: DataDirectory,
     pub working_directories: Arc<WorkingDirectories>,
@@ -39,6 +39,10 @@ pub(crate) struct Host {
 }
 
 impl Host {
+    pub fn get_config(&self) -> Config {
+        self.config.borrow().clone()
+    }
+
     /// Repairs addresses and directories, and kills stray processes. It never returns.
     pub async fn reconcile_periodically(self: Arc<Self>) {
         loop {

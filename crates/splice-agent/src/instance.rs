@@ -117,7 +117,12 @@ impl Supervisor {
             result = try_join(launch_request, self.wait_for_program_approval()) => result?.0,
         };
         self.reconcile_addresses().await?;
-        let assignment = self.assignment.borrow().clone();
+        let (mut assignment, config) = (self.assignment.borrow().clone(), self.host.get_config());
+        // A sidecar gives its child the same time to exit as the agent gives the sidecar.
+        assignment.environment.extend([
+            ("SPLICE_STOP_TIMEOUT_MS".into(), config.stop_timeout_ms.to_string()),
+            ("SPLICE_RETIRE_TIMEOUT_MS".into(), config.retire_timeout_ms.to_string()),
+        ]);
         let (log, directory) = (self.log.clone(), self.working_directory.path().to_owned());
         let process =
             self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
@@ -153,7 +158,7 @@ impl Supervisor {
         tokio::select! {
             () = self.follow_addresses_until_exit(&process) => {}
             () = enforce_directive(&host, assignment, &process) => {}
-            () = log.rotate_periodically(host.config.log_limit_bytes) => {}
+            () = log.rotate_periodically(|| host.get_config().log_limit_bytes) => {}
         }
         let status = process.reap_group().await;
         host.metrics.running_instances.dec();
@@ -239,12 +244,12 @@ async fn enforce_directive(
     wait_for_directive(assignment.clone(), |directive| directive != Directive::Run).await;
     tokio::select! {
         () = wait_for_directive(assignment, |directive| directive == Directive::Stop) => {}
-        () = sleep(Duration::from_millis(host.config.retire_timeout_ms)) => {
+        () = sleep(Duration::from_millis(host.get_config().retire_timeout_ms)) => {
             tracing::warn!("the retired instance did not exit within retire_timeout_ms");
         }
     }
     process.terminate_group();
-    sleep(Duration::from_millis(host.config.stop_timeout_ms)).await;
+    sleep(Duration::from_millis(host.get_config().stop_timeout_ms)).await;
     process.kill_group();
     pending().await
 }

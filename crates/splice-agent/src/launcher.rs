@@ -1,9 +1,8 @@
 //! Gets an instance's certificate and starts its command.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, Write},
-    net::SocketAddr,
     os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     process::Command,
@@ -15,7 +14,7 @@ use splice_api::{
     LaunchResponse, path,
 };
 use splice_client::ControlClient;
-use splice_identity::{CredentialFiles, SigningRequest};
+use splice_identity::{CredentialFiles, Credentials, SigningRequest};
 use splice_proto::id::InstanceId;
 use tokio::{sync::Semaphore, task::spawn_blocking};
 
@@ -37,10 +36,7 @@ const MAX_CONCURRENT_REQUESTS: usize = 16;
 pub(crate) struct Launcher {
     client: ControlClient,
     directory: DataDirectory,
-    control_addresses: Vec<SocketAddr>,
-    ca_certificate_pem: String,
-    /// A sidecar gives its child the same time to exit as the agent gives the sidecar.
-    timeout_variables: [(&'static str, u64); 2],
+    credentials: Credentials,
     request_permits: Semaphore,
     sandbox: Option<Sandbox>,
 }
@@ -51,17 +47,12 @@ impl Launcher {
         config: &Config,
         client: ControlClient,
         directory: DataDirectory,
+        credentials: Credentials,
     ) -> Result<Self> {
-        let ca_file_text = fs::read_to_string(&config.credentials.ca_file)?;
         Ok(Self {
             client,
             directory,
-            control_addresses: config.control_addresses.clone(),
-            ca_certificate_pem: ca_file_text.trim_start_matches('\u{feff}').to_owned(),
-            timeout_variables: [
-                ("SPLICE_STOP_TIMEOUT_MS", config.stop_timeout_ms),
-                ("SPLICE_RETIRE_TIMEOUT_MS", config.retire_timeout_ms),
-            ],
+            credentials,
             request_permits: Semaphore::new(MAX_CONCURRENT_REQUESTS),
             sandbox: create_sandbox(config_file, config)?,
         })
@@ -78,8 +69,8 @@ impl Launcher {
         Ok(LaunchFile {
             format_version: LAUNCH_FILE_VERSION,
             launch: response.launch,
-            control_addresses: self.control_addresses.clone(),
-            ca_certificate_pem: self.ca_certificate_pem.clone(),
+            control_addresses: self.client.addresses(),
+            ca_certificate_pem: self.credentials.get_ca_pem(),
             certificate_chain_pem: response.certificate_chain_pem,
             private_key_pem,
         })
@@ -88,14 +79,11 @@ impl Launcher {
     /// Starts the instance's command with the agent's environment.
     pub async fn start_process(
         &self,
-        mut assignment: AgentInstance,
+        assignment: AgentInstance,
         launch_file: LaunchFile,
         log: InstanceLog,
         service_directory: PathBuf,
     ) -> Result<Process> {
-        let variables =
-            self.timeout_variables.map(|(name, value)| (name.into(), value.to_string()));
-        assignment.environment.extend(variables);
         let directory = self.directory.instance_path(assignment.instance_id);
         let paths = InstancePaths { directory, service_directory, log };
         let sandbox = self.sandbox.clone();
@@ -140,6 +128,7 @@ fn spawn_command(
         let ruleset = sandbox.build_ruleset(&[directory, service_directory, log.path()])?;
         enforce_ruleset(&mut command, ruleset);
         command.env("HOME", service_directory);
+        command.envs(sandbox.find_temporary_directory().map(|path| ("TMPDIR", path)));
     }
     command
         .args(arguments)

@@ -106,10 +106,11 @@ impl InstanceLog {
         Ok(tail.split_whitespace().collect::<Vec<_>>().join(" "))
     }
 
-    /// Rotates the log each time it exceeds `limit_bytes`. It never returns.
-    pub async fn rotate_periodically(&self, limit_bytes: u64) {
+    /// Rotates the log each time it exceeds its limit. It never returns.
+    pub async fn rotate_periodically(&self, get_limit_bytes: impl Fn() -> u64) {
         loop {
             sleep(ROTATION_CHECK_INTERVAL).await;
+            let limit_bytes = get_limit_bytes();
             if self.0.metadata().is_ok_and(|metadata| metadata.len() > limit_bytes) {
                 let log = self.clone();
                 if let Ok(Err(error)) = spawn_blocking(move || log.rotate(limit_bytes)).await {

@@ -51,6 +51,15 @@ impl Sandbox {
         )
     }
 
+    /// Returns a directory for temporary files, if the usual one leads to a protected path.
+    pub fn find_temporary_directory(&self) -> Option<&'static Path> {
+        let is_usable = |directory: &&Path| {
+            !self.protected_paths.iter().any(|path| path.starts_with(directory))
+        };
+        let alternatives = ["/var/tmp", "/dev/shm"].map(Path::new);
+        alternatives.into_iter().find(is_usable).filter(|_| !is_usable(&&*std::env::temp_dir()))
+    }
+
     fn list_public_paths(&self) -> io::Result<Vec<PathBuf>> {
         // A missing file has no target, and only its name needs protection.
         let targets = self.protected_paths.iter().filter_map(|path| path.canonicalize().ok());

@@ -140,3 +140,20 @@ pub struct RevocationRequest {
     /// A key id, or `ROLE/NAME`.
     pub target: String,
 }
+
+/// What a control node tells each watcher about the control plane.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Announcement {
+    pub member_addresses: Vec<SocketAddr>,
+    /// The roots that instances trust. Nodes have files of their own.
+    pub ca_pem: String,
+    /// A certificate of another issuer is renewed at once.
+    pub issuer_id: String,
+}
+
+/// A watch stream's keepalive that carries a new [`Announcement`]. Release 0.1.0 ignores the field.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AnnouncementEvent {
+    Keepalive { version: MapVersion, announcement: Announcement },
+}

@@ -33,6 +33,8 @@ enum Command {
     Dev(splice_lab::command::DevArguments),
     /// Create a cluster's certificate authority and one directory per node.
     Init(splice_init::command::InitArguments),
+    /// Replace the cluster's certificate authority, in three steps that cost no connection.
+    RotateCa(splice_init::rotation::RotationArguments),
     /// Run a cluster in network namespaces, with a router and partitions. Needs root.
     #[command(subcommand)]
     #[cfg(feature = "tools")]
@@ -90,6 +92,7 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         #[cfg(feature = "tools")]
         Command::Dev(arguments) => splice_lab::command::run_dev(arguments),
         Command::Init(arguments) => splice_init::command::run_init(arguments),
+        Command::RotateCa(arguments) => splice_init::rotation::run_rotation(arguments),
         #[cfg(feature = "tools")]
         Command::Lab(command) => splice_lab::command::run_lab(command),
         Command::Control(arguments) => splice_control::command::run_control(arguments),

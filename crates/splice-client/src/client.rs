@@ -10,9 +10,11 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use splice_api::Announcement;
 use splice_identity::{CONTROL_SERVER_NAME, Credentials, Identity};
+use tokio::sync::watch;
 
-use crate::{Error, Request, failover::Nodes};
+use crate::{Error, Request, addresses::AddressBook, failover::Nodes};
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Allows one retransmission of the SYN.
@@ -35,6 +37,8 @@ pub struct ControlClient {
     tls_config: Arc<rustls::ClientConfig>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) timeout: Duration,
+    /// The latest that a watch of this client or a clone has received.
+    pub(crate) announcement: watch::Sender<Option<Announcement>>,
 }
 
 impl ControlClient {
@@ -82,7 +86,10 @@ impl ControlClient {
     #[must_use]
     pub fn with_addresses(&self, addresses: Vec<SocketAddr>) -> Self {
         Self {
-            nodes: Arc::new(Nodes::new(addresses, self.nodes.gate.max_interval())),
+            nodes: Arc::new(Nodes::new(
+                watch::Sender::new(AddressBook::new(addresses)),
+                self.nodes.gate.max_interval(),
+            )),
             ..self.clone()
         }
     }
@@ -90,13 +97,13 @@ impl ControlClient {
     /// Returns a clone whose retries are frequent enough for heartbeats, and wait for no other call.
     #[must_use]
     pub fn with_heartbeat_retries(&self) -> Self {
-        let nodes = Nodes::new(self.addresses().to_vec(), HEARTBEAT_RETRY_INTERVAL);
+        let nodes = Nodes::new(self.nodes.address_book.clone(), HEARTBEAT_RETRY_INTERVAL);
         Self { nodes: Arc::new(nodes), ..self.clone() }
     }
 
     /// Returns the addresses of the control nodes.
-    pub fn addresses(&self) -> &[SocketAddr] {
-        &self.nodes.addresses
+    pub fn addresses(&self) -> Vec<SocketAddr> {
+        self.nodes.address_book.borrow().list_addresses()
     }
 
     /// Starts a GET call.
@@ -132,8 +139,12 @@ impl ControlClient {
         Self {
             http: create_pool(&tls_config, CONNECT_TIMEOUT),
             tls_config: Arc::new(tls_config),
-            nodes: Arc::new(Nodes::new(addresses, max_retry_interval)),
+            nodes: Arc::new(Nodes::new(
+                watch::Sender::new(AddressBook::new(addresses)),
+                max_retry_interval,
+            )),
             timeout: DEFAULT_TIMEOUT,
+            announcement: watch::Sender::default(),
         }
     }
 }

@@ -17,6 +17,8 @@ pub enum Error {
     Encoding(String),
     #[error("cannot decode the control node's response: {0}")]
     Decoding(serde_json::Error),
+    #[error(transparent)]
+    Resolution(std::io::Error),
     #[error("control_addresses is empty")]
     NoAddresses,
     #[error(transparent)]

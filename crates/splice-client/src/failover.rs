@@ -4,6 +4,7 @@
 //! node. The first attempt keeps running: under overload, cancelling it would discard its work.
 
 use std::{
+    collections::BTreeMap,
     net::SocketAddr,
     pin::pin,
     sync::{Mutex, MutexGuard},
@@ -13,9 +14,9 @@ use std::{
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
 use rand::seq::SliceRandom;
 use splice_api::ApiError;
-use tokio::time::sleep;
+use tokio::{sync::watch, time::sleep};
 
-use crate::{Error, retry_gate::RetryGate};
+use crate::{Error, addresses::AddressBook, retry_gate::RetryGate};
 
 /// How long a node may take before the call is also sent to the next one.
 pub(crate) const HEDGE_DELAY: Duration = Duration::from_millis(400);
@@ -24,12 +25,14 @@ const MAX_BACKOFF: Duration = Duration::from_millis(500);
 
 /// The control nodes, and the order in which calls try them.
 pub(crate) struct Nodes {
-    pub addresses: Vec<SocketAddr>,
-    /// Node indexes: the last that replied is first, and the last that failed or was slow is last.
+    pub address_book: watch::Sender<AddressBook>,
+    /// The last that replied is first, and the last that failed or was slow is last.
     /// The gate may pass only one attempt per call, so the order has to outlast a call.
-    order: Mutex<Vec<usize>>,
+    order: Mutex<Vec<SocketAddr>>,
     pub gate: RetryGate,
 }
+
+type NodeStates = BTreeMap<SocketAddr, NodeState>;
 
 /// One call's attempts on one node.
 #[derive(Clone, Default)]
@@ -40,35 +43,45 @@ struct NodeState {
 }
 
 impl Nodes {
-    pub fn new(addresses: Vec<SocketAddr>, max_retry_interval: Duration) -> Self {
-        let mut order: Vec<_> = (0..addresses.len()).collect();
-        order.shuffle(&mut rand::rng());
-        Self { addresses, order: order.into(), gate: RetryGate::new(max_retry_interval) }
+    pub fn new(address_book: watch::Sender<AddressBook>, max_retry_interval: Duration) -> Self {
+        Self { address_book, order: Mutex::default(), gate: RetryGate::new(max_retry_interval) }
     }
 
-    /// Makes later calls try the node `index` last.
-    pub fn avoid_node(&self, index: usize) {
-        self.lock_order().sort_by_key(|&other| other == index);
+    /// Makes later calls try the node at `address` last.
+    pub fn avoid_node(&self, address: SocketAddr) {
+        self.lock_order().sort_by_key(|&other| other == address);
+    }
+
+    /// Returns the current nodes, and puts those that are new first in the order.
+    fn begin_call(&self) -> NodeStates {
+        let mut addresses = self.address_book.borrow().list_addresses();
+        let states = addresses.iter().map(|&address| (address, NodeState::default())).collect();
+        let mut order = self.lock_order();
+        order.retain(|address| addresses.contains(address));
+        addresses.retain(|address| !order.contains(address));
+        addresses.shuffle(&mut rand::rng());
+        order.splice(..0, addresses);
+        states
     }
 
     /// Runs `attempt`, at most once at a time on each node, until it succeeds, fails for good, or
-    /// `timeout` elapses. Returns the index of the node that succeeded, and its result.
+    /// `timeout` elapses. Returns the address of the node that succeeded, and its result.
     pub async fn run_with_failover<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         hedge_delay: Duration,
         timeout: Duration,
         attempt: impl Fn(SocketAddr) -> F,
-    ) -> Result<(usize, T), Error> {
-        let node_count = self.addresses.len();
+    ) -> Result<(SocketAddr, T), Error> {
+        let mut states = self.begin_call();
+        let node_count = states.len();
         if node_count == 0 {
             return Err(Error::NoAddresses);
         }
-        let mut states = vec![NodeState::default(); node_count];
         let mut attempts = FuturesUnordered::new();
         let mut deadline = pin!(sleep(timeout));
         let mut start_delay = Duration::ZERO;
         loop {
-            let (index, result): (usize, Result<T, ApiError>) = tokio::select! {
+            let (address, result): (SocketAddr, Result<T, ApiError>) = tokio::select! {
                 biased;
                 Some(outcome) = attempts.next() => outcome,
                 () = &mut deadline => {
@@ -79,9 +92,9 @@ impl Nodes {
                     return Err(self.build_timeout_error(timeout, &states));
                 }
                 () = self.wait_for_start(start_delay, &states), if attempts.len() < node_count => {
-                    if let Some(index) = self.select_node(&states) {
-                        states[index].is_running = true;
-                        attempts.push(attempt(self.addresses[index]).map(move |result| (index, result)));
+                    if let Some(address) = self.select_node(&states) {
+                        states.entry(address).or_default().is_running = true;
+                        attempts.push(attempt(address).map(move |result| (address, result)));
                     }
                     start_delay = hedge_delay;
                     continue;
@@ -90,35 +103,39 @@ impl Nodes {
             match result {
                 Err(error) if error.code.is_retryable() => {
                     self.gate.record_failure();
-                    self.avoid_node(index);
-                    let state = &mut states[index];
+                    self.avoid_node(address);
+                    let state = states.entry(address).or_default();
                     (state.is_running, state.last_error) = (false, Some(error.message));
                     state.failure_count += 1;
                     // Each node is tried once without a backoff, and then once per backoff.
-                    let next_index = self.select_node(&states).unwrap_or(index);
-                    start_delay = match states[next_index].failure_count {
+                    let next_address = self.select_node(&states).unwrap_or(address);
+                    start_delay = match states[&next_address].failure_count {
                         0 => Duration::ZERO,
                         count => draw_backoff(count) / (node_count - attempts.len()) as u32,
                     };
                 }
                 result => {
                     self.gate.record_reply();
-                    self.lock_order().sort_by_key(|&other| other != index);
-                    return Ok((index, result?));
+                    self.lock_order().sort_by_key(|&other| other != address);
+                    return Ok((address, result?));
                 }
             }
         }
     }
 
     /// Returns the first node, among those without a running attempt, that failed the call least.
-    fn select_node(&self, states: &[NodeState]) -> Option<usize> {
+    fn select_node(&self, states: &NodeStates) -> Option<SocketAddr> {
         let order = self.lock_order();
-        let idle_indexes = order.iter().copied().filter(|&index| !states[index].is_running);
-        idle_indexes.min_by_key(|&index| states[index].failure_count)
+        let idle_nodes = states.iter().filter(|(_, state)| !state.is_running);
+        let find_rank =
+            |address| order.iter().position(|other| other == address).unwrap_or(usize::MAX);
+        idle_nodes
+            .min_by_key(|&(address, state)| (state.failure_count, find_rank(address)))
+            .map(|(address, _)| *address)
     }
 
     /// A `delay` precedes only an attempt that follows a slow or failed one.
-    async fn wait_for_start(&self, delay: Duration, states: &[NodeState]) {
+    async fn wait_for_start(&self, delay: Duration, states: &NodeStates) {
         if !delay.is_zero() {
             sleep(delay).await;
             self.gate.record_failure();
@@ -127,16 +144,18 @@ impl Nodes {
         self.gate.wait_for_turn().await;
     }
 
-    fn avoid_slow_nodes(&self, states: &[NodeState]) {
-        self.lock_order().sort_by_key(|&index| states[index].is_running);
+    fn avoid_slow_nodes(&self, states: &NodeStates) {
+        self.lock_order()
+            .sort_by_key(|address| states.get(address).is_some_and(|state| state.is_running));
     }
 
-    fn lock_order(&self) -> MutexGuard<'_, Vec<usize>> {
+    fn lock_order(&self) -> MutexGuard<'_, Vec<SocketAddr>> {
         self.order.lock().expect("no thread panics with the lock")
     }
 
-    fn build_timeout_error(&self, timeout: Duration, states: &[NodeState]) -> Error {
-        let failures: Vec<_> = std::iter::zip(&self.addresses, states)
+    fn build_timeout_error(&self, timeout: Duration, states: &NodeStates) -> Error {
+        let failures: Vec<_> = states
+            .iter()
             .map(|(address, state)| {
                 format!("{address}: {}", state.last_error.as_deref().unwrap_or("no response"))
             })
@@ -161,9 +180,16 @@ mod tests {
 
     use super::*;
 
+    const NODE_COUNT: u16 = 5;
+
+    fn create_nodes() -> Nodes {
+        let addresses = (1..=NODE_COUNT).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        Nodes::new(watch::Sender::new(AddressBook::new(addresses)), Duration::from_secs(2))
+    }
+
     #[tokio::test(start_paused = true)]
     async fn outage_costs_one_attempt_per_interval_over_all_calls_and_nodes() {
-        let nodes = Nodes::new(vec![([127, 0, 0, 1], 1).into(); 5], Duration::from_secs(2));
+        let nodes = create_nodes();
         let outage_end = Instant::now() + Duration::from_secs(100);
         let attempt_count = Cell::new(0);
         let attempt = async |_| {
@@ -182,10 +208,8 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn calls_that_time_out_try_every_node_before_any_node_again() {
-        let addresses: Vec<SocketAddr> =
-            (1..=5).map(|port| ([127, 0, 0, 1], port).into()).collect();
         for (is_silent, call_count) in [(false, 3), (true, 1)].repeat(100) {
-            let nodes = Nodes::new(addresses.clone(), Duration::from_secs(2));
+            let nodes = create_nodes();
             let failure_count = Cell::new(0);
             let attempt = async |address: SocketAddr| {
                 if address.port() == 1 {
@@ -206,7 +230,7 @@ mod tests {
                 while nodes.run_with_failover(HEDGE_DELAY, timeout, attempt).await.is_err() {}
             };
             join_all((0..call_count).map(|_| call())).await;
-            assert!(failure_count.get() < addresses.len(), "{failure_count:?}");
+            assert!(failure_count.get() < NODE_COUNT, "{failure_count:?}");
         }
     }
 }

@@ -6,6 +6,7 @@
 //! # Ok(()) }
 //! ```
 
+mod addresses;
 mod client;
 mod config;
 mod error;
@@ -16,6 +17,7 @@ mod request;
 mod retry_gate;
 mod watch;
 
+pub use addresses::ControlAddresses;
 pub use client::ControlClient;
 pub use config::OperatorConfig;
 pub use error::Error;

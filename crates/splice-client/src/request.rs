@@ -110,7 +110,7 @@ impl<'a> Request<'a> {
     pub(crate) async fn read_until_served<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         read_body: fn(Incoming) -> F,
-    ) -> Result<(usize, T), Error> {
+    ) -> Result<(SocketAddr, T), Error> {
         let repeat_with_long_timeouts = async {
             sleep(self.timeout.saturating_add(self.wait)).await;
             let client = &self.client.with_long_timeouts();
@@ -126,7 +126,7 @@ impl<'a> Request<'a> {
     async fn repeat_after_timeouts<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         read_body: fn(Incoming) -> F,
-    ) -> Result<(usize, T), Error> {
+    ) -> Result<(SocketAddr, T), Error> {
         let mut timeout_count = 0_u64;
         loop {
             let error = match self.send_and_read(read_body).await {
@@ -144,7 +144,7 @@ impl<'a> Request<'a> {
     async fn send_and_read<T, F: Future<Output = Result<T, ApiError>>>(
         &self,
         read_body: fn(Incoming) -> F,
-    ) -> Result<(usize, T), Error> {
+    ) -> Result<(SocketAddr, T), Error> {
         if let Some(error) = &self.encoding_error {
             return Err(Error::Encoding(error.clone()));
         }

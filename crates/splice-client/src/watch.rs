@@ -1,12 +1,12 @@
 //! Watch streams that resume on another node.
 
-use std::{future::ready, io, time::Duration};
+use std::{future::ready, io, net::SocketAddr, time::Duration};
 
 use bytes::Bytes;
 use futures_util::{StreamExt, stream::BoxStream};
 use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
-use splice_api::{WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery};
+use splice_api::{AnnouncementEvent, WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery};
 use tokio::{
     sync::mpsc,
     time::{sleep, timeout},
@@ -73,7 +73,7 @@ struct Watcher<View> {
 
 /// An open watch stream.
 struct Stream {
-    node_index: usize,
+    address: SocketAddr,
     lines: FramedRead<StreamReader<BoxStream<'static, io::Result<Bytes>>, Bytes>, LinesCodec>,
     /// A node that sends nothing for this long is paused, unreachable or behind a delayed path.
     silence_timeout: Duration,
@@ -105,7 +105,7 @@ impl<View: DeserializeOwned> Watcher<View> {
             let line = match stream.read_line_before_silence().await {
                 Some(line) => line,
                 None => {
-                    self.client.nodes.avoid_node(stream.node_index);
+                    self.client.nodes.avoid_node(stream.address);
                     tokio::select! {
                         line = stream.read_line() => line,
                         outcome = open_stream(&self.client, self.path, &self.query) => {
@@ -115,22 +115,34 @@ impl<View: DeserializeOwned> Watcher<View> {
                     }
                 }
             };
-            if let Err(reason) = self.forward_event(line).await {
-                self.client.nodes.avoid_node(stream.node_index);
+            if let Err(reason) = self.forward_event(stream.address, line).await {
+                self.client.nodes.avoid_node(stream.address);
                 break (reason, None);
             }
         };
-        let address = self.client.addresses()[stream.node_index];
-        tracing::info!(%address, reason, "leaving a control node's watch stream");
+        tracing::info!(address = %stream.address, reason, "leaving a control node's watch stream");
         replacement
     }
 
     /// Returns the reason if the stream cannot continue.
-    async fn forward_event(&mut self, line: Result<String, String>) -> Result<(), String> {
+    async fn forward_event(
+        &mut self,
+        address: SocketAddr,
+        line: Result<String, String>,
+    ) -> Result<(), String> {
+        let line = line?;
         let event: WatchEvent<View> =
-            serde_json::from_str(&line?).map_err(|error| format!("invalid event: {error}"))?;
+            serde_json::from_str(&line).map_err(|error| format!("invalid event: {error}"))?;
         if let Some(since) = self.query.since.filter(|since| event.version() < *since) {
             return Err(format!("event version {} is below {since}", event.version()));
+        }
+        if let WatchEvent::Keepalive { .. } = event
+            && let Ok(AnnouncementEvent::Keepalive { announcement, .. }) =
+                serde_json::from_str(&line)
+        {
+            self.client.learn_members(address, announcement.member_addresses.clone());
+            self.client.announcement.send_replace(Some(announcement));
+            return Ok(());
         }
         self.query.since = Some(event.version());
         self.failure_count = 0;
@@ -165,12 +177,12 @@ async fn open_stream(
 ) -> Result<Stream, Error> {
     let request = client.get(path).query(query).timeout(OPEN_TIMEOUT);
     // Boxed, because a watch spends nearly all its time without this large future.
-    let (node_index, body) = Box::pin(request.read_until_served(|body| ready(Ok(body)))).await?;
+    let (address, body) = Box::pin(request.read_until_served(|body| ready(Ok(body)))).await?;
     let reader = StreamReader::new(body.map_err(io::Error::other).into_data_stream().boxed());
     // The jitter keeps a brief stall of one node from sending all its watchers away at once.
     let jitter = client.nodes.gate.max_interval().mul_f64(rand::random());
     Ok(Stream {
-        node_index,
+        address,
         lines: FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES)),
         silence_timeout: SILENCE_TIMEOUT + jitter,
     })

@@ -7,8 +7,10 @@ use std::{
 
 use anyhow::{Context, bail};
 use aws_lc_rs::hmac;
+use parking_lot::RwLock;
 use splice_api::{ApiError, ErrorCode};
 use splice_identity::{Authority, Credentials, Identity};
+use tokio::sync::watch;
 
 use crate::Config;
 
@@ -18,16 +20,20 @@ const RENEWAL_RETRY_INTERVAL: Duration = Duration::from_secs(30);
 pub(crate) struct Certificates {
     pub node_name: String,
     pub credentials: Credentials,
-
-    /// Derives from the intermediate's key, so every control node has the same one.
-    pub session_key: hmac::Key,
+    /// The issuer of this node's certificate, and of those that it signs.
+    pub issuer_id: watch::Sender<String>,
     /// Unique to the node and its cluster, since many nodes may share `mark_directory`.
     pub mark_file: PathBuf,
-    authority: Authority,
-    lifetime: Duration,
+    signer: RwLock<Signer>,
     /// The time at `started_at`: the wall clock's, or the own certificate's issuance if later.
     start_time: SystemTime,
     started_at: Instant,
+}
+
+struct Signer {
+    authority: Authority,
+    lifetime: Duration,
+    session_key: hmac::Key,
 }
 
 impl Certificates {
@@ -47,16 +53,46 @@ impl Certificates {
             start_time: SystemTime::now().max(credentials.certificate_info().issued_at),
             started_at: Instant::now(),
             node_name: name,
+            issuer_id: watch::Sender::new(credentials.get_issuer_id()),
             credentials,
-            session_key,
-            authority,
-            lifetime: Duration::from_secs(config.certificate_lifetime_s),
+            signer: RwLock::new(Signer {
+                authority,
+                lifetime: Duration::from_secs(config.certificate_lifetime_s),
+                session_key,
+            }),
         })
+    }
+
+    /// Uses the files of `config` from now on, or fails and changes nothing.
+    pub fn reload(&self, config: &Config) -> anyhow::Result<()> {
+        self.credentials.load_replacement(&config.credentials)?;
+        let replacement = Self::load(config)?;
+        replacement.adopt_issuer()?;
+        self.credentials.replace_with(&replacement.credentials);
+        *self.signer.write() = replacement.signer.into_inner();
+        self.issuer_id.send_replace(self.credentials.get_issuer_id());
+        Ok(())
+    }
+
+    /// Renews the node's certificate unless its intermediate has signed it.
+    pub fn adopt_issuer(&self) -> anyhow::Result<()> {
+        if self.signer.read().authority.get_issuer_id()? != self.credentials.get_issuer_id() {
+            self.renew_certificate()
+                .context("the intermediate cannot issue a certificate that ca_file verifies")?;
+            self.issuer_id.send_replace(self.credentials.get_issuer_id());
+        }
+        Ok(())
+    }
+
+    /// Derives from the intermediate's key, so every control node has the same one.
+    pub fn get_session_key(&self) -> hmac::Key {
+        self.signer.read().session_key.clone()
     }
 
     /// Certifies the key of `csr_pem` as `identity`, and returns the chain.
     pub fn sign_request(&self, csr_pem: &str, identity: &Identity) -> Result<String, ApiError> {
-        self.authority.sign_request(csr_pem, identity, &[], self.compute_lifetime()).map_err(
+        let lifetime = self.compute_lifetime();
+        self.signer.read().authority.sign_request(csr_pem, identity, &[], lifetime).map_err(
             |error| {
                 ApiError::new(ErrorCode::InvalidRequest, format!("csr_pem is invalid: {error}"))
             },
@@ -82,17 +118,19 @@ impl Certificates {
     /// certificate would otherwise have expired when the clock is corrected.
     fn compute_lifetime(&self) -> Duration {
         let expected_time = self.start_time + self.started_at.elapsed();
-        self.lifetime + expected_time.duration_since(SystemTime::now()).unwrap_or_default()
+        self.signer.read().lifetime
+            + expected_time.duration_since(SystemTime::now()).unwrap_or_default()
     }
 
     fn renew_certificate(&self) -> Result<(), splice_identity::Error> {
         let current = self.credentials.certificate_info();
         let request = self.credentials.create_renewal_request()?;
-        let chain = self.authority.sign_request(
+        let lifetime = self.compute_lifetime();
+        let chain = self.signer.read().authority.sign_request(
             &request,
             &current.identity,
             &current.ip_addresses,
-            self.compute_lifetime(),
+            lifetime,
         )?;
         self.credentials.replace_certificate(&chain)
     }

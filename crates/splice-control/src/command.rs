@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use splice_node::{
-    NodeArguments, ShutdownSignal, init_logging, load_config, raise_descriptor_limit,
+    NodeArguments, ReloadSignal, ShutdownSignal, init_logging, load_config, raise_descriptor_limit,
 };
 
 use crate::{Config, Recovery, certificates::Certificates, recover_node, run_node};
@@ -47,7 +47,8 @@ pub fn run_control(arguments: ControlArguments) -> anyhow::Result<()> {
         .build()?;
     let result = runtime.block_on(async {
         let mut signal = ShutdownSignal::install()?;
-        run_node(config, signal.wait()).await
+        let reload_signal = ReloadSignal::install(&arguments.node.config, &config)?;
+        run_node(config, Some(reload_signal), signal.wait()).await
     });
     runtime.shutdown_background();
     result

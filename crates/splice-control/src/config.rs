@@ -7,9 +7,10 @@ use std::{
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use splice_client::ControlAddresses;
 use splice_identity::{CredentialFiles, DEFAULT_LIFETIME};
 use splice_map::SchedulerConfig;
-use splice_node::NodeConfig;
+use splice_node::{NodeConfig, ReloadableConfig};
 
 /// The settings of one control node. Its name is the one in its certificate.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -20,7 +21,7 @@ pub struct Config {
     /// The address that other control nodes dial. `None` means `listen_address`.
     pub advertised_address: Option<SocketAddr>,
     /// The control nodes to ask for admission when the data directory is empty.
-    pub control_addresses: Vec<SocketAddr>,
+    pub control_addresses: ControlAddresses,
     /// Serves `/metrics`, `/health` and `/ready` over plain HTTP.
     pub metrics_address: Option<SocketAddr>,
     pub data_directory: PathBuf,
@@ -45,7 +46,7 @@ impl Default for Config {
         Self {
             listen_address: ([127, 0, 0, 1], 7400).into(),
             advertised_address: None,
-            control_addresses: Vec::new(),
+            control_addresses: ControlAddresses::default(),
             metrics_address: None,
             data_directory: "data".into(),
             mark_directory: "/dev/shm".into(),
@@ -59,6 +60,18 @@ impl Default for Config {
             scheduler: SchedulerConfig::default(),
         }
     }
+}
+
+impl ReloadableConfig for Config {
+    const RELOADABLE_KEYS: &[&str] = &[
+        "control_addresses",
+        "credentials",
+        "intermediate_certificate_file",
+        "intermediate_key_file",
+        "certificate_lifetime_s",
+        "scheduler",
+    ];
+    const RESTART_ADVICE: &str = "restart the control nodes one at a time";
 }
 
 impl NodeConfig for Config {

@@ -54,6 +54,7 @@ pub(crate) struct Metrics {
     pub log_entries: Gauge,
     pub watchers: Gauge,
     pub connections: Gauge,
+    pub old_issuer_connections: Gauge,
     pub shed_connections: Counter,
     pub requests: Family<Labels<3>, Counter>,
     pub write_seconds: Histogram,
@@ -100,6 +101,11 @@ impl Metrics {
             log_entries: add_metric(registry, "log_entries", "Entries that the Raft log retains"),
             watchers: add_metric(registry, "watchers", "Open watch streams"),
             connections: add_metric(registry, "connections", "Open API connections"),
+            old_issuer_connections: add_metric(
+                registry,
+                "old_issuer_connections",
+                "Open connections whose certificate is not from this node's intermediate",
+            ),
             shed_connections: add_metric(
                 registry,
                 "shed_connections",

@@ -9,10 +9,12 @@ use anyhow::{Context, bail};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
-use splice_api::ApiError;
-use splice_node::{Readiness, retry_while_in_use, spawn_monitoring_server};
+use splice_api::{Announcement, ApiError};
+use splice_map::SchedulerConfig;
+use splice_node::{Readiness, ReloadSignal, retry_while_in_use, spawn_monitoring_server};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
+    sync::watch,
     time::sleep,
 };
 
@@ -36,7 +38,10 @@ const FLOOR_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 const EXIT_DELAY: Duration = Duration::from_millis(100);
 
 pub(crate) struct Node {
+    /// As the node started with it.
     pub config: Config,
+    scheduler_config: watch::Sender<SchedulerConfig>,
+    pub announcement: watch::Sender<Announcement>,
     pub certificates: Certificates,
     pub connector: Connector,
     pub metrics: Metrics,
@@ -66,10 +71,15 @@ impl Drop for BackgroundRuntime {
 
 /// Runs a node until `shutdown` completes or its storage fails. It needs a multi-thread runtime of
 /// its own, whose end stops the node's tasks. It changes the process's `malloc` thresholds.
-pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> anyhow::Result<()> {
+pub async fn run_node(
+    config: Config,
+    reload_signal: Option<ReloadSignal>,
+    shutdown: impl Future<Output = ()>,
+) -> anyhow::Result<()> {
     config.validate()?;
     limit_heap_retention();
     let certificates = Certificates::load(&config)?;
+    certificates.adopt_issuer()?;
 
     let (database, position) = open_disk(&config).with_context(|| {
         format!(
@@ -108,6 +118,8 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
             position,
         },
         consensus: OnceLock::new(),
+        scheduler_config: watch::Sender::new(config.scheduler.clone()),
+        announcement: watch::Sender::default(),
         config,
         certificates,
     });
@@ -129,6 +141,7 @@ pub async fn run_node(config: Config, shutdown: impl Future<Output = ()>) -> any
     tokio::spawn(async move { renewing_node.certificates.run_renewal().await });
     tokio::select! {
         result = node.run_member(database) => return result,
+        () = node.run_reloads(reload_signal) => {}
         () = shutdown => node.transfer_leadership().await,
     }
     Ok(())
@@ -195,7 +208,7 @@ impl Node {
                 consensus.record_own_key(&certificate),
                 enable_elections(&consensus),
                 request_promotion(&node, &consensus),
-                consensus.run_scheduler(&node.config.scheduler),
+                consensus.run_scheduler(node.scheduler_config.subscribe()),
                 observe_raft(&node, &consensus),
                 observe_map(&node, &consensus),
             )
@@ -204,6 +217,19 @@ impl Node {
         sleep(EXIT_DELAY).await;
         stopped?.running_state.context("the node stopped because it cannot store changes")?;
         bail!("Raft stopped without an error")
+    }
+
+    async fn run_reloads(&self, signal: Option<ReloadSignal>) {
+        let Some(signal) = signal else { return std::future::pending().await };
+        let apply_config = async |config: Config| {
+            config.validate()?;
+            self.certificates.reload(&config)?;
+            self.scheduler_config.send_if_modified(|current| {
+                std::mem::replace(current, config.scheduler.clone()) != config.scheduler
+            });
+            Ok(())
+        };
+        signal.run_reloads(apply_config).await;
     }
 
     /// Spares the cluster an election timeout when its leader is stopped on purpose.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
-use splice_api::AuditQuery;
+use splice_api::{Announcement, AuditQuery};
 use tokio::time::sleep;
 
 use crate::{consensus::Consensus, node::Node};
@@ -21,6 +21,18 @@ pub(crate) async fn observe_raft(node: &Node, consensus: &Consensus) {
         node.metrics.is_leader.set(raft.state.is_leader().into());
         node.metrics.term.set(raft.current_term as i64);
         node.metrics.log_entries.set(next_index.saturating_sub(raft.purged.next_index()) as i64);
+        let announcement = Announcement {
+            member_addresses: raft
+                .membership_config
+                .nodes()
+                .map(|(_, peer)| peer.address)
+                .collect(),
+            ca_pem: node.certificates.credentials.get_ca_pem(),
+            issuer_id: node.certificates.issuer_id.borrow().clone(),
+        };
+        if *node.announcement.borrow() != announcement {
+            node.announcement.send_replace(announcement);
+        }
         node.set_state(quorum.and(is_voter.then_some(()).ok_or("it is not a voter".into())));
         sleep(READINESS_INTERVAL).await;
     }

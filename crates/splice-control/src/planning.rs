@@ -26,9 +26,10 @@ const ACTOR: &str = "scheduler";
 type PowerOff = (String, Vec<InstanceId>);
 
 impl Consensus {
-    /// Runs a new scheduler in each term that this node leads. It knows no heartbeats, and counts
+    /// Runs a new scheduler in each term that this node leads, and for each change of `configs`.
+    /// It knows no heartbeats, and counts
     /// silence from its own start, which gives every node a grace period.
-    pub async fn run_scheduler(&self, config: &SchedulerConfig) {
+    pub async fn run_scheduler(&self, mut configs: tokio::sync::watch::Receiver<SchedulerConfig>) {
         let mut metrics = self.raft.server_metrics();
         loop {
             let elected = tokio::select! {
@@ -37,11 +38,13 @@ impl Consensus {
             };
             let Ok(elected) = elected else { return };
             tracing::info!(term = elected.vote.leader_id.term, "became the leader");
+            let config = &configs.borrow_and_update().clone();
             self.replace_scheduler(config).await;
             let (sender, receiver) = mpsc::unbounded_channel();
             let power_offs = self.power_off_hosts(config, receiver);
             tokio::select! {
                 _ = join3(self.plan_continuously(config, sender), power_offs, self.upgrade_format()) => {}
+                _ = configs.changed() => {}
                 _ = metrics.wait_until(|metrics| metrics.vote != elected.vote || !metrics.state.is_leader()) => {}
             }
             *self.leader_state.scheduler.lock().await = None;

@@ -15,7 +15,7 @@ use hyper_util::{
     server::conn::auto,
 };
 use socket2::{SockRef, TcpKeepalive};
-use splice_identity::CertificateInfo;
+use splice_identity::{CertificateInfo, compute_issuer_id};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::{OwnedSemaphorePermit, Semaphore},
@@ -50,6 +50,7 @@ const MAX_ANONYMOUS_CONNECTIONS: usize = 2048;
 const ANONYMOUS_CONNECTION_LIFETIME: Duration = Duration::from_secs(60);
 /// A connection stops taking calls this long before its lifetime ends.
 const CLOSING_PERIOD: Duration = Duration::from_secs(1);
+const ROTATION_TIMEOUT: Duration = Duration::from_secs(10);
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
 /// A peer that acknowledges or reads nothing for this long is disconnected.
 const PEER_TIMEOUT: Duration = Duration::from_secs(30);
@@ -148,13 +149,16 @@ impl Server {
             Ok(result) => result?,
             Err(_) => timeout(HANDSHAKE_TIMEOUT, handshake).await??,
         };
-        let leaf = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+        let chain = stream.get_ref().1.peer_certificates();
+        let leaf = chain.and_then(<[_]>::first);
+        let rotation = wait_for_rotation(self.node.clone(), chain.map(compute_issuer_id));
         let certificate = leaf.map(CertificateInfo::parse).transpose().map_err(io::Error::other)?;
         let is_authenticated = certificate.is_some();
         let serving = Box::pin(serve_http(
             stream,
             self.router.clone(),
             Caller(certificate.map(Arc::new)),
+            rotation,
             count,
         ));
         if is_authenticated {
@@ -166,11 +170,23 @@ impl Server {
     }
 }
 
-/// Closes the connection before its certificate expires, so that the client presents its new one.
+/// Counts a connection from when `issuer_id` is not this node's, and returns once its client has
+/// had the time to renew.
+async fn wait_for_rotation(node: Arc<Node>, issuer_id: Option<String>) -> GaugeGuard {
+    let mut current_id = node.certificates.issuer_id.subscribe();
+    let _ = current_id.wait_for(|current| issuer_id.as_ref().is_some_and(|id| id != current)).await;
+    let count = GaugeGuard::new(&node.metrics.old_issuer_connections);
+    sleep(ROTATION_TIMEOUT.mul_f64(rand::random_range(0.6..1.0))).await;
+    count
+}
+
+/// Closes the connection before its certificate expires or its issuer is replaced, so that the
+/// client presents its new one.
 async fn serve_http(
     stream: TlsStream<TcpStream>,
     router: Router,
     caller: Caller,
+    rotation: impl Future<Output = GaugeGuard>,
     _count: GaugeGuard,
 ) {
     let lifetime = caller.0.as_ref().map_or(ANONYMOUS_CONNECTION_LIFETIME, |certificate| {
@@ -192,8 +208,11 @@ async fn serve_http(
         .max_pending_accept_reset_streams(MAX_CALLS_PER_CONNECTION as usize)
         .max_header_list_size(MAX_HEADER_BYTES);
     let mut connection = std::pin::pin!(builder.serve_connection(TokioIo::new(stream), service));
-    if timeout(lifetime.saturating_sub(CLOSING_PERIOD), connection.as_mut()).await.is_err() {
-        connection.as_mut().graceful_shutdown();
-        let _ = timeout(SHUTDOWN_TIMEOUT, connection).await;
-    }
+    let _old_issuer_count = tokio::select! {
+        _ = connection.as_mut() => return,
+        () = sleep(lifetime.saturating_sub(CLOSING_PERIOD)) => None,
+        count = rotation => Some(count),
+    };
+    connection.as_mut().graceful_shutdown();
+    let _ = timeout(SHUTDOWN_TIMEOUT, connection).await;
 }

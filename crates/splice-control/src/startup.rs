@@ -107,14 +107,16 @@ pub(crate) async fn accept_disk(
         return Ok(AcceptedDisk { database, election_floor: mark.election_floor });
     }
 
-    let mut addresses = list_addresses(node, &own.position.membership);
+    let mut addresses = list_addresses(&own.position.membership);
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
+        addresses.extend(
+            node.config.control_addresses.resolve_in_background().await.unwrap_or_default(),
+        );
         let probes = addresses.iter().map(|address| probe_node(&node.connector, *address));
         let reports: Vec<_> = join_all(probes).await.into_iter().flatten().collect();
-        addresses.extend(
-            reports.iter().flat_map(|report| list_addresses(node, &report.position.membership)),
-        );
+        addresses
+            .extend(reports.iter().flat_map(|report| list_addresses(&report.position.membership)));
         let bound = match (&database, &mark) {
             (None, _) => Err("the disk is empty".to_owned()),
             (Some(_), Some(_)) => Err("the disk is below the high-water mark".to_owned()),
@@ -180,9 +182,11 @@ pub(crate) async fn request_promotion(node: &Node, consensus: &Consensus) {
     loop {
         let own = node.get_report();
         let request = LeaderRequest::Promote(*consensus.raft.node_id(), own.peer);
-        match broadcast_request(node, list_addresses(node, &own.position.membership), &request)
-            .await
-        {
+        let mut addresses = list_addresses(&own.position.membership);
+        addresses.extend(
+            node.config.control_addresses.resolve_in_background().await.unwrap_or_default(),
+        );
+        match broadcast_request(node, addresses, &request).await {
             Ok(()) => return,
             Err(error) if error.code == ErrorCode::Refused => {
                 return tracing::error!(%error, "cannot become a voter");
@@ -217,9 +221,8 @@ fn compute_bound(own: &NodeReport, reports: &[NodeReport]) -> Result<Bound, Stri
     Ok(Bound { higher_vote, last_log_id: voters.filter_map(|position| position.last_log_id).max() })
 }
 
-fn list_addresses(node: &Node, membership: &Membership) -> BTreeSet<SocketAddr> {
-    let members = membership.nodes().map(|(_, peer)| peer.address);
-    members.chain(node.config.control_addresses.iter().copied()).collect()
+fn list_addresses(membership: &Membership) -> BTreeSet<SocketAddr> {
+    membership.nodes().map(|(_, peer)| peer.address).collect()
 }
 
 /// Sends `request` to all `addresses`, since a node outside the cluster does not know the leader.

@@ -26,7 +26,7 @@ pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
 
 /// Selects the first certificate that covers the server name, or else the first of all.
 #[derive(Debug)]
-pub(crate) struct Certificates(Vec<Slot>);
+pub(crate) struct Certificates(RwLock<Arc<[Slot]>>);
 
 #[derive(Debug)]
 struct Slot {
@@ -50,14 +50,19 @@ impl Certificates {
             let current = RwLock::new(load_certificate(files)?);
             Ok(Slot { files: files.clone(), current, last_error: Mutex::default() })
         };
-        pairs.iter().map(load_slot).collect::<Result<_>>().map(Self)
+        pairs.iter().map(load_slot).collect::<Result<_>>().map(RwLock::new).map(Self)
+    }
+
+    pub(crate) fn replace_with(&self, replacement: Self) {
+        *self.0.write() = replacement.0.into_inner();
     }
 
     /// Reads every pair again by path, which follows swapped symbolic links whatever their
     /// timestamps. Returns the number of pairs that are invalid and were therefore not installed.
     pub(crate) fn reload_files(&self) -> usize {
         let mut invalid_count = 0;
-        for slot in &self.0 {
+        let slots = self.0.read().clone();
+        for slot in slots.iter() {
             let error = slot.reload_files().err().map(|error| format!("{error:#}"));
             let mut last_error = slot.last_error.lock();
             if error.is_some() && error != *last_error {
@@ -71,14 +76,15 @@ impl Certificates {
 
     /// Returns the Unix time at which the first certificate expires.
     pub(crate) fn get_earliest_expiry(&self) -> Option<i64> {
-        self.0.iter().map(|slot| slot.current.read().expiry_timestamp).min()
+        self.0.read().iter().map(|slot| slot.current.read().expiry_timestamp).min()
     }
 }
 
 impl ResolvesServerCert for Certificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let mut keys = self.0.iter().map(|slot| slot.current.read().key.clone());
-        (hello.server_name().filter(|_| self.0.len() > 1))
+        let slots = self.0.read();
+        let mut keys = slots.iter().map(|slot| slot.current.read().key.clone());
+        (hello.server_name().filter(|_| slots.len() > 1))
             .and_then(|name| ServerName::try_from(name).ok())
             .and_then(|name| keys.clone().find(|key| covers_name(key, &name)))
             .or_else(|| keys.next())

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Identity};
-use splice_node::{LogQueue, init_queued_logging, load_config};
+use splice_node::{LogQueue, ReloadSignal, init_queued_logging, load_config};
 
 use crate::{Config, certificates::Certificates, control};
 
@@ -32,5 +32,13 @@ fn load_and_run(arguments: &GatewayArguments, log_queue: LogQueue) -> Result<()>
         return Ok(());
     }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    runtime.block_on(control::run_control_thread(config, credentials, certificates, log_queue))
+    let reload_signal =
+        runtime.block_on(async { ReloadSignal::install(&arguments.config, &config) })?;
+    runtime.block_on(control::run_control_thread(
+        reload_signal,
+        config,
+        credentials,
+        certificates,
+        log_queue,
+    ))
 }

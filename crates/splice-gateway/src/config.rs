@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::ensure;
 use serde::{Deserialize, Serialize};
+use splice_client::ControlAddresses;
 use splice_identity::CredentialFiles;
-use splice_node::NodeConfig;
+use splice_node::{NodeConfig, ReloadableConfig};
 
 /// QUIC connection ids carry the worker index in one byte.
 const MAX_WORKER_COUNT: usize = 256;
@@ -22,7 +23,7 @@ pub struct Config {
     /// The gateway serves only the services of this group.
     #[serde(default = "get_default_group")]
     pub group: String,
-    pub control_addresses: Vec<SocketAddr>,
+    pub control_addresses: ControlAddresses,
     /// Holds only a lock file, which proves that the last process of this gateway has exited.
     #[serde(default = "get_default_data_directory")]
     pub data_directory: PathBuf,
@@ -142,7 +143,7 @@ impl Config {
     pub fn new(control_addresses: Vec<SocketAddr>) -> Self {
         Self {
             group: get_default_group(),
-            control_addresses,
+            control_addresses: control_addresses.into(),
             credentials: CredentialFiles::default(),
             link_proxy: None,
             max_batching_delay_us: get_default_batching_delay_us(),
@@ -203,6 +204,11 @@ impl Config {
         let count_cores = || thread::available_parallelism().map_or(1, NonZeroUsize::get);
         self.worker_count.map_or_else(|| count_cores().min(MAX_WORKER_COUNT), NonZeroUsize::get)
     }
+}
+
+impl ReloadableConfig for Config {
+    const RELOADABLE_KEYS: &[&str] = &["control_addresses", "credentials", "certificates"];
+    const RESTART_ADVICE: &str = "run `splice gateway --upgrade`, which keeps the connections";
 }
 
 impl NodeConfig for Config {

@@ -48,6 +48,12 @@ pub struct SigningRequest {
 }
 
 impl Authority {
+    /// Returns the issuer id of the certificates that this authority signs.
+    pub fn get_issuer_id(&self) -> Result<String, Error> {
+        let chain = crate::certificate::parse_certificates(self.certificate_pem(), "certificate")?;
+        Ok(crate::certificate::compute_id(&chain[0]))
+    }
+
     /// Creates a self-signed root.
     pub fn create_root(common_name: &str) -> Result<Self, Error> {
         let key = generate_key()?;

@@ -42,7 +42,7 @@ impl CertificateInfo {
         let validity = certificate.validity();
         Ok(Self {
             identity: uri.ok_or_else(|| Error::Certificate("it names no role".into()))?.parse()?,
-            key_id: hex::encode(&digest(&SHA256, certificate.public_key().raw).as_ref()[..16]),
+            key_id: compute_id(certificate.public_key().raw),
             ip_addresses: names.iter().filter_map(parse_ip_address).collect(),
             issued_at: SystemTime::from(validity.not_before.to_datetime()) + CLOCK_SKEW_ALLOWANCE,
             expires_at: validity.not_after.to_datetime().into(),
@@ -63,6 +63,15 @@ impl CertificateInfo {
     pub fn renew_at(&self) -> SystemTime {
         self.issued_at + self.expires_at.duration_since(self.issued_at).unwrap_or_default() / 3
     }
+}
+
+/// Identifies the intermediate in `chain`.
+pub fn compute_issuer_id(chain: &[CertificateDer<'_>]) -> String {
+    chain.get(1).map(|issuer| compute_id(issuer)).unwrap_or_default()
+}
+
+pub(crate) fn compute_id(bytes: &[u8]) -> String {
+    hex::encode(&digest(&SHA256, bytes).as_ref()[..16])
 }
 
 /// Parses one or more certificates. `item` names them in the error.

@@ -12,30 +12,37 @@ use rustls::{
 
 use crate::{
     CertificateInfo, CredentialFiles, Error, Identity, SigningRequest,
-    certificate::parse_certificates,
+    certificate::{compute_issuer_id, parse_certificates},
     files::{read_pem_file, write_private_file},
     tls::PROVIDER,
     verifier::verify_without_start_time,
 };
 
-/// The trusted roots, and one certificate with its key. Clones share a renewal.
+/// The trusted roots, and one certificate with its key. Clones share a renewal or reload.
 #[derive(Clone)]
 pub struct Credentials(Arc<Shared>);
 
 struct Shared {
     identity: Identity,
-    roots: Arc<RootCertStore>,
-    client_verifier: Arc<dyn ClientCertVerifier>,
-    private_key_pem: String,
+    roots: Arc<ArcSwap<Roots>>,
     certificate: ArcSwap<Certificate>,
     revoked_key_ids: ArcSwap<Vec<String>>,
-    /// Where a renewed chain is saved. `None` for credentials that came from memory.
-    certificate_file: Option<PathBuf>,
+}
+
+/// The trusted roots.
+#[derive(Debug)]
+pub(crate) struct Roots {
+    pem: String,
+    pub store: Arc<RootCertStore>,
+    pub client_verifier: Arc<dyn ClientCertVerifier>,
 }
 
 struct Certificate {
     certified_key: Arc<CertifiedKey>,
     info: CertificateInfo,
+    private_key_pem: String,
+    /// Where a renewed chain is saved. `None` for credentials that came from memory.
+    file: Option<PathBuf>,
 }
 
 impl Credentials {
@@ -67,23 +74,54 @@ impl Credentials {
     /// Returns a signing request for the current key. Keeping the key lets a renewal replace one
     /// file, so a crash cannot leave a key and a certificate that do not match.
     pub fn create_renewal_request(&self) -> Result<String, Error> {
-        Ok(SigningRequest::for_key(&rcgen::KeyPair::from_pem(&self.0.private_key_pem)?)?.csr_pem)
+        Ok(SigningRequest::for_key(&rcgen::KeyPair::from_pem(
+            &self.0.certificate.load().private_key_pem,
+        )?)?
+        .csr_pem)
     }
 
     /// Checks a renewed chain, saves it if the credentials came from files, and uses it for every
     /// later handshake. After an error the current certificate stays.
     pub fn replace_certificate(&self, chain_pem: &str) -> Result<(), Error> {
-        let Shared { identity, private_key_pem, client_verifier, .. } = &*self.0;
-        let certificate = Certificate::verify(chain_pem, private_key_pem, &**client_verifier)?;
-        if certificate.info.identity != *identity {
-            let actual = &certificate.info.identity;
-            return Err(Error::Certificate(format!("it names {actual}, expected {identity}")));
-        }
-        if let Some(path) = &self.0.certificate_file {
+        let current = self.0.certificate.load();
+        let (roots, file) = (self.0.roots.load(), current.file.clone());
+        let certificate = Certificate::verify(chain_pem, &current.private_key_pem, file, &roots)?;
+        self.check_identity(&certificate.info.identity)?;
+        if let Some(path) = &certificate.file {
             write_private_file(path, chain_pem)?;
         }
         self.0.certificate.store(Arc::new(certificate));
         Ok(())
+    }
+
+    /// Reads credentials of the same identity, for [`Self::replace_with`].
+    pub fn load_replacement(&self, files: &CredentialFiles) -> Result<Self, Error> {
+        let replacement = Self::load(files)?;
+        self.check_identity(replacement.identity())?;
+        Ok(replacement)
+    }
+
+    /// Uses the roots, certificate and key of `replacement` for every later handshake.
+    pub fn replace_with(&self, replacement: &Self) {
+        self.0.roots.store(replacement.0.roots.load_full());
+        self.0.certificate.store(replacement.0.certificate.load_full());
+    }
+
+    /// Trusts exactly the roots in `ca_pem` in every later handshake.
+    pub fn replace_roots(&self, ca_pem: &str) -> Result<(), Error> {
+        if self.0.roots.load().pem != ca_pem {
+            self.0.roots.store(Arc::new(Roots::parse(ca_pem)?));
+        }
+        Ok(())
+    }
+
+    pub fn get_ca_pem(&self) -> String {
+        self.0.roots.load().pem.clone()
+    }
+
+    /// Identifies the authority that signed the current certificate.
+    pub fn get_issuer_id(&self) -> String {
+        compute_issuer_id(&self.certified_key().cert)
     }
 
     /// Makes every later handshake refuse a client with one of these keys.
@@ -95,12 +133,8 @@ impl Credentials {
         self.0.revoked_key_ids.load().contains(key_id)
     }
 
-    pub(crate) fn roots(&self) -> Arc<RootCertStore> {
+    pub(crate) fn roots(&self) -> Arc<ArcSwap<Roots>> {
         self.0.roots.clone()
-    }
-
-    pub(crate) fn client_verifier(&self) -> Arc<dyn ClientCertVerifier> {
-        self.0.client_verifier.clone()
     }
 
     pub(crate) fn certified_key(&self) -> Arc<CertifiedKey> {
@@ -113,21 +147,23 @@ impl Credentials {
         private_key_pem: &str,
         certificate_file: Option<PathBuf>,
     ) -> Result<Self, Error> {
-        let roots = parse_roots(ca_pem)?;
-        let client_verifier =
-            WebPkiClientVerifier::builder_with_provider(roots.clone(), PROVIDER.clone())
-                .build()
-                .map_err(|error| Error::Certificate(error.to_string()))?;
-        let certificate = Certificate::verify(chain_pem, private_key_pem, &*client_verifier)?;
+        let roots = Roots::parse(ca_pem)?;
+        let certificate =
+            Certificate::verify(chain_pem, private_key_pem, certificate_file, &roots)?;
         Ok(Self(Arc::new(Shared {
             identity: certificate.info.identity.clone(),
-            roots,
-            client_verifier,
-            private_key_pem: private_key_pem.to_owned(),
+            roots: ArcSwap::from_pointee(roots).into(),
             certificate: ArcSwap::from_pointee(certificate),
             revoked_key_ids: ArcSwap::default(),
-            certificate_file,
         })))
+    }
+
+    fn check_identity(&self, actual: &Identity) -> Result<(), Error> {
+        let expected = self.identity();
+        if actual != expected {
+            return Err(Error::Certificate(format!("it names {actual}, expected {expected}")));
+        }
+        Ok(())
     }
 }
 
@@ -141,14 +177,20 @@ impl Certificate {
     fn verify(
         chain_pem: &str,
         private_key_pem: &str,
-        verifier: &dyn ClientCertVerifier,
+        file: Option<PathBuf>,
+        roots: &Roots,
     ) -> Result<Self, Error> {
         let certified_key = parse_certified_key(chain_pem, private_key_pem)?;
         let leaf = certified_key.end_entity_cert()?;
         verify_without_start_time(UnixTime::now(), |time| {
-            verifier.verify_client_cert(leaf, &certified_key.cert[1..], time)
+            roots.client_verifier.verify_client_cert(leaf, &certified_key.cert[1..], time)
         })?;
-        Ok(Self { info: CertificateInfo::parse(leaf)?, certified_key: Arc::new(certified_key) })
+        Ok(Self {
+            info: CertificateInfo::parse(leaf)?,
+            certified_key: Arc::new(certified_key),
+            private_key_pem: private_key_pem.to_owned(),
+            file,
+        })
     }
 }
 
@@ -159,10 +201,17 @@ pub(crate) fn parse_certified_key(chain_pem: &str, key_pem: &str) -> Result<Cert
     Ok(CertifiedKey::from_der(parse_certificates(chain_pem, "certificate")?, key, &PROVIDER)?)
 }
 
-pub(crate) fn parse_roots(ca_pem: &str) -> Result<Arc<RootCertStore>, Error> {
-    let mut roots = RootCertStore::empty();
-    for root in parse_certificates(ca_pem, "CA certificate")? {
-        roots.add(root)?;
+impl Roots {
+    pub(crate) fn parse(ca_pem: &str) -> Result<Self, Error> {
+        let mut store = RootCertStore::empty();
+        for root in parse_certificates(ca_pem, "CA certificate")? {
+            store.add(root)?;
+        }
+        let store = Arc::new(store);
+        let client_verifier =
+            WebPkiClientVerifier::builder_with_provider(store.clone(), PROVIDER.clone())
+                .build()
+                .map_err(|error| Error::Certificate(error.to_string()))?;
+        Ok(Self { pem: ca_pem.to_owned(), store, client_verifier })
     }
-    Ok(Arc::new(roots))
 }

@@ -3,8 +3,9 @@
 
 use std::sync::{Arc, LazyLock};
 
+use arc_swap::ArcSwap;
 use rustls::{
-    ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, SignatureScheme,
+    ClientConfig, ConfigBuilder, ServerConfig, SignatureScheme,
     client::{ResolvesClientCert, Resumption, WantsClientCert},
     crypto::{CryptoProvider, aws_lc_rs},
     server::{ClientHello, NoServerSessionStorage, ResolvesServerCert},
@@ -15,7 +16,7 @@ use splice_proto::{id::InstanceId, route::Placement};
 
 use crate::{
     Credentials, Error,
-    credentials::parse_roots,
+    credentials::Roots,
     verifier::{ClientPolicy, ClientVerifier, ServerPolicy, ServerVerifier},
 };
 
@@ -78,11 +79,7 @@ impl Credentials {
         policy: ClientPolicy,
         server_name: Option<String>,
     ) -> ServerConfig {
-        let verifier = ClientVerifier {
-            chain_verifier: self.client_verifier(),
-            policy,
-            credentials: self.clone(),
-        };
+        let verifier = ClientVerifier { policy, credentials: self.clone() };
         let resolver = CertificateResolver { credentials: self.clone(), server_name };
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&TLS13])
@@ -97,11 +94,15 @@ impl Credentials {
 
 /// Builds the configuration for dialling a control node without a certificate, to join with a token.
 pub fn build_anonymous_client_config(ca_pem: &str) -> Result<ClientConfig, Error> {
-    Ok(start_client_config(parse_roots(ca_pem)?, ServerPolicy::ServerName).with_no_client_auth())
+    Ok(start_client_config(
+        ArcSwap::from_pointee(Roots::parse(ca_pem)?).into(),
+        ServerPolicy::ServerName,
+    )
+    .with_no_client_auth())
 }
 
 fn start_client_config(
-    roots: Arc<RootCertStore>,
+    roots: Arc<ArcSwap<Roots>>,
     policy: ServerPolicy,
 ) -> ConfigBuilder<ClientConfig, WantsClientCert> {
     ClientConfig::builder_with_provider(PROVIDER.clone())

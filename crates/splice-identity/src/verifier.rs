@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use rustls::{
-    CertificateError, DigitallySignedStruct, DistinguishedName, Error, RootCertStore,
-    SignatureScheme,
+    CertificateError, DigitallySignedStruct, DistinguishedName, Error, SignatureScheme,
     client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier},
     pki_types::{CertificateDer, ServerName, UnixTime},
     server::{
@@ -14,7 +14,7 @@ use rustls::{
 };
 use splice_proto::id::InstanceId;
 
-use crate::{CertificateInfo, Credentials, Identity, tls::PROVIDER};
+use crate::{CertificateInfo, Credentials, Identity, credentials::Roots, tls::PROVIDER};
 
 const WRONG_IDENTITY: Error =
     Error::InvalidCertificate(CertificateError::ApplicationVerificationFailure);
@@ -22,7 +22,7 @@ const WRONG_IDENTITY: Error =
 /// Accepts the server certificates of the cluster that `policy` admits.
 #[derive(Debug)]
 pub(crate) struct ServerVerifier {
-    pub roots: Arc<RootCertStore>,
+    pub roots: Arc<ArcSwap<Roots>>,
     pub policy: ServerPolicy,
 }
 
@@ -37,7 +37,6 @@ pub(crate) enum ServerPolicy {
 /// Accepts the client certificates of the cluster that `policy` admits.
 #[derive(Debug)]
 pub(crate) struct ClientVerifier {
-    pub chain_verifier: Arc<dyn ClientCertVerifier>,
     pub policy: ClientPolicy,
     pub credentials: Credentials,
 }
@@ -104,7 +103,7 @@ impl ServerCertVerifier for ServerVerifier {
         verify_without_start_time(now, |time| {
             rustls::client::verify_server_cert_signed_by_trust_anchor(
                 &certificate,
-                &self.roots,
+                &self.roots.load().store,
                 intermediates,
                 time,
                 PROVIDER.signature_verification_algorithms.all,
@@ -131,7 +130,7 @@ impl ClientCertVerifier for ClientVerifier {
     }
 
     fn root_hint_subjects(&self) -> &[DistinguishedName] {
-        self.chain_verifier.root_hint_subjects()
+        &[]
     }
 
     fn verify_client_cert(
@@ -141,7 +140,11 @@ impl ClientCertVerifier for ClientVerifier {
         now: UnixTime,
     ) -> Result<ClientCertVerified, Error> {
         let verified = verify_without_start_time(now, |time| {
-            self.chain_verifier.verify_client_cert(leaf, intermediates, time)
+            self.credentials.roots().load().client_verifier.verify_client_cert(
+                leaf,
+                intermediates,
+                time,
+            )
         })?;
         let CertificateInfo { identity, key_id, .. } = parse_leaf(leaf)?;
         let is_admitted =

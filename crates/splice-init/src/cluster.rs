@@ -133,11 +133,7 @@ impl<'a> NodeWriter<'a> {
         let name = node.name.clone();
         let identity = match node.role {
             Role::Control => {
-                let defaults = splice_control::Config::default();
-                self.intermediate.to_pem().write(
-                    &directory.join(defaults.intermediate_certificate_file),
-                    &directory.join(defaults.intermediate_key_file),
-                )?;
+                write_intermediate(&self.intermediate, &directory)?;
                 Identity::Control { name }
             }
             Role::Gateway => {
@@ -160,7 +156,7 @@ impl<'a> NodeWriter<'a> {
         create_private_directory(directory)?;
         self.write_credentials(directory, &Identity::Operator { name: "admin".to_owned() }, None)?;
         let config = OperatorConfig {
-            control_addresses: self.control_addresses.clone(),
+            control_addresses: self.control_addresses.clone().into(),
             credentials: CredentialFiles::default(),
         };
         layout::write_atomically(&config_file, toml::to_string(&config)?)
@@ -180,8 +176,16 @@ impl<'a> NodeWriter<'a> {
     }
 }
 
+pub(crate) fn write_intermediate(intermediate: &Authority, directory: &Path) -> Result<()> {
+    let defaults = splice_control::Config::default();
+    Ok(intermediate.to_pem().write(
+        &directory.join(defaults.intermediate_certificate_file),
+        &directory.join(defaults.intermediate_key_file),
+    )?)
+}
+
 /// Loads the authority whose certificate is `certificate_file`, or creates and saves it.
-fn open_authority(
+pub(crate) fn open_authority(
     certificate_file: &Path,
     create: impl FnOnce() -> Result<Authority, splice_identity::Error>,
 ) -> Result<Authority> {

@@ -2,6 +2,7 @@
 
 pub mod command;
 pub mod layout;
+pub mod rotation;
 pub mod setting;
 pub mod topology;
 

@@ -75,6 +75,12 @@ pub async fn spawn_monitoring_server(
     // A separate registry keeps the name free of the prefix that `registry` may have.
     let mut common_registry = Registry::default();
     common_registry.register_collector(Box::new(CertificateExpiry(credentials.clone())));
+    let reload_failed = crate::reload::RELOAD_FAILED.clone();
+    common_registry.register(
+        "splice_config_reload_failed",
+        "1 if the last reload failed",
+        reload_failed,
+    );
     let registries = Arc::new([common_registry, registry]);
     let router = Router::new()
         .route("/health", get(async || "ok\n"))

@@ -83,7 +83,7 @@ async fn run_instance(
         .send_until_served()
         .await?;
     let credentials = Credentials::from_pem(&ca_pem, &certificate_chain_pem, &private_key_pem)?;
-    let client = ControlClient::new(agent.addresses().to_vec(), &credentials);
+    let client = ControlClient::new(agent.addresses(), &credentials);
     let send_report = async |report: InstanceReport| {
         client.post(path::INSTANCE_REPORTS).json(&[report]).send_until_served::<Committed>().await
     };

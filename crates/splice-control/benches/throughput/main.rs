@@ -254,7 +254,7 @@ fn write_operator_config(cluster: &Cluster, directory: PathBuf) -> anyhow::Resul
     let credentials = CredentialFiles::default();
     credentials.resolve_paths(&directory).write(cluster.root.certificate_pem(), &certificate)?;
     let config =
-        OperatorConfig { control_addresses: cluster.operator.addresses().to_vec(), credentials };
+        OperatorConfig { control_addresses: cluster.operator.addresses().into(), credentials };
     let path = directory.join("operator.toml");
     fs::write(&path, toml::to_string(&config)?)?;
     println!("SPLICE_CONFIG={}", path.display());

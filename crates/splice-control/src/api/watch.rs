@@ -7,12 +7,15 @@ use axum::body::Body;
 use bytes::Bytes;
 use futures_util::{StreamExt, future::select_all, stream};
 use splice_api::{
-    AgentView, ApiError, GatewayView, InstanceView, WATCH_KEEPALIVE_INTERVAL, WatchEvent,
-    WatchQuery,
+    AgentView, Announcement, AnnouncementEvent, ApiError, GatewayView, InstanceView,
+    WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery,
 };
 use splice_map::Topic;
 use splice_proto::id::{InstanceId, MapVersion};
-use tokio::time::{Instant, timeout_at};
+use tokio::{
+    sync::watch,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     body::{EventLines, NoBody},
@@ -39,6 +42,7 @@ enum Source {
 struct Watcher {
     call: Call<WatchQuery>,
     source: Source,
+    announcements: watch::Receiver<Announcement>,
     subscriptions: Vec<Subscription>,
     /// The map's version after the linearizable read that opened the stream.
     opening_version: MapVersion,
@@ -77,7 +81,10 @@ async fn open_stream<View>(
     topics: impl IntoIterator<Item = Topic>,
 ) -> WatchResult<View> {
     let replica = call.consensus.replica.clone();
+    let mut announcements = call.node.announcement.subscribe();
+    announcements.mark_changed();
     let mut watcher = Watcher {
+        announcements,
         subscriptions: topics.into_iter().map(|topic| replica.subscribe(topic)).collect(),
         opening_version: replica.map.read().await.version(),
         is_current: false,
@@ -107,7 +114,13 @@ impl Watcher {
             if self.is_current {
                 let changes =
                     self.subscriptions.iter_mut().map(|topic| Box::pin(topic.wait_for_change()));
-                let _ = timeout_at(self.keepalive_at, select_all(changes)).await;
+                tokio::select! {
+                    _ = timeout_at(self.keepalive_at, select_all(changes)) => {}
+                    _ = self.announcements.changed() => {
+                        self.announcements.mark_changed();
+                        self.keepalive_at = Instant::now();
+                    }
+                }
             }
             match self.call.consensus.check_quorum() {
                 Ok(()) => self.had_quorum_at = Instant::now(),
@@ -123,6 +136,11 @@ impl Watcher {
                 lines.push(encode_line(&WatchEvent::<()>::Keepalive { version }));
             }
             if !lines.is_empty() {
+                if self.announcements.has_changed().unwrap_or_default() {
+                    let announcement = self.announcements.borrow_and_update().clone();
+                    lines
+                        .push(encode_line(&AnnouncementEvent::Keepalive { version, announcement }));
+                }
                 self.keepalive_at = Instant::now() + WATCH_KEEPALIVE_INTERVAL;
                 return Ok(lines);
             }

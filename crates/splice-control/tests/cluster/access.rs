@@ -39,11 +39,8 @@ fn list_endpoints() -> Vec<[String; 3]> {
 }
 
 fn create_anonymous_client(cluster: &Cluster) -> ControlClient {
-    ControlClient::new_anonymous(
-        cluster.operator.addresses().to_vec(),
-        cluster.root.certificate_pem(),
-    )
-    .unwrap()
+    ControlClient::new_anonymous(cluster.operator.addresses(), cluster.root.certificate_pem())
+        .unwrap()
 }
 
 async fn renew_certificate(client: &ControlClient) -> Result<Value, Error> {
@@ -92,7 +89,7 @@ async fn certificate_of_another_cluster_is_refused() {
     let cluster = Cluster::start(1).await;
     let foreign =
         issue_credentials(&Authority::create_root("other").unwrap(), "operator/a", &cluster.root);
-    let client = ControlClient::new(cluster.operator.addresses().to_vec(), &foreign);
+    let client = ControlClient::new(cluster.operator.addresses(), &foreign);
     let result = create_service(&client.with_timeout(Duration::from_secs(1)), "a").await;
     assert!(matches!(result, Err(Error::Timeout { .. })), "{result:?}");
     assert!(list_service_names(&cluster.operator).await.is_empty());
@@ -131,7 +128,7 @@ async fn certificate_is_issued_only_for_a_committed_launch_and_speaks_only_for_i
     let credentials =
         Credentials::from_pem(cluster.root.certificate_pem(), &chain, &key.private_key_pem)
             .unwrap();
-    let instance = ControlClient::new(agent.addresses().to_vec(), &credentials);
+    let instance = ControlClient::new(agent.addresses(), &credentials);
     instance
         .post(path::INSTANCE_REPORTS)
         .json(&[InstanceReport::Ready { pid: 1 }])
@@ -164,7 +161,7 @@ async fn removal_revokes_an_unused_key_that_a_renewal_certified() {
 
     let credentials =
         Credentials::from_pem(cluster.root.certificate_pem(), &chain, &key.private_key_pem);
-    let client = ControlClient::new(agent.addresses().to_vec(), &credentials.unwrap());
+    let client = ControlClient::new(agent.addresses(), &credentials.unwrap());
     let result = client.post(path::AGENT_REGISTER).json(&registration).send_for_bytes().await;
     assert_eq!(get_error_code(result), ErrorCode::Forbidden);
 }

@@ -22,7 +22,7 @@ use session::{Lifecycle, Session};
 use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
-use splice_node::{LogQueue, Readiness, ShutdownSignal, spawn_monitoring_server};
+use splice_node::{LogQueue, Readiness, ReloadSignal, ShutdownSignal, spawn_monitoring_server};
 use tokio::{
     sync::oneshot,
     time::{sleep, timeout},
@@ -39,6 +39,7 @@ const STALE_MAP_AGE: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(3);
 
 /// Runs the gateway until it has drained after a signal, or until it fails.
 pub(crate) async fn run_control_thread(
+    reload_signal: ReloadSignal,
     mut config: Config,
     credentials: Credentials,
     certificates: Certificates,
@@ -75,13 +76,27 @@ pub(crate) async fn run_control_thread(
     let workers = (polls.into_iter().enumerate())
         .map(|(index, poll)| data_path.clone().spawn_worker(index, poll, log_queue.clone()))
         .collect::<io::Result<Vec<_>>>()?;
-    spawn_certificate_reloader(certificates, data_path.recorder.clone())?;
-    let client = ControlClient::new(data_path.config.control_addresses.clone(), &credentials);
-    tokio::spawn(client.clone().renew_certificate_periodically(credentials));
+    spawn_certificate_reloader(certificates.clone(), data_path.recorder.clone())?;
+    let client = ControlClient::new(data_path.config.control_addresses.resolve()?, &credentials);
+    client.spawn_discovery(
+        data_path.config.control_addresses.clone(),
+        &data_path.config.data_directory,
+    );
+    tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+    let apply_config = async |config: Config| {
+        config.validate()?;
+        let replacement = credentials.load_replacement(&config.credentials)?;
+        let public_certificates = Certificates::load(&config.certificates)?;
+        client.set_addresses(config.control_addresses).await?;
+        credentials.replace_with(&replacement);
+        certificates.replace_with(public_certificates);
+        Ok(())
+    };
 
-    let session = Session::new(data_path.clone(), client, readiness);
+    let session = Session::new(data_path.clone(), client.clone(), readiness);
     let result = tokio::select! {
         result = session.follow_map(lock.id) => result,
+        () = reload_signal.run_reloads(apply_config) => Ok(()),
         () = session.send_heartbeats() => Ok(()),
         () = session.report_load() => Ok(()),
         () = session.relay_refusals() => Ok(()),

@@ -51,7 +51,7 @@ impl Sockets {
 fn bind_forwarding_socket(config: &Config) -> io::Result<UdpSocket> {
     let address = match config.quic.forwarding_address {
         Some(address) => address,
-        None => find_source_address(config.control_addresses[0])?,
+        None => find_source_address(config.control_addresses.resolve()?[0])?,
     };
     let socket = create_udp_socket(address)?;
     socket.bind(&address.into())?;

@@ -3,8 +3,8 @@
 use std::{
     env,
     fmt::Display,
-    fs, io,
-    net::{SocketAddr, ToSocketAddrs},
+    fs,
+    net::SocketAddr,
     path::{Path, PathBuf},
     pin::pin,
     time::Duration,
@@ -15,7 +15,7 @@ use splice_api::{
     ErrorCode, FINISH_FILE_NAME, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION,
     LaunchFile, LaunchResponse, path,
 };
-use splice_client::ControlClient;
+use splice_client::{ControlAddresses, ControlClient};
 use splice_identity::SigningRequest;
 use tokio::{
     signal::unix::Signal,
@@ -147,31 +147,9 @@ fn parse_private_address(text: &str) -> crate::Result<SocketAddr> {
     Ok(address)
 }
 
-/// Skips a name that does not resolve, like a control node that is down, unless no other is left.
-fn resolve_addresses(list: &str) -> io::Result<Vec<SocketAddr>> {
-    let mut addresses = Vec::new();
-    let mut last_error = io::Error::other("the list is empty");
-    for address in list.split(',').map(str::trim).filter(|address| !address.is_empty()) {
-        match address.to_socket_addrs() {
-            Ok(resolved) => addresses.extend(resolved),
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => return Err(error),
-            Err(error) => {
-                tracing::warn!(address, %error, "cannot resolve a control address");
-                last_error = error;
-            }
-        }
-    }
-    if addresses.is_empty() { Err(last_error) } else { Ok(addresses) }
-}
-
-#[test]
-fn control_address_that_does_not_resolve_is_skipped() {
-    // The resolver rejects an empty label without sending a query.
-    let addresses = resolve_addresses("empty..label:1, 127.0.0.1:2,").unwrap();
-    assert_eq!(addresses, ["127.0.0.1:2".parse().unwrap()]);
-    for list in ["empty..label:1", "127.0.0.1:2,missing-port", " "] {
-        assert!(resolve_addresses(list).is_err(), "{list:?}");
-    }
+fn resolve_addresses(list: &str) -> crate::Result<Vec<SocketAddr>> {
+    let entries = list.split(',').map(str::trim).filter(|entry| !entry.is_empty());
+    Ok(ControlAddresses::try_from(entries.map(str::to_owned).collect::<Vec<_>>())?.resolve()?)
 }
 
 #[test]

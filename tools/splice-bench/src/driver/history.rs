@@ -45,7 +45,7 @@ impl<'a> History<'a> {
 
     /// Writes the register and reads every node, until the future is dropped.
     pub async fn poll_nodes(&self) -> Result<()> {
-        let readers = self.scenario.client.addresses().iter().map(|node| self.poll_node(*node));
+        let readers = self.scenario.client.addresses().into_iter().map(|node| self.poll_node(node));
         tokio::try_join!(self.write_register(), try_join_all(readers)).map(drop)
     }
 

@@ -83,11 +83,10 @@ fn reserve_block(directory: &Path, control_node_count: usize) -> Result<Loopback
         return LoopbackBlock::reserve_any();
     }
     let config: splice_client::OperatorConfig = splice_node::load_toml(&config_file)?;
-    let (name, existing_count) = (directory.display(), config.control_addresses.len());
+    let addresses = config.control_addresses.resolve()?;
+    let (name, existing_count) = (directory.display(), addresses.len());
     let is_development_cluster = directory.join(MARKER_FILE).exists();
-    let (Some(SocketAddr::V4(address)), true) =
-        (config.control_addresses.first(), is_development_cluster)
-    else {
+    let (Some(SocketAddr::V4(address)), true) = (addresses.first(), is_development_cluster) else {
         bail!("{name} holds a cluster that `splice dev` did not create");
     };
     ensure!(

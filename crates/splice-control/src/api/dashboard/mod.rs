@@ -153,7 +153,7 @@ async fn read_overview(node: &Node, name_filter: String) -> Result<Overview, Api
 fn derive_session_key(node: &Node) -> Result<hmac::Key, ApiError> {
     let keys = node.get_consensus()?.replica.get_keys().list_keys().into_iter();
     let count = keys.filter(|key| key.is_revoked && key.subject.starts_with("operator/")).count();
-    let secret = hmac::sign(&node.certificates.session_key, &count.to_le_bytes());
+    let secret = hmac::sign(&node.certificates.get_session_key(), &count.to_le_bytes());
     Ok(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()))
 }
 

@@ -1,0 +1,152 @@
+"""SIGHUP, rotation of the certificate authority, and replacement of every control node."""
+
+import asyncio
+import os
+import re
+import shutil
+import signal
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+from cluster import Cluster, Node, run_dev_cluster, run_splice, wait_until
+from ledger_clients import SCHEMES, Ledger
+from ledger_load import run_clients
+
+OUTCOME_PATTERN = re.compile("(?:reloaded the|keeping the previous) configuration.*")
+
+
+def reload_node(node: Node) -> str:
+    """Send SIGHUP, and return what the node logs about it."""
+
+    def list_outcomes() -> list[str]:
+        return OUTCOME_PATTERN.findall(Path(node.log_file).read_text())
+
+    count = len(list_outcomes())
+    os.kill(node.pid, signal.SIGHUP)
+    return wait_until(lambda: list_outcomes()[count:], f"the reload of {node.name}")[0]
+
+
+def set_key(config_file: str, key: str, value: object) -> None:
+    lines = Path(config_file).read_text().splitlines(keepends=True)
+    other_lines = [line for line in lines if not line.startswith(f"{key} =")]
+    Path(config_file).write_text(f"{key} = {value!r}\n{''.join(other_lines)}")
+
+
+def run_under_load(cluster: Cluster, action: Callable[[], None]) -> None:
+    ledger = Ledger("ledger", cluster.create_service("ledger", *SCHEMES), cluster.ca_file)
+
+    async def run_action() -> None:
+        async with run_clients([ledger], cluster.gateways[0]):
+            await asyncio.to_thread(action)
+
+    asyncio.run(run_action())
+    assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
+
+
+def rotate_authority(cluster: Cluster) -> None:
+    """Follow the procedure of docs/reload.md."""
+
+    def run_step(step: str, nodes: list[Node]) -> None:
+        run_splice("rotate-ca", step, f"--directory={cluster.directory}")
+        for node in nodes:
+            assert reload_node(node).startswith("reloaded")
+
+    def is_old_issuer_unused() -> bool:
+        nonlocal last_use_time
+        name = "splice_control_old_issuer_connections"
+        if any(node.read_metrics()[name] for node in cluster.control_nodes):
+            last_use_time = time.monotonic()
+        return time.monotonic() - last_use_time > 3
+
+    run_step("trust", cluster.nodes)
+    run_step("switch", cluster.control_nodes)
+    last_use_time = time.monotonic()
+    wait_until(is_old_issuer_unused, "every renewal", 120)
+    run_step("finish", cluster.nodes)
+
+
+def test_reload_applies_a_valid_file_and_refuses_others(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+
+    def reload_each_role() -> None:
+        for node in [cluster.get_leader(), cluster.gateways[0], cluster.agents[0]]:
+            config_file = Path(node.config_file)
+            for file, old, new, cause in [
+                (config_file, "metrics_address", "metric_address", "unknown field"),
+                (
+                    config_file,
+                    'metrics_address = "127',
+                    'metrics_address = "126',
+                    "cannot change metrics_address",
+                ),
+                (config_file.with_name("ca.pem"), "CERTIFICATE", "X", "CA certificate"),
+            ]:
+                original = file.read_text()
+                file.write_text(original.replace(old, new))
+                assert cause in reload_node(node)
+                assert node.read_metrics()["splice_config_reload_failed"] == 1
+                file.write_text(original)
+            assert reload_node(node).startswith("reloaded")
+            assert node.read_metrics()["splice_config_reload_failed"] == 0
+        cluster.run_command("move", "ledger")
+
+        agent = next(a for a in cluster.agents if a.name != cluster.get_holder("ledger")["host"])
+        set_key(agent.config_file, "pool", f"{agent.ip}:9001-9001")
+        assert reload_node(agent).startswith("reloaded")
+        cluster.run_command("move", "ledger", f"--to={agent.name}")
+        assert cluster.get_holder("ledger")["private_address"] == f"{agent.ip}:9001"
+
+    run_under_load(cluster, reload_each_role)
+
+
+def test_rotating_the_authority_costs_no_connection(
+    isolated_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster = isolated_cluster
+    old_operator = shutil.copytree(Path(cluster.operator_config).parent, tmp_path / "old")
+
+    def rotate_and_move() -> None:
+        rotate_authority(cluster)
+        # The instance predates the rotation, and both commands make new handshakes with it.
+        cluster.run_command("readdress", "ledger")
+        cluster.run_command("move", "ledger")
+
+    run_under_load(cluster, rotate_and_move)
+    new_root = Path(cluster.operator_config).with_name("ca.pem").read_text()
+    assert new_root.count("BEGIN") == 1
+    with (old_operator / "ca.pem").open("a") as bundle:
+        bundle.write(new_root)
+    result = run_splice(
+        f"--config={old_operator}/operator.toml", "status", "--timeout=1", check=False
+    )
+    assert "UnknownCA" in result.stderr
+
+
+def test_replacing_every_control_node_costs_no_connection(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--control-nodes=2") as cluster:
+        old, new = cluster.control_nodes
+        cluster.run_command("member", "remove", new.name)
+        for node in [new, *cluster.gateways, *cluster.agents]:
+            node.kill()
+            Path(node.data_directory, "control-members.json").unlink(missing_ok=True)
+            set_key(node.config_file, "control_addresses", [f"{old.ip}:7400", "empty..label:1"])
+        shutil.rmtree(new.data_directory)
+        cluster.reissue_key(new)
+        for node in [new, *cluster.gateways, *cluster.agents]:
+            cluster.restart_node(node)
+        for node in [*cluster.gateways, *cluster.agents]:
+            wait_until(node.is_ready, node.name)
+
+        def replace_and_move() -> None:
+            cluster.run_command("member", "add", new.name, f"{new.ip}:7400")
+            cluster.run_command("member", "remove", old.name)
+            old.kill()
+            cluster.run_command("move", "ledger")
+            for node in [cluster.gateways[1], *cluster.agents]:
+                node.kill()
+                cluster.restart_node(node)
+                wait_until(node.is_ready, f"{node.name} to find the new control node")
+            cluster.run_command("move", "ledger")
+
+        run_under_load(cluster, replace_and_move)
