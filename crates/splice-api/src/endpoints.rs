@@ -52,3 +52,15 @@ pub struct GatewayProfile {
     /// It is shutting down, or has no descriptor for another client.
     pub is_refusing_clients: bool,
 }
+
+/// A gateway, as the name servers of its group see it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PublicGateway {
+    pub name: String,
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<String>))]
+    pub public_ips: Vec<IpAddr>,
+    pub failure_domain: Option<String>,
+    /// It is live and accepts clients.
+    pub is_available: bool,
+}

@@ -83,6 +83,8 @@ pub struct GatewayGroup {
     pub private_networks: Vec<IpNet>,
     /// Constant for the life of the cluster. QUIC keys that gateways share derive from it.
     pub quic_secret: LinkSecret,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub public_gateways: Vec<crate::PublicGateway>,
 }
 
 /// One registered gateway.
@@ -112,6 +114,9 @@ pub struct GatewayService {
     /// Present once the service has lost clients. They apply to clients that wait for a stream.
     #[serde(default)]
     pub refusals: Option<Box<Refusals>>,
+    /// For DNS answers only. It may name gateways that are unavailable.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub preferred_gateways: Vec<String>,
 }
 
 /// A service that has lost clients, which a stale gateway could still deliver to it.

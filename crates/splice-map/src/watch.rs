@@ -150,6 +150,10 @@ impl RouteMap {
     fn describe_group(&self, group: &Group) -> GatewayGroup {
         let networks = self.cluster.pools.keys().flat_map(AddressPool::to_networks).collect();
         GatewayGroup {
+            public_gateways: group
+                .iter_registered()
+                .filter_map(|it| it.describe_publicly())
+                .collect(),
             peers: group.iter_registered().map(|gateway| gateway.peer.clone()).collect(),
             private_networks: IpNet::aggregate(&networks),
             quic_secret: self.cluster.quic_secret.expect("the first proposal draws the secret"),
@@ -200,6 +204,7 @@ fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
     GatewayService {
         name: service.spec.name.clone(),
         listen: service.list_published_urls(),
+        preferred_gateways: service.preferred_gateways.clone(),
         pending_listen: service.ownership.list_pending_urls(),
         refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),
         route: service.route.clone(),

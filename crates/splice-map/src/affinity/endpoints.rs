@@ -16,7 +16,7 @@ impl RouteMap {
     pub fn get_endpoints(&self, name: &str) -> Result<Endpoints, ApiError> {
         self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
         let service = self.find_service(name)?;
-        Ok(describe_endpoints(service, &GatewayPool::new(&self.cluster, service.spec.group_name())))
+        Ok(describe_endpoints(service, &self.cluster.build_gateway_pool(service.spec.group_name())))
     }
 
     /// Returns the endpoints of all services, ordered by name.
@@ -25,7 +25,7 @@ impl RouteMap {
         (self.index.names.values().map(|service_id| &self.services[service_id]))
             .map(|service| {
                 let entry = pools.entry(service.spec.group_name());
-                let pool = entry.or_insert_with_key(|group| GatewayPool::new(&self.cluster, group));
+                let pool = entry.or_insert_with_key(|group| self.cluster.build_gateway_pool(group));
                 describe_endpoints(service, pool)
             })
             .collect()
@@ -33,7 +33,7 @@ impl RouteMap {
 }
 
 fn describe_endpoints(service: &ServiceRecord, pool: &GatewayPool) -> Endpoints {
-    let mut set = pool.resolve_set(service);
+    let mut set = pool.resolve_set(service.id(), &service.preferred_gateways);
     set.sort_by_key(|&index| pool[index].steering.weight.load_percent);
     let gateways = set.iter().map(|&index| describe_gateway(service, pool[index])).collect();
     Endpoints { service: service.spec.name.clone(), gateways }

@@ -2,17 +2,20 @@
 //! preferred gateways. The leader's part is `scheduler/steering.rs`.
 
 mod endpoints;
-mod pool;
 
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::GatewayProfile;
+use splice_api::{GatewayProfile, PublicGateway};
 use splice_proto::id::{Incarnation, ServiceId};
 
-pub(crate) use self::pool::{GatewayPool, MIN_SET_SIZE};
-use crate::{RouteMap, Stored, state::GatewayRecord};
+use crate::{
+    RouteMap, Stored, Topic,
+    state::{Cluster, GatewayRecord},
+};
+
+pub(crate) type GatewayPool<'a> = splice_api::GatewayPool<&'a GatewayRecord>;
 
 /// What the leader has committed about one gateway incarnation.
 #[derive(Default, Serialize, Deserialize)]
@@ -45,18 +48,44 @@ pub enum AffinityStep {
     AssignGateways(Vec<(ServiceId, Vec<String>)>),
 }
 
+impl GatewayRecord {
+    /// Returns what the name servers of its group need to know, once it has sent a profile.
+    pub(crate) fn describe_publicly(&self) -> Option<PublicGateway> {
+        let GatewayProfile { public_ips, failure_domain, .. } = self.steering.profile.clone()?;
+        let (name, is_available) = (self.peer.name.clone(), self.is_available());
+        Some(PublicGateway { name, public_ips, failure_domain, is_available })
+    }
+
+    fn is_available(&self) -> bool {
+        let is_refusing = self.steering.profile.as_ref().is_some_and(|it| it.is_refusing_clients);
+        !(is_refusing || self.steering.is_silent || self.peer.is_draining || self.is_stopped)
+    }
+}
+
+impl Cluster {
+    /// Collects the live gateways of `group` that accept clients.
+    pub fn build_gateway_pool(&self, group: &str) -> GatewayPool<'_> {
+        // A gateway without a profile is still starting, unless the map cannot store profiles.
+        let gateways = (self.get_group(group).iter_registered()).filter(|it| {
+            it.is_available() && (it.steering.profile.is_some() || self.is_version_1())
+        });
+        GatewayPool::new(gateways.collect(), |gateway| {
+            let profile = gateway.steering.profile.as_ref();
+            (&gateway.peer.name, profile.and_then(|profile| profile.failure_domain.as_deref()))
+        })
+    }
+}
+
 impl RouteMap {
     pub(crate) fn apply_affinity_step(&mut self, step: AffinityStep) {
         match step {
             AffinityStep::SetProfile(incarnation, profile) => {
-                if let Some(steering) = self.get_steering_mut(incarnation) {
-                    (steering.profile, steering.is_silent) = (Some(profile), false);
-                }
+                self.update_steering(incarnation, |steering| {
+                    (steering.profile, steering.is_silent) = (Some(profile.clone()), false);
+                });
             }
             AffinityStep::MarkSilent(incarnation) => {
-                if let Some(steering) = self.get_steering_mut(incarnation) {
-                    steering.is_silent = true;
-                }
+                self.update_steering(incarnation, |steering| steering.is_silent = true);
             }
             AffinityStep::SetWeights(weights) => {
                 for gateway in self.iter_gateways_mut() {
@@ -66,12 +95,9 @@ impl RouteMap {
                 }
             }
             AffinityStep::AssignGateways(assignments) => {
-                // No view or index contains the field, so this needs no `update_service`.
-                for (service_id, gateways) in assignments {
-                    if let Some(service) = self.services.get_mut(&service_id) {
-                        service.preferred_gateways = gateways;
-                    }
-                }
+                assignments
+                    .into_iter()
+                    .for_each(|(id, gateways)| self.assign_gateways(id, gateways));
             }
         }
     }
@@ -80,9 +106,9 @@ impl RouteMap {
     pub(crate) fn assign_initial_gateways(&mut self, service_id: ServiceId) {
         let service = self.services.get_mut(&service_id);
         let Some(service) = service.filter(|_| !self.cluster.is_version_1()) else { return };
-        let pool = GatewayPool::new(&self.cluster, service.spec.group_name());
-        let set = pool.select_initial_set(service_id);
-        service.preferred_gateways = pool.list_names(&set);
+        let pool = self.cluster.build_gateway_pool(service.spec.group_name());
+        let set = pool.select_initial_set(service_id, |it| it.steering.weight.service_count);
+        service.preferred_gateways = list_names(&pool, &set);
         let incarnations: Vec<_> = set.iter().map(|&index| pool[index].peer.incarnation).collect();
         for gateway in self.iter_gateways_mut() {
             let count = &mut gateway.steering.weight.service_count;
@@ -90,12 +116,28 @@ impl RouteMap {
         }
     }
 
-    fn get_steering_mut(&mut self, incarnation: Incarnation) -> Option<&mut GatewaySteering> {
-        let gateway = self.iter_gateways_mut().find(|it| it.peer.incarnation == incarnation)?;
-        Some(&mut gateway.steering)
+    /// Publishes the set to gateways alone. The service's version stays, so no request fails on it.
+    fn assign_gateways(&mut self, service_id: ServiceId, gateways: Vec<String>) {
+        let (version, service_count) = (self.version(), self.services.len());
+        let Some(service) = self.services.get_mut(&service_id) else { return };
+        service.preferred_gateways = gateways;
+        let group = service.spec.group_name();
+        self.group_changes.record_change(group, service_count, version, service_id);
+        self.cluster.topics.push(Topic::Group(group.to_owned()));
+    }
+
+    fn update_steering(&mut self, incarnation: Incarnation, update: impl Fn(&mut GatewaySteering)) {
+        self.update_groups(|group| {
+            let gateway = group.gateways.iter_mut().find(|it| it.peer.incarnation == incarnation);
+            gateway.map(|gateway| update(&mut gateway.steering)).is_some()
+        });
     }
 
     fn iter_gateways_mut(&mut self) -> impl Iterator<Item = &mut GatewayRecord> {
         self.cluster.groups.values_mut().flat_map(|group| &mut group.gateways)
     }
+}
+
+pub(crate) fn list_names(pool: &GatewayPool, set: &[usize]) -> Vec<String> {
+    set.iter().map(|&index| pool[index].peer.name.clone()).collect()
 }

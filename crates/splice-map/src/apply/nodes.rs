@@ -168,7 +168,7 @@ impl RouteMap {
     }
 
     /// Calls `update` on each group, and publishes those for which it returns `true`.
-    pub(super) fn update_groups(&mut self, mut update: impl FnMut(&mut Group) -> bool) {
+    pub(crate) fn update_groups(&mut self, mut update: impl FnMut(&mut Group) -> bool) {
         let Cluster { version, groups, topics, .. } = &mut self.cluster;
         for (name, group) in groups {
             if update(group) {

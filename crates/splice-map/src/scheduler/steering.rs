@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
+use splice_api::MIN_SET_SIZE;
 use splice_proto::id::ServiceId;
 
 use super::{
@@ -16,7 +17,7 @@ use super::{
 };
 use crate::{
     AffinityStep, Decision, GatewayWeight,
-    affinity::{GatewayPool, MIN_SET_SIZE},
+    affinity::{GatewayPool, list_names},
     service::ServiceRecord,
 };
 
@@ -111,7 +112,7 @@ impl SteeringPlanner {
         group.balance_idle_sets(&mut idle, active_per_gateway);
 
         let assignments: Vec<_> = (active.iter().chain(&idle).filter(|item| item.is_changed))
-            .map(|item| (item.key, group.pool.list_names(&item.nodes)))
+            .map(|item| (item.key, list_names(&group.pool, &item.nodes)))
             .collect();
         [
             (!assignments.is_empty()).then_some(AffinityStep::AssignGateways(assignments)),
@@ -151,7 +152,7 @@ impl SteeringPlanner {
 impl<'a> GroupLoad<'a> {
     /// Returns `None` if there is no choice of gateways, or if the load of one is unknown.
     fn measure(observation: Observation<'a>, group: &str) -> Option<Self> {
-        let pool = GatewayPool::new(&observation.map.cluster, group);
+        let pool = observation.map.cluster.build_gateway_pool(group);
         if pool.len() <= MIN_SET_SIZE {
             return None;
         }
@@ -206,7 +207,11 @@ impl<'a> GroupLoad<'a> {
     fn create_item(&self, service: &ServiceRecord) -> Item<ServiceId> {
         let traffic = self.get_traffic(service.id());
         let load = self.normalize_traffic(&traffic) * estimate_turnover(&traffic);
-        Item::new(service.id(), load, self.pool.resolve_set(service))
+        Item::new(
+            service.id(),
+            load,
+            self.pool.resolve_set(service.id(), &service.preferred_gateways),
+        )
     }
 
     fn balance_sets(&self, loads: &mut [Load], items: &mut [Item<ServiceId>], tolerance: f64) {
