@@ -13,6 +13,7 @@ pub mod listen;
 mod protocol;
 pub mod route;
 pub mod settings;
+pub mod tracked_map;
 pub mod tunnel;
 pub mod upstream;
 pub mod version;

@@ -69,7 +69,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
             target: (self.generation, epoch, instance_id),
             roster: self.roster.clone(),
             next_tunnel_id: self.next_tunnel_id,
-            tunnel_count: self.tunnels.len(),
+            tunnel_count: self.tunnels.values().len(),
             service_id: self.service_id,
             refusals: self.refusals.clone(),
         };
@@ -107,7 +107,7 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         for _ in 0..header.tunnel_count {
             let owner = take_decoded(&mut input)?;
             let tunnel = Tunnel::read_checkpoint(&mut input, &copies, &self.settings, self.now)?;
-            self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner });
+            self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner, link_id: None });
         }
         if !input.is_empty() {
             return Err(CheckpointError::Malformed);

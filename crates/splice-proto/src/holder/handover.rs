@@ -142,7 +142,7 @@ impl<T> Holder<T> {
         }
         self.actions.push_back(Action::Aborted { epoch, failure });
         self.answer_links();
-        for link in self.links.values_mut() {
+        for (_, link) in self.links.iter_mut() {
             let Some(tunnel) = find_tunnel(&mut self.tunnels, link.attached_tunnel_id()) else {
                 continue;
             };

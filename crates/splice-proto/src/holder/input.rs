@@ -175,6 +175,7 @@ impl<T> Holder<T> {
             if self.are_datagrams_paused {
                 link.link.send_message(LinkMessage::PauseDatagrams(true));
             }
+            owned.link_id = Some(id);
             owned.owner.process = hello.gateway;
             owned.owner.tunnel_timeout_ms = hello.tunnel_timeout_ms;
             owned.owner.detached_duration = Duration::ZERO;
@@ -206,7 +207,7 @@ impl<T> Holder<T> {
             tunnel_timeout_ms: None,
             is_lost: false,
         };
-        self.tunnels.insert(id, OwnedTunnel { tunnel, owner });
+        self.tunnels.insert(id, OwnedTunnel { tunnel, owner, link_id: None });
         id
     }
 

@@ -6,9 +6,10 @@ mod handover;
 mod input;
 mod refusals;
 mod timers;
+mod turn;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::VecDeque,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -16,7 +17,6 @@ use std::{
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
 pub use handover::HandoverStep;
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -26,6 +26,7 @@ use crate::{
     listen::Refusals,
     route::{GatewayRoster, Placement},
     settings::Settings,
+    tracked_map::TrackedMap,
     tunnel::{Event, ReceivedBuffers, Tunnel},
 };
 
@@ -34,7 +35,7 @@ use crate::{
 /// In each turn of its event loop the driver first calls [`Self::handle_time`], and then passes
 /// in its input. It drains [`Self::poll_action`] before it gives an event to service code, and
 /// at the end of the turn, after [`Self::poll_event`]. Last, it writes
-/// [`Self::links_with_output`] and sleeps until [`Self::next_timeout`].
+/// [`Self::links_with_output`], calls [`Self::end_turn`] and sleeps until [`Self::next_timeout`].
 #[derive(Debug)]
 pub struct Holder<T> {
     settings: Arc<Settings>,
@@ -50,10 +51,13 @@ pub struct Holder<T> {
     /// Known from the first route or from the checkpoint.
     service_id: Option<ServiceId>,
     refusals: Refusals,
-    links: BTreeMap<LinkId, GatewayLink>,
-    tunnels: FxHashMap<TunnelId, OwnedTunnel<T>>,
+    links: TrackedMap<LinkId, GatewayLink>,
+    tunnels: TrackedMap<TunnelId, OwnedTunnel<T>>,
+    /// No clean tunnel has a timeout before this.
+    tunnel_timeout: Option<Instant>,
     received_buffers: ReceivedBuffers,
     are_datagrams_paused: bool,
+    is_window_limited: bool,
     next_link_id: u64,
     next_tunnel_id: u64,
     actions: VecDeque<Action<T>>,
@@ -114,6 +118,8 @@ impl GatewayLink {
 struct OwnedTunnel<T> {
     tunnel: Tunnel<T>,
     owner: Owner,
+    /// The link that attached the tunnel last. It may be closed.
+    link_id: Option<LinkId>,
 }
 
 /// The gateway at the other end of a tunnel.
@@ -153,10 +159,12 @@ impl<T> Holder<T> {
             roster: GatewayRoster::default(),
             service_id: None,
             refusals: Refusals::default(),
-            links: BTreeMap::new(),
-            tunnels: FxHashMap::default(),
+            links: TrackedMap::default(),
+            tunnels: TrackedMap::default(),
+            tunnel_timeout: None,
             received_buffers: ReceivedBuffers::default(),
             are_datagrams_paused: false,
+            is_window_limited: false,
             next_link_id: 0,
             next_tunnel_id: 0,
             actions: VecDeque::new(),
@@ -187,7 +195,9 @@ impl<T> Holder<T> {
     #[inline]
     pub fn tunnel_mut(&mut self, id: TunnelId) -> Option<&mut Tunnel<T>> {
         let id = self.is_running().then_some(id);
-        find_tunnel(&mut self.tunnels, id)
+        let tunnel = find_tunnel(&mut self.tunnels, id)?;
+        tunnel.set_time(self.now);
+        Some(tunnel)
     }
 
     /// Returns whether the tunnel's streams are aborted, although their events may be pending.
@@ -249,7 +259,9 @@ impl<T> Holder<T> {
     /// this is their only backpressure. Those that are already logged still arrive.
     pub fn set_datagrams_paused(&mut self, is_paused: bool) {
         if std::mem::replace(&mut self.are_datagrams_paused, is_paused) != is_paused {
-            for link in self.links.values_mut().filter(|link| link.attached_tunnel_id().is_some()) {
+            for (_, link) in
+                self.links.iter_mut().filter(|(_, it)| it.attached_tunnel_id().is_some())
+            {
                 link.link.send_message(LinkMessage::PauseDatagrams(is_paused));
             }
         }
@@ -262,11 +274,14 @@ impl<T> Holder<T> {
             return None;
         }
         self.enforce_backlog_budget();
-        self.tunnels.iter_mut().find_map(|(&id, owned)| match owned.tunnel.poll_event()? {
-            Event::Aborted { stream, .. } if owned.owner.is_lost => {
-                Some((id, Event::Aborted { stream, reason: AbortReason::GatewayLost }))
+        self.tunnels.find_map_dirty(|id, owned| {
+            owned.tunnel.set_time(self.now);
+            match owned.tunnel.poll_event()? {
+                Event::Aborted { stream, .. } if owned.owner.is_lost => {
+                    Some((id, Event::Aborted { stream, reason: AbortReason::GatewayLost }))
+                }
+                event => Some((id, event)),
             }
-            event => Some((id, event)),
         })
     }
 
@@ -287,22 +302,6 @@ impl<T> Holder<T> {
         self.actions.pop_front()
     }
 
-    /// Returns the links on which a write is due.
-    pub fn links_with_output(&self) -> impl Iterator<Item = LinkId> {
-        self.links.iter().filter(|(_, link)| self.is_write_due(link)).map(|(id, _)| *id)
-    }
-
-    /// Returns whether a write on `link` is due.
-    pub fn has_output(&self, link: LinkId) -> bool {
-        self.links.get(&link).is_some_and(|link| self.is_write_due(link))
-    }
-
-    /// Calls [`Tunnel::take_window_limited`] on every tunnel, and returns whether any was limited.
-    pub fn take_window_limited(&mut self) -> bool {
-        let tunnels = self.tunnels.values_mut();
-        tunnels.fold(false, |is_limited, owned| owned.tunnel.take_window_limited() | is_limited)
-    }
-
     /// Appends bytes for `link` to `output`, stopping soon after it has `limit_bytes` bytes.
     pub fn write_output(&mut self, link: LinkId, output: &mut Vec<u8>, limit_bytes: usize) {
         if let Some(link) = self.links.get_mut(&link) {
@@ -311,15 +310,13 @@ impl<T> Holder<T> {
         }
     }
 
-    fn is_write_due(&self, link: &GatewayLink) -> bool {
-        link.link.has_output(link.attached_tunnel_id().and_then(|id| self.tunnel(id)))
-    }
-
     #[cold]
     fn abort_stalled_backlogs(&mut self) {
         let mut backlogs: Vec<_> = self
             .tunnels()
-            .flat_map(|tunnel| tunnel.stall_scores().map(|(score, id)| (score, tunnel.id(), id)))
+            .flat_map(|tunnel| {
+                tunnel.stall_scores(self.now).map(|(score, id)| (score, tunnel.id(), id))
+            })
             .collect();
         backlogs.sort_unstable();
         // Freeing a sixteenth of the pool keeps this scan rare.
@@ -333,7 +330,10 @@ impl<T> Holder<T> {
     }
 
     fn select_links(&self, predicate: impl Fn(&GatewayLink) -> bool) -> Vec<LinkId> {
-        self.links.iter().filter(|(_, link)| predicate(link)).map(|(id, _)| *id).collect()
+        let links = self.links.iter().filter(|(_, link)| predicate(link));
+        let mut ids: Vec<_> = links.map(|(id, _)| id).collect();
+        ids.sort_unstable();
+        ids
     }
 
     fn close_links(&mut self, reason: CloseReason, predicate: impl Fn(&GatewayLink) -> bool) {
@@ -357,7 +357,7 @@ impl<T> Holder<T> {
 
     fn abort_lost_tunnels(&mut self, is_lost: impl Fn(&Owner) -> bool) {
         let mut lost_ids = Vec::new();
-        for (&id, owned) in &mut self.tunnels {
+        for (id, owned) in self.tunnels.iter_mut() {
             if is_lost(&owned.owner) && !std::mem::replace(&mut owned.owner.is_lost, true) {
                 owned.tunnel.abort_all_streams();
                 let stream_count = owned.tunnel.stream_count();
@@ -368,13 +368,13 @@ impl<T> Holder<T> {
         for id in lost_ids {
             self.close_links(CloseReason::Obsolete, |link| link.tunnel_id == Some(id));
         }
-        self.tunnels.retain(|_, owned| !owned.owner.is_lost || owned.tunnel.stream_count() > 0);
+        self.tunnels.retain(|owned| !owned.owner.is_lost || owned.tunnel.stream_count() > 0);
     }
 }
 
 #[inline]
 fn find_tunnel<T>(
-    tunnels: &mut FxHashMap<TunnelId, OwnedTunnel<T>>,
+    tunnels: &mut TrackedMap<TunnelId, OwnedTunnel<T>>,
     id: Option<TunnelId>,
 ) -> Option<&mut Tunnel<T>> {
     tunnels.get_mut(&id?).map(|owned| &mut owned.tunnel)

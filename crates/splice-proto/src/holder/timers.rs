@@ -27,16 +27,16 @@ impl<T> Holder<T> {
             self.abort_move(handover.grant.target.epoch, failure);
         }
         self.end_redirects(|old| old.deadline.is_some_and(|deadline| deadline <= now));
-        if self.is_running() {
-            self.tunnels.values_mut().for_each(|owned| owned.tunnel.handle_timeout(now));
+        if self.next_tunnel_timeout().is_some_and(|timeout| timeout <= now) {
+            self.tunnel_timeout = None;
+            self.tunnels.iter_mut().for_each(|(_, owned)| owned.tunnel.handle_timeout(now));
         }
     }
 
     /// Returns the latest time for the next call of [`Self::handle_time`].
     pub fn next_timeout(&self) -> Instant {
-        let tunnels = self.tunnels().take_while(|_| self.is_running());
-        tunnels
-            .filter_map(|tunnel| tunnel.next_timeout())
+        self.next_tunnel_timeout()
+            .into_iter()
             .chain(self.handover_deadline())
             .chain(self.old_placements.iter().filter_map(|old| old.deadline))
             .fold(self.next_expiry_check(), Instant::min)

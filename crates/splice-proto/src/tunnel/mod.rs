@@ -43,6 +43,8 @@ use crate::{
 
 /// How often windows shrink to what their streams use.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// A sweep may run this much early, so that the tunnels of an instance share their wake-ups.
+const SWEEP_SLACK: Duration = Duration::from_millis(250);
 /// How often a tunnel checks whether other tunnels have freed log space.
 const LOG_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -328,12 +330,17 @@ impl<T> Tunnel<T> {
         [self.writer.flush_deadline, sweep, retry].into_iter().flatten().min()
     }
 
-    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+    #[inline]
+    pub(crate) fn set_time(&mut self, now: Instant) {
         self.writer.now = now;
+    }
+
+    pub(crate) fn handle_timeout(&mut self, now: Instant) {
+        self.set_time(now);
         if self.writer.flush_deadline.is_some_and(|deadline| deadline <= now) {
             self.writer.flush();
         }
-        if self.next_sweep <= now {
+        if self.next_sweep <= now + SWEEP_SLACK {
             self.next_sweep = now + SWEEP_INTERVAL;
             for id in std::mem::take(&mut self.windows.oversized) {
                 if let Some(stream) = self.streams.get_mut(&id) {

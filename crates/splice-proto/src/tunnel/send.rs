@@ -1,6 +1,6 @@
 //! The sending direction of a tunnel's streams.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, sync::Arc, time::Instant};
 
 use super::{
     Event, Tunnel,
@@ -153,11 +153,16 @@ impl<T> Tunnel<T> {
         None
     }
 
+    /// Returns whether [`Self::poll_event`] may have work without another call on this tunnel.
+    pub(crate) fn has_pending_events(&self) -> bool {
+        !self.overflowed.is_empty() || !self.send_queue.is_empty()
+    }
+
     /// Returns the [`Backlog::stall_score`] of each backlog.
-    pub(crate) fn stall_scores(&self) -> impl Iterator<Item = (u128, StreamId)> {
-        self.streams.iter().filter_map(|(id, stream)| {
-            Some((stream.backlog.as_ref()?.stall_score(self.writer.now), *id))
-        })
+    pub(crate) fn stall_scores(&self, now: Instant) -> impl Iterator<Item = (u128, StreamId)> {
+        self.streams
+            .iter()
+            .filter_map(move |(id, stream)| Some((stream.backlog.as_ref()?.stall_score(now), *id)))
     }
 
     /// Aborts every stream and frees the log, because the peer is gone for good. Each stream is

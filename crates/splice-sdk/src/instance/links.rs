@@ -2,8 +2,7 @@
 
 use std::io;
 
-use rustc_hash::FxHashMap;
-use splice_proto::{holder::Holder, id::LinkId};
+use splice_proto::{holder::Holder, id::LinkId, tracked_map::TrackedMap};
 
 use super::Socket;
 use crate::{Context, Service};
@@ -12,7 +11,8 @@ use crate::{Context, Service};
 const BATCH_BYTES: usize = 64 * 1024;
 
 pub(super) struct Links<K> {
-    sockets: FxHashMap<LinkId, LinkSocket<K>>,
+    /// A socket is dirty from a readiness event until it has no input or output left.
+    sockets: TrackedMap<LinkId, LinkSocket<K>>,
     write_buffer: Vec<u8>,
 }
 
@@ -26,7 +26,7 @@ struct LinkSocket<K> {
 
 impl<K: Socket> Links<K> {
     pub(super) fn new() -> Self {
-        Self { sockets: FxHashMap::default(), write_buffer: Vec::new() }
+        Self { sockets: TrackedMap::default(), write_buffer: Vec::new() }
     }
 
     pub(super) fn insert(&mut self, link: LinkId, stream: K) {
@@ -43,7 +43,7 @@ impl<K: Socket> Links<K> {
     }
 
     pub(super) fn has_input(&self) -> bool {
-        self.sockets.values().any(|socket| socket.stream.is_readable())
+        self.sockets.iter_dirty().any(|(_, socket)| socket.stream.is_readable())
     }
 
     /// Reads one batch from each link and delivers its events.
@@ -53,18 +53,39 @@ impl<K: Socket> Links<K> {
         service: &mut impl Service,
         context: &mut Context,
     ) {
-        self.sockets.retain(|&link, socket| {
+        self.visit_dirty_sockets(|link, socket| {
             let result = socket.read_input(link, buffer, service, context);
-            keep_link(link, result, &mut context.holder)
+            result.map(|()| true).inspect_err(|_| context.holder.handle_link_closed(link))
         });
     }
 
     /// Writes until each link has no output or a full socket.
     pub(super) fn write_output(&mut self, holder: &mut Holder<u64>) {
-        self.sockets.retain(|&link, socket| {
-            let result = socket.write_output(link, &mut self.write_buffer, holder);
-            keep_link(link, result, holder)
+        holder.links_with_output().for_each(|link| _ = self.sockets.get_mut(&link));
+        let mut buffer = std::mem::take(&mut self.write_buffer);
+        self.visit_dirty_sockets(|link, socket| {
+            let result = socket.write_output(link, &mut buffer, holder);
+            let is_flushed = result.inspect_err(|_| holder.handle_link_closed(link))?;
+            Ok(!is_flushed || socket.stream.is_readable())
         });
+        self.write_buffer = buffer;
+        holder.end_turn();
+    }
+
+    /// `visit` returns whether a socket stays dirty. An error closes the socket.
+    fn visit_dirty_sockets(
+        &mut self,
+        mut visit: impl FnMut(LinkId, &mut LinkSocket<K>) -> io::Result<bool>,
+    ) {
+        let mut failed_links = Vec::new();
+        self.sockets.update_dirty(|link, socket| {
+            visit(link, socket).unwrap_or_else(|error| {
+                tracing::debug!(%link, %error, "link closed");
+                failed_links.push(link);
+                false
+            })
+        });
+        failed_links.into_iter().for_each(|link| self.remove(link));
     }
 }
 
@@ -94,16 +115,17 @@ impl<K: Socket> LinkSocket<K> {
         Ok(())
     }
 
+    /// Returns whether the kernel has all output.
     fn write_output(
         &mut self,
         link: LinkId,
         buffer: &mut Vec<u8>,
         holder: &mut Holder<u64>,
-    ) -> io::Result<()> {
-        while self.stream.is_writable()
-            && self.stream.flush()?
-            && (!self.blocked_output.is_empty() || holder.has_output(link))
-        {
+    ) -> io::Result<bool> {
+        while self.stream.is_writable() && self.stream.flush()? {
+            if self.blocked_output.is_empty() && !holder.has_output(link) {
+                return Ok(true);
+            }
             buffer.clear();
             buffer.extend(std::mem::take(&mut self.blocked_output));
             if buffer.is_empty() {
@@ -115,15 +137,6 @@ impl<K: Socket> LinkSocket<K> {
                 break;
             }
         }
-        Ok(())
+        Ok(false)
     }
-}
-
-/// Reports a failed link to `holder`, and returns whether the link stays.
-fn keep_link(link: LinkId, result: io::Result<()>, holder: &mut Holder<u64>) -> bool {
-    if let Err(error) = &result {
-        tracing::debug!(%link, %error, "link closed");
-        holder.handle_link_closed(link);
-    }
-    result.is_ok()
 }
