@@ -4,6 +4,10 @@ use std::time::Duration;
 
 use crate::budget::Budget;
 
+/// However long the link timeout is, a gateway must notice a reset link before the tunnel timeout,
+/// and an instance of wire version 1 closes a link after 6 s of silence.
+pub(crate) const MAX_PING_INTERVAL: Duration = Duration::from_secs(2);
+
 /// Limits and timeouts shared by all tunnels of a process. No timeout decides who holds a service.
 #[derive(Debug, Clone)]
 pub struct Settings {

@@ -1,16 +1,21 @@
 //! Applies the peer's log to a tunnel's streams.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{
-    Event, PausedEvents, Tunnel, get_initial_credit,
+    Event, PausedEvents, Tunnel, get_initial_credit, is_opened_by_gateway,
     send::wait_for_capacity,
     stream::{Directions, Stream},
 };
 use crate::{
     frame::{AbortReason, Frame, ProtocolError, StreamFrame, StreamKind},
     id::StreamId,
+    settings::MAX_PING_INTERVAL,
 };
+
+/// How long an acknowledgement waits for other traffic to carry it. This bounds how long a peer
+/// that shuts down waits for its last frames, and how long a gateway's scarce log space is held.
+const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 
 impl<T> Tunnel<T> {
     /// Reports that `byte_count` delivered bytes have left the driver's memory, which frees credit.
@@ -40,7 +45,12 @@ impl<T> Tunnel<T> {
         size: usize,
         now: Instant,
     ) -> Result<Option<Event<'a>>, ProtocolError> {
-        self.writer.now = now;
+        self.set_time(now);
+        let is_payload = matches!(
+            frame,
+            Frame::Stream(_, StreamFrame::Data { .. } | StreamFrame::Datagram)
+                | Frame::Broadcast { .. }
+        );
         let event = match frame {
             Frame::Stream(id, frame) => self.handle_stream_frame(id, frame, payload),
             Frame::Open { stream, credit, kind } => self.handle_open(stream, credit, kind)?,
@@ -53,8 +63,22 @@ impl<T> Tunnel<T> {
         };
         if self.broadcast_cursor == 0 {
             self.writer.advance_received(size);
+            self.schedule_acknowledgement(is_payload);
         }
         Ok(event)
+    }
+
+    /// A sender that needs log space pings. So a gateway acknowledges payload by itself only to show
+    /// that it is alive, within half the link timeout of its last write.
+    #[inline]
+    fn schedule_acknowledgement(&mut self, is_payload: bool) {
+        let is_gateway = is_opened_by_gateway(StreamId(self.next_local_stream));
+        if !(is_gateway && is_payload) {
+            self.writer.schedule_flush(self.writer.now + ACKNOWLEDGEMENT_DELAY);
+        } else if self.writer.flush_deadline.is_none() {
+            let max_silence = self.settings.ping_interval.min(MAX_PING_INTERVAL) * 3 / 2;
+            self.writer.schedule_flush(self.writer.last_write_time + max_silence);
+        }
     }
 
     fn take_recipient<'a>(

@@ -10,8 +10,6 @@ use crate::{
     settings::Settings,
 };
 
-/// How long an acknowledgement waits for other traffic to carry it.
-const ACKNOWLEDGEMENT_DELAY: Duration = Duration::from_secs(1);
 /// How long credit for a stream that is not blocked waits for other traffic to carry it.
 const CREDIT_DELAY: Duration = Duration::from_millis(100);
 /// This many received bytes are acknowledged without delay.
@@ -41,6 +39,8 @@ pub(super) struct Writer {
     pub message_count: u64,
     /// When delayed frames and acknowledgements become urgent.
     pub flush_deadline: Option<Instant>,
+    /// No later than the last write of the link.
+    pub last_write_time: Instant,
     /// The latest time that the driver has passed in.
     pub now: Instant,
     budget: Budget,
@@ -65,6 +65,7 @@ impl Writer {
             is_window_limited: false,
             message_count: 0,
             flush_deadline: None,
+            last_write_time: now,
             now,
             budget: settings.budget.clone(),
             _log_count: log_count,
@@ -109,7 +110,11 @@ impl Writer {
 
     pub fn send_delayed_frame(&mut self, stream: StreamId, frame: StreamFrame) {
         self.append_frame(Frame::Stream(stream, frame), &[]);
-        let deadline = self.now + CREDIT_DELAY;
+        self.schedule_flush(self.now + CREDIT_DELAY);
+    }
+
+    /// Flushes no later than `deadline`.
+    pub fn schedule_flush(&mut self, deadline: Instant) {
         self.flush_deadline = Some(self.flush_deadline.map_or(deadline, |old| old.min(deadline)));
     }
 
@@ -136,7 +141,6 @@ impl Writer {
         self.received += size as u64;
         self.is_acknowledgement_due |=
             self.received - self.acknowledged >= ACKNOWLEDGEMENT_THRESHOLD;
-        self.flush_deadline.get_or_insert_with(|| self.now + ACKNOWLEDGEMENT_DELAY);
     }
 
     pub fn handle_acknowledgement(&mut self, position: u64) -> Result<(), ProtocolError> {
@@ -176,7 +180,7 @@ impl Writer {
             *cursor = self.log.start();
         }
         self.flush();
-        self.unsent_data = None;
+        (self.unsent_data, self.last_write_time) = (None, self.now);
         for frames in self.log.read_from(*cursor) {
             output.extend_from_slice(frames);
             *cursor += frames.len() as u64;

@@ -64,6 +64,7 @@ pub struct Fixture {
     pub at_service: Received,
     pub actions: Vec<(usize, holder::Action<()>)>,
     pub downstream_byte_count: usize,
+    pub gateway_write_count: usize,
 }
 
 pub fn create_placement(epoch: u64) -> Placement {
@@ -130,6 +131,7 @@ impl Fixture {
             at_service: Received::default(),
             actions: Vec::new(),
             downstream_byte_count: 0,
+            gateway_write_count: 0,
         }
     }
 
@@ -209,9 +211,11 @@ impl Fixture {
         for pipe in &mut self.pipes {
             let instance = &mut self.instances[pipe.instance_index];
             if self.upstream.has_output(pipe.gateway_link) {
+                self.gateway_write_count += 1;
                 self.upstream.write_output(pipe.gateway_link, &mut pipe.to_instance, usize::MAX);
             }
-            if instance.has_output(pipe.instance_link) {
+            instance.end_turn();
+            if instance.links_with_output().any(|link| link == pipe.instance_link) {
                 instance.write_output(pipe.instance_link, &mut pipe.to_gateway, usize::MAX);
             }
             has_bytes |= !(pipe.to_instance.is_empty() && pipe.to_gateway.is_empty());

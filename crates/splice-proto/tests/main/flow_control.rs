@@ -46,7 +46,7 @@ fn both_ends_report_data_that_needs_more_than_one_window() {
     for (size, is_limited) in [(100, false), (1 << 20, true), (100, false)] {
         fixture.service_tunnel().send_data(stream, &create_payload(size)).unwrap();
         fixture.run_until_idle();
-        assert_eq!(fixture.service_tunnel().take_window_limited(), is_limited);
+        assert_eq!(fixture.instances[0].take_window_limited(), is_limited);
         assert_eq!(fixture.gateway_tunnel().take_window_limited(), is_limited);
     }
 }

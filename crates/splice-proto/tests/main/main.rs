@@ -4,6 +4,7 @@ mod codec;
 mod fixture;
 mod flow_control;
 mod handover;
+mod overhead;
 mod refusals;
 mod resume;
 mod versions;
