@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use serde::{Deserialize, Serialize};
 use splice_client::ControlAddresses;
 use splice_identity::{CredentialFiles, DEFAULT_LIFETIME};
@@ -112,6 +112,9 @@ impl Config {
             self.mark_directory,
             self.data_directory
         );
+        if let Some(message) = self.scheduler.find_invalid_setting() {
+            bail!(message);
+        }
         for (key, value, range) in [
             ("election_timeout_ms", self.election_timeout_ms, 60..=60_000),
             ("snapshot_interval_entries", self.snapshot_interval_entries, 10..=10_000_000),
