@@ -55,10 +55,7 @@ export class Dispatcher {
         this.#source.scheduleStep(type);
         return;
       case Event.Resume:
-        this.#source?.abortMove();
-        this.#source = undefined;
-        this.state.activateService();
-        return;
+        return this.#handleResume();
       case Event.Stop:
         return this.#handleStop(parseJson(payload));
     }
@@ -73,6 +70,14 @@ export class Dispatcher {
     this.state.activateService();
     const result = this.service.handleActivate?.(instance);
     if (isPending(result)) return resolveResult(result, "handleActivate");
+  }
+
+  #handleResume(): Promise<unknown> | undefined {
+    this.#source?.abortMove();
+    this.#source = undefined;
+    this.state.activateService();
+    const result = this.service.handleAbort?.();
+    if (isPending(result)) return resolveResult(result, "handleAbort");
   }
 
   async #handleStop(reason: StopReason): Promise<void> {

@@ -64,6 +64,7 @@ export class Source {
     if (type === Event.Prepare) return this.#markAllPartsDirty();
     if (type === Event.Freeze) {
       if (this.state.protocolVersion >= 2) this.scheduler.suspendQueues();
+      await resolveResult(this.service.handleFreeze?.(), "handleFreeze");
       return callWhenIdle(this.state, () => this.#sendSnapshot(), signal);
     }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);

@@ -87,6 +87,10 @@ export interface Service {
 
   /** This process now holds the service. All other events wait until this has finished. */
   handleActivate?(instance: InstanceInfo): unknown;
+  /** A move's pause has begun. No client event follows, so end the work that waits for one. */
+  handleFreeze?(): unknown;
+  /** The move was aborted, before or after `handleFreeze`. The service is active. */
+  handleAbort?(): unknown;
   /** The last call. */
   handleStop?(reason: StopReason): unknown;
   /**

@@ -69,6 +69,7 @@ class Dispatcher:
             case Event.RESUME:
                 self._source.abort_move()
                 self._state.activate_service()
+                return get_awaitable(self._service.handle_abort())
             case Event.STOP:
                 return self._handle_stop(json.loads(payload))
             case _:

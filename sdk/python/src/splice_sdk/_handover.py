@@ -111,6 +111,7 @@ class Source:
         state = self._state
         if state.protocol_version >= 2:
             self._scheduler.suspend_queues()
+        await resolve_result(self._service.handle_freeze(), "handle_freeze")
         await wait_until_idle(state)
         state.freeze_service()
         for _ in range(MAX_SNAPSHOT_ATTEMPTS):

@@ -55,6 +55,12 @@ class Service(ABC):
     def handle_activate(self, instance: InstanceInfo) -> Completion:
         """This process now holds the service. All other events wait until this has finished."""
 
+    def handle_freeze(self) -> Completion:
+        """A move's pause has begun. No client event follows, so end the work that waits for one."""
+
+    def handle_abort(self) -> Completion:
+        """The move was aborted, before or after `handle_freeze`. The service is active."""
+
     def handle_stop(self, reason: StopReason) -> Completion:
         """The last call."""
 
