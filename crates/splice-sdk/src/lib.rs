@@ -39,6 +39,7 @@ mod mailbox;
 mod options;
 mod runtime;
 mod service;
+pub mod testing;
 #[cfg(test)]
 mod tests;
 mod timers;

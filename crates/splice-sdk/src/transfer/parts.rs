@@ -114,6 +114,10 @@ impl PartCopier {
         }
     }
 
+    pub(crate) fn is_dirty(&self, key: u64) -> bool {
+        self.dirty_keys.contains(&key)
+    }
+
     /// Returns whether now is the time to freeze: a round has just ended, and another one would
     /// leave about as much to copy.
     pub(crate) fn is_ready(&self) -> bool {

@@ -16,7 +16,7 @@ pub(crate) const ABNORMAL_CLOSE: CloseStatus =
 const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
 const FINAL_BIT: u8 = 0x80;
 const RESERVED_BITS: u8 = 0x70;
-const MASK_BIT: u8 = 0x80;
+pub(crate) const MASK_BIT: u8 = 0x80;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Opcode {
@@ -182,7 +182,7 @@ pub(crate) fn append_unmasked(masked: &[u8], mask: [u8; 4], output: &mut Vec<u8>
     }
 }
 
-fn parse_length(short_length: usize, input: &[u8]) -> Option<(usize, &[u8])> {
+pub(crate) fn parse_length(short_length: usize, input: &[u8]) -> Option<(usize, &[u8])> {
     match short_length {
         126 => {
             let (&length, rest) = input.split_first_chunk()?;
