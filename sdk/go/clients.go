@@ -1,0 +1,190 @@
+package splice
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"log"
+
+	"splice/internal/frame"
+)
+
+const (
+	// A closed stream no longer counts against its connection's limit, but its handlers remain.
+	maxClosingStreamCount = 1024
+	// unknownConnection is that of a stream that has none, or that was opened before a move.
+	unknownConnection ConnectionID = 0
+)
+
+// clientTable keeps the handlers of a connection's streams between its open and its close.
+type clientTable struct {
+	streamConnections  map[StreamID]ConnectionID
+	openingConnections map[ConnectionID]bool
+	// closingCounts holds the number of each connection's closed streams with unfinished handlers.
+	closingCounts map[ConnectionID]int
+	// failedIDs holds the streams and connections that were reset for an error.
+	failedIDs map[uint64]bool
+	requests  map[StreamID]*request
+}
+
+func newClientTable() clientTable {
+	return clientTable{
+		streamConnections:  map[StreamID]ConnectionID{},
+		openingConnections: map[ConnectionID]bool{},
+		closingCounts:      map[ConnectionID]int{},
+		failedIDs:          map[uint64]bool{},
+		requests:           map[StreamID]*request{},
+	}
+}
+
+func (i *instance) dispatchClientEvent(event frame.Frame) {
+	if event.Type == frame.Ping && (event.ID == 0 || i.queues[queueKey{id: event.ID}] == nil) {
+		i.output.writeFrame(frame.Pong, event.ID)
+	} else {
+		i.scheduleEvent(event)
+	}
+}
+
+func (i *instance) canStartHandler(event frame.Frame) bool {
+	// The target would not know to discard the input of a failed stream.
+	if i.move != nil && i.move.suspendsQueues && !i.hasFailed(event) {
+		return false
+	}
+	counts := i.clients.closingCounts
+	return event.Type != frame.ConnectionClose ||
+		counts[ConnectionID(event.ID)]+counts[unknownConnection] == 0
+}
+
+func (i *instance) hasFailed(event frame.Frame) bool {
+	return event.Type != frame.Timer && i.clients.failedIDs[event.ID]
+}
+
+func (i *instance) trackClosingStream(q *queue) {
+	connection := i.clients.streamConnections[StreamID(q.key.id)]
+	delete(i.clients.streamConnections, StreamID(q.key.id))
+	q.closingConnection = &connection
+	i.clients.closingCounts[connection]++
+	if connection != unknownConnection && i.clients.closingCounts[connection] == maxClosingStreamCount+1 {
+		log.Printf("closing connection %d: over %d of its closed streams have unfinished handlers",
+			connection, maxClosingStreamCount)
+		i.context.CloseConnection(connection, 0)
+	}
+}
+
+func (i *instance) untrackClosingStream(connection ConnectionID) {
+	if i.clients.closingCounts[connection]--; i.clients.closingCounts[connection] == 0 {
+		delete(i.clients.closingCounts, connection)
+		i.changed.Broadcast()
+	}
+}
+
+// runHandler resets the stream or connection of a handler that fails, and discards its later input.
+func (i *instance) runHandler(event frame.Frame) {
+	isClose := false
+	switch event.Type {
+	case frame.Data, frame.BinaryMessage, frame.TextMessage, frame.Finish, frame.Datagram:
+		if i.hasFailed(event) {
+			return
+		}
+	case frame.Close, frame.ConnectionClose, frame.HTTPClose:
+		isClose = true
+		delete(i.clients.failedIDs, event.ID)
+	}
+	current := i.currentTask
+	err := catchPanic(func() error { return i.callHandler(event) })
+	if err == nil {
+		return
+	}
+	log.Printf("the service failed on event %d with id %d: %v", event.Type, event.ID, err)
+	if isClose || event.Type == frame.Timer || event.ID == 0 {
+		return
+	}
+	// After WaitRestartable, the close that would remove the entry may have been handled.
+	if q := i.queues[queueKey{id: event.ID}]; q != nil && q.owner == current {
+		i.clients.failedIDs[event.ID] = true
+	}
+	if event.Type == frame.ConnectionOpen || event.Type == frame.Datagram {
+		i.context.CloseConnection(ConnectionID(event.ID), 0)
+	} else {
+		i.context.Reset(StreamID(event.ID), 0)
+	}
+}
+
+func (i *instance) callHandler(event frame.Frame) error {
+	service, payload := &i.service, event.Payload
+	stream, connection := StreamID(event.ID), ConnectionID(event.ID)
+	switch event.Type {
+	case frame.Data:
+		return callWithValue(service.HandleData, stream, payload)
+	case frame.BinaryMessage, frame.TextMessage:
+		return callWithValue(service.HandleMessage, stream, Message{payload, event.Type == frame.TextMessage})
+	case frame.Datagram:
+		return callWithValue(service.HandleDatagram, connection, payload)
+	case frame.Open:
+		return callWithJSON(i.handleOpen, stream, payload)
+	case frame.Finish:
+		if service.HandleFinish == nil {
+			return i.context.Finish(stream)
+		}
+		return service.HandleFinish(stream)
+	case frame.Close:
+		return callWithJSON(service.HandleClose, stream, payload)
+	case frame.Writable:
+		return callWithID(service.HandleWritable, stream)
+	case frame.StreamStatus:
+		return callWithJSON(service.HandleStatus, stream, payload)
+	case frame.ConnectionOpen:
+		return callWithJSON(i.handleConnectionOpen, connection, payload)
+	case frame.ConnectionClose:
+		return callWithJSON(service.HandleConnectionClose, connection, payload)
+	case frame.StreamOpened:
+		return callWithValue(service.HandleStreamOpened, stream, binary.LittleEndian.Uint64(payload))
+	case frame.Timer:
+		return callWithID(service.HandleTimer, event.ID)
+	case frame.WebSocketUpgrade, frame.HTTPRequest:
+		return i.handleRequest(event)
+	case frame.HTTPClose:
+		i.endRequest(stream)
+		return callWithJSON(service.HandleHTTPClose, stream, payload)
+	case frame.Ping:
+		i.output.writeFrame(frame.Pong, event.ID)
+	}
+	return nil
+}
+
+func (i *instance) handleConnectionOpen(connection ConnectionID, info ConnectionInfo) error {
+	i.clients.openingConnections[connection] = true
+	defer i.changed.Broadcast()
+	defer delete(i.clients.openingConnections, connection)
+	return callWithValue(i.service.HandleConnectionOpen, connection, info)
+}
+
+func (i *instance) handleOpen(stream StreamID, info StreamInfo) error {
+	i.endRequest(stream)
+	if info.Connection != nil {
+		i.clients.streamConnections[stream] = *info.Connection
+		i.waitUntil(func() bool { return !i.clients.openingConnections[*info.Connection] })
+	}
+	return callWithValue(i.service.HandleOpen, stream, info)
+}
+
+func callWithID[ID any](handler func(ID) error, id ID) error {
+	if handler == nil {
+		return nil
+	}
+	return handler(id)
+}
+
+func callWithValue[ID, Value any](handler func(ID, Value) error, id ID, value Value) error {
+	if handler == nil {
+		return nil
+	}
+	return handler(id, value)
+}
+
+func callWithJSON[ID, Value any](handler func(ID, Value) error, id ID, payload []byte) error {
+	var value Value
+	if err := json.Unmarshal(payload, &value); err != nil {
+		return err
+	}
+	return callWithValue(handler, id, value)
+}

@@ -1,0 +1,78 @@
+package splice_test
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"splice"
+	"splice/splicetest"
+)
+
+func startLineServer(t *testing.T, handle func(conn *splice.Conn[int], remainingCount *int)) *splicetest.Tester {
+	return splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
+		state := struct{ RemainingCount int }{RemainingCount: 2}
+		return splice.ConnServer[int]{
+			Handle: func(conn *splice.Conn[int]) { handle(conn, &state.RemainingCount) },
+			Split:  bufio.ScanLines,
+			State:  &state,
+		}.CreateService(context)
+	})
+}
+
+func echoLines(conn *splice.Conn[int], remainingCount *int) {
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		if lines.Text() == "panic" {
+			panic("requested")
+		}
+		time.Sleep(time.Millisecond)
+		conn.State++
+		*remainingCount--
+		fmt.Fprintln(conn, conn.State, *remainingCount, lines.Text())
+	}
+}
+
+func TestMoveMayFallOnAnyByte(t *testing.T) {
+	tester := startLineServer(t, echoLines)
+	client := tester.OpenStream(nil)
+	for _, piece := range []string{"a", "b\nc", "\n", "d\ne\n"} {
+		tester.SendData(client, []byte(piece))
+	}
+	if actual := strings.Join(client.TakeMessages(), ""); actual != "1 1 ab\n2 0 c\n3 -1 d\n4 -2 e\n" {
+		t.Fatal(actual)
+	}
+}
+
+func TestPanicOrOversizedRequestResetsOnlyItsStream(t *testing.T) {
+	tester := startLineServer(t, echoLines)
+	other := tester.OpenStream(nil)
+	for _, input := range []string{"panic\n", strings.Repeat("a", 1<<20+1)} {
+		client := tester.OpenStream(nil)
+		if tester.SendData(client, []byte(input)); !client.IsClosed || other.IsClosed {
+			t.Fatalf("after %.10q, the closes are %v and %v", input, client.IsClosed, other.IsClosed)
+		}
+	}
+}
+
+func TestReadDeadlineExpires(t *testing.T) {
+	tester := startLineServer(t, func(conn *splice.Conn[int], _ *int) {
+		conn.SetDeadline(time.Now())
+		_, err := conn.Read(make([]byte, 1))
+		fmt.Fprint(conn, errors.Is(err, os.ErrDeadlineExceeded), conn.RemoteAddr())
+	})
+	if actual := fmt.Sprint(tester.OpenStream(nil).TakeMessages()); actual != "[true 192.0.2.1:50000]" {
+		t.Fatal(actual)
+	}
+}
+
+func TestUnexportedStateIsRefused(t *testing.T) {
+	state := map[string]struct{ Name, password string }{}
+	server := splice.ConnServer[int]{Handle: func(*splice.Conn[int]) {}, Split: bufio.ScanLines, State: &state}
+	if _, err := server.CreateService(nil); !strings.Contains(fmt.Sprint(err), "field password") {
+		t.Fatal(err)
+	}
+}

@@ -1,0 +1,3 @@
+module splice
+
+go 1.19

@@ -1,0 +1,59 @@
+package splice
+
+import (
+	"io"
+	"sync"
+
+	"splice/internal/frame"
+)
+
+// output writes frames from a goroutine of its own, so that a full socket never stops the reader,
+// and the frames that accumulate during one write share the next.
+type output struct {
+	mutex    sync.Mutex
+	changed  sync.Cond
+	pending  []byte
+	isClosed bool
+	done     chan struct{}
+}
+
+func startOutput(socket io.Writer) *output {
+	o := &output{done: make(chan struct{})}
+	o.changed.L = &o.mutex
+	go o.writeUntilClosed(socket)
+	return o
+}
+
+func (o *output) writeFrame(frameType frame.Type, id uint64, pieces ...[]byte) {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	o.pending = frame.Append(o.pending, frameType, id, pieces...)
+	o.changed.Signal()
+}
+
+func (o *output) flushAndClose() {
+	o.mutex.Lock()
+	o.isClosed = true
+	o.changed.Signal()
+	o.mutex.Unlock()
+	<-o.done
+}
+
+func (o *output) writeUntilClosed(socket io.Writer) {
+	defer close(o.done)
+	var batch []byte
+	for {
+		o.mutex.Lock()
+		for len(o.pending) == 0 && !o.isClosed {
+			o.changed.Wait()
+		}
+		batch, o.pending = o.pending, batch[:0]
+		o.mutex.Unlock()
+		if len(batch) == 0 {
+			return
+		}
+		if _, err := socket.Write(batch); err != nil {
+			return // The reader reports the closed socket.
+		}
+	}
+}

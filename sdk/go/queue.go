@@ -1,0 +1,122 @@
+package splice
+
+import (
+	"log"
+
+	"splice/internal/frame"
+)
+
+const (
+	// The sidecar bounds a stream's queue, because Ping waits in it. Datagrams have no Ping.
+	maxQueuedDatagramBytes = 1 << 20
+	eventOverheadBytes     = 128
+)
+
+// queueKey identifies a stream, a connection or a timer.
+type queueKey struct {
+	id      uint64
+	isTimer bool
+}
+
+// queue holds the events of one key while a handler of that key is unfinished.
+type queue struct {
+	key    queueKey
+	events []frame.Frame
+	// owner is the task that runs the handlers.
+	owner         *task
+	sizeBytes     int
+	hasOverflowed bool
+	// closingConnection is set once the Close event of a stream is in the queue.
+	closingConnection *ConnectionID
+}
+
+func (i *instance) scheduleEvent(event frame.Frame) {
+	key := queueKey{event.ID, event.Type == frame.Timer}
+	q, exists := i.queues[key]
+	if !exists {
+		q = &queue{key: key, owner: i.currentTask}
+		i.queues[key] = q
+	}
+	if event.Type == frame.Datagram && q.sizeBytes >= maxQueuedDatagramBytes {
+		if !q.hasOverflowed {
+			log.Printf("dropping datagrams of connection %d, whose handler is behind", event.ID)
+		}
+		q.hasOverflowed = true
+		return
+	}
+	q.events = append(q.events, event)
+	q.sizeBytes += eventOverheadBytes + len(event.Payload)
+	if event.Type == frame.Close {
+		i.trackClosingStream(q)
+	}
+	if !exists {
+		i.drainQueue(q)
+	}
+}
+
+func (i *instance) drainQueue(q *queue) {
+	current := i.currentTask
+	for {
+		i.waitUntil(func() bool { return len(q.events) == 0 || i.canStartHandler(q.events[0]) })
+		if len(q.events) == 0 || i.phase == stopped {
+			break
+		}
+		event := q.events[0]
+		q.events = q.events[1:]
+		q.sizeBytes -= eventOverheadBytes + len(event.Payload)
+		i.holdCount++
+		i.runHandler(event)
+		i.releaseHold()
+		if q.owner != current {
+			return
+		}
+	}
+	delete(i.queues, q.key)
+	if q.closingConnection != nil {
+		i.untrackClosingStream(*q.closingConnection)
+	}
+}
+
+// transferQueue lets the later events of stream pass the handler that the current task runs.
+func (i *instance) transferQueue(stream StreamID) {
+	q := i.queues[queueKey{id: uint64(stream)}]
+	if q == nil || q.owner != i.currentTask {
+		return
+	}
+	successor := &task{}
+	q.owner = successor
+	go func() {
+		i.lockService(successor)
+		defer i.unlockService()
+		i.drainQueue(q)
+	}()
+}
+
+// exportEvents encodes the events whose handlers must run on the target. It answers each queued Ping
+// instead, which unpauses its stream.
+func (i *instance) exportEvents() []byte {
+	var events, connectionCloses []byte
+	// No hold exists now, so each unfinished request handler is in WaitRestartable.
+	for _, request := range i.clients.requests {
+		if request.waitContext.Err() == nil {
+			events = frame.Append(events, request.event.Type, request.event.ID, request.event.Payload)
+		}
+	}
+	for _, q := range i.queues {
+		var remaining []frame.Frame
+		for _, event := range q.events {
+			switch event.Type {
+			case frame.Ping:
+				i.output.writeFrame(frame.Pong, event.ID)
+				continue
+			case frame.ConnectionClose:
+				connectionCloses = frame.Append(connectionCloses, event.Type, event.ID, event.Payload)
+			default:
+				events = frame.Append(events, event.Type, event.ID, event.Payload)
+			}
+			remaining = append(remaining, event)
+		}
+		q.events = remaining
+	}
+	return append(events, connectionCloses...)
+}

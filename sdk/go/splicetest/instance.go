@@ -1,0 +1,123 @@
+package splicetest
+
+import (
+	"bufio"
+	"encoding/binary"
+	"encoding/json"
+	"net"
+	"time"
+
+	"splice"
+	"splice/internal/frame"
+)
+
+const timeout = 10 * time.Second
+
+type partMap map[uint64][]byte
+
+// instance is one instance of the service in this process, driven as the sidecar drives it.
+type instance struct {
+	t        TestingT
+	socket   net.Conn
+	input    *bufio.Reader
+	result   chan error
+	commands []frame.Frame
+}
+
+func startInstance(t TestingT, createService Factory) *instance {
+	socket, serviceSocket := net.Pipe()
+	i := &instance{t: t, socket: socket, input: bufio.NewReader(socket), result: make(chan error, 1)}
+	go func() { i.result <- splice.ServeSocket(serviceSocket, createService) }()
+	t.Cleanup(func() { socket.Close() })
+	i.readAnswer(nil)
+	i.sendEvent(frame.Version, 2, nil)
+	return i
+}
+
+func (i *instance) sendEvent(eventType frame.Type, id uint64, payload []byte) {
+	i.socket.SetDeadline(time.Now().Add(timeout))
+	_, err := i.socket.Write(frame.Append(nil, eventType, id, payload))
+	i.checkSocket(err)
+}
+
+func (i *instance) checkSocket(err error) {
+	if err == nil {
+		return
+	}
+	select {
+	case err = <-i.result:
+	case <-time.After(time.Second):
+	}
+	i.t.Fatalf("the service does not answer: %v", err)
+}
+
+func (i *instance) activateService(epoch uint64) {
+	info := splice.InstanceInfo{ServiceName: "test", Generation: 1, Epoch: epoch, Activation: "moved"}
+	if epoch == 1 {
+		info.Activation = "fresh"
+	}
+	i.sendEvent(frame.Activate, 0, encodeJSON(info))
+	i.requestAnswer(frame.Ping, nil, nil)
+}
+
+// copyParts starts a move, and returns every part.
+func (i *instance) copyParts() partMap {
+	parts := partMap{}
+	i.sendEvent(frame.Prepare, 0, nil)
+	for i.requestAnswer(frame.Copy, nil, parts).ID > 0 {
+	}
+	return parts
+}
+
+func (i *instance) requestAnswer(eventType frame.Type, payload []byte, parts partMap) frame.Frame {
+	i.sendEvent(eventType, 0, payload)
+	return i.readAnswer(parts)
+}
+
+// readAnswer collects the commands and parts before the next other reply, and returns that.
+func (i *instance) readAnswer(parts partMap) frame.Frame {
+	for {
+		next, err := frame.Read(i.input)
+		i.checkSocket(err)
+		switch {
+		case next.Type == frame.Failed:
+			i.t.Fatalf("the move failed: %s", next.Payload)
+		case next.Type == frame.Part:
+			parts[next.ID] = next.Payload
+		case next.Type == frame.PartRemoved:
+			delete(parts, next.ID)
+		case next.Type < frame.Hello:
+			i.commands = append(i.commands, expandBroadcast(next)...)
+		default:
+			return next
+		}
+	}
+}
+
+func (i *instance) takeCommands() (commands []frame.Frame) {
+	commands, i.commands = i.commands, nil
+	return commands
+}
+
+// expandBroadcast returns one send for each recipient, or any other command unchanged.
+func expandBroadcast(command frame.Frame) (sends []frame.Frame) {
+	sendType := frame.SendBinary
+	if command.Type == frame.BroadcastText {
+		sendType = frame.SendText
+	} else if command.Type != frame.BroadcastBinary {
+		return []frame.Frame{command}
+	}
+	for index := uint64(0); index < command.ID; index++ {
+		stream := binary.LittleEndian.Uint64(command.Payload[8*index:])
+		sends = append(sends, frame.Frame{Type: sendType, ID: stream, Payload: command.Payload[8*command.ID:]})
+	}
+	return sends
+}
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return encoded
+}
