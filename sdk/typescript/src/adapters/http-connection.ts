@@ -1,0 +1,156 @@
+/** Presents one request of the sidecar as the socket that `node:http` and `ws` write to. */
+
+import { IncomingMessage, ServerResponse } from "node:http";
+import type { Socket } from "node:net";
+import { Duplex } from "node:stream";
+
+import type { HttpRequest } from "../service.js";
+import type { Output } from "./output.js";
+
+const HEAD_END = "\r\n\r\n";
+const FRAMING_HEADER = /^(connection|keep-alive|transfer-encoding|upgrade|sec-websocket-accept):/i;
+/** After this much of a body, the writer waits until the client's backlog is empty. */
+const WINDOW_BYTES = 256 << 10;
+
+export class HttpConnection extends Duplex {
+  readonly remoteAddress: string;
+  readonly remotePort: number;
+  readonly encrypted: boolean;
+  readonly message: IncomingMessage;
+  /** In the phase "detached", writes are discarded and the stream belongs to other code. */
+  phase: "head" | "body" | "detached" = "head";
+  handleDetach?: () => void;
+  #head = Buffer.alloc(0);
+  #hasResponseObject = false;
+  #windowBytes = WINDOW_BYTES;
+  #continueWrite?: () => void;
+
+  constructor(
+    private readonly output: Output,
+    readonly stream: number,
+    readonly request: HttpRequest,
+    readonly body: Buffer = Buffer.alloc(0),
+  ) {
+    super({ read() {} });
+    const portIndex = request.client_address.lastIndexOf(":");
+    this.remoteAddress = request.client_address.slice(0, portIndex).replace(/^\[|\]$/g, "");
+    this.remotePort = Number(request.client_address.slice(portIndex + 1));
+    this.encrypted = request.protocol === "wss";
+    this.message = Object.assign(new IncomingMessage(this as Duplex as Socket), {
+      method: request.method,
+      url: request.path,
+      headers: { ...request.headers },
+      rawHeaders: request.raw_headers.flat(),
+      httpVersion: "1.1",
+      httpVersionMajor: 1,
+      httpVersionMinor: 1,
+      complete: true,
+    });
+    if (body.length > 0) this.message.push(body);
+    this.message.push(null);
+    this.on("error", (error) => console.error(`the response on stream ${stream} failed:`, error));
+  }
+
+  createResponse(): ServerResponse {
+    const response = new ServerResponse(this.message);
+    // The sidecar frames the body.
+    Object.defineProperty(response, "chunkedEncoding", { get: () => false, set() {} });
+    response.assignSocket(this as Duplex as Socket);
+    this.#hasResponseObject = true;
+    this.on("drain", () => response.emit("drain"));
+    return response.on("finish", () => {
+      if (this.phase === "body") this.output.flushText().finish(this.stream);
+      this.detachStream().destroy();
+    });
+  }
+
+  detachStream(): this {
+    if (this.phase !== "detached") this.handleDetach?.();
+    this.phase = "detached";
+    return this;
+  }
+
+  handleWritable(): void {
+    const continueWrite = this.#continueWrite;
+    this.#continueWrite = undefined;
+    this.#windowBytes = WINDOW_BYTES;
+    continueWrite?.();
+  }
+
+  // The gateway owns the TCP options.
+  setTimeout = () => this;
+  setNoDelay = () => this;
+  setKeepAlive = () => this;
+
+  override _write(chunk: Buffer, _: string, callback: (error?: Error) => void): void {
+    let body = chunk;
+    try {
+      if (this.phase === "head") body = this.#writeHead(chunk);
+    } catch (error) {
+      callback(error as Error);
+      return;
+    }
+    this.#writeBody(body, callback);
+  }
+
+  override _final(callback: () => void): void {
+    this.#endStream();
+    callback();
+  }
+
+  override _destroy(error: Error | null, callback: (error: Error | null) => void): void {
+    this.#endStream();
+    callback(error);
+  }
+
+  /** Closing the socket ends a response that was written directly, and truncates any other. */
+  #endStream(): void {
+    if (this.phase === "detached") return;
+    const context = this.output.flushText();
+    if (this.phase === "body" && !this.#hasResponseObject) context.finish(this.stream);
+    else context.reset(this.stream);
+    this.detachStream();
+  }
+
+  /** Returns the bytes after the head. */
+  #writeHead(chunk: Buffer): Buffer {
+    this.#head = Buffer.concat([this.#head, chunk]);
+    const endIndex = this.#head.indexOf(HEAD_END);
+    if (endIndex < 0) return Buffer.alloc(0);
+    const [statusLine, ...lines] = this.#head.toString("latin1", 0, endIndex).split("\r\n");
+    const rest = this.#head.subarray(endIndex + HEAD_END.length);
+    this.#head = Buffer.alloc(0);
+    const status = Number(statusLine.split(" ")[1]);
+    const headers = lines.filter((line) => !FRAMING_HEADER.test(line)).map(parseHeader);
+    if (status === 101) {
+      this.output.flushText().acceptWebSocket(this.stream, null, headers);
+      this.detachStream();
+    } else if (status < 200) {
+      return this.#writeHead(rest);
+    } else {
+      this.output.flushText().startResponse(this.stream, status, headers);
+      this.phase = "body";
+    }
+    return rest;
+  }
+
+  #writeBody(body: Buffer, callback: () => void): void {
+    if (this.phase === "body" && body.length > 0) {
+      const context = this.output.flushText();
+      const slice = body.subarray(0, this.#windowBytes);
+      context.send(this.stream, slice);
+      this.#windowBytes -= slice.length;
+      if (this.#windowBytes === 0) {
+        this.#continueWrite = () => this.#writeBody(body.subarray(slice.length), callback);
+        context.requestWritable(this.stream);
+        return;
+      }
+    }
+    callback();
+  }
+}
+
+function parseHeader(line: string): [string, string] {
+  const index = line.indexOf(":");
+  return [line.slice(0, index), line.slice(index + 1).trim()];
+}

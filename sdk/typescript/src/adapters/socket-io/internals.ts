@@ -1,0 +1,123 @@
+/** The private members of Socket.IO 4.8 that the adapter uses. No other file assumes any. */
+
+import type { EventEmitter } from "node:events";
+import type { IncomingMessage, Server, ServerResponse } from "node:http";
+import { createRequire } from "node:module";
+
+import type { Session } from "./session.js";
+
+export type Callback = (...values: unknown[]) => void;
+
+export interface InternalEngine extends EventEmitter {
+  opts: {
+    pingInterval: number;
+    pingTimeout: number;
+    upgradeTimeout: number;
+    maxHttpBufferSize: number;
+    transports: string[];
+    allowUpgrades: boolean;
+    allowEIO3: boolean;
+    cookie?: unknown;
+  };
+  clients: Record<string, Session>;
+  clientsCount: number;
+  constructor: { errorMessages: Record<number, string> };
+  _computePath(options: object): string;
+  _applyMiddlewares(request: IncomingMessage, response: ServerResponse, done: Callback): void;
+  prepare(request: IncomingMessage): void;
+  verify(
+    request: IncomingMessage,
+    isUpgrade: boolean,
+    done: (code?: number, context?: { message?: string }) => void,
+  ): void;
+  generateId(request: IncomingMessage): string | Promise<string>;
+}
+
+export interface InternalServer {
+  engine: InternalEngine;
+  httpServer: Server;
+  local: object;
+  _nsps: Map<string, InternalNamespace>;
+  parentNsps: Map<
+    unknown,
+    { children: Set<InternalNamespace>; createChild(name: string): InternalNamespace }
+  >;
+  of(name: string): InternalNamespace;
+}
+
+export interface InternalNamespace extends EventEmitter {
+  name: string;
+  server: InternalServer;
+  sockets: Map<string, InternalSocket>;
+  adapter: EventEmitter & { addAll(id: string, rooms: Set<string>): unknown };
+  _ids: number;
+  emitReserved(name: string, ...values: unknown[]): unknown;
+}
+
+export interface InternalClient {
+  conn: Session;
+  server: InternalServer;
+  sockets: Map<string, InternalSocket>;
+  nsps: Map<string, InternalSocket>;
+  decoder: { reconstructor?: unknown };
+  connectTimeout?: NodeJS.Timeout;
+  connect(name: string, auth: unknown): void;
+  _packet(packet: { type: number; nsp: string }, options?: object): void;
+  destroy(): void;
+}
+
+export interface InternalSocket extends EventEmitter {
+  id: string;
+  pid?: string;
+  nsp: InternalNamespace;
+  server: InternalServer;
+  client: InternalClient;
+  conn: Session;
+  rooms: Set<string>;
+  handshake: object;
+  connected: boolean;
+  flags: { timeout?: number };
+  acks: Map<number, Callback>;
+  fns: unknown[];
+  run(event: unknown[], done: Callback): void;
+  dispatch(event: unknown[]): void;
+  emitReserved(name: string, ...values: unknown[]): unknown;
+  emitWithAck(name: string, ...values: unknown[]): Promise<unknown>;
+  registerAckCallback(id: number, callback: Callback): void;
+  _onerror(error: unknown): void;
+}
+
+export interface InternalBroadcast {
+  adapter: { nsp: InternalNamespace };
+  emit(...values: unknown[]): unknown;
+}
+
+const requireFromSocketIo = createRequire(createRequire(import.meta.url).resolve("socket.io"));
+
+export const Client: {
+  new (server: InternalServer, session: Session): InternalClient;
+  prototype: InternalClient;
+} = requireFromSocketIo("./client.js").Client;
+
+export const Namespace: { prototype: InternalNamespace } =
+  requireFromSocketIo("./namespace.js").Namespace;
+
+export const Socket: {
+  new (
+    nsp: InternalNamespace,
+    client: InternalClient,
+    auth: object,
+    session: object,
+  ): InternalSocket;
+  prototype: InternalSocket;
+} = requireFromSocketIo("./socket.js").Socket;
+
+/** The properties of a socket that are not the application's. */
+export const SOCKET_KEYS = new Set(
+  `_events _eventsCount _maxListeners _anyListeners _anyOutgoingListeners nsp client recovered
+  connected acks fns flags server adapter id pid handshake`.split(/\s+/),
+);
+
+export function getQuery(request: IncomingMessage): Record<string, string | undefined> {
+  return Reflect.get(request, "_query");
+}

@@ -1,0 +1,124 @@
+/** One instance of a service in this process, driven by frames as the sidecar drives it. */
+
+import { setImmediate } from "node:timers/promises";
+
+import { FrameReader, FrameWriter } from "../codec.js";
+import { Context } from "../context.js";
+import { Dispatcher } from "../dispatcher.js";
+import { Event, MAX_PROTOCOL_VERSION, Reply } from "../frames.js";
+import type { Awaitable, Service, StopReason } from "../service.js";
+import { InstanceState } from "../state.js";
+
+const TIMEOUT_MS = 10_000;
+const SETTLE_ITERATION_COUNT = 3;
+
+export type ServiceFactory = (context: Context) => Awaitable<Service>;
+export type Parts = Map<number, Buffer>;
+
+export interface Frame {
+  type: number;
+  id: number;
+  payload: Buffer;
+}
+
+/** A move has failed, or has changed the service. */
+export class MoveError extends Error {
+  override name = "MoveError";
+}
+
+export class Instance {
+  service!: Service;
+  /** The commands that the service has written, for the caller to remove. */
+  readonly commands: Frame[] = [];
+  #replies: Frame[] = [];
+  #dispatcher!: Dispatcher;
+  #state = new InstanceState(
+    new FrameWriter((bytes) => {
+      for (const frame of decodeFrames(bytes)) {
+        (frame.type < Reply.Hello ? this.commands : this.#replies).push(frame);
+      }
+    }),
+  );
+
+  static async create(createService: ServiceFactory): Promise<Instance> {
+    const instance = new Instance();
+    const context = new Context(instance.#state);
+    instance.#state.protocolVersion = MAX_PROTOCOL_VERSION;
+    instance.service = await createService(context);
+    instance.#dispatcher = new Dispatcher(instance.service, context, instance.#state);
+    return instance;
+  }
+
+  async sendEvent(type: Event, id = 0, payload: Buffer = Buffer.alloc(0)): Promise<void> {
+    await this.#dispatcher.dispatchEvent(type, id, Buffer.from(payload));
+  }
+
+  activateService(epoch: number): Promise<void> {
+    const activation = epoch === 1 ? "fresh" : "moved";
+    const instance = { service_name: "test", host: "test", instance_id: "0".repeat(32) };
+    return this.sendEvent(
+      Event.Activate,
+      0,
+      encodeJson({ ...instance, generation: 1, epoch, activation }),
+    );
+  }
+
+  stopService(reason: StopReason): Promise<void> {
+    return this.sendEvent(Event.Stop, 0, encodeJson(reason));
+  }
+
+  async waitUntilIdle(): Promise<void> {
+    let idleCount = 0;
+    await waitUntil(() => {
+      idleCount = this.#state.holdCount === 0 ? idleCount + 1 : 0;
+      return idleCount > SETTLE_ITERATION_COUNT;
+    }, "the handlers and holds");
+  }
+
+  /** Starts a move, and returns every part. */
+  async copyParts(): Promise<Parts> {
+    const parts: Parts = new Map();
+    await this.sendEvent(Event.Prepare);
+    while ((await this.requestAnswer(Event.Copy, parts)).id > 0);
+    return parts;
+  }
+
+  /** Sends a step of a move, applies the parts before its answer to `parts`, and returns the answer. */
+  async requestAnswer(type: Event, parts: Parts, payload?: Buffer): Promise<Frame> {
+    await this.sendEvent(type, 0, payload);
+    for (;;) {
+      await waitUntil(() => this.#replies.length > 0, `the answer to ${Event[type]}`);
+      const [reply] = this.#replies.splice(0, 1);
+      if (reply.type === Reply.Failed)
+        throw new MoveError(`${Event[type]} failed: ${reply.payload}`);
+      if (reply.type === Reply.Part) parts.set(reply.id, reply.payload);
+      else if (reply.type === Reply.PartRemoved) parts.delete(reply.id);
+      else return reply;
+    }
+  }
+}
+
+export function encodeJson(value: unknown): Buffer {
+  return Buffer.from(JSON.stringify(value));
+}
+
+export function decodeFrames(bytes: Buffer): Frame[] {
+  const frames: Frame[] = [];
+  const reader = new FrameReader({
+    dispatchEvent: (type, id, payload) =>
+      void frames.push({ type, id, payload: Buffer.from(payload) }),
+  });
+  reader.appendChunk(bytes);
+  reader.dispatchFrames();
+  return frames;
+}
+
+async function waitUntil(predicate: () => boolean, description: string): Promise<void> {
+  const deadline = performance.now() + TIMEOUT_MS;
+  while (!predicate()) {
+    if (performance.now() > deadline) {
+      throw new MoveError(`timed out after ${TIMEOUT_MS} ms waiting for ${description}`);
+    }
+    await setImmediate();
+  }
+}

@@ -1,0 +1,60 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+
+import type { Context, Service } from "splice-sdk";
+import { ServiceTester } from "splice-sdk/testing";
+
+type Bug = "none" | "missed markDirty" | "incomplete snapshot";
+
+/** Keeps `messageCount` in a part, and `tickCount` in the snapshot. */
+function createCounter(context: Context, bug: Bug): Service {
+  let messageCount = 0;
+  let tickCount = 0;
+  const handleMessage = (stream: number) => {
+    if (bug !== "missed markDirty") context.markDirty(7);
+    context.broadcast([stream], `${++messageCount} ${tickCount}`);
+  };
+  return {
+    snapshot: () => `${bug === "incomplete snapshot" ? 0 : tickCount}`,
+    restore(snapshot) {
+      tickCount = Number(snapshot);
+    },
+    listParts: () => [7],
+    snapshotPart: () => `${messageCount}`,
+    restorePart(_, part) {
+      messageCount = Number(part);
+    },
+    handleActivate: ({ activation }) => activation === "fresh" && context.setTimer(0, 100),
+    handleTimer(key) {
+      tickCount++;
+      context.setTimer(key, 100);
+    },
+    handleMessage,
+    handleData: handleMessage,
+    handleDatagram: (connection, data) => context.sendDatagram(connection, data),
+  };
+}
+
+async function runScenario(bug: Bug): Promise<void> {
+  const tester = await ServiceTester.start((context) => createCounter(context, bug));
+  const client = await tester.connectWebSocket();
+  await tester.sendMessage(client, "a");
+  await tester.advanceTime(350);
+  const connection = await tester.openConnection();
+  const stream = await tester.openStream(connection);
+  await tester.sendData(stream, "b");
+  await tester.sendDatagram(connection, "c");
+  await tester.closeStream(stream);
+  await tester.closeConnection(connection);
+  await tester.stopService();
+  const received = [client, stream, connection].map(({ messages }) => messages.join());
+  assert.deepEqual(received, ["1 0", "2 3", "c"]);
+}
+
+test("a correct service passes", () => runScenario("none"));
+
+test("a missed markDirty fails", () =>
+  assert.rejects(runScenario("missed markDirty"), /part 7 has changed without markDirty/));
+
+test("an incomplete snapshot fails", () =>
+  assert.rejects(runScenario("incomplete snapshot"), /the snapshot is incomplete/));
