@@ -1,0 +1,53 @@
+"""The types of ASGI 3, and the scope of a request."""
+
+from collections.abc import Awaitable, Callable, MutableMapping
+from typing import Any
+from urllib.parse import unquote
+
+from .._types import HttpRequest
+
+RECOVERED_KEY = "splice.is_recovered"
+# The age up to which a move waits for work that may never end.
+PENDING_WORK_TIMEOUT_S = 0.5
+
+Scope = MutableMapping[str, Any]
+AsgiEvent = MutableMapping[str, Any]
+Application = Callable[
+    [Scope, Callable[[], Awaitable[AsgiEvent]], Callable[[AsgiEvent], Awaitable[None]]],
+    Awaitable[None],
+]
+
+
+class ClientDisconnectedError(OSError):
+    """The application has sent an event on a closed connection."""
+
+
+def build_scope(scope_type: str, request: HttpRequest, state: dict[str, Any]) -> Scope:
+    path, _, query = request["path"].partition("?")
+    scheme = "ws" if scope_type == "websocket" else "http"
+    scope = {
+        "type": scope_type,
+        "asgi": {"version": "3.0", "spec_version": "2.4"},
+        "http_version": "1.1",
+        "scheme": scheme + "s" if request["protocol"] == "wss" else scheme,
+        "path": unquote(path),
+        "raw_path": path.encode(),
+        "query_string": query.encode(),
+        "root_path": "",
+        "headers": [
+            (name.lower().encode("latin-1"), value.encode("latin-1"))
+            for name, value in request["raw_headers"]
+        ],
+        "client": parse_address(request["client_address"]),
+        "server": parse_address(request["public_address"]),
+        "state": state,
+    }
+    if scope_type == "http":
+        return scope | {"method": request["method"]}
+    extensions: dict[str, Any] = {"websocket.http.response": {}}
+    return scope | {"subprotocols": request["subprotocols"], "extensions": extensions}
+
+
+def parse_address(address: str) -> tuple[str, int]:
+    host, _, port = address.rpartition(":")
+    return host.strip("[]"), int(port)

@@ -1,0 +1,121 @@
+"""One instance of a service in this process, driven by frames as the sidecar drives it."""
+
+import asyncio
+import json
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from .._awaiting import resolve_result, wait_until_idle
+from .._context import Context
+from .._dispatcher import Dispatcher
+from .._encoding import encode_frame
+from .._frames import HEADER, MAX_PROTOCOL_VERSION, Command, Event, Reply
+from .._runtime import ServiceFactory
+from .._service import Service
+from .._state import InstanceState
+from .._types import Payload, StopReason
+
+BROADCAST_SENDS: dict[int, int] = {
+    Command.BROADCAST_TEXT: Command.SEND_TEXT,
+    Command.BROADCAST_BINARY: Command.SEND_BINARY,
+}
+
+
+class MoveError(AssertionError):
+    """A move has failed, or has changed the service."""
+
+
+class Frame(NamedTuple):
+    type: int
+    id: int
+    payload: bytes
+
+
+class Instance:
+    service: Service
+    _dispatcher: Dispatcher
+
+    def __init__(self) -> None:
+        self._commands: list[Frame] = []
+        self._replies: asyncio.Queue[Frame] = asyncio.Queue()
+        self._state = InstanceState(self._collect_frames)
+        self._state.protocol_version = MAX_PROTOCOL_VERSION
+
+    async def create_service(self, factory: ServiceFactory) -> "Instance":
+        context = Context(self._state)
+        self.service = await resolve_result(factory(context), "create_service")
+        self._dispatcher = Dispatcher(self.service, context, self._state)
+        return self
+
+    async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:
+        _, step = self._dispatcher.dispatch_frames(encode_frame(event, frame_id, payload))
+        await resolve_result(step, None)
+
+    async def activate_service(self, epoch: int) -> None:
+        instance = {
+            "service_name": "test",
+            "host": "test",
+            "instance_id": "0" * 32,
+            "generation": 1,
+        }
+        instance |= {"epoch": epoch, "activation": "fresh" if epoch == 1 else "moved"}
+        await self.send_event(Event.ACTIVATE, 0, json.dumps(instance))
+
+    async def stop_service(self, reason: StopReason) -> None:
+        await self.send_event(Event.STOP, 0, json.dumps(reason))
+
+    async def wait_until_idle(self) -> None:
+        await wait_until_idle(self._state)
+
+    async def copy_parts(self) -> dict[int, bytes]:
+        """Start a move, and return every part."""
+        parts: dict[int, bytes] = {}
+        await self.send_event(Event.PREPARE)
+        while (await self.request_answer(Event.COPY, parts)).id > 0:
+            pass
+        return parts
+
+    async def request_answer(
+        self, event: Event, parts: dict[int, bytes], payload: bytes = b""
+    ) -> Frame:
+        """Send a step of a move, apply the parts before its answer to `parts`, and return it."""
+        await self.send_event(event, 0, payload)
+        while True:
+            reply = await self._replies.get()
+            match reply.type:
+                case Reply.FAILED:
+                    raise MoveError(f"{event.name} failed: {reply.payload.decode()}")
+                case Reply.PART:
+                    parts[reply.id] = reply.payload
+                case Reply.PART_REMOVED:
+                    parts.pop(reply.id, None)
+                case _:
+                    return reply
+
+    def take_commands(self) -> list[Frame]:
+        """Remove and return the commands so far, with one send for each recipient."""
+        commands, self._commands = self._commands, []
+        return commands
+
+    def _collect_frames(self, data: bytes) -> None:
+        for frame in decode_frames(data):
+            if frame.type >= Reply.HELLO:
+                self._replies.put_nowait(frame)
+            elif send_type := BROADCAST_SENDS.get(frame.type):
+                message = frame.payload[8 * frame.id :]
+                streams = (read_uint64(frame.payload, 8 * index) for index in range(frame.id))
+                self._commands += (Frame(send_type, stream, message) for stream in streams)
+            else:
+                self._commands.append(frame)
+
+
+def read_uint64(data: bytes, offset: int = 0) -> int:
+    return int.from_bytes(data[offset : offset + 8], "little")
+
+
+def decode_frames(data: bytes) -> Iterator[Frame]:
+    offset = 0
+    while offset < len(data):
+        length, frame_type, frame_id = HEADER.unpack_from(data, offset)
+        offset += HEADER.size + length
+        yield Frame(frame_type, frame_id, data[offset - length : offset])

@@ -1,0 +1,93 @@
+"""Moves a service around each event, and checks that the move changes nothing."""
+
+from .._awaiting import run_queued_callbacks
+from .._frames import Command, Event
+from .._runtime import ServiceFactory
+from ._instance import Frame, Instance, MoveError, decode_frames, read_uint64
+
+
+class Mover:
+    holder: Instance
+
+    def __init__(self, factory: ServiceFactory) -> None:
+        self._factory = factory
+        self._epoch = 1
+        # Gets the same events, and never moves.
+        self._reference: Instance | None = None
+
+    async def start_service(self, compares_output: bool) -> list[Frame]:
+        if compares_output:
+            self._reference = await self._start_instance()
+            self._reference.take_commands()
+        self.holder = await self._start_instance()
+        return self.holder.take_commands()
+
+    async def move_service(self, event: Frame | None) -> list[Frame]:
+        """Return the commands of the source, and then those of the target.
+
+        `event` arrives after the parts were copied and before the pause, where a missed
+        `mark_dirty` loses its change.
+        """
+        source = self.holder
+        parts = await source.copy_parts()
+        if event:
+            await source.send_event(*event)
+            await run_queued_callbacks()
+        snapshot = (await source.request_answer(Event.FREEZE, parts)).payload
+        check_parts(parts, await source.copy_parts())
+        commands = source.take_commands()
+        await source.stop_service("moved")
+        await self._restore_target(parts, snapshot)
+        if self._reference:
+            if event:
+                await self._reference.send_event(*event)
+            await self._reference.wait_until_idle()
+            check_commands(commands, self._reference.take_commands())
+        return commands + self.holder.take_commands()
+
+    async def stop_service(self) -> list[Frame]:
+        await self.holder.stop_service("retired")
+        if self._reference:
+            await self._reference.stop_service("retired")
+        return []
+
+    async def _start_instance(self) -> Instance:
+        instance = await Instance().create_service(self._factory)
+        await instance.activate_service(1)
+        await instance.wait_until_idle()
+        return instance
+
+    async def _restore_target(self, parts: dict[int, bytes], snapshot: bytes) -> None:
+        events_end = len(snapshot) - 8
+        events_start = events_end - read_uint64(snapshot, events_end)
+        self.holder = target = await Instance().create_service(self._factory)
+        self._epoch += 1
+        for key, part in parts.items():
+            await target.send_event(Event.PART, key, part)
+        await target.request_answer(Event.RESTORE, parts, snapshot[:events_start])
+        await target.activate_service(self._epoch)
+        for frame in decode_frames(snapshot[events_start:events_end]):
+            await target.send_event(*frame)
+        await run_queued_callbacks()
+
+
+def check_parts(copied: dict[int, bytes], expected: dict[int, bytes]) -> None:
+    for key in copied | expected:
+        if copied.get(key) != expected.get(key):
+            raise MoveError(f"part {key} has changed without mark_dirty({key})")
+
+
+def check_commands(actual: list[Frame], expected: list[Frame]) -> None:
+    """Only the order of each stream's commands matters."""
+    actual_rows, expected_rows = (
+        [
+            (Command(frame.type).name, frame.id, frame.payload)
+            for frame in sorted(frames, key=lambda frame: frame.id)
+        ]
+        for frames in (actual, expected)
+    )
+    if actual_rows != expected_rows:
+        raise MoveError(
+            f"the snapshot is incomplete: the moved service sent {actual_rows}, "
+            f"but one that never moved sent {expected_rows}"
+        )
