@@ -1,34 +1,56 @@
-"""Checks a library against the sidecar protocol: python3 conformance.py COMMAND..."""
+"""Checks a library or a framework's adapter against the sidecar protocol."""
 
+import argparse
+import contextlib
 import sys
 import traceback
+from collections.abc import Callable
+from typing import Any
 
+import adapter_cases
 import async_cases
 import http_cases
 import protocol_cases
 from fake_sidecar import start_service
 
-CASES = [
-    case
-    for module in (protocol_cases, async_cases, http_cases)
-    for name, case in vars(module).items()
-    if name.startswith("check_")
-]
+Case = Callable[[Any], None]
 
 
-def run_cases(command: list[str]) -> int:
-    """Run each case on a new process, and return the number of failures."""
+def run_case(case: Case, command: list[str], client_kind: str | None) -> None:
+    with contextlib.ExitStack() as stack:
+        if client_kind is None:
+            answers_http = case.__module__ == http_cases.__name__
+            case(stack.enter_context(start_service(command, answers_http)))
+            return
+
+        def start_chat() -> adapter_cases.Chat:
+            sidecar = stack.enter_context(start_service(command, client_kind != "tcp"))
+            return adapter_cases.Chat(sidecar, client_kind)
+
+        case(start_chat)
+
+
+def run_cases(command: list[str], client_kind: str | None) -> int:
+    """Run each case on new processes, and return the number of failures."""
     failure_count = 0
-    for case in CASES:
-        try:
-            with start_service(command, case.__module__ == http_cases.__name__) as sidecar:
-                case(sidecar)
-            print("ok    ", case.__name__)
-        except Exception:
-            failure_count += 1
-            print("FAILED", case.__name__, traceback.format_exc())
+    for module in [adapter_cases] if client_kind else [protocol_cases, async_cases, http_cases]:
+        for name in (name for name in vars(module) if name.startswith("check_")):
+            try:
+                run_case(getattr(module, name), command, client_kind)
+                print("ok    ", name)
+            except Exception:
+                failure_count += 1
+                print("FAILED", name, traceback.format_exc())
     return failure_count
 
 
 if __name__ == "__main__":
-    sys.exit(run_cases(sys.argv[1:]) > 0 if sys.argv[1:] else __doc__)
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "--adapter",
+        choices=adapter_cases.CLIENT_KINDS,
+        help="check a chat server with this kind of client instead of a library",
+    )
+    parser.add_argument("command", nargs=argparse.PARSER, help="the service, with its arguments")
+    arguments = parser.parse_args()
+    sys.exit(run_cases(arguments.command, arguments.adapter) > 0)
