@@ -37,7 +37,11 @@ class Chat:
             self.sidecar.send_frames(opening, self.build_message(stream, f"{stream} lobby"))
             return
         path = "/?" if self._kind == "ws" else "/socket.io/?EIO=4&transport=websocket&"
-        request = HTTP_REQUEST | {"path": f"{path}name={stream}", "subprotocols": []}
+        request: dict[str, object] = {
+            **HTTP_REQUEST,
+            "path": f"{path}name={stream}",
+            "subprotocols": [],
+        }
         request |= {"headers": UPGRADE_HEADERS, "raw_headers": list(UPGRADE_HEADERS.items())}
         head = json.dumps(request).encode()
         payload = struct.pack("<I", len(head)) + head
