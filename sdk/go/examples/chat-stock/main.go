@@ -22,20 +22,8 @@ var (
 	lineCounts = map[string]int{}
 )
 
-func setMembership(conn net.Conn, room string, isMember bool) {
-	mutex.Lock()
-	defer mutex.Unlock()
-	if rooms[room] == nil {
-		rooms[room] = map[net.Conn]bool{}
-	}
-	if rooms[room][conn] = true; !isMember {
-		delete(rooms[room], conn)
-	}
-}
-
+// publishLine needs mutex.
 func publishLine(sender *member, text string) {
-	mutex.Lock()
-	defer mutex.Unlock()
 	lineCounts[sender.Room]++
 	line := fmt.Appendln(nil, lineCounts[sender.Room], sender.Name, sender.MessageCount, text)
 	for conn := range rooms[sender.Room] {
@@ -52,13 +40,22 @@ func serveMember(conn net.Conn) {
 		}
 		self.Name, self.Room, _ = strings.Cut(lines.Text(), " ")
 	}
-	setMembership(conn, self.Room, true)
+	mutex.Lock()
+	if rooms[self.Room] == nil {
+		rooms[self.Room] = map[net.Conn]bool{}
+	}
+	rooms[self.Room][conn] = true
 	publishLine(self, "joined")
+	mutex.Unlock()
 	for lines.Scan() {
 		self.MessageCount++
+		mutex.Lock()
 		publishLine(self, lines.Text())
+		mutex.Unlock()
 	}
-	setMembership(conn, self.Room, false)
+	mutex.Lock()
+	defer mutex.Unlock()
+	delete(rooms[self.Room], conn)
 	publishLine(self, "left")
 }
 
