@@ -218,9 +218,10 @@ impl Supervisors {
         instance_ids.extend(self.assignments.keys());
         let instances = instance_ids.into_iter().map(|instance_id| {
             let assignment = self.assignments.get(&instance_id).map(|it| it.borrow().clone());
-            let (pid, command, environment) =
-                assignment.map(|it| (it.pid, it.command, it.environment)).unwrap_or_default();
-            InventoryInstance { instance_id, pid, command, environment }
+            let (pid, command, environment, working_directory) = assignment
+                .map(|it| (it.pid, it.command, it.environment, it.working_directory))
+                .unwrap_or_default();
+            InventoryInstance { instance_id, pid, command, environment, working_directory }
         });
         Ok(AgentInventory { origin: Some(self.host.origin), instances: instances.collect() })
     }

@@ -50,4 +50,5 @@ pub struct InventoryInstance {
     pub pid: Option<u32>,
     pub command: Vec<String>,
     pub environment: BTreeMap<String, String>,
+    pub working_directory: Option<String>,
 }

@@ -120,10 +120,12 @@ impl RouteMap {
         adoption: &Adoption,
     ) -> Result<Box<ServiceRecord>, ApiError> {
         let listed = entry.route.holder.map(|holder| adoption.instances.get(&holder.instance_id));
-        let (command, environment) = match listed {
-            Some(Some((_, instance))) if !instance.command.is_empty() => {
-                (instance.command.clone(), instance.environment.clone())
-            }
+        let (command, environment, working_directory) = match listed {
+            Some(Some((_, instance))) if !instance.command.is_empty() => (
+                instance.command.clone(),
+                instance.environment.clone(),
+                instance.working_directory.clone(),
+            ),
             Some(None) => Default::default(),
             _ => {
                 let message = "it was created after the backup, and no agent knows its command";
@@ -132,8 +134,15 @@ impl RouteMap {
         };
         let (name, listen, group) =
             (entry.name.clone(), entry.listen.clone(), Some(group.to_owned()));
-        let spec =
-            ServiceSpec { name, listen, command, environment, group, ..ServiceSpec::default() };
+        let spec = ServiceSpec {
+            name,
+            listen,
+            command,
+            environment,
+            working_directory,
+            group,
+            ..ServiceSpec::default()
+        };
         Ok(Box::new(ServiceRecord::new(entry.route.service_id, spec, self.version())))
     }
 }

@@ -1,6 +1,8 @@
 //! Brings a record from a backup up to a route that the lost control cluster committed later.
 
-use splice_api::{AddressState, AssignedAddress, Directive, MoveMode, MoveRequest};
+use splice_api::{
+    AddressState, AssignedAddress, Directive, InventoryInstance, MoveMode, MoveRequest,
+};
 use splice_proto::route::{Grant, Placement, Route};
 
 use super::{InstanceRecord, MoveSchedule, Revision, ServiceRecord};
@@ -10,6 +12,13 @@ use crate::state::{Adoption, Cluster};
 const UNKNOWN_HOST: &str = "unknown";
 /// The `pid` of a running instance whose agent no longer knows it.
 pub(super) const UNKNOWN_PID: u32 = 0;
+
+impl From<&InventoryInstance> for Revision {
+    fn from(instance: &InventoryInstance) -> Self {
+        let InventoryInstance { command, environment, working_directory, .. } = instance.clone();
+        Self { command, environment, working_directory }
+    }
+}
 
 impl ServiceRecord {
     /// Replaces the instances with the holder and the target of `route`. Returns `None` if it has
@@ -52,10 +61,7 @@ impl ServiceRecord {
                     }
                 };
             if let Some((_, listed)) = listed.filter(|(_, it)| !it.command.is_empty()) {
-                let (command, environment) = (listed.command.clone(), listed.environment.clone());
-                let recorded = self.get_revision(record.build.revision_index);
-                record.build.revision_index =
-                    self.adopt_revision(Revision { command, environment, ..recorded });
+                record.build.revision_index = self.adopt_revision(listed.into());
             }
             let pid = record.pid.or(listed.and_then(|(_, instance)| instance.pid));
             self.instances.push(InstanceRecord {

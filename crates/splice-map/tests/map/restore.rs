@@ -25,9 +25,16 @@ fn start_restore(fleet: &mut Fleet, backup: Vec<u8>) {
     fleet.apply(Command::Restore { backup }).unwrap();
     for Host { name, .. } in fleet.get_status().hosts {
         let instances = (instances.iter().filter(|(host, _)| *host == name).cloned())
-            .map(|(_, AgentInstance { instance_id, pid, command, environment, .. })| {
-                InventoryInstance { instance_id, pid, command, environment }
-            })
+            .map(
+                |(
+                    _,
+                    AgentInstance {
+                        instance_id, pid, command, environment, working_directory, ..
+                    },
+                )| {
+                    InventoryInstance { instance_id, pid, command, environment, working_directory }
+                },
+            )
             .collect();
         let inventory = AgentInventory { origin: None, instances };
         fleet.apply(RecoveryStep::RecordAgentInventory { host: name, inventory }.into()).unwrap();
@@ -64,7 +71,9 @@ fn restore_adopts_the_latest_view_once_every_gateway_has_answered_or_is_removed(
     fleet.run_move(build_move("s0"));
     let stale_inventory = build_inventory(&fleet);
     fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
-    fleet.apply(Command::CreateService(build_spec("new", "tcp://0.0.0.0:9"))).unwrap();
+    let working_directory = Some("/srv/new".to_owned());
+    let spec = ServiceSpec { working_directory, ..build_spec("new", "tcp://0.0.0.0:9") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
     fleet.register_gateway("g2", 2);
     fleet.run_move(build_readdress("s0"));
     let (before, inventory) = (fleet.map.list_services(), build_inventory(&fleet));
@@ -83,6 +92,7 @@ fn restore_adopts_the_latest_view_once_every_gateway_has_answered_or_is_removed(
         let adopted = fleet.get_service(&service.name);
         assert_eq!((adopted.holder, adopted.command), (Some(holder), service.command));
         assert_eq!(adopted.generation, service.generation);
+        assert_eq!(adopted.working_directory, service.working_directory);
     }
 }
 

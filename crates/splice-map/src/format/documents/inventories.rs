@@ -47,5 +47,6 @@ struct StoredInventoryInstance {
     pid: Option<u32>,
     command: Vec<String>,
     environment: BTreeMap<String, String>,
+    working_directory: Option<String>,
 }
 register_layout!(InventoryInstance, StoredInventoryInstance);
