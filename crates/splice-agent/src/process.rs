@@ -1,7 +1,8 @@
 //! An instance's process and its process group, whether or not the agent is its parent.
 
 use std::{
-    fs, io,
+    fs,
+    io::{self, Write},
     os::fd::{AsFd, OwnedFd},
     path::Path,
     process::{Child, Command, ExitStatus},
@@ -55,8 +56,9 @@ impl ProcessRecord {
         serde_json::from_slice(&fs::read(path).ok()?).ok()
     }
 
+    /// Fails if `path` exists. The instance already runs, and could link it to a file of the agent.
     pub fn save(&self, path: &Path) -> io::Result<()> {
-        fs::write(path, serde_json::to_vec(self)?)
+        fs::File::create_new(path)?.write_all(&serde_json::to_vec(self)?)
     }
 }
 
@@ -150,4 +152,15 @@ pub(crate) fn has_exited(pidfd: &OwnedFd) -> bool {
 pub(crate) fn iter_pids() -> io::Result<impl Iterator<Item = i32>> {
     let entries = fs::read_dir("/proc")?.collect::<io::Result<Vec<_>>>()?;
     Ok(entries.into_iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()))
+}
+
+#[test]
+fn record_is_not_saved_through_a_link_that_the_instance_made() {
+    let directory = tempfile::tempdir().unwrap();
+    let [key_file, record_file] = ["key.pem", "record"].map(|name| directory.path().join(name));
+    fs::write(&key_file, "key").unwrap();
+    std::os::unix::fs::symlink(&key_file, &record_file).unwrap();
+    let record = ProcessRecord::read_from_proc(std::process::id().cast_signed()).unwrap().unwrap();
+    assert!(record.save(&record_file).is_err());
+    assert_eq!(fs::read(key_file).unwrap(), b"key");
 }
