@@ -2,6 +2,7 @@
 
 It appends each datagram's index to `datagrams`, and each finished stream's CRC-32 to `checksums`.
 Its datagram handler blocks while the file `block` exists, and its snapshot fails while `fail` does.
+While `part` exists, it has one part, which takes longer than the freeze timeout to restore.
 """
 
 import pickle
@@ -26,6 +27,16 @@ class SlowService(Service):
 
     def restore(self, snapshot: bytes) -> None:
         self.checksums = pickle.loads(snapshot)
+
+    def list_parts(self) -> list[int]:
+        return [0] if (self.directory / "part").exists() else []
+
+    def snapshot_part(self, key: int) -> bytes:
+        return b"part"
+
+    def restore_part(self, key: int, part: bytes | None) -> None:
+        time.sleep(3)
+        self.record_number("restored_parts", key)
 
     def handle_data(self, stream: int, data: bytes) -> None:
         time.sleep(0.002)

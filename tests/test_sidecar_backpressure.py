@@ -27,11 +27,11 @@ BATCH_DATAGRAM_COUNT = 30
 class SlowEndpoint:
     """A new slow_service.py, and the numbers that it has recorded."""
 
-    def __init__(self, cluster: Cluster, directory: Path) -> None:
+    def __init__(self, cluster: Cluster, directory: Path, freeze_timeout_ms: int = 20000) -> None:
         self.cluster, self.directory = cluster, directory
         child = [*build_python_command(Path(__file__).with_name("slow_service.py")), str(directory)]
         # This limit makes each stream's input quota 8 KiB.
-        options = [f"--backlog-limit-bytes={64 << 10}", "--freeze-timeout-ms=20000"]
+        options = [f"--backlog-limit-bytes={64 << 10}", f"--freeze-timeout-ms={freeze_timeout_ms}"]
         command = wrap_in_sidecar(child, *options)
         ports = cluster.create_service(SERVICE, "tcp", "quic", command=command)
         self.addresses = {key: (cluster.gateways[0].public_ip, port) for key, port in ports.items()}
@@ -119,3 +119,13 @@ def test_paused_datagrams_do_not_abort_a_finished_upload(endpoint: SlowEndpoint)
     endpoint.unblock_service()
     checksums = wait_until(lambda: endpoint.read_numbers("checksums"), "the end of the upload")
     assert checksums == [zlib.crc32(bytes(50))]
+
+
+def test_pause_starts_after_the_target_has_applied_its_parts(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    (tmp_path / "part").touch()
+    endpoint = SlowEndpoint(cluster, tmp_path, freeze_timeout_ms=2000)
+    cluster.run_command("move", SERVICE, "--max-attempts=1")
+    assert endpoint.read_numbers("restored_parts") == [0]
+    cluster.run_command("service", "delete", SERVICE)

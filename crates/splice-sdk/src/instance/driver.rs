@@ -3,7 +3,10 @@
 use std::io;
 
 use splice_api::InstanceReport;
-use splice_proto::{id::Incarnation, route::Placement};
+use splice_proto::{
+    id::{Incarnation, TunnelId},
+    route::Placement,
+};
 
 /// Opens sockets for an instance, and carries its reports to control.
 pub trait Driver {
@@ -21,6 +24,11 @@ pub trait Driver {
 
     /// Records on the host that the service has finished, for an agent to report after a crash.
     fn record_finish(&mut self) {}
+
+    /// Records that a gateway broke the protocol. The service cannot tell that from its loss.
+    fn record_protocol_failure(&mut self, tunnel: TunnelId, stream_count: usize) {
+        tracing::warn!(%tunnel, stream_count, "tunnel lost to a protocol error");
+    }
 
     /// Tells control that these gateways are alive, even if it cannot hear them itself.
     fn report_linked_gateways(&mut self, incarnations: Vec<Incarnation>);

@@ -208,7 +208,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     tracing::info!(%tunnel, stream_count, "tunnel lost with its gateway");
                 }
                 Action::TunnelLost { tunnel, reason, streams } => {
-                    tracing::info!(%tunnel, ?reason, stream_count = streams.len(), "tunnel lost");
+                    driver.record_protocol_failure(tunnel, streams.len());
                     for (_, id) in streams {
                         self.context.abort_by_number(id, reason);
                     }

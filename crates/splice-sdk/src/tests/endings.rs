@@ -70,6 +70,22 @@ fn unread_input_outlives_its_gateway_also_across_a_move() {
 }
 
 #[test]
+fn reset_wakes_a_service_that_pauses_until_its_output_has_drained() {
+    for end_stream in [RESET, |tunnel, stream| tunnel.reset_stream(stream, 0)] {
+        let mut harness = Harness::new(Options::default());
+        let connection = harness.connect_client(Protocol::Quic);
+        let client =
+            harness.open_stream(StreamKind::Substream { connection, is_bidirectional: true });
+        harness.context.pause_reading(StreamId(2));
+        harness.send_data(client, b"last");
+        end_stream(harness.tunnel(), client);
+        harness.exchange_frames();
+        assert_eq!(harness.service.received_bytes, 4);
+        assert_eq!(harness.service.events, ["stream 2 client_reset"]);
+    }
+}
+
+#[test]
 fn service_that_never_resumes_gets_the_input_and_the_reset_after_a_timeout() {
     let mut harness = Harness::new(Options::default());
     let connection = harness.connect_client(Protocol::Quic);

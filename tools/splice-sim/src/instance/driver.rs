@@ -3,7 +3,10 @@
 use std::io;
 
 use splice_api::{InstanceReport, Launch};
-use splice_proto::{id::Incarnation, route::Placement};
+use splice_proto::{
+    id::{Incarnation, TunnelId},
+    route::Placement,
+};
 use splice_sdk::instance::{self, Driver};
 
 use super::Outbox;
@@ -44,6 +47,10 @@ impl Driver for InstanceDriver<'_> {
         let listener = self.environment.network.get_mut(&target.private_address);
         let listener = listener.filter(|listener| listener.instance_id == target.instance_id);
         Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
+    }
+
+    fn record_protocol_failure(&mut self, tunnel: TunnelId, _: usize) {
+        panic!("P2: tunnel {tunnel} broke the protocol");
     }
 
     fn queue_report(&mut self, report: InstanceReport) {
