@@ -36,3 +36,9 @@ child for each trace caught the survivor.
 An agent cannot tell a deleted service from a control plane that awaits a restore. It therefore removes a
 directory only after the map has not listed the service for a day. Empty directories go at once, or each
 host would collect one for every service that ever passed through.
+
+## What Landlock does not cover
+
+Landlock does not restrict `connect` on a Unix socket, and instances share a user. While a sidecar waited for its child,
+another instance could therefore connect first and receive the snapshot. Moving the socket to the instance's directory
+would not help, and a secret in `Hello` would break released programs. The sidecar checks the peer's ancestry instead.

@@ -28,3 +28,6 @@ Three cases needed more:
   runs under the name. The newest key then stays.
 - A leader that removes itself must still replicate that change. A control key therefore keeps working
   while it is a current member's only one.
+
+We had assumed that a renewal keeps its key. Our clients do, but the API certifies any key, so a node could keep an
+unused spare that survived its removal. Refusing a new key would break a released call, so a renewal records it instead.

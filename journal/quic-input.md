@@ -69,3 +69,10 @@ carrier NAT on an idle gateway.
 private. The gateway now decodes with the `qpack` crate, which returns bytes, and answers each
 refusal with a status. A stream that overtook the first request used to join that session whichever
 session it named. It now waits for the request.
+
+## A reset after a FIN
+
+The gateway first kept only a stream's first end, so that a browser's reset at the close of a session would not turn a
+complete upload into a failure. But a client may also reset a finished stream instead of retransmitting a lost packet.
+Such a stream waited for its gap until the connection closed. Both ends are now kept: the first decides if all bytes
+arrive, and the reset decides at a gap.

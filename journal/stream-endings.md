@@ -39,4 +39,27 @@ The SDK catches a handler's panic and resets that stream. The workspace's releas
 A timestamp in each send would add a write for every recipient of a broadcast. Instead, a pass every 5 s
 compares each WebSocket's send offset with the previous one, in slices of 128 streams. With 100,000 idle
 connections that computes to 20,000 checks and 5,000 pings a second, evenly spread. We did not measure it at that
-size. The count restarts in a move, so a service that moves more often than every 20 s sends no pings.
+size.
+
+The count first restarted in each move, so a service under a short reshuffle interval sent no pings at all. Pinging
+every WebSocket after a move was rejected, because it adds a frame and an answer for each busy client during a storm. The
+checkpoint now has the position in the pass, and each stream has the number of the pass that last saw output. A counter
+would not do: the stream table is copied ahead of the pause, and would lose the passes since that copy.
+
+## Input of a lost gateway
+
+Dropping a tunnel dropped its streams' unread input. A test lost a complete, paused upload when its gateway restarted.
+Per-client queues made that more likely, since input now waits without any pause by the service.
+
+Streams without a tunnel would have needed a second case on the whole input path, and `offsets` would have returned
+nothing inside a data handler. So the tunnel stays instead: its streams are aborted, its log is freed, no link may attach
+it, and it travels in checkpoints until the service has drained it. A tunnel that breaks the protocol is still dropped.
+
+The simulator found a fault in the first attempt at seed 1237. A service that finished a stream between the loss and its
+event was refused the send, which the SDK took for a backlog overflow.
+
+## Ended streams that stay paused
+
+QUIC returns a stream's credit once the gateway has relayed its end, so a client could pile up streams that the service
+kept paused. Failing the connection at a count would destroy complete uploads of an honest client. Each such stream is
+therefore charged to the connection's queue, whose pause holds further opens at the gateway from about 1,024 streams.
