@@ -157,3 +157,14 @@ pub struct Announcement {
 pub enum AnnouncementEvent {
     Keepalive { version: MapVersion, announcement: Announcement },
 }
+
+/// How long one key encrypts session tickets, and how long a ticket is valid.
+pub const TICKET_KEY_PERIOD: std::time::Duration = std::time::Duration::from_hours(6);
+
+/// The session ticket keys of a gateway group, oldest first.
+#[derive(Default, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct TicketKeys {
+    #[cfg_attr(feature = "openapi", schema(value_type = Vec<Vec<u32>>))]
+    pub secrets: Vec<[u8; 32]>,
+}

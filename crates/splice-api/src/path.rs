@@ -93,6 +93,8 @@ pub const GATEWAY_REGISTER: &str = "/v1/gateway/register";
 pub const GATEWAY_WATCH: &str = "/v1/gateway/watch";
 /// Gateway role. POST `GatewayHeartbeat`: `null`.
 pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
+/// `GET` the `TicketKeys` of the gateway's group.
+pub const GATEWAY_TICKET_KEYS: &str = "/v1/gateway/ticket-keys";
 /// Gateway role. POST `GatewayLoadReport`: `null`.
 pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
 /// Gateway role. POST `GatewayStop`: `Committed`.

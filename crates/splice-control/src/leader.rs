@@ -21,6 +21,7 @@ use crate::{
     consensus::{Consensus, build_internal_error, build_unavailable_error},
     raft::{EncodedProposal, MemberId, Types},
     storage::record::encode_versioned_record,
+    ticket_keys::TicketSecrets,
 };
 
 /// A request that any node passes to the leader. Each is safe to repeat.
@@ -50,6 +51,9 @@ pub(crate) enum LeaderRequest {
     /// A running member asks to be the only voter with its name.
     Promote(MemberId, Peer),
     ListServiceLoads,
+    GetTicketKeys {
+        group: String,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -92,6 +96,7 @@ pub(crate) struct LeaderState {
     pub scheduler: Mutex<Option<Scheduler>>,
     pub gateway_heartbeat: Notify,
     pub clock: ClusterClock,
+    pub ticket_secrets: TicketSecrets,
     /// Serializes membership changes.
     pub membership_lock: Mutex<()>,
 }
@@ -126,6 +131,10 @@ impl Consensus {
             }
             LeaderRequest::RecordHeartbeats(batch) => {
                 encode_json(&self.record_heartbeats(batch).await?)
+            }
+            LeaderRequest::GetTicketKeys { group } => {
+                self.confirm_leadership().await?;
+                encode_json(&self.leader_state.ticket_secrets.derive_keys(&group))
             }
             LeaderRequest::GetStatus => encode_json(&self.get_status().await?),
             LeaderRequest::ListHosts => {

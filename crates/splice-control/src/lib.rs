@@ -27,6 +27,7 @@ mod replica;
 mod server;
 mod startup;
 mod storage;
+mod ticket_keys;
 
 pub use api::build_openapi_document;
 pub use bootstrap::{Recovery, bootstrap_cluster, recover_node};

@@ -24,7 +24,8 @@ const MAX_FILE_BYTES: u64 = 1 << 20;
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
     LazyLock::new(|| Arc::new(aws_lc_rs::default_provider()));
 
-/// Selects the first certificate that covers the server name, or else the first of all.
+/// Selects the first certificate that covers the server name and that the client can verify.
+/// Failing that, the name counts more, and the order decides.
 #[derive(Debug)]
 pub(crate) struct Certificates(RwLock<Arc<[Slot]>>);
 
@@ -83,11 +84,14 @@ impl Certificates {
 impl ResolvesServerCert for Certificates {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
         let slots = self.0.read();
-        let mut keys = slots.iter().map(|slot| slot.current.read().key.clone());
-        (hello.server_name().filter(|_| slots.len() > 1))
-            .and_then(|name| ServerName::try_from(name).ok())
-            .and_then(|name| keys.clone().find(|key| covers_name(key, &name)))
-            .or_else(|| keys.next())
+        let keys = slots.iter().map(|slot| slot.current.read().key.clone());
+        let name = hello.server_name().and_then(|name| ServerName::try_from(name).ok());
+        keys.min_by_key(|key| {
+            (slots.len() > 1).then(|| {
+                let has_name = name.as_ref().is_some_and(|name| covers_name(key, name));
+                (!has_name, key.key.choose_scheme(hello.signature_schemes()).is_none())
+            })
+        })
     }
 }
 

@@ -46,6 +46,9 @@ pub struct Config {
     /// because it also hides an accidental address conflict.
     #[serde(default)]
     pub reuse_port: bool,
+    /// Load balancers whose TCP connections must start with a PROXY protocol header.
+    #[serde(default)]
+    pub proxy_protocol_sources: Vec<ipnet::IpNet>,
     /// Event loops. Default: one per available core.
     pub worker_count: Option<NonZeroUsize>,
     /// Serves metrics, health and readiness over plain HTTP.
@@ -154,6 +157,7 @@ impl Config {
             failure_domain: None,
             bind_wildcard: false,
             reuse_port: false,
+            proxy_protocol_sources: Vec::new(),
             worker_count: None,
             metrics_address: None,
             buffer_mib: get_default_buffer_mib(),

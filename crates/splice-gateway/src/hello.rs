@@ -4,41 +4,77 @@ use std::{collections::HashMap, io, sync::Arc};
 
 use parking_lot::Mutex;
 use rustls::{
-    ServerConfig,
-    crypto::aws_lc_rs::Ticketer,
-    server::{Accepted, Acceptor, NoServerSessionStorage},
+    ProtocolVersion, ServerConfig,
+    crypto::CryptoProvider,
+    server::{Accepted, Acceptor, ClientHello, NoServerSessionStorage},
 };
 
-use crate::certificates::{Certificates, PROVIDER};
+use crate::{
+    certificates::{Certificates, PROVIDER},
+    tickets::Ticketer,
+};
 
 /// Limit on a ClientHello, record headers included.
 pub(crate) const MAX_HELLO_LEN: usize = 16 << 10;
 
 /// The server configuration for each ALPN identifier that a listen URL selects.
 pub(crate) struct TlsConfigs {
-    without_alpn: Arc<ServerConfig>,
-    by_alpn: Mutex<HashMap<Vec<u8>, Arc<ServerConfig>>>,
+    /// Indexed by [`PreferredGroup`].
+    without_alpn: Vec<Arc<ServerConfig>>,
+    by_alpn: Mutex<HashMap<ConfigKey, Arc<ServerConfig>>>,
+}
+
+type ConfigKey = (Vec<u8>, PreferredGroup);
+
+/// The index, among the provider's, of a client's first key exchange group, which has a key share.
+/// rustls would choose the strongest group, at the cost of a HelloRetryRequest.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) struct PreferredGroup(usize);
+
+impl PreferredGroup {
+    pub(crate) fn from_hello(hello: &ClientHello) -> Self {
+        let find_index =
+            |name: &_| PROVIDER.kx_groups.iter().position(|group| group.name() == *name);
+        Self(hello.named_groups().unwrap_or_default().iter().find_map(find_index).unwrap_or(0))
+    }
 }
 
 /// A QUIC URL without `alpn` accepts any identifier, so clients choose the keys of the cache.
 const MAX_CACHED_CONFIG_COUNT: usize = 4096;
 
 impl TlsConfigs {
-    pub(crate) fn new(certificates: Arc<Certificates>) -> Result<Self, rustls::Error> {
-        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
-            .with_safe_default_protocol_versions()?
-            .with_no_client_auth()
-            .with_cert_resolver(certificates);
-        config.session_storage = Arc::new(NoServerSessionStorage {});
-        config.ticketer = Ticketer::new()?;
-        config.send_tls13_tickets = 1;
-        Ok(Self { without_alpn: Arc::new(config), by_alpn: Mutex::default() })
+    pub(crate) fn new(
+        certificates: Arc<Certificates>,
+        ticketer: Arc<Ticketer>,
+    ) -> Result<Self, rustls::Error> {
+        let mut without_alpn = Vec::new();
+        for &group in &PROVIDER.kx_groups {
+            let mut provider = CryptoProvider::clone(&PROVIDER);
+            // A hybrid group ranks highest anyway, and TLS 1.2 needs another.
+            if group.usable_for_version(ProtocolVersion::TLSv1_2) {
+                provider.kx_groups = vec![group];
+            }
+            let mut config = ServerConfig::builder_with_provider(provider.into())
+                .with_safe_default_protocol_versions()?
+                .with_no_client_auth()
+                .with_cert_resolver(certificates.clone());
+            config.session_storage = Arc::new(NoServerSessionStorage {});
+            config.ticketer = ticketer.clone();
+            config.send_tls13_tickets = 1;
+            without_alpn.push(Arc::new(config));
+        }
+        Ok(Self { without_alpn, by_alpn: Mutex::default() })
     }
 
-    pub(crate) fn get_config(&self, alpn: Option<&[u8]>) -> Arc<ServerConfig> {
-        let Some(alpn) = alpn else { return self.without_alpn.clone() };
+    pub(crate) fn get_config(
+        &self,
+        alpn: Option<&[u8]>,
+        group: PreferredGroup,
+    ) -> Arc<ServerConfig> {
+        let base_config = &self.without_alpn[group.0];
+        let Some(alpn) = alpn else { return base_config.clone() };
         let build_config = || {
-            let mut config = ServerConfig::clone(&self.without_alpn);
+            let mut config = ServerConfig::clone(base_config);
             config.alpn_protocols = vec![alpn.to_vec()];
             Arc::new(config)
         };
@@ -46,7 +82,7 @@ impl TlsConfigs {
         if configs.len() >= MAX_CACHED_CONFIG_COUNT {
             configs.clear();
         }
-        configs.entry(alpn.to_vec()).or_insert_with(build_config).clone()
+        configs.entry((alpn.to_vec(), group)).or_insert_with(build_config).clone()
     }
 }
 

@@ -20,6 +20,7 @@ mod metrics;
 mod quic;
 mod recorder;
 mod tcp;
+mod tickets;
 mod token;
 mod worker;
 

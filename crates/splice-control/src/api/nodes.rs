@@ -3,7 +3,7 @@
 use splice_api::{
     AgentHeartbeat, AgentInventory, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
     GatewayInventory, GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat,
-    InstanceReport,
+    InstanceReport, TicketKeys,
 };
 use splice_map::{Command, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -134,4 +134,12 @@ pub(super) async fn find_unknown_services(
     let map = call.consensus.read_map().await?;
     service_ids.retain(|&service_id| !map.has_service(service_id));
     Ok(Json::new(&service_ids))
+}
+
+pub(super) async fn get_ticket_keys(call: Call, _: NoBody) -> JsonResult<TicketKeys> {
+    let name = call.caller.get_name()?;
+    // A gateway asks while it is still registering, and then has to retry.
+    let group = (call.consensus.read_map().await?.get_gateway_group(&name).map(str::to_owned))
+        .map_err(crate::consensus::build_unavailable_error)?;
+    call.call_leader(LeaderRequest::GetTicketKeys { group }).await
 }

@@ -30,7 +30,7 @@ use tokio::{
 
 use crate::{
     certificates::Certificates, config::Config, data_path::DataPath, hello::TlsConfigs,
-    metrics::Metrics, recorder::Recorder, worker::Message,
+    metrics::Metrics, recorder::Recorder, tickets::Ticketer, worker::Message,
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
@@ -55,7 +55,9 @@ pub(crate) async fn run_control_thread(
         Metrics { dropped_log_lines: log_queue.dropped_lines.clone(), ..Metrics::default() };
     let (recorder, mut reset_log) = Recorder::new(metrics, config.limits.close_logs_per_s);
     let certificates = Arc::new(certificates);
-    let tls_configs = TlsConfigs::new(certificates.clone())?.into();
+    let ticketer = Arc::new(Ticketer::default());
+    ticketer.update_keys(&[], std::time::Instant::now());
+    let tls_configs = TlsConfigs::new(certificates.clone(), ticketer.clone())?.into();
     let data_path = Arc::new(DataPath::new(
         config.into(),
         credentials.clone(),
@@ -82,6 +84,7 @@ pub(crate) async fn run_control_thread(
         data_path.config.control_addresses.clone(),
         &data_path.config.data_directory,
     );
+    tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     let apply_config = async |config: Config| {
         config.validate()?;

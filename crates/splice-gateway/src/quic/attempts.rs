@@ -105,6 +105,7 @@ impl QuicDriver {
             listener: datagram.listener.clone(),
             path: datagram.path,
             packets,
+            group: hello.group,
             destination: destination.into(),
             lease: found.ok().map(|found| found.service.assign_worker()),
             handshake_permit: handshakes.acquire_permit(client_address.ip()),
@@ -167,9 +168,11 @@ impl QuicDriver {
             }
         }
         let Some(incoming) = last_incoming else { return };
-        let config = self
-            .settings
-            .build_server_config(attempt.destination.alpn.as_deref(), &self.resources.tls_configs);
+        let config = self.settings.build_server_config(
+            attempt.destination.alpn.as_deref(),
+            attempt.group,
+            &self.resources.tls_configs,
+        );
         let (listener, client_address) = (attempt.listener.clone(), attempt.path.client_address);
         let mut index = 0;
         let create_entry = || -> Result<_, Box<AcceptError>> {

@@ -20,6 +20,7 @@ const HANDSHAKE_HEADER_LEN: usize = 4;
 /// The routing fields of a ClientHello.
 #[derive(Debug, PartialEq, Eq)]
 pub(super) struct Hello {
+    pub(super) group: crate::hello::PreferredGroup,
     pub(super) server_name: Option<String>,
     pub(super) protocols: Vec<Vec<u8>>,
 }
@@ -119,6 +120,7 @@ fn parse_hello(message: &[u8]) -> Option<Hello> {
     let accepted = crate::hello::parse_hello(&record).ok()??;
     let hello = accepted.client_hello();
     Some(Hello {
+        group: crate::hello::PreferredGroup::from_hello(&hello),
         server_name: hello.server_name().map(str::to_owned),
         protocols: hello.alpn().into_iter().flatten().map(<[u8]>::to_vec).collect(),
     })
@@ -179,7 +181,7 @@ mod tests {
                 hello = assembler.add_frames(&[&frame[..], &[0, 1], &frame].concat()).unwrap();
             }
             let server_name = Some("example.com".to_owned());
-            prop_assert_eq!(hello, Some(Hello { server_name, protocols: vec![b"game".to_vec()] }));
+            prop_assert_eq!(hello, Some(Hello { group: Default::default(), server_name, protocols: vec![b"game".to_vec()] }));
         }
 
         #[test]

@@ -23,6 +23,7 @@ pub(crate) enum Message {
 
 /// A routed connection attempt, on its way to the worker that owns the service.
 pub(crate) struct Attempt {
+    pub(super) group: crate::hello::PreferredGroup,
     pub(super) listener: Arc<Listener>,
     pub(super) path: Path,
     /// The datagrams of the ClientHello.

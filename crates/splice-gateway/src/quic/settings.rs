@@ -11,7 +11,10 @@ use super::{
     tls::TlsConfig,
     window::{BASE_WINDOW, STREAM_WINDOW},
 };
-use crate::{config::Config, hello::TlsConfigs};
+use crate::{
+    config::Config,
+    hello::{PreferredGroup, TlsConfigs},
+};
 
 /// Bytes of datagrams that a connection queues in each direction. Past it, the oldest are dropped.
 pub(super) const DATAGRAM_QUEUE_LEN: usize = 64 * 1024;
@@ -56,7 +59,7 @@ impl Settings {
                 key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
             )
         };
-        let crypto = Arc::new(TlsConfig(tls_configs.get_config(None)));
+        let crypto = Arc::new(TlsConfig(tls_configs.get_config(None, PreferredGroup::default())));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
         server_config.transport_config(Arc::new(build_transport_config(config)));
         server_config.retry_token_lifetime(RETRY_TOKEN_LIFETIME);
@@ -98,10 +101,11 @@ impl Settings {
     pub(super) fn build_server_config(
         &self,
         alpn: Option<&[u8]>,
+        group: PreferredGroup,
         tls_configs: &TlsConfigs,
     ) -> Arc<ServerConfig> {
         let mut config = ServerConfig::clone(&self.server_config);
-        config.crypto = Arc::new(TlsConfig(tls_configs.get_config(alpn)));
+        config.crypto = Arc::new(TlsConfig(tls_configs.get_config(alpn, group)));
         Arc::new(config)
     }
 }

@@ -11,18 +11,16 @@ use std::{
 
 use mio::{Interest, Registry, unix::SourceFd};
 use slotmap::SlotMap;
-use splice_api::Scheme;
-use splice_gateway_core::{Admission, CloseReason, CloseRecord, Destination, Directory};
-use splice_io::{Stream, socket::set_buffer_size};
-use splice_proto::listen::Preamble;
+use splice_gateway_core::{Admission, CloseReason, CloseRecord, Directory};
+use splice_io::socket::set_buffer_size;
 
 use super::{
-    client_stream::{ClientStream, HttpConnection},
     connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
-    handshake_steps::Phase,
+    handshake_steps::{Phase, Step, begin_routing},
     listener::Listener,
 };
 use crate::{
+    config::Config,
     recorder::Recorder,
     token::{ListenerKey, Source},
 };
@@ -34,6 +32,7 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 pub(crate) struct Acceptor {
     registry: Rc<Registry>,
     socket_buffer_size: usize,
+    proxy_protocol_sources: Vec<ipnet::IpNet>,
     admission: Arc<Admission>,
     directory: Arc<Directory>,
     recorder: Arc<Recorder>,
@@ -52,14 +51,15 @@ struct Entry {
 impl Acceptor {
     pub(super) fn new(
         registry: Rc<Registry>,
-        socket_buffer_size: usize,
+        config: &Config,
         admission: Arc<Admission>,
         directory: Arc<Directory>,
         recorder: Arc<Recorder>,
     ) -> Self {
         Self {
             registry,
-            socket_buffer_size,
+            socket_buffer_size: config.limits.client_socket_buffer_bytes,
+            proxy_protocol_sources: config.proxy_protocol_sources.clone(),
             admission,
             directory,
             recorder,
@@ -148,22 +148,20 @@ impl Acceptor {
         let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
         set_buffer_size(&socket, self.socket_buffer_size)?;
         let origin = Box::new(Origin { client_address, public_address, _permit, is_reused: false });
-        let phase = Box::new(match self.directory.get_preamble(public_address) {
-            Some(Preamble::ClientHello) => Phase::Hello { socket, is_closed: false },
-            Some(Preamble::HttpHead) => {
-                let destination = Destination::from_address(Scheme::Ws, public_address);
-                Phase::Request(HttpConnection::new(Stream::plain(socket), destination.into()))
+        let source_ip = client_address.ip().to_canonical();
+        let step =
+            match self.proxy_protocol_sources.iter().any(|network| network.contains(&source_ip)) {
+                true => Step::Pending(Phase::ProxyHeader { socket, is_closed: false }),
+                false => begin_routing(socket, public_address, &self.directory),
+            };
+        Ok(Some(match step {
+            Step::Pending(phase) => {
+                Connection::Unrouted(UnroutedConnection { phase: phase.into(), origin })
             }
-            Some(Preamble::None) | None => {
-                let mut destination = Destination::from_address(Scheme::Tcp, public_address);
-                let Ok(found) = self.directory.route_destination(&mut destination) else {
-                    return refuse_client(CloseReason::NoService, public_address.to_string());
-                };
-                let stream = ClientStream::new(Stream::plain(socket));
-                let connection = RoutedConnection::new(stream, origin, destination, found);
-                return Ok(Some(Connection::Routed(connection)));
+            Step::Complete(stream, destination, found) => {
+                Connection::Routed(RoutedConnection::new(stream, origin, destination, found))
             }
-        });
-        Ok(Some(Connection::Unrouted(UnroutedConnection { phase, origin })))
+            _ => return refuse_client(CloseReason::NoService, public_address.to_string()),
+        }))
     }
 }

@@ -60,7 +60,7 @@ impl TcpDriver {
         Self {
             acceptor: Acceptor::new(
                 registry.clone(),
-                buffer_size,
+                config,
                 admission.clone(),
                 directory.clone(),
                 recorder.clone(),

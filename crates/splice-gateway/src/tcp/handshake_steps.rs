@@ -13,12 +13,14 @@ use mio::{
 use splice_api::Scheme;
 use splice_gateway_core::{CloseReason, Destination, Directory, Match};
 use splice_io::{Read, Stream};
+use splice_proto::listen::Preamble;
 
 use super::{
     client_stream::{ClientStream, HttpConnection},
+    proxy_header::{peek_input, read_proxy_header},
     requests::{Progress, READ_LEN},
 };
-use crate::hello::{MAX_HELLO_LEN, TlsConfigs, parse_hello};
+use crate::hello::{MAX_HELLO_LEN, PreferredGroup, TlsConfigs, parse_hello};
 
 /// What selects a connection's service and TLS configuration.
 pub(super) struct ServiceSelector {
@@ -28,6 +30,11 @@ pub(super) struct ServiceSelector {
 
 /// What a connection without a service waits for.
 pub(super) enum Phase {
+    /// The load balancer's header stays in the kernel until it is complete.
+    ProxyHeader {
+        socket: TcpStream,
+        is_closed: bool,
+    },
     /// The ClientHello stays in the kernel until it is complete.
     Hello {
         socket: TcpStream,
@@ -48,6 +55,8 @@ pub(super) enum Phase {
 pub(super) enum Step {
     Pending(Phase),
     Complete(ClientStream, Destination, Match),
+    /// The PROXY header has been read, and may name the client.
+    Proxied(TcpStream, Option<SocketAddr>),
     NoService(String),
     Rejected(Stream, CloseReason, String),
 }
@@ -55,7 +64,7 @@ pub(super) enum Step {
 impl Phase {
     pub(super) fn get_source(&mut self) -> &mut dyn Source {
         match self {
-            Self::Hello { socket, .. } => socket,
+            Self::ProxyHeader { socket, .. } | Self::Hello { socket, .. } => socket,
             Self::Tls { stream, .. }
             | Self::Request(HttpConnection { stream, .. })
             | Self::Rejected(stream) => stream,
@@ -64,7 +73,9 @@ impl Phase {
 
     pub(super) fn handle_event(&mut self, event: &Event) {
         match self {
-            Self::Hello { is_closed, .. } => *is_closed = event.is_read_closed(),
+            Self::ProxyHeader { is_closed, .. } | Self::Hello { is_closed, .. } => {
+                *is_closed = event.is_read_closed()
+            }
             Self::Tls { stream, .. }
             | Self::Request(HttpConnection { stream, .. })
             | Self::Rejected(stream) => stream.handle_event(event),
@@ -74,7 +85,7 @@ impl Phase {
     /// Returns whether another step may advance without a new event.
     pub(super) fn has_input(&self) -> bool {
         match self {
-            Self::Hello { .. } | Self::Tls { .. } => false,
+            Self::ProxyHeader { .. } | Self::Hello { .. } | Self::Tls { .. } => false,
             Self::Request(HttpConnection { stream, head, .. }) => {
                 stream.is_readable() || head.has_unparsed_bytes()
             }
@@ -93,6 +104,13 @@ impl Phase {
         selector: &ServiceSelector,
     ) -> io::Result<Step> {
         match self {
+            Self::ProxyHeader { socket, is_closed } => match read_proxy_header(&socket)? {
+                Some(header) => Ok(Step::Proxied(socket, header.client_address)),
+                None if is_closed => {
+                    Err(io::Error::other("the balancer closed before its PROXY header"))
+                }
+                None => Ok(Step::Pending(Self::ProxyHeader { socket, is_closed })),
+            },
             Self::Hello { socket, is_closed } => read_hello(socket, is_closed, address, selector),
             Self::Tls { mut stream, destination, found } => match (stream.handshake()?, found) {
                 (false, found) => Ok(Step::Pending(Self::Tls { stream, destination, found })),
@@ -125,6 +143,26 @@ impl Phase {
     }
 }
 
+/// Decides what the client of `socket`, which dialled `address`, must send first.
+pub(super) fn begin_routing(socket: TcpStream, address: SocketAddr, directory: &Directory) -> Step {
+    match directory.get_preamble(address) {
+        Some(Preamble::ClientHello) => Step::Pending(Phase::Hello { socket, is_closed: false }),
+        Some(Preamble::HttpHead) => {
+            let destination = Destination::from_address(Scheme::Ws, address).into();
+            Step::Pending(Phase::Request(HttpConnection::new(Stream::plain(socket), destination)))
+        }
+        Some(Preamble::None) | None => {
+            let mut destination = Destination::from_address(Scheme::Tcp, address);
+            match directory.route_destination(&mut destination) {
+                Ok(found) => {
+                    Step::Complete(ClientStream::new(Stream::plain(socket)), destination, found)
+                }
+                Err(_) => Step::NoService(address.to_string()),
+            }
+        }
+    }
+}
+
 fn read_hello(
     socket: TcpStream,
     is_closed: bool,
@@ -132,10 +170,7 @@ fn read_hello(
     selector: &ServiceSelector,
 ) -> io::Result<Step> {
     let mut buffer = [0; MAX_HELLO_LEN];
-    let peeked_len = match socket.peek(&mut buffer) {
-        Err(error) if error.kind() == ErrorKind::WouldBlock => 0,
-        result => result?,
-    };
+    let peeked_len = peek_input(&socket, &mut buffer)?;
     let Some(accepted) = parse_hello(&buffer[..peeked_len])? else {
         if is_closed {
             return Err(io::Error::other("the client closed before its ClientHello"));
@@ -149,7 +184,9 @@ fn read_hello(
     let Some((destination, found)) = directory.route_hello(false, address, name, &alpn) else {
         return refuse_client();
     };
-    let config = selector.tls_configs.get_config(destination.alpn.as_deref());
+    let config = selector
+        .tls_configs
+        .get_config(destination.alpn.as_deref(), PreferredGroup::from_hello(&hello));
     let found = match found {
         _ if is_routed_by_request(&destination) => None,
         Ok(found) => Some(found),

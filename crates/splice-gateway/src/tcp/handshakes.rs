@@ -2,6 +2,7 @@
 //! number and duration, and HTTP connections between two requests.
 
 use std::{
+    io,
     rc::Rc,
     sync::Arc,
     time::{Duration, Instant},
@@ -15,7 +16,7 @@ use splice_gateway_core::{
 
 use super::{
     connection::{Origin, RoutedConnection, UnroutedConnection},
-    handshake_steps::{Phase, ServiceSelector, Step},
+    handshake_steps::{Phase, ServiceSelector, Step, begin_routing},
 };
 use crate::{config::Config, recorder::Recorder, token::Source};
 
@@ -109,6 +110,26 @@ impl Handshakes {
         let step =
             handshake.phase.take()?.run_step(handshake.origin.public_address, &self.selector);
         let step = step.and_then(|mut step| {
+            if let Step::Proxied(socket, client_address) = step {
+                let origin = &mut handshake.origin;
+                if let Some(address) = client_address {
+                    origin.client_address = address;
+                    let permit = self.admission.admit_client(address.ip());
+                    origin._permit =
+                        permit.map_err(|refusal| io::Error::other(refusal.to_string()))?;
+                }
+                // The client's first bytes may have arrived with the header, and cause no event.
+                step = match begin_routing(socket, origin.public_address, &self.selector.directory)
+                {
+                    Step::Pending(mut phase) => {
+                        self.registry.deregister(phase.get_source())?;
+                        Source::Handshake(key)
+                            .register_socket(&self.registry, phase.get_source())?;
+                        Step::Pending(phase)
+                    }
+                    step => step,
+                };
+            }
             if let Step::Complete(stream, ..) = &mut step {
                 self.registry.deregister(stream)?;
                 if handshake.origin.is_reused {
@@ -129,6 +150,7 @@ impl Handshakes {
                 self.recorder.record_close(record.with_detail(detail));
                 self.store_phase(key, Phase::Rejected(stream), now);
             }
+            Ok(Step::Proxied(..)) => unreachable!("routing has begun above"),
             Ok(Step::NoService(detail)) => {
                 self.fail_handshake(key, CloseReason::NoService, Some(detail))
             }

@@ -14,6 +14,7 @@ mod handshake_steps;
 mod handshakes;
 mod listener;
 mod output;
+mod proxy_header;
 mod requests;
 mod socket_buffers;
 

@@ -1,0 +1,26 @@
+# Cheaper handshakes after a gateway crash
+
+## Problem
+
+A crashed gateway's 50,000 clients reconnect to the others at once. Each gateway had its own ticket key, so
+none could resume. A client that listed P-384 after X25519 also got a HelloRetryRequest, because rustls
+ranks the offered groups by strength, whichever of them has a key share. That cost a round trip and the
+slowest key exchange.
+
+## Ticket keys
+
+| option | why not |
+|---|---|
+| Derive a key for each hour from the cluster's constant secret | No coordination, but a backup or a removed gateway could decrypt every past and future TLS 1.2 session. It also depends on clocks. |
+| Rotate a key through the Raft log | Old keys stay in logs, snapshots and backups. |
+| Keep it in the leader's memory, and let gateways poll | Chosen. |
+
+A new leader draws a new key. Gateways keep the old ones, and start to encrypt with a new key only after two
+polling intervals, when all have it. A gateway that starts after a change of leader cannot resume the
+sessions from before it, which costs a full handshake and nothing else.
+
+## Key exchange
+
+rustls does not show which groups have key shares. Clients send one for their first group, so each handshake
+gets a configuration with only the first group that the gateway supports. Dropping P-384 altogether would have
+been shorter, but would refuse clients that offer nothing else.
