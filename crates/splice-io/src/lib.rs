@@ -6,7 +6,9 @@
 
 mod failure;
 mod pacer;
+mod poller;
 pub mod prefetch;
+mod ring;
 pub mod socket;
 mod stream;
 mod syscalls;
@@ -16,5 +18,7 @@ mod tls;
 pub mod udp;
 
 pub use pacer::Pacer;
+pub use poller::Poller;
+pub use ring::Ring;
 pub use stream::{Read, ReadBuffer, Stream, StreamState};
 pub use tls::MAX_TLS_WRITE_LEN;

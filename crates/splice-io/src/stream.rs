@@ -5,7 +5,7 @@ use std::{
     io::{self, ErrorKind, IoSlice},
     mem,
     net::Shutdown,
-    os::fd::AsFd,
+    os::fd::{AsFd, AsRawFd},
     sync::Arc,
     time::Duration,
 };
@@ -24,6 +24,7 @@ use socket2::SockRef;
 
 use crate::{
     failure::Failure,
+    ring::{Ring, RingSocket},
     syscalls,
     tcp::Tcp,
     tls::{Handshake, Session, SessionState},
@@ -69,6 +70,8 @@ impl Default for ReadBuffer {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StreamState {
     session: Option<SessionState>,
+    #[serde(with = "serde_bytes")]
+    unread_input: Vec<u8>,
     #[serde(with = "serde_bytes")]
     unsent_output: Vec<u8>,
     output_state: OutputState,
@@ -140,6 +143,7 @@ impl Stream {
         let session = state.session.map(Session::import_state).transpose()?.map(Box::new);
         let mut stream =
             Self::new(socket, session.map_or(Encryption::None, Encryption::Established));
+        stream.tcp.unread_input = state.unread_input;
         stream.tcp.unsent_output = state.unsent_output;
         (stream.output_state, stream.failure) = (state.output_state, state.failure.map(Into::into));
         Ok(stream)
@@ -155,12 +159,26 @@ impl Stream {
             Encryption::Established(session) => Some(session.export_state()),
             Encryption::Handshaking(_) | Encryption::Failed => return None,
         };
-        Some(StreamState {
-            session,
-            unsent_output: self.tcp.unsent_output.clone(),
-            output_state: self.output_state,
-            failure: self.failure.map(Into::into),
-        })
+        let [unread_input, unsent_output] = self.tcp.copy_buffers();
+        let (output_state, failure) = (self.output_state, self.get_failure().map(Into::into));
+        Some(StreamState { session, unread_input, unsent_output, output_state, failure })
+    }
+
+    /// Lets the stream use `ring` for small messages. Later calls do nothing.
+    ///
+    /// The stream must be registered as `token` with the ring's poller. A write may then be queued
+    /// until [`Ring::submit_writes`] or the poller's next wait, and [`Self::flush`] counts it as
+    /// sent. If the socket does not accept it, a writable event follows.
+    #[inline]
+    pub fn attach_ring(&mut self, ring: &Ring, token: Token) {
+        let Tcp { ring: membership, socket, .. } = &mut self.tcp;
+        membership.get_or_insert_with(|| RingSocket::new(ring, socket.as_raw_fd(), token));
+    }
+
+    /// Records that the ring has received input.
+    #[inline]
+    pub fn mark_readable(&mut self) {
+        self.tcp.is_readable = true;
     }
 
     /// Records the readiness that `event` reports.
@@ -257,6 +275,7 @@ impl Stream {
     pub fn finish(&mut self) -> io::Result<bool> {
         if self.output_state == OutputState::Open {
             self.output_state = OutputState::Finishing;
+            self.tcp.start_closing();
             self.run_operation(|tcp, encryption| match encryption {
                 Encryption::None => Ok(()),
                 Encryption::Established(session) => session.queue_close_notify(tcp),
@@ -275,7 +294,7 @@ impl Stream {
     /// Fails if the connection was reset or timed out. It detects that without reading, for a
     /// caller that gets an error event while it has no credit.
     pub fn check_error(&mut self) -> io::Result<()> {
-        self.run_operation(|tcp, _| tcp.socket.take_error()?.map_or(Ok(()), Err))
+        self.run_operation(|tcp, _| tcp.socket.take_error()?.map_or(tcp.check_ring_error(), Err))
     }
 
     /// Returns whether a read may yield something other than [`Read::Blocked`].
@@ -292,7 +311,7 @@ impl Stream {
 
     /// Returns the length of the ciphertext that waits for [`flush`](Self::flush).
     pub fn buffered_output_len(&self) -> usize {
-        self.tcp.unsent_output.len()
+        self.tcp.unsent_output.len() + self.tcp.ring.as_ref().map_or(0, RingSocket::get_unsent_len)
     }
 
     /// Returns the length of the output, here or in the kernel, that the peer has not acknowledged.
@@ -319,6 +338,10 @@ impl Stream {
         Self { tcp: Tcp::new(socket), encryption, output_state: OutputState::Open, failure: None }
     }
 
+    fn get_failure(&self) -> Option<ErrorKind> {
+        self.failure.or_else(|| Some(self.tcp.check_ring_error().err()?.kind()))
+    }
+
     fn get_session(&self) -> Option<&Session> {
         match &self.encryption {
             Encryption::Established(session) => Some(session),
@@ -327,8 +350,7 @@ impl Stream {
     }
 
     fn has_unread_input(&self) -> bool {
-        self.get_session().is_some_and(Session::has_input)
-            || matches!(self.tcp.socket.peek(&mut [0]), Ok(1))
+        self.get_session().is_some_and(Session::has_input) || self.tcp.has_unread_input()
     }
 
     fn run_operation<T>(
@@ -358,7 +380,13 @@ impl Source for Stream {
         self.tcp.socket.reregister(registry, token, kinds)
     }
 
+    /// Also detaches the stream from its ring, so that it can move to another thread.
     fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        if self.tcp.ring.is_some() {
+            [self.tcp.unread_input, self.tcp.unsent_output] = self.tcp.copy_buffers();
+            self.failure = self.get_failure();
+            (self.tcp.ring, self.tcp.is_readable) = (None, true);
+        }
         self.tcp.socket.deregister(registry)
     }
 }

@@ -27,12 +27,8 @@ impl Endpoint {
         Self { stream, poll }
     }
 
-    /// Replaces the stream by an import of its serialized state, on a duplicate of its socket.
     pub fn transfer_stream(&mut self) {
-        let state = postcard::to_vec(&self.stream.export_state().unwrap()).unwrap();
-        let socket = self.stream.socket().as_fd().try_clone_to_owned().unwrap();
-        let stream = Stream::import_state(socket.into(), postcard::from_bytes(&state).unwrap());
-        *self = Self::new(stream.unwrap());
+        *self = Self::new(copy_stream(&self.stream));
     }
 
     pub fn wait_until(
@@ -76,6 +72,13 @@ impl Endpoint {
         })?;
         Ok(received)
     }
+}
+
+/// Returns an import of `stream`'s serialized state, on a duplicate of its socket.
+pub fn copy_stream(stream: &Stream) -> Stream {
+    let state = postcard::to_vec(&stream.export_state().unwrap()).unwrap();
+    let socket = stream.socket().as_fd().try_clone_to_owned().unwrap();
+    Stream::import_state(socket.into(), postcard::from_bytes(&state).unwrap()).unwrap()
 }
 
 pub fn create_configs(

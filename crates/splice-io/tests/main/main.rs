@@ -2,4 +2,5 @@
 
 mod fixture;
 mod openssl;
+mod poller;
 mod stream;
