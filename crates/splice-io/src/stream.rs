@@ -24,6 +24,7 @@ use socket2::SockRef;
 
 use crate::{
     failure::Failure,
+    prefetch::prefetch_value,
     ring::{Ring, RingSocket},
     syscalls,
     tcp::Tcp,
@@ -173,6 +174,13 @@ impl Stream {
     pub fn attach_ring(&mut self, ring: &Ring, token: Token) {
         let Tcp { ring: membership, socket, .. } = &mut self.tcp;
         membership.get_or_insert_with(|| RingSocket::new(ring, socket.as_raw_fd(), token));
+    }
+
+    /// Starts loading the memory that a read or write needs, besides the stream itself.
+    #[inline]
+    pub fn prefetch_state(&self) {
+        self.get_session().into_iter().for_each(prefetch_value);
+        self.tcp.ring.iter().for_each(RingSocket::prefetch_slot);
     }
 
     /// Records that the ring has received input.

@@ -20,6 +20,8 @@ use mio::{Registry, Token};
 use parking_lot::Mutex;
 use table::{Mode, SocketTable};
 
+use crate::prefetch::prefetch_value;
+
 /// A longer read or write gains nothing from the ring, which copies it once more.
 const MAX_MESSAGE_LEN: usize = 2048;
 /// A socket changes to the ring after this many consecutive short reads and writes.
@@ -135,6 +137,11 @@ impl RingSocket {
             table::Slot { error: Some(code), .. } => Err(io::Error::from_raw_os_error(*code)),
             slot => Ok(mem::take(&mut slot.unsent_output)),
         })
+    }
+
+    #[inline]
+    pub(crate) fn prefetch_slot(&self) {
+        self.access_table(|table, index| prefetch_value(&table.slots[index]));
     }
 
     pub(crate) fn check_error(&self) -> io::Result<()> {

@@ -17,6 +17,8 @@ pub(super) const MAX_KEY_LEN: usize = 32;
 pub(super) const MAX_SECRET_LEN: usize = 48;
 const TAG_LEN: usize = 16;
 const EXPLICIT_NONCE_LEN: usize = 8;
+/// The expanded key is kept after a record of this length.
+const MIN_BULK_RECORD_LEN: usize = 1024;
 
 /// In TLS 1.3 the AEAD algorithm also determines the hash.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,8 +36,7 @@ pub(super) struct CipherState {
     /// Of the next record, and so the number of records that the key has protected.
     pub(super) sequence_number: u64,
     pub(super) iv: [u8; NONCE_LEN],
-    /// Boxed, because no record needs them.
-    pub(super) secrets: Box<Secrets>,
+    pub(super) secrets: Secrets,
 }
 
 /// Each array is padded with zeros.
@@ -48,15 +49,15 @@ pub(super) struct Secrets {
 }
 
 pub(super) struct Cipher {
-    key: LessSafeKey,
+    /// `None` after a short record. Expanding the key again is faster than loading it from memory
+    /// that is not cached, and an idle connection saves its 600 bytes.
+    expanded_key: Option<LessSafeKey>,
     pub(super) state: CipherState,
 }
 
 impl Cipher {
     pub(super) fn new(state: CipherState) -> Self {
-        let algorithm = state.algorithm.get_aead();
-        let key = UnboundKey::new(algorithm, &state.secrets.key[..algorithm.key_len()]);
-        Self { key: LessSafeKey::new(key.expect("the key has the algorithm's length")), state }
+        Self { expanded_key: None, state }
     }
 
     /// Returns the offset of the fragment in a record.
@@ -89,7 +90,9 @@ impl Cipher {
         let tls12_aad = self.encode_tls12_aad(&header, fragment_len);
         let aad = Aad::from(if self.state.is_tls13 { &header[..] } else { &tls12_aad });
         let nonce = Nonce::assume_unique_for_key(nonce);
-        let tag = self.key.seal_in_place_separate_tag(nonce, aad, &mut buffer[start..end]);
+        let tag = self.apply_key(end, |key| {
+            key.seal_in_place_separate_tag(nonce, aad, &mut buffer[start..end])
+        });
         let tag = tag.expect("a fragment is within the algorithm's length limit");
         buffer[end..end + TAG_LEN].copy_from_slice(tag.as_ref());
         self.state.sequence_number += 1;
@@ -112,7 +115,8 @@ impl Cipher {
         }
         let tls12_aad = self.encode_tls12_aad(prefix, plaintext_len);
         let aad = Aad::from(if self.state.is_tls13 { &*prefix } else { &tls12_aad });
-        let plaintext = self.key.open_in_place(Nonce::assume_unique_for_key(nonce), aad, body);
+        let nonce = Nonce::assume_unique_for_key(nonce);
+        let plaintext = self.apply_key(plaintext_len, |key| key.open_in_place(nonce, aad, body));
         let plaintext = plaintext.map_err(|_| Error::DecryptError)?;
         self.state.sequence_number += 1;
         if !self.state.is_tls13 {
@@ -130,6 +134,17 @@ impl Cipher {
         state.secrets.key = state.expand_label("key", state.algorithm.get_aead().key_len());
         (state.iv, state.sequence_number) = (state.derive_iv(), 0);
         *self = Self::new(state);
+    }
+
+    fn apply_key<T>(&mut self, record_len: usize, operation: impl FnOnce(&LessSafeKey) -> T) -> T {
+        let key = self.expanded_key.take().unwrap_or_else(|| {
+            let algorithm = self.state.algorithm.get_aead();
+            let key = UnboundKey::new(algorithm, &self.state.secrets.key[..algorithm.key_len()]);
+            LessSafeKey::new(key.expect("the key has the algorithm's length"))
+        });
+        let result = operation(&key);
+        self.expanded_key = (record_len >= MIN_BULK_RECORD_LEN).then_some(key);
+        result
     }
 
     fn compute_nonce(&self) -> [u8; NONCE_LEN] {

@@ -228,7 +228,7 @@ fn convert_keys(
         _ => return Err(convert_error("the TLS cipher is neither AES-GCM nor ChaCha20-Poly1305")),
     };
     let traffic_secret = traffic_secret.get().map_or([0; _], |secret| **secret);
-    let secrets = Box::new(Secrets { key: pad_with_zeros(key.as_ref()), traffic_secret });
+    let secrets = Secrets { key: pad_with_zeros(key.as_ref()), traffic_secret };
     let iv = pad_with_zeros(iv.as_ref());
     let state = CipherState { algorithm, is_tls13, sequence_number, iv, secrets };
     // After a KeyUpdate within the last handshake record, the next update would repeat a key.

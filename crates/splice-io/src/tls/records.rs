@@ -281,7 +281,7 @@ mod tests {
 
     /// Returns a server whose two directions have equal keys, so that it opens its own records.
     fn create_layer(is_tls13: bool) -> RecordLayer {
-        let secrets = Box::new(Secrets { key: [1; _], traffic_secret: [2; _] });
+        let secrets = Secrets { key: [1; _], traffic_secret: [2; _] };
         let algorithm = Algorithm::Aes128Gcm;
         let sealer = CipherState { algorithm, is_tls13, sequence_number: 0, iv: [3; _], secrets };
         let protocol = ProtocolState::new(false, u64::MAX);
