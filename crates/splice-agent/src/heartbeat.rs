@@ -7,13 +7,14 @@ use splice_api::{AgentHeartbeat, HEARTBEAT_INTERVAL, path};
 use splice_client::ControlClient;
 use tokio::time::MissedTickBehavior;
 
-use crate::host::Host;
+use crate::{host::Host, usage::send_load_reports};
 
 /// Long enough to try three nodes in turn.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_millis(1200);
 
-/// Sends heartbeats. It never returns.
+/// Sends heartbeats and load reports. It never returns.
 pub(crate) async fn send_heartbeats(client: ControlClient, host: Arc<Host>) {
+    tokio::spawn(send_load_reports(client.clone(), host.clone()));
     let mut interval = tokio::time::interval(HEARTBEAT_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut previous = CpuTicks::default();

@@ -21,6 +21,7 @@ mod process;
 mod programs;
 mod sandbox;
 mod syscalls;
+mod usage;
 mod working_directories;
 
 pub use config::Config;

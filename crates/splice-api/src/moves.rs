@@ -237,6 +237,8 @@ pub enum OperationKind {
     Evacuation,
     Rollout,
     Rollback,
+    /// The scheduler moves services off busy hosts.
+    Rebalance,
 }
 
 /// The progress of a group of moves.

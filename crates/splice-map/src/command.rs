@@ -208,6 +208,17 @@ pub enum Decision {
     },
     Watch(WatchStep),
     Steer(AffinityStep),
+    /// Starts an operation that evens out the hosts' loads.
+    Rebalance(Vec<Relocation>),
+}
+
+/// One move of a [`Decision::Rebalance`].
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relocation {
+    pub service: String,
+    /// The version of the service for which `host` was chosen.
+    pub version: MapVersion,
+    pub host: String,
 }
 
 /// The result of one proposal.

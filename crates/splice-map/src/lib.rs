@@ -20,7 +20,7 @@ mod watch;
 
 pub use affinity::{AffinityStep, GatewayWeight};
 pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, WatchStep};
-pub use command::{Applied, Command, Decision, Proposal, Reply, TokenHash, Topic};
+pub use command::{Applied, Command, Decision, Proposal, Relocation, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};

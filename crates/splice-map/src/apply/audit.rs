@@ -58,6 +58,9 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
         Command::Schedule(Decision::ExpireGateway { name, .. }) => {
             format!("take silent gateway {name} off the roster")
         }
+        Command::Schedule(Decision::Rebalance(relocations)) => {
+            format!("move {} services off busy hosts", relocations.len())
+        }
         Command::Schedule(Decision::Recover(step)) => return step.describe_action(),
         Command::Schedule(_) | Command::AgentReports { .. } | Command::InstanceReports { .. } => {
             return None;

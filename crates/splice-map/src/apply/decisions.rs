@@ -74,6 +74,7 @@ impl RouteMap {
                 });
             }
             Decision::Watch(step) => self.apply_watch_step(step),
+            Decision::Rebalance(relocations) => self.start_rebalance(relocations),
             Decision::Steer(step) => self.apply_affinity_step(step),
             Decision::Recover(step) => self.apply_recovery_step(step),
         }

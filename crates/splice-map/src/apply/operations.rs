@@ -8,7 +8,7 @@ use splice_proto::id::MoveId;
 
 use super::{check_range, check_version};
 use crate::{
-    Reply, RouteMap,
+    Relocation, Reply, RouteMap,
     service::{MoveGoal, MoveRecord, MoveSchedule, Position, ServiceRecord},
     state::{OperationWatch, count_failure},
 };
@@ -17,6 +17,7 @@ const MAX_MOVES_PER_SERVICE: usize = 32;
 const MAX_BATCH_SIZE: usize = 100_000;
 const MAX_ATTEMPTS: u32 = 100;
 const MAX_FINISHED_OPERATIONS: usize = 1_000;
+const MAX_CONCURRENT_REBALANCING_MOVES: u32 = 2;
 pub(super) const MAX_PERIOD_MS: u64 = 366 * 24 * 3_600_000;
 
 /// The parameters that the moves of one operation share.
@@ -94,6 +95,25 @@ impl RouteMap {
         Ok(Reply::Plan(self.start_operation(requests, &options)))
     }
 
+    pub(super) fn start_rebalance(&mut self, relocations: Vec<Relocation>) {
+        let options = OperationOptions {
+            max_concurrent_moves: Some(MAX_CONCURRENT_REBALANCING_MOVES),
+            ..OperationOptions::new(OperationKind::Rebalance, false)
+        };
+        let requests = relocations.into_iter().map(|Relocation { service, version, host }| {
+            let (to, expected_version, max_attempts) = (Some(host), Some(version), Some(1));
+            let request = MoveRequest {
+                service,
+                to,
+                expected_version,
+                max_attempts,
+                ..MoveRequest::default()
+            };
+            (request, MoveGoal::KeepRunning)
+        });
+        self.start_operation(requests.collect(), &options);
+    }
+
     pub(super) fn cancel_move(&mut self, move_id: MoveId) -> Result<Reply, ApiError> {
         self.update_by_move(move_id, |service, cluster| service.cancel_move(move_id, cluster));
         Ok(Reply::Move(Box::new(self.get_move(move_id)?)))
@@ -120,7 +140,7 @@ impl RouteMap {
         // The operation precedes its moves, because one that is not needed finishes at once.
         let operation_id =
             (!options.dry_run).then(|| self.insert_operation(move_count as u32, options));
-        let moves: Vec<_> = (0..)
+        let moves: Vec<_> = (self.interleave_departures(&requests).into_iter())
             .zip(requests)
             .map(|(index, (request, goal))| {
                 self.plan_move(request, goal, Position { index, move_count }, options)

@@ -1,6 +1,6 @@
-//! Finds the services that a selection names.
+//! Finds the services that a selection names, and orders their moves.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{ApiError, ErrorCode, MoveRequest, Selection};
 
@@ -58,5 +58,32 @@ impl RouteMap {
             requests.into_iter().map(|it| (self.cluster.random.draw_below(u64::MAX), it)).collect();
         keyed.sort_by_key(|(key, _)| *key);
         keyed.into_iter().map(|(_, request)| request).collect()
+    }
+
+    /// Returns each move's index in the pacing of its operation. The moves from one machine keep
+    /// their order and are evenly spaced, so that their checkpoints do not share its uplink.
+    pub(super) fn interleave_departures(&self, requests: &[(MoveRequest, MoveGoal)]) -> Vec<u64> {
+        let find_machine = |request: &MoveRequest| {
+            let holder = self.find_service(&request.service).ok()?.get_holder()?;
+            let origin = self.cluster.hosts.get(&holder.host)?.registration.origin;
+            let machine = origin.map_or((0, &*holder.host), |origin| (origin.machine_id, ""));
+            (!self.cluster.is_version_1()).then_some(machine)
+        };
+        let mut departures = BTreeMap::<_, Vec<_>>::new();
+        for (index, (request, _)) in requests.iter().enumerate() {
+            departures.entry(find_machine(request)).or_default().push(index);
+        }
+        let mut departures: Vec<_> = departures.into_values().collect();
+        departures.sort_unstable();
+        let mut times = Vec::new();
+        for (rank, moves) in departures.iter().enumerate() {
+            let phase = ((rank as u64) << 32) / departures.len() as u64;
+            let get_time = |count: u64| ((count << 32) + phase) / moves.len() as u64;
+            times.extend((0..).map(get_time).zip(moves));
+        }
+        times.sort_unstable();
+        let mut positions = vec![0; requests.len()];
+        (0..).zip(times).for_each(|(position, (_, &index))| positions[index] = position);
+        positions
     }
 }

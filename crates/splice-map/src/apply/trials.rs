@@ -33,7 +33,7 @@ impl From<WatchStep> for Decision {
 enum Withdrawal {
     AwaitBatch,
     Readdress,
-    Skip,
+    Skip { reason: &'static str },
 }
 
 impl RouteMap {
@@ -117,7 +117,10 @@ impl RouteMap {
     ) -> Option<Withdrawal> {
         let operation = self.cluster.operations.get(&record.status.operation_id?)?;
         if build == service.revisions.running {
-            (record.goal == MoveGoal::ReplaceProgram).then_some(Withdrawal::Skip)
+            (record.goal == MoveGoal::ReplaceProgram)
+                .then_some(Withdrawal::Skip { reason: "the service already runs this program" })
+        } else if operation.kind == OperationKind::Rebalance {
+            Some(Withdrawal::Skip { reason: "the program on the target is not the running one" })
         } else if operation.kind == OperationKind::PolicyRound {
             Some(Withdrawal::Readdress)
         } else {
@@ -140,10 +143,9 @@ fn withdraw_target(
             (request.mode, status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
             status.reason = Some(format!("the program on host {host} is not the running one"));
         }
-        Withdrawal::Skip => {
+        Withdrawal::Skip { reason } => {
             let operation_id = status.operation_id.take()?;
-            let reason = Some("the service already runs this program".to_owned());
-            service.finish_move(move_id, MoveOutcome::Cancelled, reason, cluster);
+            service.finish_move(move_id, MoveOutcome::Cancelled, Some(reason.to_owned()), cluster);
             cluster.operations.get_mut(&operation_id)?.total_count -= 1;
             cluster.finish_unwatched_operation(operation_id);
         }

@@ -12,6 +12,7 @@ use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId};
 use super::{
     Observation,
     capacity::{Blocker, Capacity, RATE_WINDOW_MS, require},
+    reservations::Reservations,
 };
 use crate::{
     Decision,
@@ -47,9 +48,10 @@ pub(super) fn plan_admissions(
     if !has_work {
         return false;
     }
-    let capacity = Capacity::new(observation, random);
+    let mut capacity = Capacity::new(observation, random);
+    let reservations = Reservations::new(observation, &mut capacity);
     let mut admission =
-        Admission { observation, capacity, trial_counts: BTreeMap::new(), decisions };
+        Admission { observation, capacity, reservations, trial_counts: BTreeMap::new(), decisions };
     for service in launches {
         if !admission.capacity.has_candidates() {
             break;
@@ -66,6 +68,7 @@ pub(super) fn plan_admissions(
 struct Admission<'a, 'b> {
     observation: Observation<'a>,
     capacity: Capacity<'a>,
+    reservations: Reservations<'a>,
     /// The moves that this plan adds to each batch of untried builds.
     trial_counts: BTreeMap<(OperationId, TrialSubject), usize>,
     decisions: &'b mut Vec<Decision>,
@@ -83,7 +86,7 @@ impl<'a> Admission<'a, '_> {
             }
         };
         if let Ok(host) = selection {
-            self.capacity.reserve_launch(host);
+            self.capacity.reserve_launch(service, host);
             self.decisions
                 .push(Decision::Launch { service_id: service.id(), host: host.to_owned() });
         }
@@ -114,6 +117,7 @@ impl<'a> Admission<'a, '_> {
             let Some(record) = service.get_move(move_id) else { continue };
             match self.select_host(service, record, &key.1) {
                 Ok(host) => {
+                    self.reservations.release_target(service_id, &mut self.capacity);
                     self.capacity.reserve_move(service, record, host);
                     for key in list_trial_batches(service, record) {
                         *self.trial_counts.entry(key).or_default() += 1;
@@ -158,6 +162,11 @@ impl<'a> Admission<'a, '_> {
             && let Some(previous) = &service.previous_holder
             && previous.host != source_host
             && let Ok(host) = self.capacity.check_target(&previous.host, state_bytes)
+        {
+            return Ok(host);
+        }
+        if let Some(host) = self.reservations.get_target(service.id())
+            && let Ok(host) = self.capacity.check_target(host, state_bytes)
         {
             return Ok(host);
         }

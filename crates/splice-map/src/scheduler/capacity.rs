@@ -88,8 +88,8 @@ struct HostUsage<'a> {
     is_cordoned: bool,
     is_quarantined: bool,
     last_start_version: MapVersion,
-    /// Services that it will hold once the work in progress is done.
-    service_count: u32,
+    /// The weight of the services that it will hold once the work in progress is done.
+    weight: u64,
     free_instance_count: u32,
     incoming_count: u32,
     outgoing_count: u32,
@@ -101,8 +101,8 @@ struct HostUsage<'a> {
 
 impl HostUsage<'_> {
     fn rank(&self) -> Rank {
-        let weight = 100 + self.cpu_percent / CPU_PERCENT_STEP * CPU_PERCENT_STEP;
-        (u64::from(self.service_count + 1) * u64::from(weight), self.tie_breaker)
+        let factor = 100 + self.cpu_percent / CPU_PERCENT_STEP * CPU_PERCENT_STEP;
+        ((self.weight + 1) * u64::from(factor), self.tie_breaker)
     }
 }
 
@@ -126,7 +126,7 @@ impl<'a> Capacity<'a> {
             let target_host = service.get_successor().map(|instance| instance.host.as_str());
             match (service.get_active_move(), target_host) {
                 (Some(record), _) => capacity.charge_move(service, record, target_host),
-                (None, Some(host)) => capacity.charge_arrival(host, 0),
+                (None, Some(host)) => capacity.charge_arrival(service, host, 0),
                 (None, None) => {}
             }
         }
@@ -212,9 +212,9 @@ impl<'a> Capacity<'a> {
     }
 
     /// Charges the first instance of a generation that this plan starts.
-    pub fn reserve_launch(&mut self, host: &str) {
+    pub fn reserve_launch(&mut self, service: &ServiceRecord, host: &str) {
         self.reserve_address(host, 1);
-        self.charge_arrival(host, 0);
+        self.charge_arrival(service, host, 0);
     }
 
     /// Charges a move that this plan admits.
@@ -222,6 +222,12 @@ impl<'a> Capacity<'a> {
         let is_new_instance = record.request.mode == MoveMode::Move;
         self.reserve_address(host, is_new_instance.into());
         self.charge_move(service, record, is_new_instance.then_some(host));
+    }
+
+    /// Makes `weight` count for `target_host` instead of `source_host`, without using any budget.
+    pub fn shift_weight(&mut self, source_host: &str, target_host: &str, weight: u64) {
+        self.update_host(source_host, |host| host.weight = host.weight.saturating_sub(weight));
+        self.update_host(target_host, |host| host.weight += weight);
     }
 
     fn add_hosts(&mut self, random: &mut impl Rng) {
@@ -242,7 +248,7 @@ impl<'a> Capacity<'a> {
                     .get_quarantine_reason(self.observation.now_ms)
                     .is_some(),
                 last_start_version: host.health.last_start_version,
-                service_count: map.index.count_services(name),
+                weight: self.observation.get_host_weight(name),
                 free_instance_count: max_instances
                     .map_or(u32::MAX, |max| max.saturating_sub(map.index.count_instances(name))),
                 incoming_count: 0,
@@ -346,27 +352,28 @@ impl<'a> Capacity<'a> {
             *self.recent_move_counts.entry(operation_id).or_default() += u64::from(is_recent);
         }
         let state_bytes = target_host.map_or(0, |_| self.observation.estimate_state_bytes(service));
+        let weight = target_host.map_or(0, |_| self.observation.get_service_weight(service.id()));
         if let Some(holder) = service.get_holder() {
             self.update_host(&holder.host, |host| {
                 host.outgoing_count += 1;
                 host.transfer_bytes = host.transfer_bytes.saturating_add(state_bytes);
-                host.service_count =
-                    host.service_count.saturating_sub(target_host.is_some().into());
+                host.weight = host.weight.saturating_sub(weight);
             });
         }
         if let Some(target_host) = target_host {
-            self.charge_arrival(target_host, state_bytes);
+            self.charge_arrival(service, target_host, state_bytes);
         }
     }
 
-    fn charge_arrival(&mut self, name: &str, state_bytes: u64) {
+    fn charge_arrival(&mut self, service: &ServiceRecord, name: &str, state_bytes: u64) {
+        let weight = self.observation.get_service_weight(service.id());
         let host_index = self.host_indexes.get(name);
         if let Some(domain) = host_index.and_then(|&index| self.hosts[index].failure_domain) {
             *self.domain_incoming_counts.entry(domain).or_default() += 1;
         }
         self.update_host(name, |host| {
             host.incoming_count += 1;
-            host.service_count += 1;
+            host.weight += weight;
             host.transfer_bytes = host.transfer_bytes.saturating_add(state_bytes);
             host.available_memory_bytes = host.available_memory_bytes.saturating_sub(state_bytes);
         });

@@ -21,6 +21,13 @@ pub struct SchedulerConfig {
     /// loaded. With 0, concurrent moves converge on the machines that last reported the least CPU
     /// use. See `journal/full-size.md`.
     pub arrival_penalty_percent: u32,
+    /// Services move off a host whose CPU use or packet rate exceeds the mean by a quarter for this
+    /// time. 0 turns that off.
+    pub rebalance_delay_ms: u64,
+    /// The least mean use of a core with which hosts are compared. Less is not worth a move.
+    pub rebalance_min_cpu_percent: NonZeroU32,
+    /// The same for the packet rate.
+    pub rebalance_min_packets_per_s: NonZeroU32,
     /// The moves of one operation start evenly over this time, so that their process starts,
     /// transfers and freezes do not coincide. 0 starts them as fast as the budgets allow.
     pub pacing_period_ms: u64,
@@ -98,6 +105,9 @@ impl Default for SchedulerConfig {
             max_moves_per_host: const { NonZeroU32::new(8).unwrap() },
             max_transfer_bytes_per_host: 1 << 30,
             arrival_penalty_percent: 20,
+            rebalance_delay_ms: 60_000,
+            rebalance_min_cpu_percent: const { NonZeroU32::new(50).unwrap() },
+            rebalance_min_packets_per_s: const { NonZeroU32::new(10_000).unwrap() },
             pacing_period_ms: 3_000,
             max_pacing_interval_ms: 100,
             pacing_extension_ms: 10,

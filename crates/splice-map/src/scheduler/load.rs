@@ -4,7 +4,7 @@ use rustc_hash::FxHashMap;
 use splice_api::{AgentLoadReport, GatewayLoadReport, ServiceLoad};
 use splice_proto::id::ServiceId;
 
-use super::Scheduler;
+use super::{Scheduler, weights::WeightCache};
 use crate::RouteMap;
 
 /// The time constant of the moving averages of messages and packets.
@@ -22,6 +22,8 @@ pub(super) struct Traffic {
     pub gateway_count: u32,
     pub connection_count: f64,
     pub recent_arrival_count: f64,
+    /// Recent arrivals less recent departures.
+    pub recent_growth: f64,
     pub messages_per_s: f64,
     pub packets_per_s: f64,
 }
@@ -33,18 +35,25 @@ struct GatewayTraffic {
 }
 
 #[derive(Default)]
+struct CpuUsage {
+    cores: Option<f64>,
+    measured_ms: u64,
+}
+
+#[derive(Default)]
 pub(super) struct LoadTable {
     gateways: FxHashMap<String, GatewayTraffic>,
     /// The sums over `gateways` at the last [`Self::update_totals`].
     totals: FxHashMap<ServiceId, Traffic>,
-    cpu_cores: FxHashMap<ServiceId, f64>,
+    cpu_usages: FxHashMap<ServiceId, CpuUsage>,
+    pub weights: WeightCache,
 }
 
 impl LoadTable {
     /// Discards what is out of date, and sums each service's traffic over the gateways.
     pub fn update_totals(&mut self, map: &RouteMap, now_ms: u64) {
         self.gateways.retain(|_, gateway| now_ms < gateway.expires_at_ms);
-        self.cpu_cores
+        self.cpu_usages
             .retain(|id, _| map.services.get(id).is_some_and(|it| it.route.holder.is_some()));
         self.totals.clear();
         for (&service_id, traffic) in self.gateways.values().flat_map(|it| &it.services) {
@@ -52,9 +61,11 @@ impl LoadTable {
             total.gateway_count += traffic.gateway_count;
             total.connection_count += traffic.connection_count;
             total.recent_arrival_count += traffic.recent_arrival_count;
+            total.recent_growth += traffic.recent_growth;
             total.messages_per_s += traffic.messages_per_s;
             total.packets_per_s += traffic.packets_per_s;
         }
+        self.weights = WeightCache::new(map, self);
     }
 
     /// Returns `None` if `gateway` has sent no recent report.
@@ -67,7 +78,12 @@ impl LoadTable {
     }
 
     pub fn get_cpu_cores(&self, service_id: ServiceId) -> f64 {
-        self.cpu_cores.get(&service_id).copied().unwrap_or_default()
+        self.cpu_usages.get(&service_id).and_then(|usage| usage.cores).unwrap_or_default()
+    }
+
+    /// Returns for how long agents have reported the service's holders to this leader.
+    pub fn get_measured_ms(&self, service_id: ServiceId) -> u64 {
+        self.cpu_usages.get(&service_id).map_or(0, |usage| usage.measured_ms)
     }
 }
 
@@ -105,6 +121,9 @@ impl Scheduler {
                 connection_count: sample.connection_count as f64,
                 recent_arrival_count: sample.arrival_count as f64
                     + previous.map_or(0.0, |it| it.recent_arrival_count * arrival_decay),
+                recent_growth: sample.connection_count as f64
+                    + previous
+                        .map_or(0.0, |it| it.recent_growth * arrival_decay - it.connection_count),
                 messages_per_s: smooth_rate(sample.message_count, |it| it.messages_per_s),
                 packets_per_s: smooth_rate(sample.packet_count, |it| it.packets_per_s),
             };
@@ -125,9 +144,10 @@ impl Scheduler {
                 && service.route.holder.is_some_and(|it| it.instance_id == usage.instance_id)
                 && service.get_active_move().is_none()
             {
-                let previous = self.loads.cpu_cores.get(&service.id()).copied();
-                let cpu_cores = update_average(previous, usage.cpu_ms as f64 / interval_ms, decay);
-                self.loads.cpu_cores.insert(service.id(), cpu_cores);
+                let average = self.loads.cpu_usages.entry(service.id()).or_default();
+                let cores = usage.cpu_ms as f64 / interval_ms;
+                average.cores = Some(update_average(average.cores, cores, decay));
+                average.measured_ms = average.measured_ms.saturating_add(report.interval_ms);
             }
         }
     }

@@ -12,12 +12,15 @@ mod loss;
 mod ownership;
 mod power_off;
 mod reachability;
+mod rebalance;
 mod registration;
 mod replacement;
+mod reservations;
 mod silence;
 mod status;
 mod steering;
 mod supervision;
+mod weights;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
 use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
@@ -30,6 +33,7 @@ use self::{
     load::LoadTable,
     loss::LossDetector,
     reachability::ReachabilityMonitor,
+    rebalance::Rebalancer,
     registration::PendingRegistrations,
     steering::SteeringPlanner,
 };
@@ -78,6 +82,7 @@ struct Monitors {
     gateway_expiry: GatewayExpiry,
     registrations: PendingRegistrations,
     steering: SteeringPlanner,
+    rebalancer: Rebalancer,
 }
 
 impl Monitors {
@@ -198,6 +203,7 @@ impl Scheduler {
         }
         if should_balance {
             self.monitors.steering.plan_assignments(observation, &mut decisions);
+            decisions.extend(self.monitors.rebalancer.plan_moves(observation));
         }
         observation.check_gateway_profiles(&mut decisions);
         observation.check_transitions(&mut decisions);

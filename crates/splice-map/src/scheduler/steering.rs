@@ -29,6 +29,8 @@ const COUNT_TOLERANCE: f64 = 0.25;
 /// The forecast counts the arrivals of this much time, up to `MAX_TURNOVER` of a service's load.
 const FORECAST_HORIZON_S: f64 = 600.0;
 const MAX_TURNOVER: f64 = 0.75;
+/// A growing service is expected to add this many times its load.
+const FORECAST_GROWTH: f64 = 3.0;
 /// A service gets more gateways if it would cause more than this share of the mean load on each.
 const MAX_SERVICE_SHARE: f64 = 0.25;
 /// A larger set would not divide a service with fewer connections on each gateway.
@@ -105,15 +107,19 @@ impl SteeringPlanner {
         let mut forecast = group.retained.clone();
         items.iter().for_each(|item| item.charge_nodes(&mut forecast, 1.0));
         items.iter_mut().for_each(|item| self.resize_set(group, item, &mut forecast));
-        let (mut active, mut idle): (Vec<_>, Vec<_>) =
+        let (active, mut idle): (Vec<_>, Vec<_>) =
             items.into_iter().partition(|item| group.get_traffic(item.key).connection_count > 0.0);
-        group.balance_sets(&mut forecast, &mut active, group.get_tolerance());
         let active_per_gateway = group.count_per_gateway(&active);
+        let (mut growing, mut steady): (Vec<_>, Vec<_>) =
+            active.into_iter().partition(|item| is_growing(&group.get_traffic(item.key)));
+        group.balance_sets(&mut forecast, &mut steady, group.get_tolerance());
+        group.balance_growing_sets(&mut growing);
         group.balance_idle_sets(&mut idle, active_per_gateway);
 
-        let assignments: Vec<_> = (active.iter().chain(&idle).filter(|item| item.is_changed))
-            .map(|item| (item.key, list_names(&group.pool, &item.nodes)))
-            .collect();
+        let assignments: Vec<_> =
+            (steady.iter().chain(&growing).chain(&idle).filter(|item| item.is_changed))
+                .map(|item| (item.key, list_names(&group.pool, &item.nodes)))
+                .collect();
         [
             (!assignments.is_empty()).then_some(AffinityStep::AssignGateways(assignments)),
             group.plan_weights(&idle, active_per_gateway),
@@ -125,27 +131,27 @@ impl SteeringPlanner {
         let necessary_size = (group.normalize_traffic(&traffic).get_peak() / MAX_SERVICE_SHARE)
             .min(traffic.connection_count / MIN_CONNECTIONS_PER_GATEWAY);
         let size = (necessary_size.ceil() as usize).clamp(MIN_SET_SIZE, group.pool.len());
-        if item.nodes.len() > size && item.nodes.len() as f64 > 2.0 * necessary_size {
+        let should_shrink = if item.nodes.len() as f64 > (2.0 * necessary_size).max(size as f64) {
             let since_ms = *self.oversized_since_ms.entry(item.key).or_insert(now_ms);
-            if group.observation.is_recent(since_ms, SHRINK_DELAY_MS) {
-                return;
-            }
+            !group.observation.is_recent(since_ms, SHRINK_DELAY_MS)
         } else {
             self.oversized_since_ms.remove(&item.key);
-            if item.nodes.len() >= size {
-                return;
-            }
+            false
+        };
+        if size == MIN_SET_SIZE && !should_shrink {
+            return;
         }
         item.charge_nodes(forecast, -1.0);
         let previous = item.nodes.clone();
-        if previous.len() > size {
-            item.nodes.clear();
-        }
+        item.nodes.retain(|_| !should_shrink);
         group.pool.extend_set(&mut item.nodes, size, |index| {
             (!previous.contains(&index), (forecast[index].get_peak() * 1e6) as u64)
         });
+        if size == group.pool.len() {
+            group.omit_busy_gateways(&mut item.nodes, &previous);
+        }
         item.charge_nodes(forecast, 1.0);
-        item.is_changed = true;
+        item.is_changed = item.nodes != previous;
     }
 }
 
@@ -214,10 +220,36 @@ impl<'a> GroupLoad<'a> {
         )
     }
 
+    /// Balances a service that needs every gateway, and so has none to exchange for a busy one.
+    fn omit_busy_gateways(&self, set: &mut Vec<usize>, previous: &[usize]) {
+        let mut size = set.len();
+        set.retain(|index| {
+            let tolerance = self.get_tolerance() * if previous.contains(index) { 1.5 } else { 0.5 };
+            let is_omitted =
+                size > MIN_SET_SIZE && self.measured[*index].get_peak() > 1.0 + tolerance;
+            size -= usize::from(is_omitted);
+            !is_omitted
+        });
+    }
+
     fn balance_sets(&self, loads: &mut [Load], items: &mut [Item<ServiceId>], tolerance: f64) {
         balance_items(loads, items, Limits { tolerance, ..LIMITS }, |set, source, target| {
             self.pool.preserves_domains(set, source, target)
         });
+    }
+
+    /// Balances the services in a ramp or surge against the present load of the others, whose sets
+    /// take minutes to have an effect.
+    fn balance_growing_sets(&self, items: &mut [Item<ServiceId>]) {
+        let get_growth = |id| self.normalize_traffic(&self.get_traffic(id)) * FORECAST_GROWTH;
+        let growth: Load = items.iter().map(|item| get_growth(item.key)).sum();
+        let mean = Load(1.0, 1.0) + growth * (1.0 / self.pool.len() as f64);
+        let mut loads: Vec<_> = self.measured.iter().map(|load| load.normalize(mean)).collect();
+        for item in items.iter_mut() {
+            item.load = get_growth(item.key).normalize(mean);
+            item.charge_nodes(&mut loads, 1.0);
+        }
+        self.balance_sets(&mut loads, items, self.get_tolerance());
     }
 
     /// Balances the services without clients, as if each were about to become an average one.
@@ -272,8 +304,15 @@ fn get_load(traffic: &Traffic) -> Load {
     Load(traffic.connection_count, traffic.messages_per_s)
 }
 
-/// Returns the share of a service's load that its future clients will cause.
+fn is_growing(traffic: &Traffic) -> bool {
+    traffic.recent_growth > traffic.connection_count / 3.0
+}
+
+/// Returns the share of a steady service's load that its future clients will cause.
 fn estimate_turnover(traffic: &Traffic) -> f64 {
+    if is_growing(traffic) {
+        return 0.0;
+    }
     let arrival_count = traffic.recent_arrival_count * FORECAST_HORIZON_S / ARRIVAL_DECAY_S;
     (arrival_count / traffic.connection_count.max(1.0)).min(MAX_TURNOVER)
 }

@@ -12,6 +12,7 @@ mod health;
 mod join;
 mod loss;
 mod ownership;
+mod placement;
 mod random_faults;
 mod recovery;
 mod registration;

@@ -24,7 +24,7 @@ fn equal_service_counts_do_not_balance_a_skewed_fleet() {
 }
 
 #[test]
-fn fleet_is_balanced_after_a_ramp_and_a_surge_widens_its_set() {
+fn fleet_stays_balanced_through_a_ramp_a_surge_and_a_crash() {
     let mut model = ClientModel::new(40, 4_000, 1);
     model.run_ramp(60);
     let imbalance = model.run_for(20);
@@ -32,6 +32,11 @@ fn fleet_is_balanced_after_a_ramp_and_a_surge_widens_its_set() {
 
     model.run_surge(3_000, 200_000.0, 60);
     assert!(model.services[3_000].endpoints.len() >= 12);
+    check_balance("surge", &model, model.measure_imbalance(), 4.5);
+
+    model.crash_gateway(7);
+    let imbalance = model.run_for(20);
+    check_balance("crash", &model, imbalance, 4.5);
 }
 
 #[test]
@@ -65,7 +70,7 @@ fn sets_settle_under_steady_traffic_and_across_elections() {
         let imbalance = model.run_for(300);
         check_balance("steady", &model, imbalance, 6.0);
     }
-    assert!(model.change_count <= 3);
+    assert!(model.change_count <= 10);
 }
 
 #[test]
@@ -78,4 +83,11 @@ fn restarted_gateway_regains_its_share_without_overshoot() {
     let imbalance = model.run_for(1_500);
     check_balance("restart", &model, imbalance, 6.0);
     assert!(model.measure_loads()[5] > 0.8);
+}
+
+#[test]
+fn service_that_needs_every_gateway_avoids_its_first_ones() {
+    let mut model = ClientModel::new(16, 3, 1);
+    model.run_surge(0, 100_000.0, 40);
+    check_balance("one service", &model, model.measure_imbalance(), 6.0);
 }

@@ -181,6 +181,7 @@ enum StoredOperationKind {
     Evacuation,
     Rollout,
     Rollback,
+    Rebalance,
 }
 register_layout!(OperationKind, StoredOperationKind);
 
