@@ -47,6 +47,9 @@ enum Command {
         command: Option<GatewayCommand>,
         #[command(flatten)]
         node: Option<splice_gateway::command::GatewayArguments>,
+        /// Take the listeners and connections over from the process that runs with the same data directory.
+        #[arg(long, requires = "config")]
+        upgrade: bool,
     },
     /// Run a control node.
     Control(splice_control::command::ControlArguments),
@@ -101,8 +104,8 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
             splice_node::init_logging(splice_node::LogFormat::Text);
             splice_examples::command::run_example(arguments)
         }
-        Command::Gateway { command: None, node } => {
-            splice_gateway::command::run_gateway(node.expect("clap requires --config"))
+        Command::Gateway { command: None, node, upgrade } => {
+            splice_gateway::command::run_gateway(node.expect("clap requires --config"), upgrade)
         }
         Command::Gateway { command: Some(command), .. } => {
             run_operator_command(&options, OperatorCommand::Gateway(command))

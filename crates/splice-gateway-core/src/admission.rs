@@ -115,6 +115,10 @@ impl Admission {
         self.tcp_clients.get_count() + self.quic_clients.get_count()
     }
 
+    pub fn count_quic_clients(&self) -> usize {
+        self.quic_clients.get_count()
+    }
+
     /// Counts a QUIC connection from `ip`, of which there may be `max_count`.
     pub fn admit_quic_client(&self, ip: IpAddr, max_count: usize) -> Result<SourcePermit, Refusal> {
         let held_count = self.quic_clients.get_source_count(ip);

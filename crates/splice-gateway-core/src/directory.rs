@@ -90,6 +90,10 @@ impl Directory {
         self.entries.write()
     }
 
+    pub fn get_map_version(&self) -> MapVersion {
+        self.entries.read().map_version
+    }
+
     pub fn get_service(&self, id: ServiceId) -> Option<Arc<Service>> {
         self.entries.read().services.get(&id).cloned()
     }

@@ -77,6 +77,10 @@ impl<T> HandshakeQueue<T> {
         displaced.map(|(_, key)| key)
     }
 
+    pub fn list_keys(&self) -> Vec<HandshakeKey> {
+        self.entries.keys().collect()
+    }
+
     pub fn get_mut(&mut self, key: HandshakeKey) -> Option<&mut T> {
         Some(&mut self.entries.get_mut(key)?.state)
     }

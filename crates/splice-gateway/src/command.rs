@@ -9,15 +9,16 @@ use crate::{Config, certificates::Certificates, control};
 /// The arguments of `splice gateway`.
 pub type GatewayArguments = splice_node::NodeArguments;
 
-/// Runs a gateway until it has shut down after SIGTERM or SIGINT.
-pub fn run_gateway(arguments: GatewayArguments) -> Result<()> {
+/// Runs a gateway until it has shut down after SIGTERM or SIGINT, or a successor has replaced it.
+/// With `is_upgrade`, it replaces the process that runs with the same data directory.
+pub fn run_gateway(arguments: GatewayArguments, is_upgrade: bool) -> Result<()> {
     let log_queue = init_queued_logging(arguments.log_format)?;
-    let result = load_and_run(&arguments, log_queue.clone());
+    let result = load_and_run(&arguments, is_upgrade, log_queue.clone());
     log_queue.wait_until_written();
     result
 }
 
-fn load_and_run(arguments: &GatewayArguments, log_queue: LogQueue) -> Result<()> {
+fn load_and_run(arguments: &GatewayArguments, is_upgrade: bool, log_queue: LogQueue) -> Result<()> {
     let config: Config = load_config(&arguments.config)?;
     config.validate()?;
     let credentials = Credentials::load(&config.credentials)?;
@@ -35,6 +36,7 @@ fn load_and_run(arguments: &GatewayArguments, log_queue: LogQueue) -> Result<()>
     let reload_signal =
         runtime.block_on(async { ReloadSignal::install(&arguments.config, &config) })?;
     runtime.block_on(control::run_control_thread(
+        is_upgrade,
         reload_signal,
         config,
         credentials,

@@ -24,7 +24,7 @@ pub struct Config {
     #[serde(default = "get_default_group")]
     pub group: String,
     pub control_addresses: ControlAddresses,
-    /// Holds only a lock file, which proves that the last process of this gateway has exited.
+    /// Holds the socket for upgrades, and a lock that proves that earlier processes have exited.
     #[serde(default = "get_default_data_directory")]
     pub data_directory: PathBuf,
     /// What `0.0.0.0` and `[::]` mean in a listen URL. A family without an entry uses all of the
@@ -42,7 +42,7 @@ pub struct Config {
     /// Off by default because it occupies the port on every address of the machine.
     #[serde(default)]
     pub bind_wildcard: bool,
-    /// Lets a second gateway process bind the same addresses during an upgrade. Off by default
+    /// Lets another gateway on this machine bind the same addresses. Off by default
     /// because it also hides an accidental address conflict.
     #[serde(default)]
     pub reuse_port: bool,
@@ -126,6 +126,8 @@ pub struct Timeouts {
     pub shutdown_delay_ms: u64,
     /// After SIGTERM, when the remaining connections are reset.
     pub shutdown_ms: u64,
+    /// How long connections stay frozen for a successor that neither commits nor exits.
+    pub upgrade_ms: u64,
 }
 
 /// Options of QUIC and WebTransport.
@@ -190,6 +192,7 @@ impl Config {
             ("timeouts.connect_ms", timeouts.connect_ms, 1..=HOUR_MS),
             ("timeouts.keepalive_ms", timeouts.keepalive_ms, 1000..=HOUR_MS),
             ("timeouts.linger_ms", timeouts.linger_ms, 1..=HOUR_MS),
+            ("timeouts.upgrade_ms", timeouts.upgrade_ms, 10..=HOUR_MS),
             ("timeouts.link_ms", timeouts.link_ms, 100..=HOUR_MS),
             ("timeouts.tunnel_ms", timeouts.tunnel_ms, 1000..=HOUR_MS),
             (
@@ -259,6 +262,7 @@ impl Default for Timeouts {
             tunnel_ms: 60_000,
             shutdown_delay_ms: 0,
             shutdown_ms: 30_000,
+            upgrade_ms: 3_000,
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Builds the workers, and gives each driver the shared parts that it uses.
 
 use std::{
-    io, panic, process,
+    io,
+    net::UdpSocket,
+    panic, process,
     rc::Rc,
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread::{self, JoinHandle},
     time::{Duration, Instant},
 };
@@ -18,6 +20,7 @@ use splice_proto::{
     budget::{Budget, Pool},
     settings::Settings,
 };
+use tokio::sync::oneshot;
 
 use crate::{
     applied_versions::AppliedVersions,
@@ -29,12 +32,21 @@ use crate::{
     recorder::Recorder,
     tcp::{TcpDriver, TcpResources},
     token::Source,
+    upgrade::Import,
     worker::{Message, Worker},
 };
 
 /// A silent link is pinged after this fraction of its timeout.
 const PING_INTERVAL_DIVISOR: u32 = 3;
 const SERVICE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// How instances, clients and other gateways know this process.
+pub(crate) struct ProcessIdentity {
+    pub(crate) boot_id: u64,
+    pub(crate) quic_process_index: u8,
+    /// `None` unless it is inherited.
+    pub(crate) forwarding_socket: Option<UdpSocket>,
+}
 
 /// The control thread's handle of the workers. The per-message path takes none of its locks.
 pub(crate) struct DataPath {
@@ -58,6 +70,7 @@ impl DataPath {
         credentials: Credentials,
         tls_configs: Arc<TlsConfigs>,
         recorder: Arc<Recorder>,
+        identity: ProcessIdentity,
         polls: &[Poll],
     ) -> Result<Self> {
         let (worker_count, descriptor_limit) = (polls.len(), splice_node::raise_descriptor_limit());
@@ -68,7 +81,7 @@ impl DataPath {
         let admission =
             Arc::new(Admission::new(descriptor_limit as usize, reserved_count, worker_count));
         let directory = Arc::new(Directory::new(config.public_ips.clone()));
-        let settings = build_settings(&config);
+        let settings = build_settings(&config, identity.boot_id);
         Ok(Self {
             tcp: TcpResources {
                 admission: admission.clone(),
@@ -85,7 +98,9 @@ impl DataPath {
                 tls_configs,
                 recorder: recorder.clone(),
                 mailboxes: Mailboxes::new(wakers.clone()),
-                sockets: Sockets::new(&config)?,
+                sockets: Sockets::new(&config, identity.forwarding_socket)?,
+                process_index: identity.quic_process_index,
+                predecessors: Default::default(),
                 buffer_pool: settings.tunnel.budget.driver.clone(),
             }),
             balancer: Balancer::new(worker_count),
@@ -100,13 +115,15 @@ impl DataPath {
         })
     }
 
+    /// With `imports`, the worker runs no turn before the upgrade is committed.
     pub(crate) fn spawn_worker(
         self: Arc<Self>,
         index: usize,
         poll: Poll,
+        imports: Option<mpsc::Receiver<Import>>,
         log_queue: LogQueue,
     ) -> io::Result<JoinHandle<()>> {
-        let run_worker = panic::AssertUnwindSafe(move || self.run_worker(index, poll));
+        let run_worker = panic::AssertUnwindSafe(move || self.run_worker(index, poll, imports));
         thread::Builder::new().name(format!("worker-{index}")).spawn(move || {
             // Without this worker its clients would hang, and the gateway could confirm no fence.
             match panic::catch_unwind(run_worker) {
@@ -119,10 +136,25 @@ impl DataPath {
         })
     }
 
-    fn run_worker(&self, index: usize, poll: Poll) -> io::Result<()> {
+    /// Waits until the instances have acknowledged everything in every tunnel.
+    pub(crate) async fn flush_tunnels(&self) {
+        for worker_index in 0..self.mailboxes.get_worker_count() {
+            let (sender, reply) = oneshot::channel();
+            self.mailboxes.send(worker_index, Message::FlushTunnels(sender));
+            // An error means that the worker has ended.
+            let _ = reply.await;
+        }
+    }
+
+    fn run_worker(
+        &self,
+        index: usize,
+        poll: Poll,
+        imports: Option<mpsc::Receiver<Import>>,
+    ) -> io::Result<()> {
         let (config, registry) = (&self.config, Rc::new(poll.registry().try_clone()?));
         let (credentials, link_counter) = (self.credentials.clone(), self.admission.links.clone());
-        let worker = Worker {
+        let mut worker = Worker {
             index,
             core: WorkerCore::new(index, self.settings.clone(), Instant::now()),
             links: LinkDriver::new(registry.clone(), credentials, config.link_proxy, link_counter),
@@ -132,12 +164,15 @@ impl DataPath {
             applied_versions: self.applied_versions.clone(),
             recorder: self.recorder.clone(),
         };
+        if imports.is_some_and(|imports| !worker.run_import(imports)) {
+            return Ok(());
+        }
         worker
             .run_loop(poll, Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())))
     }
 }
 
-fn build_settings(config: &Config) -> WorkerSettings {
+fn build_settings(config: &Config, boot_id: u64) -> WorkerSettings {
     let timeouts = &config.timeouts;
     let link_timeout = Duration::from_millis(timeouts.link_ms);
     WorkerSettings {
@@ -147,7 +182,7 @@ fn build_settings(config: &Config) -> WorkerSettings {
             tunnel_timeout: Duration::from_millis(timeouts.tunnel_ms),
             ..Settings::new(Budget::for_gateway(config.buffer_mib << 20))
         }),
-        boot_id: rand::random(),
+        boot_id,
         handshake_timeout: Duration::from_millis(timeouts.handshake_ms),
         connect_timeout: Duration::from_millis(timeouts.connect_ms),
         linger_timeout: Duration::from_millis(timeouts.linger_ms),

@@ -11,6 +11,7 @@ pub mod command;
 mod config;
 mod control;
 mod data_path;
+mod descriptors;
 mod hello;
 mod http;
 mod leg;
@@ -22,6 +23,7 @@ mod recorder;
 mod tcp;
 mod tickets;
 mod token;
+mod upgrade;
 mod worker;
 
 pub use config::{CertificateFiles, Config, Limits, QuicOptions, Timeouts};

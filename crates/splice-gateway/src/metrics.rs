@@ -102,6 +102,8 @@ define_metrics! {
     map_age_seconds: Gauge<f64, AtomicU64>,
     /// 1 if the map has not been confirmed for several keepalive intervals.
     map_stale: Gauge,
+    /// Earlier processes that still serve connections after an upgrade.
+    predecessors: Gauge,
     /// 1 if the gateway accepts no new clients.
     draining: Gauge,
     /// Unix time at which the first public certificate expires.

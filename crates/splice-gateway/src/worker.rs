@@ -22,6 +22,7 @@ use crate::{
     recorder::Recorder,
     tcp::{Staging, TcpDriver},
     token::Source,
+    upgrade::ExportRequest,
 };
 
 const EVENT_CAPACITY: usize = 1024;
@@ -35,8 +36,17 @@ pub(crate) enum Message {
     MapUpdate(Arc<MapUpdate>),
     /// Reply once the instances have acknowledged everything in this worker's tunnels.
     FlushTunnels(oneshot::Sender<()>),
+    /// Freeze after this turn, and send the tunnels to a successor.
+    Export(ExportRequest),
     /// Reset every connection and end the thread.
     Stop,
+}
+
+/// The messages that take effect at the end of a turn.
+#[derive(Default)]
+struct Requests {
+    flush_reply: Option<oneshot::Sender<()>>,
+    export: Option<ExportRequest>,
 }
 
 /// An event loop. Each turn reads the links, serves every client that has work, and writes each
@@ -58,18 +68,20 @@ impl Worker {
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let (mut link_input, mut staging) = (vec![0; INPUT_BUFFER_LEN], Staging::default());
         let (mut busy_time, mut publish_time) = (Duration::ZERO, self.core.now());
-        let (mut flush_reply, mut is_running) = (None, true);
+        let mut requests = Requests::default();
+        // Inherited tunnels need the map before their first input.
+        let mut is_running = self.handle_messages(&mut requests);
         while is_running {
             self.wait_for_events(&mut poll, &mut events, &mut pacer)?;
             let now = Instant::now();
             self.core.start_turn(now);
             self.quic.start_turn(now);
             for event in &events {
-                is_running &= self.handle_event(event, &mut flush_reply);
+                is_running &= self.handle_event(event, &mut requests);
             }
             staging = self.relay_traffic(&mut link_input, staging, events.is_empty());
             self.advance_handshakes();
-            if let Some(reply) = flush_reply.take_if(|_| self.core.is_flushed()) {
+            if let Some(reply) = requests.flush_reply.take_if(|_| self.core.is_flushed()) {
                 // The receiver is gone after `timeouts.shutdown_ms`.
                 let _ = reply.send(());
             }
@@ -79,6 +91,9 @@ impl Worker {
                 let metrics = &self.recorder.metrics;
                 metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
                 self.links.publish_statistics(metrics);
+            }
+            if let Some(request) = requests.export.take() {
+                self.run_export(request);
             }
         }
         Ok(())
@@ -109,11 +124,7 @@ impl Worker {
 
     /// Returns false if the worker must stop after this turn.
     #[inline]
-    fn handle_event(
-        &mut self,
-        event: &Event,
-        flush_reply: &mut Option<oneshot::Sender<()>>,
-    ) -> bool {
+    fn handle_event(&mut self, event: &Event, requests: &mut Requests) -> bool {
         match event.token().into() {
             Source::Client(key) => self.tcp.clients.handle_event(key, event),
             Source::Link(key) => self.links.handle_event(key, event),
@@ -121,12 +132,12 @@ impl Worker {
             Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event),
             Source::QuicListener(key) => self.quic.handle_listener_event(key),
             Source::QuicForwarding => self.quic.handle_forwarding_event(),
-            Source::Mailbox => return self.handle_messages(flush_reply),
+            Source::Mailbox => return self.handle_messages(requests),
         }
         true
     }
 
-    fn handle_messages(&mut self, flush_reply: &mut Option<oneshot::Sender<()>>) -> bool {
+    fn handle_messages(&mut self, requests: &mut Requests) -> bool {
         // These are taken first and handled last, so they follow the map updates sent before them.
         let (tcp_messages, quic_messages) = (self.tcp.take_messages(), self.quic.take_messages());
         for message in self.mailboxes.take_messages(self.index) {
@@ -137,7 +148,8 @@ impl Worker {
                     self.run_actions();
                     self.applied_versions.confirm_version(self.index, version);
                 }
-                Message::FlushTunnels(reply) => *flush_reply = Some(reply),
+                Message::FlushTunnels(reply) => requests.flush_reply = Some(reply),
+                Message::Export(request) => requests.export = Some(request),
                 Message::Stop => {
                     self.quic.drop_attempts();
                     self.core.fail_all_clients(AbortReason::GatewayShutdown);
@@ -189,7 +201,7 @@ impl Worker {
         self.tcp.handshakes.expire_handshakes(self.core.now());
     }
 
-    fn run_actions(&mut self) {
+    pub(crate) fn run_actions(&mut self) {
         let Self { core, links, tcp, quic, recorder, .. } = self;
         while let Some(action) = core.poll_action() {
             match action {

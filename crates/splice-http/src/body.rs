@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 const MAX_LINE_LEN: usize = 16 << 10;
 
 /// What remains of a body. Variant order is part of the checkpoint format.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     Length(u64),
     ChunkData(u64),

@@ -40,6 +40,12 @@ pub struct QuicSocket {
 impl QuicSocket {
     /// Binds `socket` to `address`.
     pub fn bind(socket: Socket, address: SocketAddr) -> io::Result<Self> {
+        let unbound = Self::new(socket, address)?;
+        unbound.socket.bind(&address.into()).map(|()| unbound)
+    }
+
+    /// Wraps a `socket` whose local address is `address`.
+    pub fn new(socket: Socket, address: SocketAddr) -> io::Result<Self> {
         let state = UdpSocketState::new((&socket).into())?;
         // quinn-udp enables timestamps, which has the kernel read the clock for every packet of
         // every socket on the machine.
@@ -48,7 +54,6 @@ impl QuicSocket {
         if address.is_ipv4() && !is_wildcard {
             set_integer_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_PKTINFO, 0)?;
         }
-        socket.bind(&address.into())?;
         Ok(Self { socket, state, is_wildcard })
     }
 

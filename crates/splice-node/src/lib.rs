@@ -6,12 +6,14 @@ mod logging;
 mod machine;
 mod monitoring;
 mod process;
+mod reactor;
 mod reload;
 
 pub use config::{NodeArguments, NodeConfig, load_config, load_toml};
 pub use log_queue::LogQueue;
 pub use logging::{LogFormat, init_logging, init_queued_logging};
 pub use machine::{read_boot_id, read_machine_id};
-pub use monitoring::{Readiness, spawn_monitoring_server};
+pub use monitoring::{Readiness, spawn_monitoring_server, spawn_monitoring_task};
 pub use process::{ShutdownSignal, raise_descriptor_limit, retry_while_in_use};
+pub use reactor::register_descriptor;
 pub use reload::{ReloadSignal, ReloadableConfig};

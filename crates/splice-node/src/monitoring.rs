@@ -1,7 +1,7 @@
 //! The plain HTTP listener with `/metrics`, `/health` and `/ready`.
 
 use std::{
-    fmt,
+    fmt, io,
     net::SocketAddr,
     sync::{Arc, Mutex, PoisonError},
     time::{Duration, UNIX_EPOCH},
@@ -26,6 +26,7 @@ use splice_identity::Credentials;
 use tokio::{
     net::TcpListener,
     sync::Semaphore,
+    task::JoinHandle,
     time::{sleep, timeout},
 };
 
@@ -72,6 +73,20 @@ pub async fn spawn_monitoring_server(
     readiness: Readiness,
     credentials: &Credentials,
 ) -> Result<SocketAddr> {
+    let listener = crate::retry_while_in_use(|| std::net::TcpListener::bind(address))
+        .with_context(|| format!("cannot bind the metrics address {address}"))?;
+    let bound_address = listener.local_addr()?;
+    spawn_monitoring_task(listener, registry, readiness, credentials)?;
+    Ok(bound_address)
+}
+
+/// Like [`spawn_monitoring_server`], for a bound `listener`. Aborting the task closes it.
+pub fn spawn_monitoring_task(
+    listener: std::net::TcpListener,
+    registry: Registry,
+    readiness: Readiness,
+    credentials: &Credentials,
+) -> io::Result<JoinHandle<()>> {
     // A separate registry keeps the name free of the prefix that `registry` may have.
     let mut common_registry = Registry::default();
     common_registry.register_collector(Box::new(CertificateExpiry(credentials.clone())));
@@ -86,12 +101,8 @@ pub async fn spawn_monitoring_server(
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(move || async move { readiness.build_response() }))
         .route("/metrics", get(move || async move { encode_metrics(&*registries) }));
-    let listener = crate::retry_while_in_use(|| std::net::TcpListener::bind(address))
-        .and_then(|listener| listener.set_nonblocking(true).and(TcpListener::from_std(listener)))
-        .with_context(|| format!("cannot bind the metrics address {address}"))?;
-    let bound_address = listener.local_addr()?;
-    tokio::spawn(serve_connections(listener, router));
-    Ok(bound_address)
+    listener.set_nonblocking(true)?;
+    Ok(tokio::spawn(serve_connections(TcpListener::from_std(listener)?, router)))
 }
 
 /// Serves one request on each connection.

@@ -6,15 +6,18 @@ use std::{
     sync::Arc,
 };
 
+use socket2::Socket;
 use splice_api::{ListenError, ListenUrl};
 use splice_gateway_core::{Admission, Directory, UrlChange};
 use splice_proto::{id::ServiceId, listen::to_wildcard};
 
 use crate::{
     config::Config,
+    descriptors::ExportedDescriptors,
     mailbox::Mailboxes,
     quic::{self, QuicResources},
     tcp::{Listener, Message},
+    upgrade::messages::ListenerState,
 };
 
 /// Keeps a heartbeat small when a port that thousands of services share cannot be bound.
@@ -27,7 +30,7 @@ pub(super) struct Listeners {
     directory: Arc<Directory>,
     tcp_mailboxes: Arc<Mailboxes<Message>>,
     quic: Arc<QuicResources>,
-    sockets: BTreeMap<SocketKey, Socket>,
+    sockets: BTreeMap<SocketKey, BoundAddress>,
     /// The sockets that changed, or that could not be bound.
     unsettled_keys: BTreeSet<SocketKey>,
     /// Spreads listeners round-robin over the workers.
@@ -49,7 +52,7 @@ impl SocketKey {
 }
 
 #[derive(Default)]
-struct Socket {
+struct BoundAddress {
     /// How many URLs of each service need the socket.
     url_counts: HashMap<ServiceId, usize>,
     state: State,
@@ -162,10 +165,54 @@ impl Listeners {
         self.unsettled_keys.len()
     }
 
+    pub(super) fn export_sockets<'a>(
+        &'a self,
+        descriptors: &mut ExportedDescriptors<'a>,
+    ) -> Vec<ListenerState> {
+        let export_socket = |(key, socket): (&SocketKey, &'a BoundAddress)| {
+            let State::Tcp { listener, .. } = &socket.state else { return None };
+            let sockets = vec![descriptors.push(&listener.socket)];
+            Some(ListenerState { is_udp: false, address: key.address, sockets })
+        };
+        self.sockets.iter().filter_map(export_socket).collect()
+    }
+
+    /// Continues a predecessor's sockets. Those that no URL needs close at the next reconciliation,
+    /// except for the returned UDP listeners while the caller holds them.
+    pub(super) fn inherit_sockets(
+        &mut self,
+        inherited: Vec<ListenerState<Socket>>,
+    ) -> Vec<Arc<quic::Listener>> {
+        let mut udp_listeners = Vec::new();
+        for ListenerState { is_udp, address, mut sockets } in inherited {
+            let state = if let Some(socket) = sockets.pop_if(|_| !is_udp) {
+                let listener =
+                    Listener::inherit(socket, address, &self.config, &self.admission.listeners);
+                self.assign_worker(listener.into())
+            } else if let Ok(listener) = self.quic.bind_listener(address, Some(sockets)) {
+                udp_listeners.push(listener.clone());
+                State::Udp { _listener: listener }
+            } else {
+                State::Unbound
+            };
+            let key = SocketKey { is_udp, port: address.port(), address };
+            self.sockets.entry(key).or_default().state = state;
+            self.unsettled_keys.insert(key);
+        }
+        udp_listeners
+    }
+
+    /// Forgets every socket, and leaves it listening for the successor.
+    pub(super) fn release_sockets(&mut self) {
+        self.sockets.clear();
+    }
+
     pub(super) fn list_errors(&self) -> Vec<ListenError> {
         let failures =
             self.unsettled_keys.iter().filter_map(|key| match self.sockets.get(key)? {
-                Socket { url_counts, state: State::Failed(message) } => Some((url_counts, message)),
+                BoundAddress { url_counts, state: State::Failed(message) } => {
+                    Some((url_counts, message))
+                }
                 _ => None,
             });
         let errors = failures.flat_map(|(url_counts, message)| {
@@ -196,14 +243,17 @@ impl Listeners {
 
     fn bind_socket(&mut self, key: SocketKey) -> std::io::Result<State> {
         if key.is_udp {
-            return Ok(State::Udp { _listener: self.quic.bind_listener(key.address)? });
+            return Ok(State::Udp { _listener: self.quic.bind_listener(key.address, None)? });
         }
-        let listener =
-            Arc::new(Listener::bind(key.address, &self.config, &self.admission.listeners)?);
+        let listener = Listener::bind(key.address, &self.config, &self.admission.listeners)?;
+        Ok(self.assign_worker(listener.into()))
+    }
+
+    fn assign_worker(&mut self, listener: Arc<Listener>) -> State {
         self.bind_count += 1;
         let worker_index = self.bind_count % self.tcp_mailboxes.get_worker_count();
         self.tcp_mailboxes.send(worker_index, Message::AddListener(listener.clone()));
-        Ok(State::Tcp { listener, worker_index })
+        State::Tcp { listener, worker_index }
     }
 
     fn unbind_socket(&mut self, state: State) {

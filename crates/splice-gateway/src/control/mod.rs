@@ -1,51 +1,64 @@
 //! The control thread: starts the workers, follows the route map, and shuts down.
 
+mod auxiliary_sockets;
 mod listeners;
 mod load_reports;
+mod predecessors;
 mod process_lock;
+mod process_resources;
 mod relay;
 mod session;
+mod successor;
+mod upgrade_export;
+mod upgrade_import;
 mod view_copy;
 
 use std::{
     io,
     num::NonZeroUsize,
+    pin::pin,
     sync::Arc,
     thread::{self, JoinHandle},
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use mio::Poll;
-use process_lock::ProcessLock;
+use process_resources::ProcessResources;
 use session::{Lifecycle, Session};
 use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
-use splice_node::{LogQueue, Readiness, ReloadSignal, ShutdownSignal, spawn_monitoring_server};
-use tokio::{
-    sync::oneshot,
-    time::{sleep, timeout},
-};
+use splice_node::{LogQueue, Readiness, ReloadSignal, ShutdownSignal, spawn_monitoring_task};
+use successor::Successor;
+use tokio::time::{sleep, timeout};
+use upgrade_import::PendingUpgrade;
 
 use crate::{
     certificates::Certificates, config::Config, data_path::DataPath, hello::TlsConfigs,
-    metrics::Metrics, recorder::Recorder, tickets::Ticketer, worker::Message,
+    metrics::Metrics, recorder::Recorder, tickets::Ticketer, upgrade::messages::Directive,
+    worker::Message,
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(1);
 const STALE_MAP_AGE: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(3);
 
-/// Runs the gateway until it has drained after a signal, or until it fails.
+/// Runs the gateway until it has drained after a signal or an upgrade, or until it fails.
 pub(crate) async fn run_control_thread(
+    is_upgrade: bool,
     reload_signal: ReloadSignal,
     mut config: Config,
     credentials: Credentials,
     certificates: Certificates,
     log_queue: LogQueue,
 ) -> Result<()> {
-    let lock = ProcessLock::acquire(&config.data_directory)?;
+    let (mut upgrade, (mut resources, identity)) = if is_upgrade {
+        let (upgrade, inherited) = PendingUpgrade::request_offer(&config, credentials.identity())?;
+        (Some(upgrade), inherited)
+    } else {
+        (None, ProcessResources::acquire(&config.data_directory)?)
+    };
     let mut signal = ShutdownSignal::install()?;
     // The number of available cores can change while the process runs.
     config.worker_count = NonZeroUsize::new(config.get_worker_count());
@@ -63,20 +76,24 @@ pub(crate) async fn run_control_thread(
         credentials.clone(),
         tls_configs,
         recorder.into(),
+        identity,
         &polls,
     )?);
     let readiness = Readiness::default();
+    let mut monitoring_task = None;
     if let Some(address) = data_path.config.metrics_address {
-        spawn_monitoring_server(
-            address,
-            data_path.recorder.metrics.build_registry(),
-            readiness.clone(),
-            &credentials,
-        )
-        .await?;
+        let listener = (resources.auxiliary_sockets.bind_tcp(address))
+            .with_context(|| format!("cannot bind the metrics address {address}"))?;
+        let registry = data_path.recorder.metrics.build_registry();
+        monitoring_task =
+            Some(spawn_monitoring_task(listener, registry, readiness.clone(), &credentials)?);
     }
+    resources.auxiliary_sockets.close_unused();
     let workers = (polls.into_iter().enumerate())
-        .map(|(index, poll)| data_path.clone().spawn_worker(index, poll, log_queue.clone()))
+        .map(|(index, poll)| {
+            let imports = upgrade.as_mut().map(PendingUpgrade::add_worker);
+            data_path.clone().spawn_worker(index, poll, imports, log_queue.clone())
+        })
         .collect::<io::Result<Vec<_>>>()?;
     spawn_certificate_reloader(certificates.clone(), data_path.recorder.clone())?;
     let client = ControlClient::new(data_path.config.control_addresses.resolve()?, &credentials);
@@ -86,6 +103,12 @@ pub(crate) async fn run_control_thread(
     );
     tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+    let session = Session::new(data_path.clone(), client.clone(), readiness);
+    if let Some(upgrade) = upgrade {
+        upgrade
+            .take_over(&session, &data_path)
+            .context("cannot take over from the running gateway")?;
+    }
     let apply_config = async |config: Config| {
         config.validate()?;
         let replacement = credentials.load_replacement(&config.credentials)?;
@@ -93,27 +116,72 @@ pub(crate) async fn run_control_thread(
         client.set_addresses(config.control_addresses).await?;
         credentials.replace_with(&replacement);
         certificates.replace_with(public_certificates);
+        session.predecessors.broadcast(&Directive::LoadCredentials(config.credentials));
         Ok(())
     };
 
-    let session = Session::new(data_path.clone(), client.clone(), readiness);
+    let mut successor = None;
+    let serve_clients = async {
+        successor = tokio::select! {
+            result = serve_until_replaced(&mut signal, &session, &data_path, &resources) => result?,
+            () = session.send_heartbeats() => None,
+            () = session.report_load() => None,
+            () = session.relay_refusals() => None,
+        };
+        if let Some(successor) = &mut successor {
+            monitoring_task.inspect(|task| task.abort());
+            resources.auxiliary_sockets = Default::default();
+            tokio::select! {
+                () = successor.serve_remaining_connections(&session, &data_path) => {}
+                () = drain_after_signal(&mut signal, &session, &data_path) => {}
+            }
+        }
+        Ok(())
+    };
     let result = tokio::select! {
-        result = session.follow_map(lock.id) => result,
+        result = serve_clients => result,
         () = reload_signal.run_reloads(apply_config) => Ok(()),
-        () = session.send_heartbeats() => Ok(()),
-        () = session.report_load() => Ok(()),
-        () = session.relay_refusals() => Ok(()),
         () = reset_log.write_lines() => Ok(()),
         () = sample_gauges(&session, &data_path) => Ok(()),
-        () = drain_after_signal(&mut signal, &session, &data_path) => Ok(()),
     };
     data_path.mailboxes.broadcast(|| Message::Stop);
     for worker in workers {
         worker.join().expect("a worker that panics ends the process");
     }
-    session.confirm_stop().await;
+    if successor.take().is_none() && session.predecessors.stop_processes().await {
+        session.confirm_stop().await;
+    }
     reset_log.flush().await;
     result
+}
+
+/// Runs as the gateway's newest process. Returns its successor, or `None` after a drain.
+async fn serve_until_replaced(
+    signal: &mut ShutdownSignal,
+    session: &Session,
+    data_path: &Arc<DataPath>,
+    resources: &ProcessResources,
+) -> Result<Option<Successor>> {
+    let mut follow_map = pin!(session.follow_map(resources.lock.id));
+    let mut drain = pin!(drain_after_signal(signal, session, data_path));
+    loop {
+        let apply_reports = async {
+            session.predecessors.apply_reports().await;
+            std::future::pending().await
+        };
+        let channel = tokio::select! {
+            result = &mut follow_map => return result.map(|()| None),
+            () = &mut drain => return Ok(None),
+            () = apply_reports => continue,
+            channel = upgrade_export::wait_for_request(&resources.upgrade_listener) => channel,
+        };
+        // None of those futures is polled here, so what the successor is offered stays current.
+        if let Some(successor) =
+            upgrade_export::hand_over(channel, session, data_path, resources).await
+        {
+            return Ok(Some(successor));
+        }
+    }
 }
 
 /// Reloads on its own thread, because reading a file may block.
@@ -140,7 +208,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         let used_bytes = budget.used() as i64;
         metrics.budget_used_bytes.set(used_bytes);
         metrics.budget_peak_bytes.set(metrics.budget_peak_bytes.get().max(used_bytes));
-        metrics.connections.set(data_path.balancer.count_connections() as i64);
+        metrics.connections.set(session.count_connections() as i64);
         metrics.available_descriptors.set(admission.count_available_descriptors() as i64);
         metrics.handshakes.set(admission.tcp_handshakes.get_count() as i64);
         metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);
@@ -166,8 +234,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
 /// or at a second signal.
 async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, data_path: &DataPath) {
     signal.wait().await;
-    let (timeouts, connection_count) =
-        (&data_path.config.timeouts, data_path.balancer.count_connections());
+    let (timeouts, connection_count) = (&data_path.config.timeouts, session.count_connections());
     tracing::info!(connection_count, timeouts.shutdown_ms, "shutting down");
     session.set_lifecycle(Lifecycle::Terminating);
     let drain = async {
@@ -177,16 +244,12 @@ async fn drain_after_signal(signal: &mut ShutdownSignal, session: &Session, data
             sleep(SAMPLE_INTERVAL).await;
             if data_path.balancer.count_connections() == 0
                 && data_path.admission.tcp_handshakes.get_count() == 0
+                && session.predecessors.is_empty()
             {
                 break;
             }
         }
-        for worker_index in 0..data_path.mailboxes.get_worker_count() {
-            let (sender, reply) = oneshot::channel();
-            data_path.mailboxes.send(worker_index, Message::FlushTunnels(sender));
-            // An error means that the worker has ended.
-            let _ = reply.await;
-        }
+        data_path.flush_tunnels().await;
     };
     tokio::select! {
         _ = timeout(Duration::from_millis(timeouts.shutdown_ms), drain) => {}

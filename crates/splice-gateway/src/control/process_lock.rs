@@ -12,11 +12,12 @@ use anyhow::{Context, Result};
 use rustc_hash::FxBuildHasher;
 use splice_node::retry_while_in_use;
 
-/// A lock that at most one running process holds.
+/// A lock that only one gateway's processes hold.
 pub(super) struct ProcessLock {
     /// The same for every holder of this file, and different for a copy of it.
     pub(super) id: u64,
-    _file: File,
+    /// Successors share it, so it is free only once every process of the gateway has exited.
+    pub(super) file: File,
 }
 
 impl ProcessLock {
@@ -34,7 +35,7 @@ impl ProcessLock {
             }
             let metadata = file.metadata()?;
             let id = FxBuildHasher.hash_one((nonce, metadata.ino(), metadata.created().ok()));
-            Ok(Self { id, _file: file })
+            Ok(Self { id, file })
         };
         lock_file().with_context(|| format!("cannot lock {}", path.display()))
     }

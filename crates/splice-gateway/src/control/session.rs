@@ -1,5 +1,7 @@
 //! The gateway's session with the control plane: registration, watch and heartbeats.
 
+mod upgrade;
+
 use std::{
     cell::{Cell, RefCell},
     sync::Arc,
@@ -25,10 +27,11 @@ use tokio::time::{sleep, timeout};
 use super::{
     listeners::Listeners,
     load_reports::{build_profile, send_load_reports},
+    predecessors::Predecessors,
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
     view_copy::ViewCopy,
 };
-use crate::{data_path::DataPath, worker::Message};
+use crate::{data_path::DataPath, upgrade::messages::Directive, worker::Message};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for an election.
@@ -42,6 +45,8 @@ pub(super) enum Lifecycle {
     /// Not ready, but still accepting while load balancers react.
     Terminating,
     Draining,
+    /// A successor has the listeners and the registration.
+    Replaced,
 }
 
 /// The state of the control thread. No borrow of it spans an `await`.
@@ -50,12 +55,15 @@ pub(super) struct Session {
     client: ControlClient,
     readiness: Readiness,
     services: RefCell<ServiceTable>,
-    listeners: RefCell<Listeners>,
+    pub(super) listeners: RefCell<Listeners>,
+    pub(super) predecessors: Predecessors,
     view_copy: RefCell<ViewCopy>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
     registered_incarnation: Cell<Option<Incarnation>>,
+    /// Control has not removed `incarnation`, so no registration is in flight.
+    is_registered: Cell<bool>,
     is_drain_requested: Cell<bool>,
     lifecycle: Cell<Lifecycle>,
     pub(super) last_event_time: Cell<Instant>,
@@ -78,11 +86,13 @@ impl Session {
                 quic.clone(),
             )),
             view_copy: RefCell::default(),
+            predecessors: Predecessors::new(data_path.clone()),
             data_path,
             client,
             readiness,
             incarnation: Cell::new(None),
             registered_incarnation: Cell::new(None),
+            is_registered: Cell::new(false),
             is_drain_requested: Cell::new(false),
             lifecycle: Cell::new(Lifecycle::Running),
             last_event_time: Cell::new(Instant::now()),
@@ -90,13 +100,25 @@ impl Session {
     }
 
     pub(super) fn set_lifecycle(&self, lifecycle: Lifecycle) {
-        self.lifecycle.set(lifecycle);
+        if self.lifecycle.get() != Lifecycle::Replaced {
+            self.lifecycle.set(lifecycle);
+        }
         self.update_admission();
+    }
+
+    /// Returns the connections of all of the gateway's processes.
+    pub(super) fn count_connections(&self) -> usize {
+        self.data_path.balancer.count_connections() + self.predecessors.count_connections()
     }
 
     /// Follows the map, and registers again after each removal. Returns only with an error.
     pub(super) async fn follow_map(&self, lock_id: u64) -> Result<()> {
         loop {
+            if let Some(incarnation) = self.registered_incarnation.get() {
+                self.watch_until_removed(incarnation).await?;
+                self.is_registered.set(false);
+                tracing::warn!(%incarnation, "the control plane removed the gateway's registration");
+            }
             let registration = GatewayRegistration {
                 group: Some(self.data_path.config.group.clone()),
                 lock_id: Some(lock_id),
@@ -109,8 +131,7 @@ impl Session {
             let incarnation = Incarnation(committed.version.0);
             self.registered_incarnation.set(Some(incarnation));
             tracing::info!(%incarnation, "registered the gateway");
-            self.watch_until_removed(incarnation).await?;
-            tracing::warn!(%incarnation, "the control plane removed the gateway's registration");
+            self.predecessors.broadcast(&Directive::Incarnation(incarnation));
         }
     }
 
@@ -221,6 +242,7 @@ impl Session {
             self.view_copy.borrow_mut().record_delta(&mut delta, version);
             self.apply_delta(delta, version, incarnation);
             self.incarnation.set(Some(incarnation));
+            self.is_registered.set(true);
             self.update_admission();
         }
     }
@@ -229,7 +251,12 @@ impl Session {
         let (mut services, mut listeners) =
             (self.services.borrow_mut(), self.listeners.borrow_mut());
         let update = services.apply_delta(delta, version, incarnation);
-        services.take_url_changes().into_iter().for_each(|change| listeners.apply_change(change));
+        let has_listeners = self.lifecycle.get() != Lifecycle::Replaced;
+        services
+            .take_url_changes()
+            .into_iter()
+            .filter(|_| has_listeners)
+            .for_each(|change| listeners.apply_change(change));
         self.data_path.recorder.metrics.services.set(services.count_services() as i64);
         self.data_path.mailboxes.broadcast(|| Message::MapUpdate(update.clone()));
     }
@@ -263,8 +290,9 @@ impl Session {
 
     fn update_admission(&self) {
         let (lifecycle, has_map) = (self.lifecycle.get(), self.incarnation.get().is_some());
-        let is_accepting =
-            has_map && !self.is_drain_requested.get() && lifecycle != Lifecycle::Draining;
+        let is_accepting = has_map
+            && !self.is_drain_requested.get()
+            && matches!(lifecycle, Lifecycle::Running | Lifecycle::Terminating);
         let (listeners, metrics) =
             (&mut self.listeners.borrow_mut(), &self.data_path.recorder.metrics);
         listeners.set_accepting(is_accepting);
@@ -277,6 +305,7 @@ impl Session {
         let admission = &self.data_path.admission;
         match self.lifecycle.get() {
             Lifecycle::Running if self.incarnation.get().is_none() => {}
+            Lifecycle::Replaced => {}
             Lifecycle::Running if !admission.is_accepting() => {
                 self.readiness.set_not_ready("draining")
             }
@@ -294,7 +323,7 @@ impl Session {
         Some(GatewayHeartbeat {
             incarnation: self.incarnation.get()?,
             applied_version: data_path.applied_versions.get_lowest(),
-            connection_count: data_path.balancer.count_connections() as u64,
+            connection_count: self.count_connections() as u64,
             link_count: data_path.admission.links.get_count() as u64,
             available_link_count: Some(data_path.admission.count_available_descriptors() as u64),
             budget_used_bytes: settings.budget.used() as u64,

@@ -61,6 +61,15 @@ impl ViewCopy {
         }
     }
 
+    pub(super) fn build_snapshot(&self) -> GatewayView {
+        GatewayView {
+            group: self.group.clone(),
+            services: self.services.values().cloned().collect(),
+            removed_services: Vec::new(),
+            fences: self.fences.values().cloned().collect(),
+        }
+    }
+
     pub(super) fn build_inventory(&self) -> GatewayInventory {
         let services = self.services.values().cloned();
         GatewayInventory {

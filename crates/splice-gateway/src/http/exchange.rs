@@ -2,19 +2,23 @@
 
 use std::{io, mem};
 
+use serde::{Deserialize, Serialize};
 use splice_http::Body;
 
 use super::head::{HeadBuffer, RequestHead};
 
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Exchange {
     /// Client bytes that the service has not been given.
+    #[serde(with = "serde_bytes")]
     input: Vec<u8>,
     /// Its `framing` counts down as the service is given the request.
     request: RequestHead,
     response: Response,
 }
 
+#[derive(Clone, Serialize, Deserialize)]
 enum Response {
     Head(HeadBuffer),
     Body(Body),

@@ -3,6 +3,7 @@
 use std::fmt;
 
 use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
+use serde::{Deserialize, Serialize};
 use splice_http::{
     Body, has_token, is_persistent, list_values, parse_body_headers, parse_request_body,
 };
@@ -11,15 +12,16 @@ use splice_http::{
 pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
 
 /// Collects a head, and possibly bytes that follow it.
-#[derive(Default)]
+#[derive(Default, Clone, Serialize, Deserialize)]
 pub(crate) struct HeadBuffer {
+    #[serde(with = "serde_bytes")]
     pub(super) bytes: Vec<u8>,
     /// No head ends within this prefix. It keeps the cost linear for one that arrives bytewise.
     scanned_len: usize,
 }
 
 /// What the gateway needs of a request.
-#[derive(Debug)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct RequestHead {
     /// The authority of an absolute target, or else the `Host` header. Empty without either.
     pub(crate) authority: String,
@@ -31,7 +33,7 @@ pub(crate) struct RequestHead {
 }
 
 /// Where a message ends, and whether another may follow.
-#[derive(Debug)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Framing {
     pub(super) head_len: usize,
     pub(super) body: Body,

@@ -26,7 +26,7 @@ pub(super) struct Link {
     /// An incomplete message.
     pub(super) partial_input: Vec<u8>,
     /// What the socket did not accept of the last batch.
-    unsent_output: Vec<u8>,
+    pub(super) unsent_output: Vec<u8>,
     is_proxy_header_pending: bool,
     _permit: Permit,
 }

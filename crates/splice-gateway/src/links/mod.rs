@@ -1,6 +1,7 @@
 //! The driver of a worker's links: it dials, reads and writes the sockets that the core asks for.
 
 mod link;
+mod transfer;
 
 use std::{
     collections::VecDeque,
@@ -17,6 +18,7 @@ use splice_gateway_core::{Counter, LinkFailure, LinkKey, LinkOutput};
 use splice_identity::Credentials;
 use splice_io::{MAX_TLS_WRITE_LEN, Stream};
 use splice_proto::{frame::MAX_MESSAGE_BYTES, route::Placement, tunnel};
+pub(crate) use transfer::LinkState;
 
 use crate::{
     leg::{Core, Leg, Tunnel},

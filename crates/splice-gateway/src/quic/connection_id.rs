@@ -1,9 +1,10 @@
-//! Connection IDs that name their gateway and worker.
+//! Connection IDs that name their gateway, process and worker.
 //!
 //! | bytes | field |
 //! |---|---|
 //! | 1 | A random value that is congruent to the worker index modulo the worker count |
-//! | 7 | A random nonce |
+//! | 6 | A random nonce |
+//! | 1 | The process index, masked with a keyed hash of the bytes before it |
 //! | 4 | The gateway id, masked with a keyed hash of the bytes before it |
 //!
 //! The mask keeps an observer from linking a client's successive IDs by their gateway.
@@ -19,7 +20,8 @@ use std::{
 use aws_lc_rs::hmac;
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 
-const PREFIX_LEN: usize = 8;
+const PROCESS_INDEX_OFFSET: usize = 7;
+const PREFIX_LEN: usize = PROCESS_INDEX_OFFSET + 1;
 pub(super) const CONNECTION_ID_LEN: usize = PREFIX_LEN + size_of::<GatewayId>();
 
 pub(super) const LONG_HEADER_BIT: u8 = 0x80;
@@ -36,6 +38,7 @@ pub(super) struct IdCodec {
     pub(super) key: hmac::Key,
     /// It changes when the gateway registers again.
     pub(super) gateway_id: Arc<AtomicU32>,
+    pub(super) process_index: u8,
     pub(super) worker_index: usize,
     pub(super) worker_count: usize,
 }
@@ -44,11 +47,17 @@ impl IdCodec {
     /// Returns the gateway that issued the destination ID of `packet`. The result is arbitrary
     /// for an ID of the same length that a client chose.
     pub(super) fn decode_gateway_id(&self, packet: &[u8]) -> Option<GatewayId> {
-        let (prefix, masked_id) = get_destination_id(packet)?.split_first_chunk()?;
+        let (prefix, masked_id) = get_destination_id(packet)?.split_at_checked(PREFIX_LEN)?;
         Some(GatewayId::from_be_bytes(masked_id.try_into().ok()?) ^ self.compute_mask(prefix))
     }
 
-    fn compute_mask(&self, prefix: &[u8; PREFIX_LEN]) -> u32 {
+    /// Returns which of its gateway's processes issued the destination ID of `packet`.
+    pub(super) fn decode_process_index(&self, packet: &[u8]) -> Option<u8> {
+        let (prefix, rest) = get_destination_id(packet)?.split_at_checked(PROCESS_INDEX_OFFSET)?;
+        Some(rest.first()? ^ self.compute_mask(prefix) as u8)
+    }
+
+    fn compute_mask(&self, prefix: &[u8]) -> u32 {
         let tag = hmac::sign(&self.key, prefix);
         u32::from_be_bytes(*tag.as_ref().first_chunk().expect("an HMAC tag exceeds 4 bytes"))
     }
@@ -59,6 +68,8 @@ impl ConnectionIdGenerator for IdCodec {
         let mut prefix: [u8; PREFIX_LEN] = rand::random();
         let multiple = usize::from(prefix[0]) % (256 / self.worker_count);
         prefix[0] = (multiple * self.worker_count + self.worker_index) as u8;
+        prefix[PROCESS_INDEX_OFFSET] =
+            self.process_index ^ self.compute_mask(&prefix[..PROCESS_INDEX_OFFSET]) as u8;
         let masked_id = self.gateway_id.load(Ordering::Relaxed) ^ self.compute_mask(&prefix);
         ConnectionId::new(&[&prefix[..], &masked_id.to_be_bytes()].concat())
     }
@@ -99,18 +110,26 @@ mod tests {
 
     fn create_codec(gateway_id: GatewayId, worker_index: usize, worker_count: usize) -> IdCodec {
         let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
-        IdCodec { key, gateway_id: Arc::new(gateway_id.into()), worker_index, worker_count }
+        IdCodec {
+            key,
+            gateway_id: Arc::new(gateway_id.into()),
+            process_index: gateway_id as u8,
+            worker_index,
+            worker_count,
+        }
     }
 
     proptest! {
         #[test]
-        fn id_names_its_gateway_and_worker(gateway_id: u32, index: u8, count in 1..=256_usize) {
+        fn id_names_its_gateway_process_and_worker(gateway_id: u32, index: u8, count in 1..=256_usize) {
             let index = usize::from(index) % count;
             let id = create_codec(gateway_id, index, count).generate_cid();
             for header in [&[0x40][..], &[0xe0, 0, 0, 0, 1, CONNECTION_ID_LEN as u8]] {
                 let packet = [header, &id, b"payload"].concat();
                 prop_assert_eq!(decode_worker_index(&packet, count), Some(index));
                 prop_assert_eq!(create_codec(0, 0, 1).decode_gateway_id(&packet), Some(gateway_id));
+                let process_index = create_codec(0, 0, 1).decode_process_index(&packet);
+                prop_assert_eq!(process_index, Some(gateway_id as u8));
             }
         }
 

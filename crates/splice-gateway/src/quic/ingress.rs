@@ -42,13 +42,11 @@ pub(super) struct Datagram<'a> {
 }
 
 impl QuicDriver {
-    pub(super) fn add_listener(&mut self, listener: Weak<Listener>) {
-        self.listeners.retain(|_, listener| listener.strong_count() > 0);
+    pub(super) fn add_listener(&mut self, listener: Weak<Listener>, socket_index: usize) {
+        self.listeners.retain(|_, (listener, _)| listener.strong_count() > 0);
         let Some(live_listener) = listener.upgrade() else { return };
-        let token = Source::QuicListener(self.listeners.insert(listener)).into();
-        if let Err(error) =
-            live_listener.get_socket(self.worker_index).register(&self.registry, token)
-        {
+        let token = Source::QuicListener(self.listeners.insert((listener, socket_index))).into();
+        if let Err(error) = live_listener.get_socket(socket_index).register(&self.registry, token) {
             tracing::error!(address = %live_listener.address, %error, "cannot poll a QUIC socket");
         }
     }
@@ -120,11 +118,10 @@ impl QuicDriver {
         batch: &mut ReceiveBatch,
         core: &mut Core,
     ) -> bool {
-        let Some(listener) = self.listeners.get(key).and_then(Weak::upgrade) else {
-            return false;
-        };
+        let Some(&(ref listener, socket_index)) = self.listeners.get(key) else { return false };
+        let Some(listener) = listener.upgrade() else { return false };
         let has_more = (0..MAX_BATCH_COUNT).all(|_| {
-            let is_full = listener.get_socket(self.worker_index).receive_batch(batch);
+            let is_full = listener.get_socket(socket_index).receive_batch(batch);
             let mut unrelayed_len = 0;
             for (path, packet) in listener.iter_datagrams(batch) {
                 self.route_datagram(Datagram {
@@ -151,9 +148,11 @@ impl QuicDriver {
             return has_more;
         };
         // Deregistering fails only if the socket is not registered.
-        let _ = listener.get_socket(self.worker_index).deregister(&self.registry);
+        let _ = listener.get_socket(socket_index).deregister(&self.registry);
         self.listeners.remove(key);
-        self.resources.mailboxes.send(reader_index, Message::Listen(Arc::downgrade(&listener)));
+        self.resources
+            .mailboxes
+            .send(reader_index, Message::Listen(Arc::downgrade(&listener), socket_index));
         false
     }
 
@@ -162,8 +161,8 @@ impl QuicDriver {
         let sockets = &resources.sockets;
         let mut buffer = [0; 2 * MAX_DATAGRAM_LEN];
         self.is_forwarding_socket_readable = (0..MAX_ENVELOPE_COUNT).all(|_| {
-            let Ok((envelope_len, sender)) = sockets.forwarding_socket.recv_from(&mut buffer)
-            else {
+            let socket = self.successor_socket.as_ref().unwrap_or(&sockets.forwarding_socket);
+            let Ok((envelope_len, sender)) = socket.recv_from(&mut buffer) else {
                 return false;
             };
             let Some(envelope) =
@@ -174,7 +173,7 @@ impl QuicDriver {
             let Envelope { path, is_returned, packet } = envelope;
             if let Some(listener) = &sockets.find_listener(path.public_address) {
                 self.route_datagram(Datagram { listener, path, packet, hop: Hop::FromGateway });
-            } else if !is_returned {
+            } else if !is_returned && self.successor_socket.is_none() {
                 self.send_envelope(&Envelope { is_returned: true, ..envelope }, sender);
             }
             true
@@ -227,8 +226,12 @@ impl QuicDriver {
         datagram: &Datagram,
     ) {
         let gateway_id = self.settings.id_codec.decode_gateway_id(datagram.packet);
-        let owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
-        let mut is_owned = datagram.hop == Hop::Final;
+        let mut owner = gateway_id.map_or(Owner::Nobody, |id| self.roster.find_owner(id));
+        // An Initial after the predecessor's Retry has such an ID too, so attempts proceed here.
+        if gateway_id.is_some_and(|id| self.forward_to_predecessor(id, datagram)) {
+            owner = Owner::Unknown;
+        }
+        let mut is_owned = datagram.hop == Hop::Final || self.successor_socket.is_some();
         if let (&Owner::Peer(address), Hop::FromClient) = (&owner, datagram.hop) {
             self.forward_to_gateway(address, datagram);
             is_owned = true;

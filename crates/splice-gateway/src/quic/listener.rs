@@ -5,7 +5,7 @@ use std::{io, net::SocketAddr, os::fd::AsFd, sync::OnceLock};
 use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET};
 use quinn_proto::{EcnCodepoint, Transmit};
 use serde::{Deserialize, Serialize};
-use socket2::Socket;
+use socket2::{SockRef, Socket};
 use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::attach_steering_program;
 use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
@@ -31,8 +31,8 @@ impl Path {
 /// The sockets of one address. They close together, once the address is unbound and its last
 /// connection has ended, because closing one would renumber the others.
 pub(crate) struct Listener {
-    pub(super) address: SocketAddr,
-    /// One for each worker, or one that a single worker reads and all write.
+    pub(crate) address: SocketAddr,
+    /// At least one for each worker, or one that a single worker reads and all write.
     sockets: Vec<(QuicSocket, Permit)>,
     /// The worker of the first connection. It usually carries all connections of the address.
     pub(super) first_worker_index: OnceLock<usize>,
@@ -56,6 +56,39 @@ impl Listener {
             sockets.push((socket, descriptors.acquire_permit()));
         }
         Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
+    }
+
+    /// Continues a predecessor's `sockets`, and steers packets to `socket_count` of them if it can.
+    pub(super) fn inherit(
+        address: SocketAddr,
+        sockets: Vec<Socket>,
+        socket_count: usize,
+        is_port_shared: bool,
+        descriptors: &Counter,
+    ) -> io::Result<Self> {
+        let wrap_socket =
+            |socket| Ok((QuicSocket::new(socket, address)?, descriptors.acquire_permit()));
+        let sockets = sockets.into_iter().map(wrap_socket).collect::<io::Result<_>>()?;
+        let mut listener = Self { address, sockets, first_worker_index: OnceLock::new() };
+        if !is_port_shared
+            && socket_count.max(listener.sockets.len()) > 1
+            && let Err(error) = listener.resize_group(socket_count, descriptors)
+        {
+            tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
+        }
+        Ok(listener)
+    }
+
+    pub(crate) fn iter_sockets(&self) -> impl ExactSizeIterator<Item = &QuicSocket> {
+        self.sockets.iter().map(|(socket, _)| socket)
+    }
+
+    fn resize_group(&mut self, socket_count: usize, descriptors: &Counter) -> io::Result<()> {
+        SockRef::from(self.get_socket(0)).set_reuse_port(true)?;
+        while self.sockets.len() < socket_count {
+            self.sockets.push((bind_socket(self.address, true)?, descriptors.acquire_permit()));
+        }
+        attach_steering_program(self.get_socket(0).as_fd(), &build_steering_program(socket_count))
     }
 
     /// Returns the worker that should read a single socket instead of `reader_index`, if any.
@@ -181,8 +214,26 @@ mod tests {
         let descriptors = Counter::default();
         let listener = Listener::bind(address, 3, false, &descriptors).unwrap();
         assert!(Listener::bind(address, 3, false, &descriptors).is_err());
+        assert_steering(&listener, 3);
+    }
+
+    #[test]
+    fn inherited_sockets_are_steered_for_the_new_worker_count() {
+        let address = UdpSocket::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let descriptors = Counter::default();
+        let mut listener = Listener::bind(address, 1, false, &descriptors).unwrap();
+        for worker_count in [3, 2, 4, 1] {
+            let sockets = listener.iter_sockets().map(|it| SockRef::from(it).try_clone().unwrap());
+            listener =
+                Listener::inherit(address, sockets.collect(), worker_count, false, &descriptors)
+                    .unwrap();
+            assert_steering(&listener, worker_count);
+        }
+    }
+
+    fn assert_steering(listener: &Listener, worker_count: usize) {
         let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
-        (0..3).for_each(|index| {
+        (0..worker_count).for_each(|index| {
             listener.get_socket(index).register(poll.registry(), mio::Token(index)).unwrap()
         });
         let (client, mut batch) =
@@ -190,10 +241,10 @@ mod tests {
         for header in [&[0x40][..], &[0xc0, 0, 0, 0, 1, 8]] {
             for id_byte in 0..=255 {
                 let packet = [header, &[id_byte; 20]].concat();
-                client.send_to(&packet, address).unwrap();
+                client.send_to(&packet, listener.address).unwrap();
                 poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
                 listener
-                    .get_socket(decode_worker_index(&packet, 3).unwrap())
+                    .get_socket(decode_worker_index(&packet, worker_count).unwrap())
                     .receive_batch(&mut batch);
                 assert_eq!(listener.iter_datagrams(&batch).next().unwrap().1, packet);
             }

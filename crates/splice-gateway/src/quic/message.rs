@@ -15,8 +15,8 @@ pub(crate) enum Message {
         secret: u128,
         roster: Arc<Roster>,
     },
-    /// Read this worker's socket of a listener.
-    Listen(Weak<Listener>),
+    /// Read the listener's socket with this index.
+    Listen(Weak<Listener>, usize),
     Attempt(Box<Attempt>),
     Datagram(Box<OwnedDatagram>),
 }

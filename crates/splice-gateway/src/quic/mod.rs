@@ -19,6 +19,7 @@ mod message;
 mod packet_key;
 mod packet_pool;
 mod pause_recovery;
+mod predecessors;
 mod resources;
 mod router;
 mod send_queue;
@@ -37,6 +38,7 @@ mod window;
 use std::{
     collections::VecDeque,
     io,
+    net::UdpSocket,
     os::fd::AsRawFd,
     rc::Rc,
     sync::{Arc, Weak, atomic::Ordering},
@@ -49,6 +51,7 @@ use message::{Attempt, Message};
 use mio::{Interest, Registry, unix::SourceFd};
 use packet_pool::{PacketHandle, PacketPool};
 use pause_recovery::PauseRecovery;
+pub(crate) use predecessors::ForwardingTarget;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 pub(crate) use resources::QuicResources;
 use router::Router;
@@ -85,9 +88,12 @@ pub(crate) struct QuicDriver {
     settings: Settings,
     endpoint: Endpoint,
     roster: Arc<Roster>,
-    listeners: SlotMap<ListenerKey, Weak<Listener>>,
+    /// Each with the index of the socket that this worker reads.
+    listeners: SlotMap<ListenerKey, (Weak<Listener>, usize)>,
     readable_listeners: Vec<ListenerKey>,
     is_forwarding_socket_readable: bool,
+    /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
+    successor_socket: Option<UdpSocket>,
     router: Router,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
@@ -127,6 +133,7 @@ impl QuicDriver {
             listeners: SlotMap::with_key(),
             readable_listeners: Vec::new(),
             is_forwarding_socket_readable: false,
+            successor_socket: None,
             router: Router::new(Duration::from_millis(resources.config.timeouts.handshake_ms)),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
@@ -166,13 +173,14 @@ impl QuicDriver {
                 if self.roster.peers.is_empty() {
                     let QuicResources { config, tls_configs, .. } = &*self.resources;
                     self.settings = Settings::new(secret, self.worker_index, config, tls_configs);
+                    self.settings.id_codec.process_index = self.resources.process_index;
                     self.endpoint = self.settings.create_endpoint();
                 }
                 let gateway_id = to_gateway_id(roster.own_incarnation);
                 self.settings.id_codec.gateway_id.store(gateway_id, Ordering::Relaxed);
                 self.roster = roster;
             }
-            Message::Listen(listener) => self.add_listener(listener),
+            Message::Listen(listener, socket_index) => self.add_listener(listener, socket_index),
             Message::Attempt(attempt) => self.attempts.push_back(attempt),
             Message::Datagram(datagram) => self.handle_owned_datagram(&datagram),
         }

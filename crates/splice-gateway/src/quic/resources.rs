@@ -6,11 +6,16 @@ use std::{
     sync::{Arc, Weak},
 };
 
+use parking_lot::RwLock;
+use socket2::Socket;
 use splice_api::GatewayGroup;
 use splice_gateway_core::{Admission, Directory};
 use splice_proto::{budget::Pool, id::Incarnation};
 
-use super::{forwarding::Roster, listener::Listener, message::Message, sockets::Sockets};
+use super::{
+    forwarding::Roster, listener::Listener, message::Message, predecessors::ForwardingTarget,
+    sockets::Sockets,
+};
 use crate::{config::Config, hello::TlsConfigs, mailbox::Mailboxes, recorder::Recorder};
 
 /// Further addresses get one socket instead of one for each worker, to save descriptors.
@@ -26,11 +31,19 @@ pub(crate) struct QuicResources {
     pub(crate) sockets: Sockets,
     /// Backs the connections' windows and retained packets.
     pub(crate) buffer_pool: Pool,
+    /// Distinguishes this process's connection IDs from those of `predecessors`.
+    pub(crate) process_index: u8,
+    pub(crate) predecessors: RwLock<Vec<ForwardingTarget>>,
 }
 
 impl QuicResources {
-    /// Serves `address` for as long as the result or any of its connections exists.
-    pub(crate) fn bind_listener(&self, address: SocketAddr) -> io::Result<Arc<Listener>> {
+    /// Serves `address` for as long as the result or any of its connections exists. It binds
+    /// the address unless a predecessor's sockets are `inherited`.
+    pub(crate) fn bind_listener(
+        &self,
+        address: SocketAddr,
+        inherited: Option<Vec<Socket>>,
+    ) -> io::Result<Arc<Listener>> {
         let mut listeners = self.sockets.listeners.write();
         listeners.retain(|_, listener| listener.strong_count() > 0);
         if let Some(listener) = listeners.get(&address).and_then(Weak::upgrade) {
@@ -39,16 +52,17 @@ impl QuicResources {
         let worker_count = self.mailboxes.get_worker_count();
         let socket_count =
             if listeners.len() < MAX_SHARDED_LISTENER_COUNT { worker_count } else { 1 };
-        let listener = Arc::new(Listener::bind(
-            address,
-            socket_count,
-            self.config.reuse_port,
-            &self.admission.listeners,
-        )?);
-        for worker_index in
-            (0..socket_count).map(|offset| (listeners.len() + offset) % worker_count)
-        {
-            self.mailboxes.send(worker_index, Message::Listen(Arc::downgrade(&listener)));
+        let (is_shared, descriptors) = (self.config.reuse_port, &self.admission.listeners);
+        let listener = Arc::new(match inherited {
+            Some(sockets) => {
+                Listener::inherit(address, sockets, socket_count, is_shared, descriptors)?
+            }
+            None => Listener::bind(address, socket_count, is_shared, descriptors)?,
+        });
+        let first_worker_index = if socket_count == 1 { listeners.len() } else { 0 };
+        for socket_index in 0..listener.iter_sockets().len() {
+            let message = Message::Listen(Arc::downgrade(&listener), socket_index);
+            self.mailboxes.send((first_worker_index + socket_index) % worker_count, message);
         }
         listeners.insert(address, Arc::downgrade(&listener));
         Ok(listener)

@@ -21,15 +21,19 @@ const TRANSFER_LIMIT: usize = 8 << 20;
 pub(crate) struct Sockets {
     pub(super) listeners: RwLock<HashMap<SocketAddr, Weak<Listener>>>,
     /// Exchanges packets with other gateways. Worker 0 reads it.
-    pub(super) forwarding_socket: UdpSocket,
+    pub(crate) forwarding_socket: UdpSocket,
     pub(super) transfer_pool: Pool,
 }
 
 impl Sockets {
-    pub(crate) fn new(config: &Config) -> anyhow::Result<Self> {
+    pub(crate) fn new(
+        config: &Config,
+        forwarding_socket: Option<UdpSocket>,
+    ) -> anyhow::Result<Self> {
         Ok(Self {
             listeners: RwLock::default(),
-            forwarding_socket: bind_forwarding_socket(config)
+            forwarding_socket: forwarding_socket
+                .map_or_else(|| bind_forwarding_socket(config), Ok)
                 .context("cannot bind quic.forwarding_address")?,
             transfer_pool: Pool::new(TRANSFER_LIMIT),
         })
@@ -38,6 +42,15 @@ impl Sockets {
     /// Returns the address to register, unless other gateways could not use it.
     pub(crate) fn get_forwarding_address(&self) -> Option<SocketAddr> {
         self.forwarding_socket.local_addr().ok().filter(|address| !address.ip().is_unspecified())
+    }
+
+    /// Returns the open listeners, with those that only connections still need.
+    pub(crate) fn list_listeners(&self) -> Vec<Arc<Listener>> {
+        let mut listeners: Vec<_> =
+            self.listeners.read().values().filter_map(Weak::upgrade).collect();
+        // Only the first few get one socket for each worker.
+        listeners.sort_by_key(|listener| listener.iter_sockets().len() == 1);
+        listeners
     }
 
     pub(super) fn find_listener(&self, public_address: SocketAddr) -> Option<Arc<Listener>> {

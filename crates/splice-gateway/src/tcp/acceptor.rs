@@ -98,6 +98,15 @@ impl Acceptor {
         connections
     }
 
+    /// Drops the listeners, which keep listening in the successor.
+    pub(super) fn release_listeners(&mut self) {
+        self.ready_queue.clear();
+        for (_, entry) in self.listeners.drain() {
+            // It fails only if the registration did.
+            let _ = self.registry.deregister(&mut SourceFd(&entry.listener.socket.as_raw_fd()));
+        }
+    }
+
     pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
         (!self.ready_queue.is_empty()).then(|| self.retry_time.unwrap_or(now))
     }

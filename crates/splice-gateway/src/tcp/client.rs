@@ -5,6 +5,7 @@ use std::{
     mem,
 };
 
+use serde::{Deserialize, Serialize};
 use splice_gateway_core::{Lease, StreamKey};
 use splice_io::{Read, ReadBuffer};
 use splice_proto::{frame::AbortReason, id::StreamId};
@@ -27,11 +28,11 @@ pub(super) struct Client {
     pub(super) stream_key: Option<StreamKey>,
     /// Output from this turn's link input. It follows `backlog`.
     pub(super) staged: Option<Chain>,
-    backlog: Option<Box<Backlog>>,
+    pub(super) backlog: Option<Box<Backlog>>,
     /// Bytes that `stream` accepted but still holds as ciphertext.
-    unflushed_len: u32,
+    pub(super) unflushed_len: u32,
     /// Bytes of the backlog and `unflushed_len`, whose credit is withheld.
-    withheld_len: u32,
+    pub(super) withheld_len: u32,
     /// Bytes relayed in either direction that `SocketBuffers` has not counted yet.
     pub(super) relayed_len: u32,
     /// The last sample of the output that has not reached the client's kernel.
@@ -45,7 +46,7 @@ pub(super) struct Client {
 }
 
 /// The direction from the client to the service.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum InputState {
     Open,
     /// The service takes no more input. Unread input would turn the close into a reset.
@@ -54,14 +55,14 @@ pub(super) enum InputState {
 }
 
 /// The direction from the service to the client.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum OutputState {
     Open,
     /// The FIN follows the buffered output.
     Finishing,
     Finished,
     /// The socket failed. Output is discarded while the remaining input is relayed.
-    Failed(ErrorKind),
+    Failed(AbortReason),
     /// A reset follows the output that the socket accepts at once.
     Aborted(AbortReason),
 }
@@ -144,7 +145,7 @@ impl Client {
     /// Returns the number of discarded bytes. A read reports the failure after the last input.
     fn discard_output(&mut self, failure: ErrorKind) -> u32 {
         if !matches!(self.output_state, OutputState::Aborted(_)) {
-            self.output_state = OutputState::Failed(failure);
+            self.output_state = OutputState::Failed(classify_error(failure));
         }
         (self.backlog, self.unflushed_len) = (None, 0);
         self.withheld_len
@@ -221,5 +222,13 @@ impl Client {
             accepted_len += written_len;
         }
         Ok(accepted_len)
+    }
+}
+
+pub(super) fn classify_error(kind: ErrorKind) -> AbortReason {
+    match kind {
+        ErrorKind::TimedOut | ErrorKind::HostUnreachable => AbortReason::ClientTimeout,
+        ErrorKind::InvalidData => AbortReason::ClientProtocol,
+        _ => AbortReason::Client(0),
     }
 }

@@ -7,6 +7,7 @@ use mio::{
     event::{Event, Source},
     net::TcpStream,
 };
+use serde::{Deserialize, Serialize};
 use splice_gateway_core::Destination;
 use splice_io::{Read, ReadBuffer, Stream};
 
@@ -17,9 +18,9 @@ const MAX_HTTP_READ_LEN: usize = 32 << 10;
 
 /// A [`Stream`] that ends after one HTTP exchange, if it started with one that did not upgrade it.
 pub(crate) struct ClientStream {
-    stream: Stream,
+    pub(super) stream: Stream,
     /// `None` if the client does not speak HTTP, or no longer does.
-    http: Option<Box<HttpState>>,
+    pub(super) http: Option<Box<HttpState>>,
 }
 
 /// A connection that waits for the head of a request.
@@ -30,6 +31,7 @@ pub(super) struct HttpConnection {
 }
 
 /// What routes a connection's requests, besides their heads.
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct RequestContext {
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
@@ -37,7 +39,8 @@ pub(super) struct RequestContext {
     pub(super) first_authority: Option<String>,
 }
 
-struct HttpState {
+#[derive(Clone, Serialize, Deserialize)]
+pub(super) struct HttpState {
     exchange: Exchange,
     context: RequestContext,
 }

@@ -1,21 +1,16 @@
 //! Serves the routed TCP and TLS clients of one worker.
 
-use std::{
-    collections::VecDeque,
-    io::{self, ErrorKind},
-    mem,
-    rc::Rc,
-};
+use std::{collections::VecDeque, io, mem, rc::Rc, sync::Arc};
 
 use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
-use splice_gateway_core::{ClientEvent, ClientKey, CloseReason, Linger};
+use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, Linger};
 use splice_io::ReadBuffer;
 use splice_proto::{frame::AbortReason, tunnel};
 
 use super::{
-    client::{Client, InputState, OutputState},
+    client::{Client, InputState, OutputState, classify_error},
     connection::{RoutedConnection, UnroutedConnection},
     handshake_steps::Phase,
     output::Staging,
@@ -28,18 +23,23 @@ use crate::{
 
 /// The clients whose tunnels this worker owns.
 pub(crate) struct Clients {
-    registry: Rc<Registry>,
-    table: SecondaryMap<ClientKey, Client>,
+    pub(super) registry: Rc<Registry>,
+    pub(super) admission: Arc<Admission>,
+    pub(super) table: SecondaryMap<ClientKey, Client>,
     /// Clients with work, served round-robin.
     queue: VecDeque<ClientKey>,
     read_buffer: ReadBuffer,
-    socket_buffers: SocketBuffers,
+    pub(super) socket_buffers: SocketBuffers,
 }
 
 impl Clients {
-    pub(super) fn new(registry: Rc<Registry>, socket_buffers: SocketBuffers) -> Self {
+    pub(super) fn new(
+        registry: Rc<Registry>,
+        admission: Arc<Admission>,
+        socket_buffers: SocketBuffers,
+    ) -> Self {
         let (table, queue, read_buffer) = Default::default();
-        Self { registry, table, queue, read_buffer, socket_buffers }
+        Self { registry, admission, table, queue, read_buffer, socket_buffers }
     }
 
     #[inline]
@@ -146,7 +146,7 @@ impl Clients {
     }
 
     #[inline]
-    fn queue_client(&mut self, key: ClientKey) -> Option<&mut Client> {
+    pub(super) fn queue_client(&mut self, key: ClientKey) -> Option<&mut Client> {
         let client = self.table.get_mut(key)?;
         if !mem::replace(&mut client.is_queued, true) {
             self.queue.push_back(key);
@@ -201,9 +201,9 @@ fn find_close_reason(
         (OutputState::Aborted(reason), ..) => Some(reason.into()),
         (OutputState::Finished, InputState::Ended, Err(_)) => Some(CloseReason::Finished),
         (.., Err(error)) => Some(classify_error(error.kind()).into()),
-        (OutputState::Failed(kind), ..) => {
+        (OutputState::Failed(reason), ..) => {
             let is_overdue = core.check_linger_timeout(key, Linger::BeforeReset, has_relayed);
-            is_overdue.then(|| classify_error(kind).into())
+            is_overdue.then(|| reason.into())
         }
         // The kernel soon abandons a closed socket whose peer does not read, so it stays open.
         (_, InputState::Discarding, _) | (OutputState::Finished, InputState::Ended, _) => {
@@ -218,13 +218,5 @@ fn find_close_reason(
             }
         }
         _ => None,
-    }
-}
-
-fn classify_error(kind: ErrorKind) -> AbortReason {
-    match kind {
-        ErrorKind::TimedOut | ErrorKind::HostUnreachable => AbortReason::ClientTimeout,
-        ErrorKind::InvalidData => AbortReason::ClientProtocol,
-        _ => AbortReason::Client(0),
     }
 }

@@ -5,6 +5,7 @@ use std::{rc::Rc, sync::Arc, time::Instant};
 use mio::Registry;
 use splice_gateway_core::{Admission, Directory};
 use splice_proto::budget::Pool;
+use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     acceptor::Acceptor, clients::Clients, connection::Connection, handshake_steps::ServiceSelector,
@@ -21,6 +22,8 @@ pub(crate) enum Message {
     AddListener(Arc<Listener>),
     RemoveListener(Arc<Listener>),
     Connection(Connection),
+    /// From a predecessor.
+    InheritedConnection(Connection),
 }
 
 /// What the TCP drivers of all workers share.
@@ -43,6 +46,8 @@ pub(crate) struct TcpDriver {
     mailboxes: Arc<Mailboxes<Message>>,
     /// Spreads handshakes round-robin over the workers.
     next_worker_index: usize,
+    /// After an upgrade, it takes each connection that leaves a stage.
+    successor: Option<UnboundedSender<Connection>>,
 }
 
 impl TcpDriver {
@@ -72,10 +77,11 @@ impl TcpDriver {
                 admission.clone(),
                 recorder.clone(),
             ),
-            clients: Clients::new(registry, socket_buffers),
+            clients: Clients::new(registry, admission.clone(), socket_buffers),
             worker_index,
             mailboxes: resources.mailboxes.clone(),
             next_worker_index: worker_index,
+            successor: None,
         }
     }
 
@@ -85,6 +91,12 @@ impl TcpDriver {
 
     pub(crate) fn handle_message(&mut self, message: Message, core: &mut Core) {
         match message {
+            Message::AddListener(_) if self.successor.is_some() => {}
+            Message::Connection(connection) | Message::InheritedConnection(connection)
+                if self.successor.is_some() =>
+            {
+                self.forward_connection(connection)
+            }
             Message::AddListener(listener) => self.acceptor.add_listener(listener),
             Message::RemoveListener(listener) => {
                 for connection in self.acceptor.remove_listener(&listener) {
@@ -94,7 +106,11 @@ impl TcpDriver {
             Message::Connection(Connection::Unrouted(connection)) => {
                 self.handshakes.add_connection(connection, core.now());
             }
-            Message::Connection(Connection::Routed(connection)) => {
+            Message::InheritedConnection(Connection::Unrouted(connection)) => {
+                self.handshakes.inherit_connection(connection, core.now());
+            }
+            Message::Connection(Connection::Routed(connection))
+            | Message::InheritedConnection(Connection::Routed(connection)) => {
                 self.clients.add_client(connection, core);
             }
         }
@@ -110,7 +126,7 @@ impl TcpDriver {
     /// Serves each client that has work once.
     pub(crate) fn serve_clients(&mut self, staging: &Staging, core: &mut Core) {
         for connection in self.clients.serve_clients(staging, core) {
-            self.handshakes.add_connection(connection, core.now());
+            self.handle_message(Message::Connection(Connection::Unrouted(connection)), core);
         }
     }
 
@@ -126,9 +142,25 @@ impl TcpDriver {
             }
         }
         if let Some(connection) = self.handshakes.advance_handshake(core.now()) {
-            self.dispatch_connection(Connection::Routed(connection), core);
+            self.dispatch_connection(connection, core);
         }
         self.has_due_handshakes(core.now())
+    }
+
+    /// Stops accepting, and passes each connection that has no tunnel to `successor`.
+    pub(crate) fn start_forwarding(&mut self, successor: UnboundedSender<Connection>) {
+        self.successor = Some(successor);
+        self.acceptor.release_listeners();
+        for connection in self.handshakes.release_connections() {
+            self.forward_connection(connection);
+        }
+    }
+
+    fn forward_connection(&self, connection: Connection) {
+        if let Some(successor) = &self.successor {
+            // The receiver is gone only while the process stops, which resets its connections.
+            let _ = successor.send(connection);
+        }
     }
 
     fn dispatch_connection(&mut self, connection: Connection, core: &mut Core) {

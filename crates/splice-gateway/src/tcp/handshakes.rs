@@ -15,7 +15,7 @@ use splice_gateway_core::{
 };
 
 use super::{
-    connection::{Origin, RoutedConnection, UnroutedConnection},
+    connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
     handshake_steps::{Phase, ServiceSelector, Step, begin_routing},
 };
 use crate::{config::Config, recorder::Recorder, token::Source};
@@ -32,6 +32,8 @@ pub(crate) struct Handshakes {
     admission: Arc<Admission>,
     recorder: Arc<Recorder>,
     queue: HandshakeQueue<Handshake>,
+    /// A successor takes each connection as soon as it can be exported.
+    has_successor: bool,
 }
 
 struct Handshake {
@@ -61,6 +63,7 @@ impl Handshakes {
             admission,
             recorder,
             queue: HandshakeQueue::new(max_count),
+            has_successor: false,
         }
     }
 
@@ -79,10 +82,42 @@ impl Handshakes {
     }
 
     pub(super) fn add_connection(&mut self, connection: UnroutedConnection, now: Instant) {
+        let is_draining = connection.origin.is_reused && !self.admission.is_accepting();
+        self.insert_connection(connection, is_draining, now);
+    }
+
+    /// Adds a predecessor's connection, which a drain does not close.
+    pub(super) fn inherit_connection(&mut self, connection: UnroutedConnection, now: Instant) {
+        self.insert_connection(connection, false, now);
+    }
+
+    /// Returns the connections that a successor can take now. The rest follow from
+    /// [`Self::advance_handshake`], because rustls cannot export an unfinished handshake.
+    pub(super) fn release_connections(&mut self) -> Vec<Connection> {
+        self.has_successor = true;
+        let keys = self.queue.list_keys().into_iter();
+        keys.filter_map(|key| self.release_connection(key)).collect()
+    }
+
+    fn release_connection(&mut self, key: HandshakeKey) -> Option<Connection> {
+        let phase = &mut self.queue.get_mut(key)?.phase;
+        let mut phase = Box::new(phase.take_if(|phase| !matches!(phase, Phase::Tls { .. }))?);
+        // It fails only if the socket is not registered.
+        let _ = self.registry.deregister(phase.get_source());
+        let origin = self.queue.remove(key)?.origin;
+        Some(Connection::Unrouted(UnroutedConnection { phase, origin }))
+    }
+
+    fn insert_connection(
+        &mut self,
+        connection: UnroutedConnection,
+        is_draining: bool,
+        now: Instant,
+    ) {
         let UnroutedConnection { mut phase, origin } = connection;
-        let is_draining = origin.is_reused && !self.admission.is_accepting();
+        let is_rejected = is_draining || matches!(*phase, Phase::Rejected(_));
         let client_ip = origin.client_address.ip();
-        let handshake = Handshake { phase: None, origin, permit: None, is_rejected: is_draining };
+        let handshake = Handshake { phase: None, origin, permit: None, is_rejected };
         let key = self.queue.insert_idle(handshake, client_ip, now + IDLE_TIMEOUT);
         let registration =
             Source::Handshake(key).register_socket(&self.registry, phase.get_source());
@@ -103,8 +138,8 @@ impl Handshakes {
         Some(if self.has_due_handshakes() { now } else { deadline })
     }
 
-    /// Runs the next step that is due, and returns the connection if that was its last.
-    pub(super) fn advance_handshake(&mut self, now: Instant) -> Option<RoutedConnection> {
+    /// Runs the next step that is due, and returns the connection if that was its last here.
+    pub(super) fn advance_handshake(&mut self, now: Instant) -> Option<Connection> {
         let key = self.queue.pop_due()?;
         let handshake = self.queue.get_mut(key)?;
         let step =
@@ -142,7 +177,8 @@ impl Handshakes {
             Ok(Step::Pending(phase)) => self.store_phase(key, phase, now),
             Ok(Step::Complete(stream, destination, found)) => {
                 let origin = self.queue.remove(key)?.origin;
-                return Some(RoutedConnection::new(stream, origin, destination, found));
+                let connection = RoutedConnection::new(stream, origin, destination, found);
+                return Some(Connection::Routed(connection));
             }
             Ok(Step::Rejected(stream, reason, detail)) => {
                 handshake.is_rejected = true;
@@ -158,7 +194,7 @@ impl Handshakes {
                 self.fail_handshake(key, CloseReason::HandshakeFailed, Some(error.to_string()))
             }
         }
-        None
+        if self.has_successor { self.release_connection(key) } else { None }
     }
 
     fn store_phase(&mut self, key: HandshakeKey, phase: Phase, now: Instant) {

@@ -19,7 +19,7 @@ const BACKLOG: i32 = 65_535;
 
 /// A listening socket. The control thread binds it, and one worker accepts from it.
 pub(crate) struct Listener {
-    pub(super) socket: TcpListener,
+    pub(crate) socket: TcpListener,
     pub(super) address: SocketAddr,
     _permit: Permit,
 }
@@ -32,21 +32,28 @@ impl Listener {
     ) -> io::Result<Self> {
         let socket = Socket::new(Domain::for_address(address), Type::STREAM.nonblocking(), None)?;
         socket.set_reuse_address(true)?;
-        socket.set_reuse_port(config.reuse_port)?;
         if address.is_ipv6() {
             socket.set_only_v6(true)?;
         }
-        if config.bind_wildcard {
-            // Only TPROXY needs this option. It needs CAP_NET_ADMIN, and covers both families.
-            let _ = socket.set_ip_transparent_v4(true);
-        }
-        configure_client(&socket, Duration::from_millis(config.timeouts.keepalive_ms))?;
-        let buffer_size = config.limits.client_socket_buffer_bytes.max(MAX_BUFFER_SIZE);
-        limit_receive_window(&socket, buffer_size)?;
+        configure_socket(&socket, config)?;
         socket.bind(&address.into())?;
         socket.listen(BACKLOG)?;
         let socket = TcpListener::from_std(socket.into());
         Ok(Self { socket, address, _permit: descriptors.acquire_permit() })
+    }
+
+    /// Continues a predecessor's listener, with the connections in its queue.
+    pub(crate) fn inherit(
+        socket: Socket,
+        address: SocketAddr,
+        config: &Config,
+        descriptors: &Counter,
+    ) -> Self {
+        if let Err(error) = configure_socket(&socket, config) {
+            tracing::warn!(%address, %error, "an inherited listener keeps its earlier options");
+        }
+        let socket = TcpListener::from_std(socket.into());
+        Self { socket, address, _permit: descriptors.acquire_permit() }
     }
 
     /// Frees the address at once, before the worker has dropped the socket.
@@ -54,4 +61,14 @@ impl Listener {
         // It fails only if the socket does not listen.
         let _ = SockRef::from(&self.socket).shutdown(Shutdown::Read);
     }
+}
+
+fn configure_socket(socket: &Socket, config: &Config) -> io::Result<()> {
+    socket.set_reuse_port(config.reuse_port)?;
+    if config.bind_wildcard {
+        // Only TPROXY needs this option. It needs CAP_NET_ADMIN, and covers both families.
+        let _ = socket.set_ip_transparent_v4(true);
+    }
+    configure_client(socket, Duration::from_millis(config.timeouts.keepalive_ms))?;
+    limit_receive_window(socket, config.limits.client_socket_buffer_bytes.max(MAX_BUFFER_SIZE))
 }

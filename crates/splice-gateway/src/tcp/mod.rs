@@ -17,7 +17,10 @@ mod output;
 mod proxy_header;
 mod requests;
 mod socket_buffers;
+mod transfer;
 
+pub(crate) use connection::Connection;
 pub(crate) use driver::{Message, TcpDriver, TcpResources};
 pub(crate) use listener::Listener;
 pub(crate) use output::Staging;
+pub(crate) use transfer::{ClientState, ConnectionState};

@@ -90,6 +90,24 @@ impl SocketBuffers {
         });
     }
 
+    pub(super) fn get_buffer_size(&self, key: ClientKey) -> usize {
+        self.transfers.get(&key).map_or(self.base_size, |transfer| transfer.buffer_size)
+    }
+
+    /// Counts an inherited socket's buffers, which get the base size once they are idle.
+    pub(super) fn inherit_client(&mut self, key: ClientKey, buffer_size: usize) {
+        if buffer_size != self.base_size {
+            let mut reservation = self.pool.create_reservation();
+            reservation.grow(KERNEL_BYTES_PER_BYTE * buffer_size.saturating_sub(self.base_size));
+            self.transfers.insert(key, BulkTransfer { buffer_size, relayed_len: 1, reservation });
+        }
+    }
+
+    /// Forgets a client, and leaves its buffers as they are.
+    pub(super) fn release_client(&mut self, key: ClientKey) {
+        self.transfers.remove(&key);
+    }
+
     pub(super) fn remove_client(&mut self, key: ClientKey, socket: &TcpStream) {
         if self.transfers.remove(&key).is_some() {
             // It fails only on an invalid descriptor.

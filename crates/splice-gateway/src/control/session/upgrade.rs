@@ -1,0 +1,76 @@
+//! Passes the registration and the map from one process to the next.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result, ensure};
+use socket2::Socket;
+use splice_api::GatewayView;
+use splice_proto::id::Incarnation;
+use tokio::sync::watch;
+
+use super::{Lifecycle, Session};
+use crate::upgrade::messages::{ListenerState, MapState};
+
+impl Session {
+    pub(in crate::control) fn get_incarnation(&self) -> Option<Incarnation> {
+        self.incarnation.get().filter(|_| self.is_registered.get())
+    }
+
+    pub(in crate::control) fn export_map(&self) -> Result<(MapState, Incarnation)> {
+        ensure!(self.lifecycle.get() == Lifecycle::Running, "it is shutting down");
+        let incarnation = self.get_incarnation().context("it is still registering")?;
+        let view_copy = self.view_copy.borrow();
+        let snapshot_json = serde_json::to_string(&view_copy.build_snapshot())?;
+        let age = self.last_event_time.get().elapsed();
+        Ok((MapState { version: view_copy.version, age, snapshot_json }, incarnation))
+    }
+
+    /// Applies a predecessor's map, and binds nothing.
+    pub(in crate::control) fn inherit_map(
+        &self,
+        map: &MapState,
+        incarnation: Incarnation,
+    ) -> Result<()> {
+        let mut view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
+        self.apply_group(view.group.as_ref().context("the map has no group")?, incarnation)?;
+        self.view_copy.borrow_mut().record_delta(&mut view, map.version);
+        self.apply_delta(view, map.version, incarnation);
+        // Each inherited tunnel has applied this version.
+        for worker_index in 0..self.data_path.mailboxes.get_worker_count() {
+            self.data_path.applied_versions.confirm_version(worker_index, map.version);
+        }
+        self.incarnation.set(Some(incarnation));
+        self.registered_incarnation.set(Some(incarnation));
+        self.is_registered.set(true);
+        self.last_event_time.set(Instant::now() - map.age);
+        Ok(())
+    }
+
+    /// Starts to accept from a predecessor's listeners.
+    pub(in crate::control) fn inherit_listeners(&self, listeners: Vec<ListenerState<Socket>>) {
+        let udp_listeners = self.listeners.borrow_mut().inherit_sockets(listeners);
+        self.predecessors.udp_listeners.replace(udp_listeners);
+        self.update_admission();
+    }
+
+    pub(in crate::control) fn release_to_successor(&self) {
+        self.listeners.borrow_mut().release_sockets();
+        self.predecessors.release_processes();
+        self.set_lifecycle(Lifecycle::Replaced);
+    }
+
+    /// Follows the map under each registration that the successor makes. It never returns.
+    pub(in crate::control) async fn follow_map_as_predecessor(
+        &self,
+        mut incarnations: watch::Receiver<Incarnation>,
+    ) {
+        loop {
+            let incarnation = *incarnations.borrow_and_update();
+            // The only error is that of a later registration, which the successor announces.
+            let _ = self.watch_until_removed(incarnation).await;
+            if incarnations.changed().await.is_err() {
+                std::future::pending::<()>().await;
+            }
+        }
+    }
+}

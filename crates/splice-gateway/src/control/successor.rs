@@ -1,0 +1,126 @@
+//! What a replaced process does until its last connection has ended.
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::Result;
+use splice_proto::id::Incarnation;
+use tokio::{
+    sync::{mpsc::UnboundedReceiver, watch},
+    task::spawn_blocking,
+    time::sleep,
+};
+
+use super::session::Session;
+use crate::{
+    data_path::DataPath,
+    descriptors::ExportedDescriptors,
+    tcp::Connection,
+    upgrade::{
+        Channel,
+        messages::{Directive, PredecessorStatus, Report},
+    },
+};
+
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// The gateway's newest process. Later upgrades pass the other end of the channel on.
+pub(super) struct Successor {
+    channel: Arc<Channel>,
+    connections: UnboundedReceiver<Connection>,
+}
+
+impl Successor {
+    pub(super) fn new(channel: Channel, connections: UnboundedReceiver<Connection>) -> Self {
+        Self { channel: channel.into(), connections }
+    }
+
+    /// Returns when this process has no connection left, or the successor stops or dies.
+    pub(super) async fn serve_remaining_connections(
+        &mut self,
+        session: &Session,
+        data_path: &DataPath,
+    ) {
+        let (incarnation, incarnations) =
+            watch::channel(session.get_incarnation().unwrap_or_default());
+        let drain = async {
+            // This also lets the metrics requests that were accepted before the commit end.
+            sleep(CHECK_INTERVAL).await;
+            while data_path.admission.count_clients() > 0 {
+                sleep(CHECK_INTERVAL).await;
+            }
+            data_path.flush_tunnels().await;
+        };
+        let result = tokio::select! {
+            result = send_reports(&self.channel, &mut self.connections, data_path) => result,
+            result = apply_directives(&self.channel, incarnation, data_path) => result,
+            () = session.follow_map_as_predecessor(incarnations) => Ok(()),
+            () = drain => Ok(()),
+        };
+        match result {
+            Ok(()) => tracing::info!("this replaced process exits"),
+            Err(error) => {
+                tracing::warn!(%error, "the successor is gone, so this process exits too")
+            }
+        }
+    }
+}
+
+impl Drop for Successor {
+    /// Tells the successor that this process has no link. Drop it after the workers have ended.
+    fn drop(&mut self) {
+        self.channel.shut_down();
+    }
+}
+
+async fn send_reports(
+    channel: &Arc<Channel>,
+    connections: &mut UnboundedReceiver<Connection>,
+    data_path: &DataPath,
+) -> Result<()> {
+    let mut last_status = None;
+    loop {
+        let mut batch = Vec::new();
+        tokio::select! {
+            1.. = connections.recv_many(&mut batch, usize::MAX) => {}
+            () = data_path.applied_versions.wait_for_confirmation() => {}
+            () = sleep(CHECK_INTERVAL) => {}
+        }
+        let status = PredecessorStatus {
+            applied_version: data_path.applied_versions.get_lowest(),
+            connection_count: data_path.admission.count_quic_clients(),
+        };
+        if last_status.replace(status) != Some(status) || !batch.is_empty() {
+            let channel = channel.clone();
+            spawn_blocking(move || send_batch(&channel, batch, status)).await??;
+        }
+    }
+}
+
+fn send_batch(channel: &Channel, batch: Vec<Connection>, status: PredecessorStatus) -> Result<()> {
+    for connection in batch {
+        let mut descriptors = ExportedDescriptors::default();
+        let state = connection.export_state(&mut descriptors)?;
+        channel.send(&Report::Connection(state.into()), &descriptors)?;
+    }
+    channel.send(&Report::Status(status), &ExportedDescriptors::default())
+}
+
+async fn apply_directives(
+    channel: &Channel,
+    incarnation: watch::Sender<Incarnation>,
+    data_path: &DataPath,
+) -> Result<()> {
+    loop {
+        match channel.wait_for_message().await?.0 {
+            Directive::Incarnation(latest) => _ = incarnation.send_replace(latest),
+            Directive::LoadCredentials(files) => match data_path
+                .credentials
+                .load_replacement(&files)
+            {
+                Ok(replacement) => data_path.credentials.replace_with(&replacement),
+                Err(error) => tracing::error!(%error, "a replaced process keeps its credentials"),
+            },
+            Directive::Stop => return Ok(()),
+        }
+    }
+}

@@ -1,0 +1,201 @@
+//! The successor's side of an upgrade, up to the commit.
+
+use std::{
+    io::{self, Write},
+    net::UdpSocket,
+    sync::mpsc,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, anyhow, ensure};
+use socket2::Socket;
+use splice_gateway_core::FollowedHolder;
+use splice_identity::Identity;
+use splice_proto::id::Incarnation;
+
+use super::{
+    auxiliary_sockets::AuxiliarySockets, process_lock::ProcessLock,
+    process_resources::ProcessResources, session::Session,
+};
+use crate::{
+    config::Config,
+    data_path::{DataPath, ProcessIdentity},
+    upgrade::{
+        Channel, Import, UpgradeListener,
+        messages::{
+            Directive, ListenerState, MapState, Offer, OfferResult, PredecessorState, Reply,
+            Transfer,
+        },
+    },
+};
+
+/// The predecessor may be finishing another upgrade first.
+const RECEIVE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// An upgrade that is not committed. Dropping it leaves the predecessor as it was.
+pub(super) struct PendingUpgrade {
+    channel: Channel,
+    incarnation: Incarnation,
+    map: MapState,
+    previous_worker_count: usize,
+    listeners: Vec<ListenerState<Socket>>,
+    predecessors: Vec<(PredecessorState, Channel)>,
+    workers: Vec<mpsc::Sender<Import>>,
+}
+
+impl PendingUpgrade {
+    /// Gets everything but the connections from the process that runs with `config`'s data directory.
+    pub(super) fn request_offer(
+        config: &Config,
+        identity: &Identity,
+    ) -> Result<(Self, (ProcessResources, ProcessIdentity))> {
+        let descriptor_limit = splice_node::raise_descriptor_limit();
+        let channel = Channel::connect(&config.data_directory).with_context(|| {
+            format!(
+                "no gateway that supports --upgrade runs with data_directory {}",
+                config.data_directory.display()
+            )
+        })?;
+        channel.try_send(&Reply::Request)?;
+        let (offer, mut descriptors) = (channel.receive::<OfferResult>(RECEIVE_TIMEOUT))
+            .context("cannot get the running gateway's state")?;
+        let offer = offer.map_err(|reason| anyhow!("the running gateway refuses: {reason}"))?;
+        let forwarding_socket = descriptors.take(offer.forwarding_socket)?;
+        check_registration(&offer, &forwarding_socket, config, identity)?;
+        ensure!(
+            (offer.descriptor_count as u64) < descriptor_limit,
+            "RLIMIT_NOFILE is {descriptor_limit}, but the running gateway uses {} descriptors",
+            offer.descriptor_count
+        );
+        // Each later growth of the descriptor table would wait for an RCU grace period.
+        let table_size = (2 * offer.descriptor_count as u64).min(descriptor_limit - 1);
+        let _ = rustix::io::fcntl_dupfd_cloexec(&forwarding_socket, table_size as i32);
+
+        let mut take_sockets = |listeners: Vec<ListenerState>| -> Result<Vec<_>> {
+            listeners.into_iter().map(|it| it.take_sockets(&mut descriptors)).collect()
+        };
+        let listeners = take_sockets(offer.listeners)?;
+        let resources = ProcessResources {
+            auxiliary_sockets: AuxiliarySockets::from_inherited(take_sockets(
+                offer.auxiliary_sockets,
+            )?),
+            lock: ProcessLock { id: offer.lock_id, file: descriptors.take(offer.lock_file)? },
+            upgrade_listener: UpgradeListener(descriptors.take(offer.upgrade_listener)?),
+        };
+        let predecessors = (offer.predecessors.into_iter())
+            .map(|(state, channel)| Ok((state, Channel::import_state(channel, &mut descriptors)?)))
+            .collect::<Result<Vec<_>>>()?;
+        let is_free =
+            |index: &u8| predecessors.iter().all(|(it, _)| it.quic.process_index != *index);
+        let identity = ProcessIdentity {
+            boot_id: offer.boot_id,
+            quic_process_index: (0..=u8::MAX)
+                .find(is_free)
+                .context("256 earlier processes still run")?,
+            forwarding_socket: Some(forwarding_socket),
+        };
+        let upgrade = Self {
+            channel,
+            incarnation: offer.incarnation,
+            map: offer.map,
+            previous_worker_count: offer.worker_count,
+            listeners,
+            predecessors,
+            workers: Vec::new(),
+        };
+        Ok((upgrade, (resources, identity)))
+    }
+
+    /// Returns the imports of the next worker.
+    pub(super) fn add_worker(&mut self) -> mpsc::Receiver<Import> {
+        let (sender, receiver) = mpsc::channel();
+        self.workers.push(sender);
+        receiver
+    }
+
+    /// Imports the connections and commits. An error means that the predecessor still has them.
+    pub(super) fn take_over(self, session: &Session, data_path: &DataPath) -> Result<()> {
+        session.inherit_map(&self.map, self.incarnation)?;
+        self.channel.try_send(&Reply::Prepared)?;
+        let holders = self.receive_tunnels(data_path)?;
+        holders.into_iter().for_each(|holder| data_path.directory.record_followed_holder(holder));
+        self.wait_for_imports()?;
+        ensure!(
+            data_path.admission.count_available_descriptors() > 0,
+            "RLIMIT_NOFILE is too low for {} inherited descriptors",
+            data_path.admission.count_used_descriptors()
+        );
+        self.channel
+            .try_send(&Reply::Commit)
+            .context("the running gateway has cancelled the upgrade")?;
+
+        let connection_count = data_path.balancer.count_connections();
+        session.predecessors.inherit_processes(self.predecessors);
+        session.inherit_listeners(self.listeners);
+        for worker in self.workers {
+            worker.send(Import::Commit).expect("a worker that fails ends the process");
+        }
+        session
+            .predecessors
+            .broadcast(&Directive::LoadCredentials(data_path.config.credentials.clone()));
+        tracing::info!(connection_count, incarnation = %self.incarnation, "took over from the running gateway");
+        // The systemd unit waits for this line. Nothing else needs stdout to be open.
+        let _ = writeln!(io::stdout(), "took over {connection_count} connections");
+        Ok(())
+    }
+
+    /// Passes each tunnel to a worker, which decodes it while the next ones arrive.
+    fn receive_tunnels(&self, data_path: &DataPath) -> Result<Vec<FollowedHolder>> {
+        let mut loads = vec![0; self.workers.len()];
+        loop {
+            match self.channel.receive(RECEIVE_TIMEOUT)? {
+                (Transfer::End(holders), _) => return Ok(holders),
+                (
+                    Transfer::Tunnel { service_id, mut worker_index, client_count, state },
+                    descriptors,
+                ) => {
+                    if loads.len() != self.previous_worker_count {
+                        worker_index = (0..loads.len()).min_by_key(|&it| loads[it]).unwrap_or(0);
+                    }
+                    loads[worker_index] += 1 + client_count;
+                    let service = data_path.directory.get_service(service_id);
+                    let service =
+                        service.with_context(|| format!("the map has no service {service_id}"))?;
+                    let import = Import::Tunnel(service, state, descriptors);
+                    ensure!(self.workers[worker_index].send(import).is_ok(), "a worker has failed");
+                }
+            }
+        }
+    }
+
+    fn wait_for_imports(&self) -> Result<()> {
+        for worker in &self.workers {
+            let (reply, result) = mpsc::channel();
+            ensure!(worker.send(Import::Report(reply)).is_ok(), "a worker has failed");
+            result.recv()??;
+        }
+        Ok(())
+    }
+}
+
+/// The successor does not register, so it cannot change what the registration states.
+fn check_registration(
+    offer: &Offer,
+    forwarding_socket: &UdpSocket,
+    config: &Config,
+    identity: &Identity,
+) -> Result<()> {
+    ensure!(
+        offer.identity == identity.to_string(),
+        "the credentials name {identity}, but the running process is {}",
+        offer.identity
+    );
+    ensure!(offer.group == config.group, "an upgrade cannot change group from {:?}", offer.group);
+    let bound = forwarding_socket.local_addr()?;
+    ensure!(
+        (config.quic.forwarding_address)
+            .is_none_or(|it| it.ip() == bound.ip() && [0, bound.port()].contains(&it.port())),
+        "an upgrade cannot change quic.forwarding_address from {bound}"
+    );
+    Ok(())
+}

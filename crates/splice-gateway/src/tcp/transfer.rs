@@ -1,0 +1,227 @@
+//! Moves TCP and TLS connections to another process.
+
+use std::net::SocketAddr;
+
+use anyhow::{Context, Result, bail};
+use serde::{Deserialize, Serialize};
+use serde_bytes::ByteBuf;
+use splice_gateway_core::{Admission, ClientKey, Lease, StreamKey};
+use splice_proto::{frame::ConnectionInfo, listen::RouteStamp};
+
+use super::{
+    client::{Client, InputState, OutputState},
+    client_stream::{ClientStream, HttpConnection, HttpState, RequestContext},
+    clients::Clients,
+    connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
+    driver::{Message, TcpResources},
+    handshake_steps::Phase,
+};
+use crate::{
+    descriptors::{DescriptorIndex, ExportedDescriptors, ExportedStream, ImportedDescriptors},
+    http::HeadBuffer,
+    token::Source,
+};
+
+/// The driver's part of a client that moves with its tunnel.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ClientState {
+    origin: OriginState,
+    stream: ClientStreamState,
+    backlog: Vec<ByteBuf>,
+    unflushed_len: u32,
+    withheld_len: u32,
+    undelivered_len: u32,
+    input_state: InputState,
+    output_state: OutputState,
+    socket_buffer_size: usize,
+}
+
+/// A connection that moves by itself.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConnectionState {
+    origin: OriginState,
+    stage: Stage,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Stage {
+    ProxyHeader(DescriptorIndex),
+    Hello(DescriptorIndex),
+    Request(ExportedStream, HeadBuffer, RequestContext),
+    Rejected(ExportedStream),
+    Routed(ClientStreamState, Box<ConnectionInfo>, Box<RouteStamp>),
+}
+
+#[derive(Serialize, Deserialize)]
+struct OriginState {
+    client_address: SocketAddr,
+    public_address: SocketAddr,
+    is_reused: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ClientStreamState {
+    stream: ExportedStream,
+    http: Option<Box<HttpState>>,
+}
+
+impl Clients {
+    pub(crate) fn export_client<'a>(
+        &'a self,
+        key: ClientKey,
+        descriptors: &mut ExportedDescriptors<'a>,
+    ) -> Result<ClientState> {
+        let client = &self.table[key];
+        debug_assert!(client.staged.is_none());
+        let chunks = client.backlog.iter().flat_map(|backlog| backlog.list_chunks());
+        Ok(ClientState {
+            origin: client.origin.export_state(),
+            stream: client.stream.export_state(descriptors)?,
+            backlog: chunks.map(ByteBuf::from).collect(),
+            unflushed_len: client.unflushed_len,
+            withheld_len: client.withheld_len,
+            undelivered_len: client.undelivered_len,
+            input_state: client.input_state,
+            output_state: client.output_state,
+            socket_buffer_size: self.socket_buffers.get_buffer_size(key),
+        })
+    }
+
+    pub(crate) fn import_client(
+        &mut self,
+        key: ClientKey,
+        stream_key: Option<StreamKey>,
+        lease: Lease,
+        state: ClientState,
+        descriptors: &mut ImportedDescriptors,
+    ) -> Result<()> {
+        let stream = ClientStream::import_state(state.stream, descriptors)?;
+        let mut client =
+            Client::new(stream, Origin::import_state(state.origin, &self.admission), lease);
+        for chunk in &state.backlog {
+            client.backlog.get_or_insert_default().push_bytes(chunk);
+        }
+        client.stream_key = stream_key;
+        client.unflushed_len = state.unflushed_len;
+        client.withheld_len = state.withheld_len;
+        client.undelivered_len = state.undelivered_len;
+        (client.input_state, client.output_state) = (state.input_state, state.output_state);
+        if stream_key.is_some() {
+            Source::Client(key).register_socket(&self.registry, &mut client.stream)?;
+        }
+        self.table.insert(key, client);
+        self.socket_buffers.inherit_client(key, state.socket_buffer_size);
+        self.queue_client(key);
+        Ok(())
+    }
+
+    /// Drops an exported client, whose socket stays open in the successor.
+    pub(crate) fn release_client(&mut self, key: ClientKey) {
+        if let Some(mut client) = self.table.remove(key) {
+            // It fails for a client without a stream, which is not registered.
+            let _ = self.registry.deregister(&mut client.stream);
+            self.socket_buffers.release_client(key);
+        }
+    }
+}
+
+impl TcpResources {
+    /// Gives a predecessor's connection to a worker.
+    pub(crate) fn import_connection(
+        &self,
+        state: ConnectionState,
+        descriptors: &mut ImportedDescriptors,
+    ) -> Result<()> {
+        let origin = Origin::import_state(state.origin, &self.admission);
+        let phase = Box::new(match state.stage {
+            Stage::ProxyHeader(socket) => {
+                Phase::ProxyHeader { socket: descriptors.take(socket)?, is_closed: false }
+            }
+            Stage::Hello(socket) => {
+                Phase::Hello { socket: descriptors.take(socket)?, is_closed: false }
+            }
+            Stage::Request(stream, head, context) => Phase::Request(HttpConnection {
+                stream: descriptors.take_stream(stream)?,
+                head,
+                context,
+            }),
+            Stage::Rejected(stream) => Phase::Rejected(descriptors.take_stream(stream)?),
+            Stage::Routed(stream, info, stamp) => {
+                let stream = ClientStream::import_state(stream, descriptors)?;
+                let service = self.directory.get_service(stamp.service_id);
+                let lease = service.context("its service was deleted")?.assign_worker();
+                let worker_index = lease.worker_index;
+                let connection = RoutedConnection { stream, origin, lease, info, stamp };
+                let message = Message::InheritedConnection(Connection::Routed(connection));
+                self.mailboxes.send(worker_index, message);
+                return Ok(());
+            }
+        });
+        let connection = Connection::Unrouted(UnroutedConnection { phase, origin });
+        let worker_index = rand::random_range(0..self.mailboxes.get_worker_count());
+        self.mailboxes.send(worker_index, Message::InheritedConnection(connection));
+        Ok(())
+    }
+}
+
+impl Connection {
+    pub(crate) fn export_state<'a>(
+        &'a self,
+        descriptors: &mut ExportedDescriptors<'a>,
+    ) -> Result<ConnectionState> {
+        let (origin, stage) = match self {
+            Self::Routed(RoutedConnection { stream, origin, info, stamp, .. }) => (
+                origin,
+                Stage::Routed(stream.export_state(descriptors)?, info.clone(), stamp.clone()),
+            ),
+            Self::Unrouted(UnroutedConnection { phase, origin }) => {
+                (origin, phase.export_state(descriptors)?)
+            }
+        };
+        Ok(ConnectionState { origin: origin.export_state(), stage })
+    }
+}
+
+impl Phase {
+    fn export_state<'a>(&'a self, descriptors: &mut ExportedDescriptors<'a>) -> Result<Stage> {
+        Ok(match self {
+            Self::ProxyHeader { socket, .. } => Stage::ProxyHeader(descriptors.push(socket)),
+            Self::Hello { socket, .. } => Stage::Hello(descriptors.push(socket)),
+            Self::Tls { .. } => bail!("a TLS handshake is unfinished"),
+            Self::Request(HttpConnection { stream, head, context }) => {
+                Stage::Request(descriptors.push_stream(stream)?, head.clone(), context.clone())
+            }
+            Self::Rejected(stream) => Stage::Rejected(descriptors.push_stream(stream)?),
+        })
+    }
+}
+
+impl Origin {
+    fn export_state(&self) -> OriginState {
+        let Self { client_address, public_address, is_reused, _permit: _ } = *self;
+        OriginState { client_address, public_address, is_reused }
+    }
+
+    fn import_state(state: OriginState, admission: &Admission) -> Box<Self> {
+        let OriginState { client_address, public_address, is_reused } = state;
+        let _permit = admission.inherit_client(client_address.ip());
+        Box::new(Self { client_address, public_address, is_reused, _permit })
+    }
+}
+
+impl ClientStream {
+    fn export_state<'a>(
+        &'a self,
+        descriptors: &mut ExportedDescriptors<'a>,
+    ) -> Result<ClientStreamState> {
+        let stream = descriptors.push_stream(&self.stream)?;
+        Ok(ClientStreamState { stream, http: self.http.clone() })
+    }
+
+    fn import_state(
+        state: ClientStreamState,
+        descriptors: &mut ImportedDescriptors,
+    ) -> Result<Self> {
+        Ok(Self { stream: descriptors.take_stream(state.stream)?, http: state.http })
+    }
+}

@@ -1,0 +1,135 @@
+//! What the two processes of an upgrade send each other.
+
+use std::{net::SocketAddr, time::Duration};
+
+use serde::{Deserialize, Serialize};
+use socket2::Socket;
+use splice_gateway_core::{BackendState, FollowedHolder};
+use splice_identity::CredentialFiles;
+use splice_proto::id::{Incarnation, MapVersion, ServiceId};
+
+use super::channel::ChannelState;
+use crate::{
+    descriptors::{DescriptorIndex, ImportedDescriptors},
+    links::LinkState,
+    quic::ForwardingTarget,
+    tcp::{ClientState, ConnectionState},
+};
+
+/// The encoding is positional. Raise this with each change to a type that a message contains, and
+/// keep reading the previous release's version.
+pub(super) const FORMAT_VERSION: u32 = 1;
+
+/// The predecessor's first message, or why it refuses.
+pub(crate) type OfferResult = Result<Offer, String>;
+
+/// Everything but the connections.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub(crate) identity: String,
+    pub(crate) group: String,
+    pub(crate) incarnation: Incarnation,
+    pub(crate) boot_id: u64,
+    pub(crate) worker_count: usize,
+    /// The descriptors that clients, links and listeners use now.
+    pub(crate) descriptor_count: usize,
+    pub(crate) map: MapState,
+    pub(crate) lock_id: u64,
+    pub(crate) lock_file: DescriptorIndex,
+    pub(crate) upgrade_listener: DescriptorIndex,
+    pub(crate) forwarding_socket: DescriptorIndex,
+    pub(crate) listeners: Vec<ListenerState>,
+    pub(crate) auxiliary_sockets: Vec<ListenerState>,
+    /// The sender and the earlier processes that still run, each with its channel for [`Report`]s.
+    pub(crate) predecessors: Vec<(PredecessorState, ChannelState)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MapState {
+    pub(crate) version: MapVersion,
+    /// The time since control last confirmed it.
+    pub(crate) age: Duration,
+    /// A `GatewayView`, which is extended by the rules of the API.
+    pub(crate) snapshot_json: String,
+}
+
+/// The sockets of one bound address.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListenerState<S = DescriptorIndex> {
+    pub(crate) is_udp: bool,
+    pub(crate) address: SocketAddr,
+    pub(crate) sockets: Vec<S>,
+}
+
+impl ListenerState {
+    pub(crate) fn take_sockets(
+        self,
+        descriptors: &mut ImportedDescriptors,
+    ) -> anyhow::Result<ListenerState<Socket>> {
+        let sockets =
+            self.sockets.iter().map(|&index| descriptors.take(index)).collect::<Result<_, _>>()?;
+        Ok(ListenerState { is_udp: self.is_udp, address: self.address, sockets })
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct PredecessorState {
+    pub(crate) pid: u32,
+    pub(crate) quic: ForwardingTarget,
+    pub(crate) status: PredecessorStatus,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PredecessorStatus {
+    pub(crate) applied_version: MapVersion,
+    pub(crate) connection_count: usize,
+}
+
+/// From the successor, up to the commit.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Request,
+    Prepared,
+    Commit,
+}
+
+/// From the predecessor, while it is frozen.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Transfer {
+    /// A worker decodes the [`TunnelState`] in `state`.
+    Tunnel {
+        service_id: ServiceId,
+        worker_index: usize,
+        client_count: usize,
+        #[serde(with = "serde_bytes")]
+        state: Vec<u8>,
+    },
+    End(Vec<FollowedHolder>),
+}
+
+/// One tunnel with its links and clients.
+#[derive(Serialize, Deserialize)]
+pub(super) struct TunnelState {
+    pub(super) backend: BackendState,
+    pub(super) links: Vec<LinkState>,
+    pub(super) clients: Vec<ClientState>,
+}
+
+/// From a predecessor, after the commit.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Report {
+    Status(PredecessorStatus),
+    /// A connection that had no tunnel at the commit.
+    Connection(Box<ConnectionState>),
+}
+
+/// To a predecessor, after the commit. The end of the channel tells it to exit.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Directive {
+    /// The gateway has registered again.
+    Incarnation(Incarnation),
+    /// The credentials may have changed.
+    LoadCredentials(CredentialFiles),
+    /// Reset the remaining connections, and exit.
+    Stop,
+}

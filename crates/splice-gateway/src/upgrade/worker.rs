@@ -1,0 +1,123 @@
+//! A worker's part in an upgrade, on both sides.
+
+use std::{
+    net::UdpSocket,
+    sync::{Arc, mpsc},
+    time::Instant,
+};
+
+use anyhow::{Result, ensure};
+use splice_gateway_core::Service;
+use tokio::sync::mpsc::UnboundedSender;
+
+use super::{
+    channel::Channel,
+    messages::{Transfer, TunnelState},
+};
+use crate::{
+    descriptors::{ExportedDescriptors, ImportedDescriptors},
+    leg::Leg,
+    tcp::Connection,
+    worker::Worker,
+};
+
+/// Freezes a predecessor's worker, and has it send its tunnels.
+pub(crate) struct ExportRequest {
+    pub(crate) channel: Arc<Channel>,
+    pub(crate) result: mpsc::Sender<Result<()>>,
+    /// The worker continues as before if the sender is dropped.
+    pub(crate) commit: mpsc::Receiver<Commit>,
+}
+
+/// What a predecessor's worker needs after the commit.
+pub(crate) struct Commit {
+    /// Takes the connections that have no tunnel yet to the successor.
+    pub(crate) connections: UnboundedSender<Connection>,
+    /// Receives this worker's QUIC packets from the successor.
+    pub(crate) forwarding_socket: UdpSocket,
+}
+
+/// Work for a successor's worker, before its first turn.
+pub(crate) enum Import {
+    /// An encoded [`TunnelState`].
+    Tunnel(Arc<Service>, Vec<u8>, ImportedDescriptors),
+    /// Reply with the first error of the earlier imports.
+    Report(mpsc::Sender<Result<()>>),
+    Commit,
+}
+
+impl Worker {
+    /// Runs between two turns, and returns once the upgrade is committed or has failed.
+    pub(crate) fn run_export(&mut self, request: ExportRequest) {
+        self.core.flush_actions();
+        self.run_actions();
+        // The receiver is gone if the upgrade has already failed.
+        let _ = request.result.send(self.export_tunnels(&request.channel));
+        let Ok(commit) = request.commit.recv() else { return };
+        let released = self.core.release_backends();
+        released.links.into_iter().for_each(|key| self.links.release_link(key));
+        released.clients.into_iter().for_each(|key| self.tcp.clients.release_client(key));
+        self.tcp.start_forwarding(commit.connections);
+        self.quic.release_listeners(commit.forwarding_socket);
+        self.run_actions();
+    }
+
+    /// Imports tunnels without using their sockets. Returns whether the upgrade was committed.
+    pub(crate) fn run_import(&mut self, imports: mpsc::Receiver<Import>) -> bool {
+        let mut error = None;
+        for import in imports {
+            match import {
+                Import::Tunnel(service, state, descriptors) => {
+                    error =
+                        error.or_else(|| self.import_tunnel(&service, &state, descriptors).err());
+                }
+                Import::Report(reply) => _ = reply.send(error.take().map_or(Ok(()), Err)),
+                Import::Commit => return true,
+            }
+        }
+        false
+    }
+
+    fn export_tunnels(&mut self, channel: &Channel) -> Result<()> {
+        for (backend, keys) in self.core.export_backends() {
+            let mut descriptors = ExportedDescriptors::default();
+            let links = keys.links.iter().map(|&key| self.links.export_link(key, &mut descriptors));
+            let links = links.collect::<Result<_>>()?;
+            let export_client = |&key| self.tcp.clients.export_client(key, &mut descriptors);
+            let clients = keys.clients.iter().map(export_client).collect::<Result<_>>()?;
+            let transfer = Transfer::Tunnel {
+                service_id: backend.service_id,
+                worker_index: self.index,
+                client_count: keys.clients.len(),
+                state: postcard::to_vec(&TunnelState { backend, links, clients })?,
+            };
+            channel.send(&transfer, &descriptors)?;
+        }
+        Ok(())
+    }
+
+    fn import_tunnel(
+        &mut self,
+        service: &Arc<Service>,
+        state: &[u8],
+        mut descriptors: ImportedDescriptors,
+    ) -> Result<()> {
+        let TunnelState { backend, links, clients } = postcard::from_bytes_exact(state)?;
+        self.core.start_turn(Instant::now());
+        let keys = self.core.import_backend(service, backend, Leg::Tcp)?;
+        ensure!(
+            (keys.links.len(), keys.clients.len()) == (links.len(), clients.len()),
+            "a tunnel of service {} has other sockets than its state names",
+            service.name
+        );
+        service.inherit_tunnel(self.index);
+        for ((key, placement), state) in keys.links.into_iter().zip(links) {
+            self.links.import_link(key, placement, state, &mut descriptors)?;
+        }
+        for ((key, stream), state) in keys.clients.into_iter().zip(clients) {
+            let lease = service.inherit_lease(self.index);
+            self.tcp.clients.import_client(key, stream, lease, state, &mut descriptors)?;
+        }
+        Ok(())
+    }
+}

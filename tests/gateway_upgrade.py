@@ -1,0 +1,80 @@
+"""Replaces a running gateway's process."""
+
+import contextlib
+import json
+import subprocess
+import tomllib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any
+
+from cluster import COMMAND_TIMEOUT_S, Node
+
+
+class Upgrader:
+    """Starts successors of `gateway`, whose `pid` always names the newest process."""
+
+    def __init__(self, gateway: Node) -> None:
+        self.gateway = gateway
+        self.processes: list[subprocess.Popen[bytes]] = []
+
+    def start_successor(self, wrapper: Sequence[str] = ()) -> subprocess.Popen[bytes]:
+        with open(self.gateway.log_file, "ab") as log:
+            command = [*wrapper, *self.gateway.command, "--upgrade"]
+            self.processes.append(subprocess.Popen(command, stdout=subprocess.PIPE, stderr=log))
+        return self.processes[-1]
+
+    def upgrade_gateway(self) -> int:
+        """Wait for a successor's commit, and return the pid of the process that it replaced."""
+        successor = self.start_successor()
+        assert successor.stdout
+        assert successor.stdout.readline().startswith(b"took over"), self.read_log()[-2000:]
+        previous_pid, self.gateway.pid = self.gateway.pid, successor.pid
+        return previous_pid
+
+    def expect_failure(self, wrapper: Sequence[str] = ()) -> str:
+        """Run a successor that must not commit, and return what both processes logged."""
+        log_length = len(self.read_log())
+        successor = self.start_successor(wrapper)
+        assert successor.wait(COMMAND_TIMEOUT_S) != 0
+        assert successor.communicate()[0] == b""
+        return self.read_log()[log_length:]
+
+    def read_log(self) -> str:
+        return Path(self.gateway.log_file).read_text()
+
+    @contextlib.contextmanager
+    def change_config(self, changes: dict[str, Any]) -> Iterator[None]:
+        """Set the dotted keys of `changes` in the gateway's file, within the context."""
+        path = Path(self.gateway.config_file)
+        text = path.read_text()
+        settings = dict(flatten_table(tomllib.loads(text))) | changes
+        path.write_text("".join(f"{key} = {format_value(it)}\n" for key, it in settings.items()))
+        try:
+            yield
+        finally:
+            path.write_text(text)
+
+
+@contextlib.contextmanager
+def create_upgrader(gateway: Node) -> Iterator[Upgrader]:
+    upgrader = Upgrader(gateway)
+    try:
+        yield upgrader
+    finally:
+        for process in upgrader.processes:
+            with process:
+                process.kill()
+
+
+def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str, Any]]:
+    for key, value in table.items():
+        if isinstance(value, dict):
+            yield from flatten_table(value, f"{prefix}{key}.")
+        else:
+            yield prefix + key, value
+
+
+def format_value(value: Any) -> str:
+    """Return `value` in TOML's inline syntax."""
+    return json.dumps(value, separators=(", ", " = "))
