@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import AsyncIterator
 
 from cluster import Node
-from ledger_clients import SCHEMES, Ledger, ReplyChecker, open_channel
+from ledger_clients import Ledger, ReplyChecker, open_channel
 
 
 @contextlib.asynccontextmanager
@@ -24,10 +24,10 @@ async def run_clients(ledgers: list[Ledger], gateway: Node) -> AsyncIterator[Non
                     checker.check_reply(request, await channel.receive_reply())
             await channel.close_cleanly(checker.sequence)
 
-    started = asyncio.Barrier(len(ledgers) * len(SCHEMES) + 1)
+    started = asyncio.Barrier(sum(len(ledger.ports) for ledger in ledgers) + 1)
     async with asyncio.TaskGroup() as tasks:
         for ledger in ledgers:
-            for scheme in SCHEMES:
+            for scheme in ledger.ports:
                 tasks.create_task(run_client(ledger, scheme))
         await started.wait()
         yield

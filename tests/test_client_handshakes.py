@@ -15,6 +15,10 @@ BALANCER_IP = "127.0.0.9"
 SERVICE = """
 from splice_sdk import Service, run
 class Address(Service):
+    def snapshot(self):
+        return b""
+    def restore(self, snapshot):
+        pass
     def handle_open(self, stream, info):
         self.context.send(stream, info.client_address.encode())
 run(Address)

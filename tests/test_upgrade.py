@@ -46,6 +46,8 @@ def test_released_control_disk_opens_whole(tmp_path: Path) -> None:
 
         cluster.restart_node(control)
         wait_until(control.is_ready, "the control node")
+        for gateway in cluster.gateways:
+            cluster.run_command("gateway", "remove", gateway.name)
         expected = json.loads((tmp_path / "golden/services.json").read_text())
         assert list_definitions(cluster.run_json("service", "list")) == list_definitions(expected)
 
@@ -128,14 +130,15 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(tmp_pa
         for argument in build_example_command("python", "ledger")
     ]
     commands = {
-        "rust": [str(program), "example", "ledger"],
-        "python": [str(program), "sidecar", "--", *old_library_service],
+        "rust": (SCHEMES, [str(program), "example", "ledger"]),
+        # The Python example does not answer a half-close, which the line clients expect.
+        "python": (("ws", "wss"), [str(program), "sidecar", "--", *old_library_service]),
     }
     setting = "--set=control.snapshot_interval_entries=20"
     with run_dev_cluster(tmp_path / "cluster", setting, binary=str(previous_binary)) as cluster:
         ledgers = [
-            Ledger(name, cluster.create_service(name, *SCHEMES, command=command), cluster.ca_file)
-            for name, command in commands.items()
+            Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
+            for name, (schemes, command) in commands.items()
         ]
         asyncio.run(upgrade_cluster(cluster, ledgers, program))
         for ledger in ledgers:

@@ -40,7 +40,15 @@ impl Binaries {
             let status = command.status().with_context(|| format!("cannot start {command:?}"))?;
             ensure!(status.success(), "{command:?} failed ({status})");
         }
-        splice_init::initialize_cluster(directory, topology, Purpose::Test).map(drop)
+        splice_init::initialize_cluster(directory, topology, Purpose::Test)?;
+        // Release 0.1.0 refuses this key. A later one confines its instances without it.
+        for agent in topology.list_nodes(Role::Agent).filter(|_| self.node_binary.is_some()) {
+            let config_file = splice_init::layout::get_config_file(directory, agent);
+            let mut config: toml::Table = toml::from_str(&fs::read_to_string(&config_file)?)?;
+            config.remove("isolate_instances");
+            fs::write(config_file, config.to_string())?;
+        }
+        Ok(())
     }
 
     pub fn get_node_binary(&self) -> Result<String> {
