@@ -11,7 +11,7 @@ from cluster import COMMAND_TIMEOUT_S, REPOSITORY_ROOT, SPLICE_BINARY, run_splic
 pytestmark = pytest.mark.exclusive
 
 FAULT_WORKLOAD = str(REPOSITORY_ROOT / "tests/workloads/faults.toml")
-FAULT_KIND_COUNT = 12
+FAULT_KIND_COUNT = 13
 REPORT_FIELDS = {
     *("valid", "gates_passed", "goal_met", "skipped_fields", "completion_s", "resets"),
     *("stall_p50_ms", "stall_p99_ms", "stall_p999_ms", "stall_max_ms", "bystander_p99_ms"),

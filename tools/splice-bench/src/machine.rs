@@ -152,6 +152,15 @@ impl Machine {
         Ok(())
     }
 
+    /// Has a new process take over from the gateway `name`, if it is running on this machine.
+    pub fn upgrade_gateway(&self, name: &str) -> Result<()> {
+        let mut cluster = self.cluster.borrow_mut();
+        cluster.upgrade_gateway(name)?;
+        prioritize_nodes(&cluster);
+        self.monitor.set_nodes(cluster.list_running_nodes());
+        Ok(())
+    }
+
     /// Waits until a process exits unexpectedly, and describes it.
     pub async fn wait_for_failure(&self) -> anyhow::Error {
         loop {

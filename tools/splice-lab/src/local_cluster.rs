@@ -29,6 +29,8 @@ pub struct LocalCluster {
     nodes: Vec<Node>,
     /// The process of each node that is not known to have exited, by node name.
     children: HashMap<String, Child>,
+    /// The replaced gateway processes that are not known to have exited.
+    predecessors: Vec<(Node, Child)>,
     guard: ClusterGuard,
 }
 
@@ -36,7 +38,7 @@ impl LocalCluster {
     /// Runs `binary` as each of `specs`, whose directories exist under the guard's directory.
     pub fn start(guard: ClusterGuard, specs: &[NodeSpec], binary: &str) -> Result<Self> {
         let nodes = specs.iter().map(|spec| Node::new(guard.directory(), spec, binary)).collect();
-        let mut cluster = Self { nodes, children: HashMap::new(), guard };
+        let mut cluster = Self { nodes, children: HashMap::new(), predecessors: Vec::new(), guard };
         specs.iter().try_for_each(|spec| cluster.start_node(&spec.name))?;
         Ok(cluster)
     }
@@ -63,6 +65,17 @@ impl LocalCluster {
         Ok(())
     }
 
+    /// Starts a process that takes over from the gateway `name`, if that is running.
+    pub fn upgrade_gateway(&mut self, name: &str) -> Result<()> {
+        let node = self.nodes.iter_mut().find(|node| node.name == name);
+        let Some((node, child)) = node.zip(self.children.get_mut(name)) else { return Ok(()) };
+        let command = [&node.command[..], &["--upgrade".to_owned()]].concat();
+        let successor = spawn_member(self.guard.directory(), &command, &node.log_file)?;
+        self.predecessors.push((node.clone(), std::mem::replace(child, successor)));
+        node.pid = child.id();
+        Ok(())
+    }
+
     /// Sends SIGKILL to the node `name`, if it is running, and returns the process to wait for.
     pub fn kill_node(&mut self, name: &str) -> Option<Child> {
         let mut child = self.children.remove(name)?;
@@ -71,13 +84,20 @@ impl LocalCluster {
     }
 
     /// Returns each node that has exited by itself since the last call, with its exit status.
+    /// A replaced gateway process counts only if it failed.
     pub fn reap_exited_nodes(&mut self) -> Vec<(Node, ExitStatus)> {
         let reap_node = |node: &Node| {
             let status = self.children.get_mut(&node.name)?.try_wait().ok()??;
             self.children.remove(&node.name);
             Some((node.clone(), status))
         };
-        self.nodes.iter().filter_map(reap_node).collect()
+        let mut exits: Vec<_> = self.nodes.iter().filter_map(reap_node).collect();
+        self.predecessors.retain_mut(|(node, child)| {
+            let status = child.try_wait().ok().flatten();
+            exits.extend(status.filter(|it| !it.success()).map(|it| (node.clone(), it)));
+            status.is_none()
+        });
+        exits
     }
 
     /// Waits until every node is ready and the leader has heard from every gateway and agent.
@@ -110,10 +130,12 @@ impl LocalCluster {
 
 impl Drop for LocalCluster {
     fn drop(&mut self) {
-        for child in self.children.values_mut() {
+        let predecessors = self.predecessors.iter_mut().map(|(_, child)| child);
+        let mut children: Vec<_> = self.children.values_mut().chain(predecessors).collect();
+        for child in &mut children {
             let _ = child.kill();
         }
-        for child in self.children.values_mut() {
+        for child in children {
             let _ = child.wait();
         }
     }

@@ -111,7 +111,7 @@ pub fn is_member(cluster_directory: &Path, pid: u32) -> bool {
 
     let command_line = read_entries("cmdline");
     let arguments: Vec<&[u8]> = command_line.split(|byte| *byte == 0).collect();
-    if let [_, b"control" | b"gateway" | b"agent", b"--config", config_file, b""] = arguments[..] {
+    if let [_, b"control" | b"gateway" | b"agent", b"--config", config_file, ..] = arguments[..] {
         return is_node_file(config_file);
     }
     // A server such as Redis overwrites its environment, but keeps the agent's marker file open.

@@ -164,6 +164,8 @@ impl Aggregate {
         let counters = &self.counters;
         let datagram_count = counters[Counter::DatagramsSent];
         let lost_count = datagram_count.saturating_sub(counters[Counter::DatagramsReceived]);
+        let get_upgrade_stall =
+            |is_at_client| self.get_percentiles(Series::UpgradeStall { is_at_client });
         TrafficReport {
             entries: (0..self.spec.size.moves.len())
                 .map(|it| self.build_entry_report(it))
@@ -171,6 +173,7 @@ impl Aggregate {
             connect: self.get_percentiles(Series::Connect),
             ramp_connect: self.get_percentiles(Series::RampConnect),
             probe_lateness: self.get_percentiles(Series::ProbeLateness),
+            upgrade_stall: get_upgrade_stall(true).select_worse(get_upgrade_stall(false)),
             scheduling_lag: self.get_percentiles(Series::SchedulingLag),
             clock_error: self.get_percentiles(Series::ClockError),
             datagram_loss: lost_count as f64 / datagram_count.max(1) as f64,

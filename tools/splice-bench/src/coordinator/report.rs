@@ -17,6 +17,9 @@ pub struct TrafficReport {
     pub ramp_connect: Percentiles,
     /// Every message that a probe received after the ramp.
     pub probe_lateness: Percentiles,
+    /// One sample for each connection in each upgrade of its gateway, in the worse direction.
+    #[serde(default)]
+    pub upgrade_stall: Percentiles,
     pub scheduling_lag: Percentiles,
     /// Upper bounds, sampled twice a second in each process.
     pub clock_error: Percentiles,

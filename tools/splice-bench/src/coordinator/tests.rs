@@ -130,6 +130,18 @@ fn paused_gateway_is_excluded_until_the_recovery_limit() {
 }
 
 #[test]
+fn upgrade_stall_covers_the_gateways_connections_and_excuses_no_reset() {
+    let mut scenario = Scenario::new().with_fault(FaultKind::GatewayUpgrade);
+    for (due_ms, lateness_ms) in [(9_999, 90), (10_100, 40), (10_200, 5), (13_501, 90)] {
+        record_message(&mut scenario.client, create_label(1), due_ms, lateness_ms);
+    }
+    record_message(&mut scenario.client, ClientLabel { gateway: 1, ..create_label(2) }, 10_100, 90);
+    record_reset(&mut scenario.client, 3, 10, ResetCause::Failure("reset".into()));
+    let report = scenario.build_report();
+    assert_eq!((summarize(report.upgrade_stall), report.resets.unexcused), ((1, 40), 1));
+}
+
+#[test]
 fn link_noise_counts_towards_the_gate_but_not_the_goal() {
     let mut scenario = Scenario::new().with_fault(FaultKind::LinkNoise);
     record_message(&mut scenario.client, create_label(1), 11_000, 60);

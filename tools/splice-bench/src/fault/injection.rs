@@ -33,6 +33,11 @@ impl<'a> Injection<'a> {
             GatewayCrash | ControlCrash => {
                 killed_nodes.extend(nodes.filter(|name| machine.kill_node(name)).cloned());
             }
+            GatewayUpgrade => {
+                for name in nodes {
+                    machine.upgrade_gateway(name)?;
+                }
+            }
             SourceCrash | DestinationCrash => {
                 instance_pids.for_each(|pid| _ = send_signal(pid, Signal::KILL));
             }

@@ -41,6 +41,8 @@ use crate::{
 
 /// On several machines, targets are chosen and announced this long before the injection.
 const ANNOUNCEMENT_LEAD_S: f64 = 0.5;
+/// How long an upgrade is assumed to take, for the window of its stall.
+const DEFAULT_UPGRADE_DURATION_S: f64 = 1.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// One occurrence of a fault. Times are `at_s` values.
@@ -306,6 +308,7 @@ fn get_duration_s(fault: &Fault) -> Option<f64> {
         // The cluster replaces a crashed instance by itself, without waiting for `for_s`.
         FaultKind::SourceCrash | FaultKind::DestinationCrash => Some(0.0),
         FaultKind::BackendCut | FaultKind::Rebind => Some(fault.for_s.unwrap_or_default()),
+        FaultKind::GatewayUpgrade => Some(fault.for_s.unwrap_or(DEFAULT_UPGRADE_DURATION_S)),
         _ => fault.for_s,
     }
 }

@@ -74,6 +74,7 @@ pub fn list_invalid_reasons(driver: &DriverResult) -> Vec<String> {
 pub fn list_goal_misses(median_run: &RunReport, runs: &[RunReport]) -> Vec<String> {
     let (goal, figures) = (median_run.driver.goal, median_run.figures);
     let find_worst = |get| find_worst_entry(&median_run.driver.traffic.entries, get);
+    let upgrade_stall_ms = median_run.driver.traffic.upgrade_stall.p99_ms;
     let reset_count: u64 = runs.iter().map(|run| run.driver.traffic.resets.handover_failed).sum();
     list_exceeded_limits(&[
         ("stall_p99_ms", find_worst(|entry| entry.goal_stall.p99_ms), goal.stall_p99_ms),
@@ -81,6 +82,7 @@ pub fn list_goal_misses(median_run: &RunReport, runs: &[RunReport]) -> Vec<Strin
         ("bystander_p99_ms", figures.bystander_p99_ms, goal.bystander_p99_ms),
         ("connect_p99_ms", figures.connect_p99_ms, goal.connect_p99_ms),
         ("datagram_loss", figures.datagram_loss, goal.datagram_loss),
+        ("upgrade_stall_p99_ms", upgrade_stall_ms, goal.upgrade_stall_p99_ms),
         ("resets.handover_failed", reset_count as f64, Some(0.0)),
     ])
 }

@@ -45,6 +45,7 @@ pub fn write_run(output: &mut impl Write, run: &RunReport) -> Result<()> {
         }
     }
     let rows = [
+        ("gateway upgrade", traffic.upgrade_stall),
         ("probe lateness", traffic.probe_lateness),
         ("connect", traffic.connect),
         ("connect in the ramp", traffic.ramp_connect),

@@ -36,6 +36,8 @@ pub struct Sampler {
     links: LinkCounter,
     /// A gateway that was killed keeps its last sample.
     gateway_cpu_ms_by_pid: HashMap<u32, u64>,
+    /// Includes those that an upgrade has replaced, until they exit.
+    gateway_processes: HashMap<u32, Process>,
     instance_cpu_ms_by_agent_pid: HashMap<u32, u64>,
 }
 
@@ -52,6 +54,7 @@ impl Sampler {
             pools,
             links,
             gateway_cpu_ms_by_pid: HashMap::new(),
+            gateway_processes: HashMap::new(),
             instance_cpu_ms_by_agent_pid: HashMap::new(),
             inspectors: namespaces.into_iter().map(SocketInspector::open).collect::<Result<_>>()?,
             runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()?,
@@ -78,6 +81,10 @@ impl Sampler {
             let result = inspector.list_sockets().map(|it| sockets.extend(it));
             result.inspect_err(|error| eprintln!("sockets are not measured: {error}")).is_ok()
         });
+        self.gateway_processes.retain(|&pid, process| {
+            let cpu_ms = process.stat().map(|stat| to_milliseconds(stat.utime + stat.stime));
+            cpu_ms.map(|cpu_ms| self.gateway_cpu_ms_by_pid.insert(pid, cpu_ms)).is_ok()
+        });
         let measure = |node| Some((node, self.measure_node(node, at_s, &sockets).ok()?));
         nodes.iter().filter_map(measure).collect()
     }
@@ -93,6 +100,7 @@ impl Sampler {
         match node.role {
             Role::Gateway => {
                 self.gateway_cpu_ms_by_pid.insert(node.pid, sample.cpu_ms);
+                self.gateway_processes.insert(node.pid, process);
                 sample.socket_bytes = self.measure_sockets(node.pid, sockets)?;
                 peaks.memory_bytes += sample.socket_bytes;
                 let names =

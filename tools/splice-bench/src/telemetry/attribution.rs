@@ -13,6 +13,7 @@ use crate::{
     plan::{Plan, RunSpec},
     session::{ClientLabel, Side},
     time::{Interval, MILLISECOND, Micros, Phases},
+    workload::FaultKind,
 };
 
 /// Ordinary connections count if a message was due up to this long after the import.
@@ -38,6 +39,8 @@ pub struct Attributor {
     waiting_samples: Vec<Sample>,
     /// By window id.
     unreported: FxHashMap<usize, WindowSamples>,
+    /// The worst lateness of each connection, by the id of a `gateway_upgrade` fault.
+    upgrade_stalls: FxHashMap<usize, FxHashMap<ClientLabel, Micros>>,
     histograms: FxHashMap<Series, Histogram>,
     report: Report,
 }
@@ -87,6 +90,7 @@ impl Attributor {
             faults: BTreeMap::new(),
             waiting_samples: Vec::new(),
             unreported: FxHashMap::default(),
+            upgrade_stalls: FxHashMap::default(),
             histograms: FxHashMap::default(),
             report: Report::default(),
         }
@@ -129,6 +133,7 @@ impl Attributor {
                 self.attribute_dial(&sample, is_exempt);
                 continue;
             }
+            self.attribute_upgrades(&sample);
             let is_moving = self.attribute_message(&sample, is_exempt);
             if sample.label.is_probe && self.side == Side::Client {
                 self.record_probe_lateness(&sample, is_moving);
@@ -140,6 +145,7 @@ impl Attributor {
         self.waiting_samples = samples;
         probe_samples.values_mut().for_each(|samples| self.attribute_bystander(samples));
         self.report_windows(horizon);
+        self.report_upgrades(horizon);
         Report { histograms: self.histograms.drain().collect(), ..std::mem::take(&mut self.report) }
     }
 
@@ -195,6 +201,33 @@ impl Attributor {
             stalls.entry(label).or_default().merge(stall);
         }
         is_moving
+    }
+
+    fn attribute_upgrades(&mut self, sample: &Sample) {
+        for fault in self.faults.values() {
+            if fault.scope.kind == FaultKind::GatewayUpgrade
+                && fault.get_extended_interval().contains(sample.due)
+                && fault.affects_client(&sample.label)
+            {
+                let stall = self
+                    .upgrade_stalls
+                    .entry(fault.id)
+                    .or_default()
+                    .entry(sample.label)
+                    .or_default();
+                *stall = sample.lateness.max(*stall);
+            }
+        }
+    }
+
+    fn report_upgrades(&mut self, horizon: Micros) {
+        let has_ended =
+            |id: &usize, _: &mut _| self.faults[id].get_extended_interval().end < horizon;
+        for (_, stalls) in self.upgrade_stalls.extract_if(has_ended) {
+            let series = Series::UpgradeStall { is_at_client: self.side == Side::Client };
+            let histogram = self.histograms.entry(series).or_default();
+            stalls.into_values().for_each(|stall| histogram.record(stall));
+        }
     }
 
     fn record_probe_lateness(&mut self, sample: &Sample, is_moving: bool) {

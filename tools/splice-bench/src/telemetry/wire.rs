@@ -125,6 +125,10 @@ pub enum Series {
         step: u64,
         is_moving: bool,
     },
+    /// The worst lateness of each connection in each upgrade of its gateway, in one direction.
+    UpgradeStall {
+        is_at_client: bool,
+    },
 }
 
 /// The stall of one connection in one move, as far as one end saw it.

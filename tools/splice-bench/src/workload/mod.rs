@@ -38,6 +38,7 @@ pub struct Goal {
     pub bystander_p99_ms: Option<f64>,
     pub connect_p99_ms: Option<f64>,
     pub datagram_loss: Option<f64>,
+    pub upgrade_stall_p99_ms: Option<f64>,
 }
 
 /// Selects one of a workload's size tables.

@@ -198,6 +198,7 @@ pub enum FaultKind {
     ServiceReadStop,
     ControlCrash,
     Rebind,
+    GatewayUpgrade,
 }
 
 /// The step of a handover that triggers a fault.
