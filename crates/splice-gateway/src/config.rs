@@ -79,6 +79,8 @@ pub struct Config {
     pub timeouts: Timeouts,
     #[serde(default)]
     pub quic: QuicOptions,
+    #[serde(default)]
+    pub dns: crate::DnsOptions,
 }
 
 /// A PEM certificate chain and its PEM private key. Both are reloaded when they change.
@@ -167,12 +169,14 @@ impl Config {
             limits: Limits::default(),
             timeouts: Timeouts::default(),
             quic: QuicOptions::default(),
+            dns: Default::default(),
         }
     }
 
     /// Checks the value ranges that the types do not express.
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
+        self.dns.validate()?;
         if let Some(domain) = &self.failure_domain {
             splice_api::validate_name("failure domain", domain)?;
         }

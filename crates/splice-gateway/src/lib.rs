@@ -12,6 +12,7 @@ mod config;
 mod control;
 mod data_path;
 mod descriptors;
+mod dns;
 mod hello;
 mod http;
 mod leg;
@@ -27,3 +28,4 @@ mod upgrade;
 mod worker;
 
 pub use config::{CertificateFiles, Config, Limits, QuicOptions, Timeouts};
+pub use dns::DnsOptions;

@@ -2,7 +2,7 @@
 
 use std::{
     io,
-    net::{SocketAddr, TcpListener},
+    net::{SocketAddr, TcpListener, UdpSocket},
 };
 
 use socket2::Socket;
@@ -24,6 +24,13 @@ impl AuxiliarySockets {
 
     pub(super) fn bind_tcp(&mut self, address: SocketAddr) -> io::Result<TcpListener> {
         self.bind_socket(false, address, TcpListener::bind)
+    }
+
+    pub(super) fn bind_udp_and_tcp(
+        &mut self,
+        address: SocketAddr,
+    ) -> io::Result<(UdpSocket, TcpListener)> {
+        Ok((self.bind_socket(true, address, UdpSocket::bind)?, self.bind_tcp(address)?))
     }
 
     /// Closes the inherited sockets that this configuration does not name.

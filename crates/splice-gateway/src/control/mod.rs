@@ -35,7 +35,7 @@ use tokio::time::{sleep, timeout};
 use upgrade_import::PendingUpgrade;
 
 use crate::{
-    certificates::Certificates, config::Config, data_path::DataPath, hello::TlsConfigs,
+    certificates::Certificates, config::Config, data_path::DataPath, dns, hello::TlsConfigs,
     metrics::Metrics, recorder::Recorder, tickets::Ticketer, upgrade::messages::Directive,
     worker::Message,
 };
@@ -88,6 +88,13 @@ pub(crate) async fn run_control_thread(
         monitoring_task =
             Some(spawn_monitoring_task(listener, registry, readiness.clone(), &credentials)?);
     }
+    let authority = Arc::new(dns::Authority::new(&data_path.config.dns)?);
+    let dns_sockets = dns::list_addresses(&data_path.config)
+        .map(|address| {
+            let sockets = resources.auxiliary_sockets.bind_udp_and_tcp(address);
+            sockets.with_context(|| format!("cannot bind the DNS address {address}"))
+        })
+        .collect::<Result<_>>()?;
     resources.auxiliary_sockets.close_unused();
     let workers = (polls.into_iter().enumerate())
         .map(|(index, poll)| {
@@ -103,7 +110,7 @@ pub(crate) async fn run_control_thread(
     );
     tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
-    let session = Session::new(data_path.clone(), client.clone(), readiness);
+    let session = Session::new(data_path.clone(), client.clone(), readiness, authority.clone());
     if let Some(upgrade) = upgrade {
         upgrade
             .take_over(&session, &data_path)
@@ -124,6 +131,7 @@ pub(crate) async fn run_control_thread(
     let serve_clients = async {
         successor = tokio::select! {
             result = serve_until_replaced(&mut signal, &session, &data_path, &resources) => result?,
+            result = dns::serve_dns(dns_sockets, authority) => return result,
             () = session.send_heartbeats() => None,
             () = session.report_load() => None,
             () = session.relay_refusals() => None,

@@ -31,7 +31,7 @@ use super::{
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
     view_copy::ViewCopy,
 };
-use crate::{data_path::DataPath, upgrade::messages::Directive, worker::Message};
+use crate::{data_path::DataPath, dns::Authority, upgrade::messages::Directive, worker::Message};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for an election.
@@ -58,6 +58,7 @@ pub(super) struct Session {
     pub(super) listeners: RefCell<Listeners>,
     pub(super) predecessors: Predecessors,
     view_copy: RefCell<ViewCopy>,
+    authority: Arc<Authority>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
@@ -74,6 +75,7 @@ impl Session {
         data_path: Arc<DataPath>,
         client: ControlClient,
         readiness: Readiness,
+        authority: Arc<Authority>,
     ) -> Self {
         let DataPath { config, admission, directory, balancer, tcp, quic, .. } = &*data_path;
         Self {
@@ -86,6 +88,7 @@ impl Session {
                 quic.clone(),
             )),
             view_copy: RefCell::default(),
+            authority,
             predecessors: Predecessors::new(data_path.clone()),
             data_path,
             client,
@@ -250,6 +253,7 @@ impl Session {
     fn apply_delta(&self, delta: GatewayView, version: MapVersion, incarnation: Incarnation) {
         let (mut services, mut listeners) =
             (self.services.borrow_mut(), self.listeners.borrow_mut());
+        self.authority.apply_delta(&delta);
         let update = services.apply_delta(delta, version, incarnation);
         let has_listeners = self.lifecycle.get() != Lifecycle::Replaced;
         services

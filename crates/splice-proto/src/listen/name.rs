@@ -8,7 +8,7 @@ pub(super) const MAX_NAME_BYTES: usize = 253;
 const MAX_LABEL_BYTES: usize = 63;
 /// Starts the label that names one gateway. Hyphens in positions 3 and 4 would make it a reserved
 /// label (RFC 5890, section 2.3.1).
-const GATEWAY_LABEL_PREFIX: &str = "via--";
+pub const GATEWAY_LABEL_PREFIX: &str = "via--";
 
 /// The name that a client dialled, in the one spelling that routes. Empty if it sent none.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -1,0 +1,82 @@
+//! The `[dns]` table of the gateway's configuration.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, ensure};
+use hickory_proto::rr::Name;
+use serde::{Deserialize, Serialize};
+
+/// Options of the authoritative name server.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct DnsOptions {
+    /// The zones that are delegated to this gateway. With none, it serves no DNS.
+    pub zones: Vec<String>,
+    /// The NS records of each zone, as in its delegation.
+    pub name_servers: Vec<String>,
+    /// The UDP and TCP port, on each of `public_ips`.
+    pub port: u16,
+    /// How long resolvers may keep an answer, also a negative one.
+    pub ttl_s: u16,
+    /// CNAME records, such as the one that delegates `_acme-challenge`.
+    pub aliases: BTreeMap<String, String>,
+}
+
+/// The parsed form of [`DnsOptions`].
+pub(super) struct ZoneSettings {
+    pub zones: Vec<Name>,
+    /// Not empty unless `zones` is.
+    pub name_servers: Vec<Name>,
+    pub aliases: BTreeMap<Name, Name>,
+    pub ttl_s: u32,
+}
+
+impl Default for DnsOptions {
+    fn default() -> Self {
+        let (zones, name_servers, aliases) = Default::default();
+        Self { zones, name_servers, port: 53, ttl_s: 5, aliases }
+    }
+}
+
+impl DnsOptions {
+    pub(crate) fn validate(&self) -> Result<()> {
+        self.parse_settings().map(drop)
+    }
+
+    pub(super) fn is_enabled(&self) -> bool {
+        !self.zones.is_empty()
+    }
+
+    pub(super) fn parse_settings(&self) -> Result<ZoneSettings> {
+        ensure!(self.port != 0, "dns.port must not be 0");
+        ensure!(
+            !self.is_enabled() || !self.name_servers.is_empty(),
+            "dns.zones needs at least one entry in dns.name_servers"
+        );
+        let parse_names =
+            |names: &[String]| names.iter().map(|it| parse_name(it)).collect::<Result<Vec<_>>>();
+        let zones = parse_names(&self.zones)?;
+        let aliases = self.aliases.iter().map(|(alias, target)| {
+            let name = parse_name(alias)?;
+            ensure!(
+                zones.iter().any(|zone| zone.zone_of(&name)) && !zones.contains(&name),
+                "dns.aliases has {alias:?}, which is not below one of dns.zones"
+            );
+            Ok((name, parse_name(target)?))
+        });
+        Ok(ZoneSettings {
+            aliases: aliases.collect::<Result<_>>()?,
+            name_servers: parse_names(&self.name_servers)?,
+            ttl_s: self.ttl_s.into(),
+            zones,
+        })
+    }
+}
+
+fn parse_name(text: &str) -> Result<Name> {
+    let name =
+        Name::from_ascii(text).ok().filter(|name| name.num_labels() > 0 && !name.is_wildcard());
+    let mut name = name.with_context(|| format!("{text:?} in [dns] is not a DNS name"))?;
+    name.set_fqdn(true);
+    Ok(name)
+}

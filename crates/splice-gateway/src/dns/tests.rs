@@ -1,0 +1,181 @@
+use std::collections::BTreeSet;
+
+use hickory_proto::{
+    op::{Message, Query, ResponseCode},
+    rr::{Name, RecordType},
+};
+use proptest::prelude::*;
+use splice_api::{GatewayGroup, GatewayService, GatewayView, PublicGateway};
+use splice_proto::id::ServiceId;
+
+use super::{Authority, DnsOptions, Transport};
+
+const GATEWAY_COUNT: u8 = 12;
+
+fn create_empty_authority() -> Authority {
+    let name_servers = (0..30).map(|index| format!("name-server-{index}.test")).collect();
+    Authority::new(&DnsOptions {
+        zones: vec!["Play.test".into()],
+        name_servers,
+        ..Default::default()
+    })
+    .unwrap()
+}
+
+/// Service `sN` listens on `urls[N]` and prefers the gateways N to N + 3.
+fn create_authority(urls: &[&str]) -> Authority {
+    let create_service = |(index, url): (u128, _)| -> GatewayService {
+        let gateways: Vec<_> = (index..index + 4).map(|index| format!("g{index}")).collect();
+        let service = serde_json::json!({
+            "name": format!("s{index}"),
+            "listen": [url],
+            "route": { "service_id": ServiceId(index), "version": 1, "generation": 1 },
+            "is_holder_suspected": false,
+            "preferred_gateways": gateways,
+        });
+        serde_json::from_str(&service.to_string()).unwrap()
+    };
+    let authority = create_empty_authority();
+    set_availability(&authority, |_| true);
+    let services = (0..).zip(urls).map(create_service).collect();
+    authority.apply_delta(&GatewayView { services, ..Default::default() });
+    authority
+}
+
+fn set_availability(authority: &Authority, is_available: fn(u8) -> bool) {
+    let create_gateway = |index| PublicGateway {
+        name: format!("g{index}"),
+        public_ips: vec![[192, 0, 2, index].into(), format!("2001:db8::{index}").parse().unwrap()],
+        failure_domain: None,
+        is_available: is_available(index),
+    };
+    let group = serde_json::json!({
+        "peers": [],
+        "private_networks": [],
+        "quic_secret": splice_proto::id::LinkSecret(0),
+        "public_gateways": Vec::from_iter((0..GATEWAY_COUNT).map(create_gateway)),
+    });
+    let group: GatewayGroup = serde_json::from_str(&group.to_string()).unwrap();
+    authority.apply_delta(&GatewayView { group: Some(group), ..Default::default() });
+}
+
+fn encode_query(name: &str, record_type: RecordType) -> Vec<u8> {
+    let query = Query::query(Name::from_ascii(name).unwrap(), record_type);
+    Message::query().add_query(query).to_vec().unwrap()
+}
+
+fn send_query(authority: &Authority, query: &[u8], transport: Transport) -> Message {
+    Message::from_vec(&authority.answer_query(query, transport).unwrap()).unwrap()
+}
+
+/// Returns the last byte of each IPv4 address, in ascending order.
+fn resolve_name(authority: &Authority, name: &str) -> Result<Vec<u8>, ResponseCode> {
+    let response = send_query(authority, &encode_query(name, RecordType::A), Transport::Udp);
+    let texts = response.answers.iter().map(|record| record.data.to_string());
+    let bytes =
+        BTreeSet::from_iter(texts.map(|it| it.rsplit('.').next().unwrap().parse().unwrap()));
+    match response.metadata.response_code {
+        ResponseCode::NoError => Ok(bytes.into_iter().collect()),
+        code => Err(code),
+    }
+}
+
+#[test]
+fn each_kind_of_name_resolves_to_its_gateways() {
+    let authority = create_authority(&[
+        "tcp://0.0.0.0:1",
+        "tls://0.0.0.0:2?server_name=chat.eu.play.test",
+        "tls://0.0.0.0:2?server_name=*.rooms.play.test",
+        "tls://0.0.0.0:2?server_name=main.rooms.play.test.",
+        "tls://198.51.100.99:2?server_name=fixed.play.test",
+        "tls://0.0.0.0:2?server_name=other.test",
+        "tcp://[::]:3",
+    ]);
+    for (name, expected) in [
+        ("S0.PLAY.test.", Ok(vec![0, 1, 2, 3])),
+        ("chat.eu.play.test.", Ok(vec![1, 2, 3, 4])),
+        ("a.b.rooms.play.test.", Ok(vec![2, 3, 4, 5])),
+        ("main.rooms.play.test.", Ok(vec![3, 4, 5, 6])),
+        ("fixed.play.test.", Ok(vec![99])),
+        ("VIA--g9.a.rooms.play.test.", Ok(vec![9])),
+        ("via--g9.play.test.", Ok(vec![9])),
+        ("via--removed.s0.play.test.", Ok(vec![0, 1, 2, 3])),
+        ("s6.play.test.", Ok(vec![])),
+        ("eu.play.test.", Ok(vec![])),
+        ("rooms.play.test.", Ok(vec![])),
+        ("play.test.", Ok(vec![])),
+        ("e.play.test.", Err(ResponseCode::NXDomain)),
+        ("via--g9.unknown.play.test.", Err(ResponseCode::NXDomain)),
+        ("other.test.", Err(ResponseCode::Refused)),
+    ] {
+        assert_eq!(resolve_name(&authority, name), expected, "{name}");
+    }
+    for (name, expected_count) in [("s6.play.test.", 4), ("s0.play.test.", 0)] {
+        let response =
+            send_query(&authority, &encode_query(name, RecordType::AAAA), Transport::Udp);
+        assert_eq!(response.answers.len(), expected_count);
+    }
+}
+
+#[test]
+fn shared_name_covers_all_gateways_until_one_service_is_left() {
+    let urls = ["a", "b"].map(|path| format!("wss://0.0.0.0:1/{path}?server_name=all.play.test"));
+    let authority = create_authority(&[&urls[0], &urls[1]]);
+    let answers =
+        Vec::from_iter((0..40).map(|_| resolve_name(&authority, "all.play.test.").unwrap()));
+    assert!(answers.iter().all(|answer| answer.len() == 8));
+    assert_eq!(BTreeSet::from_iter(answers.concat()).len(), usize::from(GATEWAY_COUNT));
+    for (id, expected) in [(0, Ok(vec![1, 2, 3, 4])), (1, Err(ResponseCode::NXDomain))] {
+        let removed_services = vec![ServiceId(id)];
+        authority.apply_delta(&GatewayView { removed_services, ..Default::default() });
+        assert_eq!(resolve_name(&authority, "all.play.test."), expected);
+    }
+}
+
+#[test]
+fn unavailable_gateway_is_omitted_unless_all_are() {
+    let authority = create_authority(&["tcp://0.0.0.0:1"]);
+    set_availability(&authority, |index| (1..5).contains(&index));
+    for name in ["s0.play.test.", "via--g0.s0.play.test."] {
+        assert_eq!(resolve_name(&authority, name), Ok(vec![1, 2, 3, 4]));
+    }
+    set_availability(&authority, |_| false);
+    assert_eq!(resolve_name(&authority, "s0.play.test."), Ok(vec![0, 1, 2, 3]));
+}
+
+#[test]
+fn gateway_without_a_map_denies_no_name() {
+    assert_eq!(
+        resolve_name(&create_empty_authority(), "s0.play.test."),
+        Err(ResponseCode::ServFail)
+    );
+}
+
+#[test]
+fn long_response_is_truncated_only_over_udp() {
+    let query = encode_query("play.test.", RecordType::NS);
+    let results = [Transport::Udp, Transport::Tcp].map(|transport| {
+        let response = send_query(&create_authority(&[]), &query, transport);
+        (response.metadata.truncation, response.answers.len())
+    });
+    assert_eq!(results, [(true, 0), (false, 30)]);
+}
+
+proptest! {
+    #[test]
+    fn corrupt_query_gets_a_short_response_that_is_never_answered(
+        edits in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 0..4),
+        len in 0..80_usize,
+    ) {
+        let authority = create_authority(&["tls://0.0.0.0:1?server_name=*.play.test"]);
+        let mut query = encode_query("via--g1.a.play.test.", RecordType::A);
+        for (index, byte) in edits {
+            *index.get_mut(&mut query) = byte;
+        }
+        query.truncate(len);
+        if let Some(response) = authority.answer_query(&query, Transport::Udp) {
+            prop_assert!(response.len() <= 512);
+            prop_assert_eq!(authority.answer_query(&response, Transport::Udp), None);
+        }
+    }
+}
