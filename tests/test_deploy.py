@@ -3,7 +3,10 @@
 import contextlib
 import json
 import os
+import re
+import shlex
 import shutil
+import signal
 import socket
 import subprocess
 import tempfile
@@ -36,6 +39,7 @@ def root() -> Iterator[Path]:
         root = Path(directory)
         root.chmod(0o755)
         subprocess.run(["install", "-D", SPLICE_BINARY, root / "usr/local/bin/splice"], check=True)
+        subprocess.run(["install", "-D", "-t", root / "bin", "/bin/sh", "/bin/kill"], check=True)
         options = [f"--{role}={IP}" for role in ("control", "gateway", "host")]
         options += [f"--directory={root}/cluster", "--set=control.mark_directory=run"]
         run_splice("init", *options)
@@ -47,8 +51,8 @@ def root() -> Iterator[Path]:
 
 
 @contextlib.contextmanager
-def run_unit(root: Path, role: str) -> Iterator[None]:
-    """Run the unit's command with its user, capabilities, environment and working directory."""
+def run_unit(root: Path, role: str, key: str = "ExecStart") -> Iterator[subprocess.Popen[bytes]]:
+    """Run a unit's command with its user, capabilities, environment and working directory."""
     lines = (root / f"etc/systemd/system/splice-{role}.service").read_text().splitlines()
     settings = dict(line.split("=", 1) for line in lines if "=" in line)
     users = [line.split(":") for line in (root / "etc/passwd").read_text().splitlines()]
@@ -58,10 +62,10 @@ def run_unit(root: Path, role: str) -> Iterator[None]:
     command = ["setpriv", f"--reuid={uid}", f"--regid={gid}", "--clear-groups", "--no-new-privs"]
     command += [f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}"]
     command += ["env", settings["Environment"]]
-    command += [f"{root}{word}" if "/" in word else word for word in settings["ExecStart"].split()]
+    command += shlex.split(re.sub("/(usr/local|var/lib)/", rf"{root}\g<0>", settings[key]))
     with subprocess.Popen(command, cwd=f"{root}{settings['WorkingDirectory']}") as process:
         try:
-            yield
+            yield process
         finally:
             process.kill()
 
@@ -108,3 +112,29 @@ def test_unprivileged_nodes_move_a_service_on_a_privileged_port(root: Path) -> N
         finally:
             run_splice(*options, "service", "delete", "a")
         wait_until(lambda: not is_process_running(pid), "the instance to exit")
+
+
+def test_gateway_reload_upgrades_and_names_the_new_main_process(
+    root: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def run_reload() -> int:
+        with run_unit(root, "gateway", "ExecReload") as process:
+            return process.wait(60)
+
+    assert run_reload() == 1, "no gateway runs"
+    monkeypatch.setenv("NOTIFY_SOCKET", f"{root}/notify")
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as manager:
+        manager.bind(f"{root}/notify")
+        manager.settimeout(30)
+        (root / "notify").chmod(0o777)
+        with run_unit(root, "control"), run_unit(root, "gateway") as first_process:
+            pids = [first_process.pid]
+            try:
+                for _ in range(2):
+                    wait_until(lambda: run_reload() == 0, "the gateway to accept an upgrade")
+                    pids.append(int(manager.recv(100).removeprefix(b"MAINPID=")))
+                    wait_until(lambda: not is_process_running(pids[-2]), "the predecessor's exit")
+                assert first_process.wait() == 0
+                assert is_process_running(pids[-1])
+            finally:
+                os.kill(pids[-1], signal.SIGKILL)
