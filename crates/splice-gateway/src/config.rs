@@ -143,6 +143,12 @@ pub struct QuicOptions {
     pub max_bidirectional_streams: u16,
     /// Unidirectional streams that one client may have open. HTTP/3 itself needs three.
     pub max_unidirectional_streams: u16,
+    /// The public network interface on which established connections use AF_XDP.
+    ///
+    /// It saves the kernel's IP and UDP processing. Off because those packets then bypass the
+    /// firewall, traffic control and packet capture, and because attaching resets some devices. Set
+    /// it on a dedicated gateway machine with much QUIC traffic. See `journal/quic-xdp.md`.
+    pub xdp_interface: Option<String>,
 }
 
 impl Config {
@@ -251,6 +257,7 @@ impl Default for QuicOptions {
             forwarding_address: None,
             max_bidirectional_streams: 256,
             max_unidirectional_streams: 256,
+            xdp_interface: None,
         }
     }
 }

@@ -68,6 +68,12 @@ define_metrics! {
     quic_forwarded_packets: Counter,
     /// QUIC packets dropped between workers or because sending failed.
     quic_dropped_packets: Counter,
+    /// 1 while the XDP program is attached to the configured interface.
+    quic_xdp_attached: Gauge,
+    /// QUIC packets received through AF_XDP.
+    quic_xdp_received_packets: Counter,
+    /// QUIC packets sent through AF_XDP.
+    quic_xdp_sent_packets: Counter,
     /// Links to instances, including standby links and dials in progress.
     links: Gauge,
     /// Dials and links that failed, by reason.

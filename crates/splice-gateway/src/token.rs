@@ -24,6 +24,7 @@ pub(crate) enum Source {
     Handshake(HandshakeKey),
     QuicListener(ListenerKey),
     QuicForwarding,
+    QuicXdp,
     Mailbox,
 }
 
@@ -48,6 +49,7 @@ impl From<Source> for Token {
             Source::Handshake(key) => (3, key.data().as_ffi()),
             Source::QuicListener(key) => (4, key.data().as_ffi()),
             Source::QuicForwarding => (5, 0),
+            Source::QuicXdp => (5, 1),
             Source::Mailbox => (6, 0),
         };
         Self((key | kind << KIND_SHIFT) as usize)
@@ -64,7 +66,8 @@ impl From<Token> for Source {
             2 => Self::Listener(key.into()),
             3 => Self::Handshake(key.into()),
             4 => Self::QuicListener(key.into()),
-            5 => Self::QuicForwarding,
+            5 if token & 1 == 0 => Self::QuicForwarding,
+            5 => Self::QuicXdp,
             _ => Self::Mailbox,
         }
     }

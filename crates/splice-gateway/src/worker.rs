@@ -132,6 +132,7 @@ impl Worker {
             Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event),
             Source::QuicListener(key) => self.quic.handle_listener_event(key),
             Source::QuicForwarding => self.quic.handle_forwarding_event(),
+            Source::QuicXdp => self.quic.handle_xdp_event(),
             Source::Mailbox => return self.handle_messages(requests),
         }
         true

@@ -7,11 +7,11 @@ use std::{
     time::Instant,
 };
 
-use quinn_proto::{ConnectionId, DatagramEvent};
+use quinn_proto::{ConnectionEvent, ConnectionId, DatagramEvent};
 use splice_io::udp::ReceiveBatch;
 
 use super::{
-    QuicDriver,
+    MAX_BATCH_COUNT, QuicDriver,
     connection_id::{decode_worker_index, get_destination_id, has_long_header},
     forwarding::{Envelope, Owner},
     listener::{Listener, Path},
@@ -24,8 +24,6 @@ use crate::{
     token::{ListenerKey, Source},
 };
 
-/// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
-const MAX_BATCH_COUNT: usize = 4;
 /// An uploading client's input is relayed after this many bytes, while they are in the CPU cache.
 const MAX_UNRELAYED_LEN: usize = 32 * 1024;
 const MAX_ENVELOPE_COUNT: usize = 128;
@@ -83,6 +81,24 @@ impl QuicDriver {
         let (packet, handle) = self.packet_pool.copy_packet(packet);
         let response = &mut self.send_buffer;
         (self.endpoint.handle(now, path.client_address, public_ip, ecn, packet, response), handle)
+    }
+
+    /// Passes a decoded packet to client `index`.
+    pub(super) fn deliver_packet(
+        &mut self,
+        index: usize,
+        event: ConnectionEvent,
+        packet_len: usize,
+        packet_handle: PacketHandle,
+    ) {
+        self.clients.update_client(index, |client| {
+            if client.session.quic.handle_packet(event, self.now) {
+                client.session.flow_control.unread_len += packet_len;
+            } else {
+                self.resources.recorder.metrics.quic_dropped_packets.inc();
+            }
+        });
+        self.recent_packets.push((index, packet_handle));
     }
 
     /// Recycles the packets that are relayed, and charges the others to their connections.
@@ -206,14 +222,8 @@ impl QuicDriver {
         }
         match self.decode_packet(&datagram.path, packet, self.now) {
             (Some(DatagramEvent::ConnectionEvent(handle, event)), packet_handle) => {
-                self.clients.update_client(handle.0, |client| {
-                    if client.session.quic.handle_packet(event, self.now) {
-                        client.session.flow_control.unread_len += packet.len();
-                    } else {
-                        self.resources.recorder.metrics.quic_dropped_packets.inc();
-                    }
-                });
-                self.recent_packets.push((handle.0, packet_handle));
+                self.deliver_packet(handle.0, event, packet.len(), packet_handle);
+                self.offload_flow(handle.0, &datagram.path, packet);
             }
             (event, _) => self.handle_unknown_id(ConnectionId::new(id), event, &datagram),
         }

@@ -17,6 +17,7 @@ pub(crate) enum Message {
     },
     /// Read the listener's socket with this index.
     Listen(Weak<Listener>, usize),
+    XdpPort(Box<splice_xdp::Port>),
     Attempt(Box<Attempt>),
     Datagram(Box<OwnedDatagram>),
 }

@@ -16,6 +16,7 @@ mod ingress;
 mod input_limits;
 mod listener;
 mod message;
+mod offload;
 mod packet_key;
 mod packet_pool;
 mod pause_recovery;
@@ -34,6 +35,8 @@ mod timers;
 mod tls;
 mod webtransport;
 mod window;
+mod xdp_attachment;
+mod xdp_path;
 
 use std::{
     collections::VecDeque,
@@ -71,12 +74,15 @@ use crate::{
 
 const QUIC_VERSION: u32 = 1;
 
+/// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
+const MAX_BATCH_COUNT: usize = 4;
 /// Timers per turn, so that a burst of them does not delay the links and sockets.
 const MAX_TIMER_COUNT: usize = 128;
 /// Unread packets may acknowledge what a loss timer would send again, which would add to the load.
 const MAX_TIMER_COUNT_WITH_BACKLOG: usize = 8;
 /// Failed retries per service and turn, so that the clients of a frozen service cost little.
 const MAX_REFUSAL_COUNT: usize = 8;
+const XDP_SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
 
 /// One worker's QUIC endpoint and clients.
 pub(crate) struct QuicDriver {
@@ -94,6 +100,8 @@ pub(crate) struct QuicDriver {
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
+    xdp_port: Option<Box<splice_xdp::Port>>,
+    is_xdp_port_readable: bool,
     router: Router,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
@@ -120,6 +128,7 @@ impl QuicDriver {
                 Source::QuicForwarding.into(),
                 Interest::READABLE,
             )?;
+            xdp_attachment::spawn_xdp_thread(resources.clone())?;
         }
         // The group's secret replaces this one before the first listener is bound.
         let settings =
@@ -134,6 +143,8 @@ impl QuicDriver {
             readable_listeners: Vec::new(),
             is_forwarding_socket_readable: false,
             successor_socket: None,
+            xdp_port: None,
+            is_xdp_port_readable: false,
             router: Router::new(Duration::from_millis(resources.config.timeouts.handshake_ms)),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
@@ -163,6 +174,10 @@ impl QuicDriver {
         self.is_forwarding_socket_readable = true;
     }
 
+    pub(crate) fn handle_xdp_event(&mut self) {
+        self.is_xdp_port_readable = true;
+    }
+
     pub(crate) fn take_messages(&self) -> Vec<Message> {
         self.resources.mailboxes.take_messages(self.worker_index)
     }
@@ -181,6 +196,7 @@ impl QuicDriver {
                 self.roster = roster;
             }
             Message::Listen(listener, socket_index) => self.add_listener(listener, socket_index),
+            Message::XdpPort(port) => self.set_xdp_port(port),
             Message::Attempt(attempt) => self.attempts.push_back(attempt),
             Message::Datagram(datagram) => self.handle_owned_datagram(&datagram),
         }
@@ -219,14 +235,19 @@ impl QuicDriver {
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {
-        let has_input = self.is_forwarding_socket_readable || !self.readable_listeners.is_empty();
-        if has_input || self.has_due_handshakes() {
+        if self.is_forwarding_socket_readable
+            || self.has_unread_packets()
+            || self.has_due_handshakes()
+        {
             Some(now)
         } else {
+            let has_unsent_packets =
+                self.xdp_port.as_ref().is_some_and(|it| it.has_unsent_packets());
             self.clients
                 .get_deadline(now)
                 .into_iter()
                 .chain(self.pause_recovery.get_deadline())
+                .chain(has_unsent_packets.then(|| now + XDP_SEND_RETRY_INTERVAL))
                 .min()
         }
     }
@@ -237,17 +258,19 @@ impl QuicDriver {
         self.serve_blocked_clients(core);
         self.serve_due_clients(core);
         self.read_sockets(core);
+        self.is_xdp_port_readable = self.is_xdp_port_readable && self.read_xdp_port(core);
         self.serve_due_clients(core);
-        let timer_count = if self.readable_listeners.is_empty() {
-            MAX_TIMER_COUNT
-        } else {
-            MAX_TIMER_COUNT_WITH_BACKLOG
-        };
+        let timer_count =
+            if self.has_unread_packets() { MAX_TIMER_COUNT_WITH_BACKLOG } else { MAX_TIMER_COUNT };
         self.clients.expire_timers(self.now, timer_count);
-        if self.readable_listeners.is_empty() {
+        if !self.has_unread_packets() {
             self.ping_clients_after_pause();
         }
         self.serve_due_clients(core);
+    }
+
+    fn has_unread_packets(&self) -> bool {
+        self.is_xdp_port_readable || !self.readable_listeners.is_empty()
     }
 
     fn ping_clients_after_pause(&mut self) {
@@ -265,6 +288,7 @@ impl QuicDriver {
     }
 
     fn send_queued_packets(&mut self) {
+        self.flush_xdp_port();
         self.send_queue.send_packets(
             &mut self.clients,
             self.worker_index,
@@ -303,12 +327,18 @@ impl QuicDriver {
             let blocking_tunnel = client.relay_input(&self.resources, core);
             let segment_limit = entry.listener.get_socket(self.worker_index).get_segment_limit();
             self.send_buffer.clear();
-            while let Some(transmit) =
+            while let Some(mut transmit) =
                 client.session.poll_transmit(self.now, segment_limit, &mut self.send_buffer)
             {
-                if !self.send_queue.try_push(index, &transmit, &self.send_buffer) {
+                let mut contents = &self.send_buffer[..];
+                if let (Some(port), Some(offload)) = (&mut self.xdp_port, &mut entry.offload) {
+                    let queued_len = offload.queue_packets(port, &transmit, contents, self.now);
+                    (contents, transmit.size) =
+                        (&contents[queued_len..], transmit.size - queued_len);
+                }
+                if transmit.size > 0 && !self.send_queue.try_push(index, &transmit, contents) {
                     let metrics = &self.resources.recorder.metrics;
-                    entry.listener.send(self.worker_index, &transmit, &self.send_buffer, metrics);
+                    entry.listener.send(self.worker_index, &transmit, contents, metrics);
                 }
                 self.send_buffer.clear();
             }
@@ -321,7 +351,9 @@ impl QuicDriver {
             self.send_queued_packets();
         }
         if is_done {
-            self.clients.remove(index);
+            if let (Some(offload), Some(port)) = (self.clients.remove(index), &self.xdp_port) {
+                port.remove_flow(&offload.flow);
+            }
             self.endpoint.handle_event(handle, EndpointEvent::drained());
         }
         self.clients.update_timer(index);

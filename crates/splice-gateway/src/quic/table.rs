@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use splice_gateway_core::TunnelKey;
 use splice_io::prefetch::PrefetchBox;
 
-use super::{client::Client, listener::Listener, timers::Timers};
+use super::{client::Client, listener::Listener, offload::Offload, timers::Timers};
 use crate::leg::QuicClientKey;
 
 /// Other workers free budget without waking this one, so blocked clients are also polled.
@@ -20,13 +20,14 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 pub(super) struct Entry {
     pub(super) client: Client,
     pub(super) listener: Arc<Listener>,
+    pub(super) offload: Option<Offload>,
     is_due: bool,
     is_blocked: bool,
 }
 
 impl Entry {
     pub(super) fn new(client: Client, listener: Arc<Listener>) -> Self {
-        Self { client, listener, is_due: false, is_blocked: false }
+        Self { client, listener, offload: None, is_due: false, is_blocked: false }
     }
 }
 
@@ -46,8 +47,9 @@ impl ClientTable {
         self.entries[index] = Some(entry);
     }
 
-    pub(super) fn remove(&mut self, index: usize) {
-        self.entries[index] = None;
+    /// Returns the offload of the client, which the caller must end.
+    pub(super) fn remove(&mut self, index: usize) -> Option<Offload> {
+        self.entries[index].take()?.get_mut().offload.take()
     }
 
     /// Applies `operation` to an entry, if it exists.
