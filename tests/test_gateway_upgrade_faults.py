@@ -13,19 +13,20 @@ import pytest
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from gateway_upgrade import Upgrader, create_upgrader
 from ledger_clients import Ledger, ReplyChecker, open_channel
-from scripted_client import SMALL_CLUSTER_OPTIONS, ScriptedEndpoint, check_echo
+from scripted_client import ScriptedEndpoint, check_echo
 from test_gateway_streams import SegmentedTlsClient
 
+CLUSTER_OPTIONS = ("--gateways=2", "--hosts=2", "--control-nodes=1")
 SILENCE_TIMEOUT_MS = 1500
 # The successor's third message is its commit.
 COMMIT_NUMBER = 3
 
 
 @pytest.fixture
-def cluster(tmp_path: Path) -> Iterator[Cluster]:
-    keys = ["node_timeout_ms", "holder_timeout_ms"]
+def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    keys = ["node_timeout_ms", "holder_timeout_ms", *getattr(request, "param", [])]
     options = [f"--set=control.scheduler.{key}={SILENCE_TIMEOUT_MS}" for key in keys]
-    with run_dev_cluster(tmp_path / "cluster", *SMALL_CLUSTER_OPTIONS, *options) as running_cluster:
+    with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS, *options) as running_cluster:
         yield running_cluster
 
 
@@ -152,16 +153,22 @@ def test_fence_waits_for_a_stopped_predecessor(
     asyncio.run(run_client())
 
 
-def test_predecessor_follows_a_new_registration(
-    cluster: Cluster, upgrader: Upgrader, ledger: Ledger
-) -> None:
+@pytest.mark.parametrize("cluster", [["gateway_removal_timeout_ms"]], indirect=True)
+def test_predecessor_follows_a_new_registration(cluster: Cluster, upgrader: Upgrader) -> None:
+    def list_incarnations() -> list[int]:
+        return [
+            it["incarnation"] for it in cluster.run_json("gateway", "list") if it["incarnation"]
+        ]
+
     endpoint = ScriptedEndpoint(cluster)
     with upgrader.change_config({"timeouts.handshake_ms": 120_000}):
         upgrader.upgrade_gateway()
     with SegmentedTlsClient(endpoint, write_size=4096).socket:
-        pid = upgrader.upgrade_gateway()
-        cluster.run_command("gateway", "remove", upgrader.gateway.name)
-        version = cluster.run_json("status")["version"]
+        pid, [first_incarnation] = upgrader.upgrade_gateway(), list_incarnations()
+        os.kill(upgrader.gateway.pid, signal.SIGSTOP)
+        wait_until(lambda: first_incarnation not in list_incarnations(), "the gateway's expiry")
+        os.kill(upgrader.gateway.pid, signal.SIGCONT)
+        [version] = wait_until(list_incarnations, "the new registration")
         wait_until(lambda: endpoint.read_metric("map_version") >= version, "both processes' map")
         assert is_process_running(pid)
 
