@@ -155,20 +155,19 @@ def test_fence_waits_for_a_stopped_predecessor(
 
 @pytest.mark.parametrize("cluster", [["gateway_removal_timeout_ms"]], indirect=True)
 def test_predecessor_follows_a_new_registration(cluster: Cluster, upgrader: Upgrader) -> None:
-    def list_incarnations() -> list[int]:
-        return [
-            it["incarnation"] for it in cluster.run_json("gateway", "list") if it["incarnation"]
-        ]
+    def get_incarnation() -> int:
+        incarnations = {it["name"]: it["incarnation"] for it in cluster.run_json("gateway", "list")}
+        return int(incarnations.get(upgrader.gateway.name) or 0)
 
     endpoint = ScriptedEndpoint(cluster)
     with upgrader.change_config({"timeouts.handshake_ms": 120_000}):
         upgrader.upgrade_gateway()
     with SegmentedTlsClient(endpoint, write_size=4096).socket:
-        pid, [first_incarnation] = upgrader.upgrade_gateway(), list_incarnations()
+        pid, first_incarnation = upgrader.upgrade_gateway(), get_incarnation()
         os.kill(upgrader.gateway.pid, signal.SIGSTOP)
-        wait_until(lambda: first_incarnation not in list_incarnations(), "the gateway's expiry")
+        wait_until(lambda: get_incarnation() != first_incarnation, "the gateway's expiry")
         os.kill(upgrader.gateway.pid, signal.SIGCONT)
-        [version] = wait_until(list_incarnations, "the new registration")
+        version = wait_until(get_incarnation, "the new registration")
         wait_until(lambda: endpoint.read_metric("map_version") >= version, "both processes' map")
         assert is_process_running(pid)
 
