@@ -1,0 +1,32 @@
+# Authoritative DNS
+
+## Problem
+
+A client without a matchmaker knows only a name. That name must resolve to its service's preferred gateways, also
+while control has no quorum.
+
+## Where it runs
+
+| option | result |
+|---|---|
+| Control nodes | They have the data, so this was the first plan. But it puts a public UDP port on the machines that hold Raft and the signing key. |
+| A separate process that polls the API | One more role to deploy, and a new service would be NXDOMAIN until the next poll. |
+| Gateways, from their watch | Chosen. They are public already, keep their map without control, and `service create` waits for them. |
+
+The price is four gateway names in each service's entry of the watch. Control sends the stored sets and each gateway's
+availability, and gateways compute substitutes with the same code as control. A crash therefore changes one entry of
+the view, not those of a tenth of the services.
+
+## Library
+
+`hickory-proto` parses and encodes the messages. `hickory-server` 0.26 was read and not used: its TCP listener accepts
+without a limit, which would take descriptors from clients and links, and it logs two lines at the level `info` for each
+query. The socket loops that replace it are about 40 lines.
+
+## Answers
+
+- If control hears no gateway, the answers use all of them. An empty answer would turn a fault of the private network
+  into an outage for every new client.
+- The name of an unavailable gateway resolves like the shared name, so a URL that a matchmaker gave out survives a crash.
+- A name that only has descendants gets an empty answer. Resolvers that minimize queries take NXDOMAIN to deny the descendants too.
+- Per-gateway names need a wildcard certificate, which ACME issues only through a record in the zone. So the zone can have aliases.
