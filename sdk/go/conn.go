@@ -141,6 +141,7 @@ func (c *Conn[_]) startHandler() {
 			}
 			c.setBusy(false)
 			delete(c.table.conns, c.record.Stream)
+			c.table.context.MarkDirty(connCountPart)
 			return c.closeStream()
 		})
 	}()

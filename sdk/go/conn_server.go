@@ -4,15 +4,27 @@ import (
 	"bufio"
 	"bytes"
 	"encoding"
+	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"log"
+	"os"
 	"reflect"
+	"runtime"
+	"runtime/debug"
 	"time"
+
+	"splice/internal/frame"
 )
 
-const recoveryTimeout = 5 * time.Second
+const (
+	recoveryTimeout = 5 * time.Second
+	// connCountPart tells the target how many handlers it will start.
+	connCountPart = 0
+	// handlerMemoryBytes is about what a handler's stack and read buffer need.
+	handlerMemoryBytes = 16 << 10
+)
 
 // ConnServer serves each TCP, TLS or QUIC stream on a goroutine, as a loop around Accept does.
 //
@@ -48,8 +60,13 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 	}
 	t := &connTable[ConnState]{server: s, context: context, conns: map[StreamID]*Conn[ConnState]{}}
 	return Service{
-		Snapshot:       t.encodeSnapshot,
-		Restore:        t.decodeSnapshot,
+		Snapshot:  t.encodeSnapshot,
+		Restore:   t.decodeSnapshot,
+		ListParts: func() []uint64 { return []uint64{connCountPart} },
+		SnapshotPart: func(uint64) ([]byte, bool, error) {
+			return frame.EncodeUint64(uint64(len(t.conns))), true, nil
+		},
+		RestorePart:    t.prefaultHeap,
 		HandleActivate: t.handleActivate,
 		HandleOpen:     t.handleOpen,
 		HandleData: func(stream StreamID, data []byte) error {
@@ -66,9 +83,10 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 
 // connTable holds the connections whose handler has not returned. The service lock guards it.
 type connTable[ConnState any] struct {
-	server  ConnServer[ConnState]
-	context *Context
-	conns   map[StreamID]*Conn[ConnState]
+	server        ConnServer[ConnState]
+	context       *Context
+	conns         map[StreamID]*Conn[ConnState]
+	hasPrefaulted bool
 }
 
 type connSnapshot[ConnState any] struct {
@@ -79,6 +97,7 @@ type connSnapshot[ConnState any] struct {
 func (t *connTable[ConnState]) addConn(record connRecord) *Conn[ConnState] {
 	conn := &Conn[ConnState]{table: t, record: record, wakeup: make(chan struct{}, 1)}
 	t.conns[record.Stream] = conn
+	t.context.MarkDirty(connCountPart)
 	return conn
 }
 
@@ -132,8 +151,24 @@ func (t *connTable[ConnState]) decodeSnapshot(snapshot []byte) error {
 	return decoder.Decode(t.server.State)
 }
 
+// prefaultHeap takes the page faults of the handlers' memory ahead of the pause.
+func (t *connTable[ConnState]) prefaultHeap(_ uint64, connCount []byte) error {
+	if t.hasPrefaulted {
+		return nil
+	}
+	t.hasPrefaulted = true
+	memory := make([]byte, binary.LittleEndian.Uint64(connCount)*handlerMemoryBytes)
+	for index := 0; index < len(memory); index += os.Getpagesize() {
+		memory[index] = 1
+	}
+	runtime.GC()
+	return nil
+}
+
 // handleActivate holds all input back until every handler has registered its connection.
 func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
+	// The handlers allocate only live buffers, so each collection here is wasted pause time.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	for _, conn := range t.conns {
 		conn.startHandler()
 	}
