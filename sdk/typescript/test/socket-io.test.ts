@@ -65,6 +65,26 @@ for (const transports of [undefined, ["polling"], ["websocket"]]) {
   });
 }
 
+test("a room keeps the order of its members, and reports each join once", async (context) => {
+  let joinCount = 0;
+  const connectClient = await startServer(context, (io) => {
+    const { adapter } = io.of("/");
+    adapter.on("join-room", (room) => room === "table" && joinCount++);
+    io.on("connection", (socket) => {
+      socket.on("join", (acknowledge) => {
+        socket.join("table");
+        acknowledge([...(adapter.rooms.get("table") ?? [])]);
+      });
+    });
+  });
+  const first = connectClient();
+  await waitForEvent(first, "connect");
+  const second = connectClient();
+  for (const socket of [second, first]) await socket.emitWithAck("join");
+  assert.deepEqual(await first.emitWithAck("join"), [second.id, first.id]);
+  assert.equal(joinCount, 2);
+});
+
 test("namespaces move, and their middlewares run once", async (context) => {
   let middlewareCount = 0;
   const connectClient = await startServer(context, (io) => {
@@ -149,6 +169,13 @@ test("heartbeats keep their schedule, and close a silent client", async () => {
   assert.deepEqual([client.takeMessages(), reasons], [["2", "2"], []]);
   await tester.advanceTime(1);
   assert.deepEqual([client.isClosed, reasons], [true, ["ping timeout"]]);
+});
+
+test("credentials that are too deep to serialize cannot block moves", async () => {
+  const tester = await startTester(() => {});
+  const client = await tester.connectWebSocket(`${HANDSHAKE_PATH}websocket`);
+  await tester.sendMessage(client, `40{"a":${"[".repeat(100_000)}${"]".repeat(100_000)}}`);
+  assert(client.isClosed);
 });
 
 test("the server's own checks and middlewares decide each request", async () => {

@@ -2,11 +2,12 @@
 
 import { deserialize, serialize } from "node:v8";
 
+const COLLECTION_CLASSES = [Array, Map, Set];
 const LEAF_CLASSES = [Date, RegExp, ArrayBuffer];
 
 /** Throws for a function or a class instance, whose methods the target would lack. */
 export function serializeValue(value: unknown): Buffer {
-  checkValue(value, "state", new Set());
+  checkValue(value);
   return serialize(value);
 }
 
@@ -28,14 +29,15 @@ export function collectProperties(socket: object, frameworkKeys: ReadonlySet<str
   return properties;
 }
 
-function checkValue(value: unknown, name: string, visited: Set<unknown>): void {
+/** Throws if `value` cannot move. `name` is the nearest property name. */
+export function checkValue(value: unknown, name = "state", visited = new Set()): void {
   if (typeof value === "function") throw new TypeError(`cannot move "${name}": it is a function`);
   if (typeof value !== "object" || value === null || visited.has(value)) return;
   visited.add(value);
   const prototype = Object.getPrototypeOf(value);
   if (prototype === Object.prototype || prototype === null) {
     for (const key in value) checkValue(value[key as keyof object], key, visited);
-  } else if ([Array.prototype, Map.prototype, Set.prototype].includes(prototype)) {
+  } else if (COLLECTION_CLASSES.includes(prototype.constructor)) {
     for (const item of value as Iterable<unknown>) checkValue(item, name, visited);
   } else if (!ArrayBuffer.isView(value) && !LEAF_CLASSES.includes(prototype.constructor)) {
     throw new TypeError(`cannot move "${name}": it has an instance of ${value.constructor?.name}`);

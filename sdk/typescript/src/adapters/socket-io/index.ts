@@ -9,7 +9,12 @@ import { serve } from "../../runtime.js";
 import type { Service } from "../../service.js";
 import { type AdapterOptions, AdapterService, type Recovery } from "../adapter-service.js";
 import { HttpConnection } from "../http-connection.js";
-import { collectProperties, deserializeValue, serializeValue } from "../serialization.js";
+import {
+  checkValue,
+  collectProperties,
+  deserializeValue,
+  serializeValue,
+} from "../serialization.js";
 import { Acknowledgements } from "./acknowledgements.js";
 import { Engine } from "./engine.js";
 import { observeServer } from "./interception.js";
@@ -57,15 +62,24 @@ interface NamespaceSnapshot {
   path: NamespacePath;
   /** Moves so that a late answer to a failed acknowledgement matches no new one. */
   nextAcknowledgementId: number;
-  /** `data` and the application's other properties, by socket id. */
-  properties: Map<string, object>;
+  /** `data` and the application's other properties, in the order of `socketIds`. */
+  properties: object[];
+  socketIds: string[];
+  /** The members of each room in the order of their joins, except for sockets' private rooms. */
+  rooms: Map<string, Set<string>>;
+}
+
+interface RestoredSocket {
+  socket: InternalSocket;
+  rooms: Set<string>;
+  privateRoom: Set<string>;
 }
 
 class SocketIoService extends AdapterService<NamespaceSnapshot[]> {
   readonly acknowledgements = new Acknowledgements();
   #engine: Engine;
   /** By id, the sockets that were built ahead of the pause. The application cannot see them yet. */
-  #restoredSockets = new Map<string, { socket: InternalSocket; rooms: Set<string> }>();
+  #restoredSockets = new Map<string, RestoredSocket>();
   #observedAdapters = new WeakSet<object>();
 
   constructor(
@@ -113,6 +127,10 @@ class SocketIoService extends AdapterService<NamespaceSnapshot[]> {
   snapshotPart(key: number): Buffer | undefined {
     const session = this.#engine.sessions.get(key);
     if (!session) return;
+    // A value that cannot move fails before the pause, and V8 compiles this code ahead of it.
+    for (const socket of session.client.sockets.values()) {
+      checkValue(collectProperties(socket, SOCKET_KEYS));
+    }
     const sockets = [...session.client.sockets.values()].map(
       ({ id, pid, rooms, handshake, nsp }) => {
         return { id, pid, rooms, handshake, path: this.#getNamespacePath(nsp) };
@@ -143,7 +161,7 @@ class SocketIoService extends AdapterService<NamespaceSnapshot[]> {
       client.sockets.set(id, socket);
       client.nsps.set(socket.nsp.name, socket);
       clearTimeout(client.connectTimeout);
-      this.#restoredSockets.set(id, { socket, rooms });
+      this.#restoredSockets.set(id, { socket, rooms, privateRoom: new Set([id]) });
     }
   }
 
@@ -162,34 +180,40 @@ class SocketIoService extends AdapterService<NamespaceSnapshot[]> {
 
   protected snapshotConnections(): NamespaceSnapshot[] {
     this.acknowledgements.checkNonePending();
-    return [...this.io._nsps.values()].map((namespace) => {
-      const properties = new Map<string, object>();
-      namespace.sockets.forEach((socket, id) => {
-        properties.set(id, collectProperties(socket, SOCKET_KEYS));
-      });
-      const path = this.#getNamespacePath(namespace);
-      return { path, nextAcknowledgementId: namespace._ids, properties };
-    });
+    return [...this.io._nsps.values()].map((namespace) => ({
+      path: this.#getNamespacePath(namespace),
+      nextAcknowledgementId: namespace._ids,
+      properties: [...namespace.sockets.values()].map((it) => collectProperties(it, SOCKET_KEYS)),
+      rooms: selectSharedRooms(namespace.adapter.rooms),
+      socketIds: [...namespace.sockets.keys()],
+    }));
   }
 
   protected recoverConnections(namespaces: NamespaceSnapshot[]): Recovery[] {
     const sockets: InternalSocket[] = [];
-    for (const { path, nextAcknowledgementId, properties } of namespaces) {
+    for (const { path, nextAcknowledgementId, properties, socketIds, rooms } of namespaces) {
       const namespace = this.#resolveNamespace(path);
+      const { adapter } = namespace;
       namespace._ids = nextAcknowledgementId;
-      properties.forEach((values, id) => {
+      socketIds.forEach((id, index) => {
         const restored = this.#restoredSockets.get(id);
         if (!restored) throw new Error(`the part of socket ${id} is missing`);
-        namespace.sockets.set(id, Object.assign(restored.socket, values));
-        namespace.adapter.addAll(id, restored.rooms);
+        namespace.sockets.set(id, Object.assign(restored.socket, properties[index]));
+        adapter.sids.set(id, restored.rooms);
+        if (restored.rooms.has(id)) adapter.rooms.set(id, restored.privateRoom);
         sockets.push(restored.socket);
       });
+      for (const [name, members] of rooms) adapter.rooms.set(name, members);
+      // Nobody has joined, but an adapter for several servers subscribes to each room on this event.
+      if (adapter.listenerCount("create-room") > 0) {
+        for (const name of adapter.rooms.keys()) adapter.emit("create-room", name);
+      }
       this.#observeRooms(namespace);
     }
     this.#restoredSockets.clear();
     const recoveries: Recovery[] = [];
     for (const name of ["connect", "connection"]) {
-      for (const socket of sockets) {
+      for (const socket of sockets.filter(({ nsp }) => nsp.listenerCount(name) > 0)) {
         const completion = this.work.emitEvent(socket.nsp, name, [socket], socket.conn);
         if (completion) recoveries.push([socket.conn, completion]);
       }
@@ -214,4 +238,12 @@ class SocketIoService extends AdapterService<NamespaceSnapshot[]> {
     const parent = [...this.io.parentNsps.values()][parentIndex];
     return this.io._nsps.get(name) ?? parent?.createChild(name) ?? this.io.of(name);
   }
+}
+
+function selectSharedRooms(rooms: Map<string, Set<string>>): Map<string, Set<string>> {
+  const sharedRooms = new Map<string, Set<string>>();
+  rooms.forEach((members, name) => {
+    if (members.size > 1 || !members.has(name)) sharedRooms.set(name, members);
+  });
+  return sharedRooms;
 }

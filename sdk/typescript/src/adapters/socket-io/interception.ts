@@ -20,6 +20,8 @@ import type { Session } from "./session.js";
 
 /** The packet types CONNECT and CONNECT_ERROR. */
 const CONNECT_ANSWERS = [0, 4];
+/** `handshake.auth` is the client's, and serializing a very deep one would abort every move. */
+const MAX_AUTH_DEPTH = 64;
 
 interface Observer {
   work: PendingWork;
@@ -81,9 +83,15 @@ function trackCallback(work: PendingWork, session: Session, description: string)
   });
 }
 
+function exceedsDepth(value: unknown, maxDepth: number): boolean {
+  if (typeof value !== "object" || value === null) return false;
+  return maxDepth === 0 || Object.values(value).some((item) => exceedsDepth(item, maxDepth - 1));
+}
+
 /** Covers the matchers of dynamic namespaces and the middlewares, which all precede the answer. */
 function interceptConnects(): void {
   interceptMethod(Client.prototype, "connect", (client, values, { work }, connect) => {
+    if (exceedsDepth(values[1], MAX_AUTH_DEPTH)) return client.conn.terminate("parse error");
     const connects = pendingConnects.get(client) ?? new Map();
     connects.get(values[0])?.();
     connects.set(values[0], trackCallback(work, client.conn, "a namespace's middleware"));

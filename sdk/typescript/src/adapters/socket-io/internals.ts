@@ -49,7 +49,7 @@ export interface InternalNamespace extends EventEmitter {
   name: string;
   server: InternalServer;
   sockets: Map<string, InternalSocket>;
-  adapter: EventEmitter & { addAll(id: string, rooms: Set<string>): unknown };
+  adapter: EventEmitter & Record<"rooms" | "sids", Map<string, Set<string>>>;
   _ids: number;
   emitReserved(name: string, ...values: unknown[]): unknown;
 }

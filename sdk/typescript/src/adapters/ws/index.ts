@@ -9,7 +9,7 @@ import { serve } from "../../runtime.js";
 import type { CloseReason, HttpRequest, Service } from "../../service.js";
 import { type AdapterOptions, AdapterService, type Recovery } from "../adapter-service.js";
 import { HttpConnection } from "../http-connection.js";
-import { collectProperties } from "../serialization.js";
+import { checkValue, collectProperties } from "../serialization.js";
 import { MovableWebSocket } from "./websocket.js";
 
 export interface WebSocketOptions extends AdapterOptions {
@@ -48,7 +48,8 @@ interface SocketPart {
   fields: Pick<MovableWebSocket, "_protocol" | "_readyState" | "_paused">;
 }
 
-type SocketProperties = Map<number, object>;
+/** The application's properties on the socket of each stream. */
+type SocketProperties = { streams: number[]; properties: object[] };
 
 class WebSocketService extends AdapterService<SocketProperties> {
   #entries = new Map<number, { socket: MovableWebSocket; serverIndex: number }>();
@@ -89,6 +90,8 @@ class WebSocketService extends AdapterService<SocketProperties> {
   snapshotPart(stream: number): string | undefined {
     const entry = this.#entries.get(stream);
     if (!entry) return;
+    // A value that cannot move fails before the pause, and V8 compiles this code ahead of it.
+    checkValue(collectProperties(entry.socket, this.#frameworkKeys));
     const { _connection, _protocol, _readyState, _paused } = entry.socket;
     return JSON.stringify({
       serverIndex: entry.serverIndex,
@@ -109,22 +112,21 @@ class WebSocketService extends AdapterService<SocketProperties> {
   }
 
   protected snapshotConnections(): SocketProperties {
-    const properties: SocketProperties = new Map();
-    this.#entries.forEach(({ socket }, stream) => {
-      properties.set(stream, collectProperties(socket, this.#frameworkKeys));
-    });
-    return properties;
+    const properties = [...this.#entries.values()].map(({ socket }) =>
+      collectProperties(socket, this.#frameworkKeys),
+    );
+    return { streams: [...this.#entries.keys()], properties };
   }
 
-  protected recoverConnections(properties: SocketProperties): Recovery[] {
+  protected recoverConnections({ streams, properties }: SocketProperties): Recovery[] {
     // Parts arrive in any order, and `clients` must keep that of the source.
     const restoredEntries = this.#entries;
     this.#entries = new Map();
-    properties.forEach((values, stream) => {
+    streams.forEach((stream, index) => {
       const entry = restoredEntries.get(stream);
       if (!entry) throw new Error(`the part of stream ${stream} is missing`);
       this.#entries.set(stream, entry);
-      Object.assign(entry.socket, values);
+      Object.assign(entry.socket, properties[index]);
       this.#getClients(entry.serverIndex)?.add(entry.socket);
     });
     const recoveries: Recovery[] = [];
