@@ -15,7 +15,14 @@ import time
 from collections.abc import Iterator
 from pathlib import Path
 
-from chat_servers import FRAMEWORKS, Framework, Project, create_chat_service, run_chat_clients
+from chat_servers import (
+    FRAMEWORKS,
+    Framework,
+    Project,
+    create_chat_service,
+    enable_restarts_ahead,
+    run_chat_clients,
+)
 from cluster import Cluster, run_dev_cluster, wait_until
 
 RUN_COUNT = 3
@@ -109,8 +116,7 @@ def measure_pauses(cluster: Cluster, project: Project, framework: Framework) -> 
     command = project.install_program(framework.movable_source)
     measure_pause(cluster, framework.name, framework.client_kind, command)
     if framework.name == "fastapi":
-        script = Path(command[1])
-        script.write_text(script.read_text().replace("state=", "restarts_ahead=True, state="))
+        command = enable_restarts_ahead(command)
         measure_pause(cluster, "fastapi with restarts_ahead", framework.client_kind, command)
 
 

@@ -84,6 +84,13 @@ class Project:
         assert result.returncode == 0, f"{command} failed:\n{result.stdout}{result.stderr}"
 
 
+def enable_restarts_ahead(fastapi_command: list[str]) -> list[str]:
+    interpreter, script = fastapi_command
+    variant = Path(script).with_name("fastapi_chat_ahead.py")
+    variant.write_text(Path(script).read_text().replace("state=", "restarts_ahead=True, state="))
+    return [interpreter, str(variant)]
+
+
 def create_chat_service(cluster: Cluster, name: str, client_kind: str, command: list[str]) -> str:
     """Return the service's public address."""
     scheme = "tcp" if client_kind == "tcp" else "ws"

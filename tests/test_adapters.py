@@ -7,7 +7,14 @@ from pathlib import Path
 
 import pytest
 
-from chat_servers import FRAMEWORKS, Framework, Project, create_chat_service, run_chat_clients
+from chat_servers import (
+    FRAMEWORKS,
+    Framework,
+    Project,
+    create_chat_service,
+    enable_restarts_ahead,
+    run_chat_clients,
+)
 from cluster import Cluster, wait_until
 from sidecar_commands import SDK_DIRECTORY
 
@@ -33,6 +40,16 @@ def install_server_without_state(project: Project) -> list[str]:
     broken_script = project.directory / "broken.js"
     broken_script.write_text(Path(script).read_text().replace("{ state }", "{}"))
     return [node, str(broken_script)]
+
+
+def move_under_traffic(
+    cluster: Cluster, name: str, client_kind: str, command: list[str], move_count: int
+) -> None:
+    address = create_chat_service(cluster, name, client_kind, command)
+    with run_chat_clients(client_kind, address, TRAFFIC) as read_report:
+        for _ in range(move_count):
+            cluster.run_command("move", name, "--max-attempts=1")
+            wait_until(lambda: all(read_report().values()), "new messages and visitors")
 
 
 @for_each_framework
@@ -74,11 +91,12 @@ def test_stock_clients_stay_exact_through_moves(
     cluster: Cluster, project: Project, framework: Framework
 ) -> None:
     command = project.install_program(framework.movable_source)
-    address = create_chat_service(cluster, framework.name, framework.client_kind, command)
-    with run_chat_clients(framework.client_kind, address, TRAFFIC) as read_report:
-        for _ in range(MOVE_COUNT):
-            cluster.run_command("move", framework.name, "--max-attempts=1")
-            wait_until(lambda: all(read_report().values()), "new messages and visitors")
+    move_under_traffic(cluster, framework.name, framework.client_kind, command, MOVE_COUNT)
+
+
+def test_endpoints_that_restart_ahead_stay_exact(cluster: Cluster, project: Project) -> None:
+    command = enable_restarts_ahead(project.install_program("python/examples/fastapi_chat.py"))
+    move_under_traffic(cluster, "ahead", "ws", command, move_count=20)
 
 
 def test_clients_find_state_that_does_not_move(cluster: Cluster, project: Project) -> None:

@@ -38,4 +38,6 @@ async def run_chat(websocket: WebSocket, name: str = "anonymous", room: str = "l
 
 
 if __name__ == "__main__":
-    uvicorn.run(app, port=int(os.environ["PORT"]), log_level="warning")
+    uvicorn.run(
+        app, port=int(os.environ["PORT"]), log_level="critical", ws_per_message_deflate=False
+    )

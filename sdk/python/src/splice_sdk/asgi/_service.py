@@ -87,7 +87,8 @@ class AsgiService(Service):
 
     def restore_part(self, key: int, part: bytes | None) -> None:
         if part is None:
-            if websocket := self._websockets.pop(key, None):
+            if (websocket := self._websockets.pop(key, None)) and websocket.task:
+                self._endpoints.mark_busy(websocket)
                 websocket.handle_close(1006, "")
             return
         request, is_reader, early_state = pickle.loads(part)
