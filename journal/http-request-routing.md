@@ -35,8 +35,12 @@ measured. An upgraded connection frees the HTTP state, and its per-message path 
 - `Upgrade: h2c` is removed. A server that accepted it would get later requests in HTTP/2 frames.
 - Routing `wss` by `Host` alone would break 0.1.0 users whose CDN sends its origin's name in TLS and
   the public name in `Host`. Falling back to the TLS name for every unknown `Host` would send a
-  deleted service's pooled requests to a neighbour. So the fallback applies only to the `Host` of
-  the connection's first request.
+  deleted service's pooled requests to a neighbour. The first version kept the fallback for the `Host` of
+  a connection's first request, on the guess that the client chose its TLS name for that request. A
+  proxy with a fixed TLS name does not, so a deleted service's request on a new connection still reached
+  the neighbour. A list of deleted names would grow without bound and be lost in a restore. The fallback
+  now applies only to a `Host` that is absent or an IP address, which no `wss` URL can name. The CDN's
+  users must add their public name as a URL.
 - The head is read into memory, where 0.1.0 peeked at it in the kernel. TLS needs that, and a peek
   cannot see a head that exceeds the socket's receive buffer.
 - After an error status the gateway reads until the client closes. Closing with unread input sends a

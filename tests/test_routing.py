@@ -2,7 +2,9 @@
 
 import http.client
 import io
+import select
 import socket
+import ssl
 import sys
 import zlib
 from pathlib import Path
@@ -35,7 +37,19 @@ def open_socket(cluster: Cluster, scheme: str, port: int, server_name: str) -> s
         return connection
     context = cluster.create_tls_context()
     context.check_hostname = False
-    return context.wrap_socket(connection, server_hostname=server_name)
+    client = context.wrap_socket(connection, server_hostname=server_name)
+    read_session_ticket(client)
+    return client
+
+
+def read_session_ticket(client: ssl.SSLSocket) -> None:
+    """`connect` reads in a second thread, and OpenSSL cannot process a ticket during a write."""
+    client.setblocking(False)
+    while not (client.session and client.session.has_ticket):
+        assert select.select([client], [], [], TIMEOUT_S)[0], "no session ticket arrived"
+        with pytest.raises(ssl.SSLWantReadError):
+            client.recv(1)
+    client.settimeout(TIMEOUT_S)
 
 
 def read_response(reader: io.BufferedIOBase) -> tuple[int, str]:
@@ -144,6 +158,26 @@ def test_request_that_cannot_be_routed_gets_a_status(cluster: Cluster, scheme: s
             client.sendall(f"GET / HTTP/1.1\r\n{headers}\r\n\r\n".encode())
             assert read_response(reader)[0] == expected_status
             assert reader.read() == b""
+
+
+def test_first_request_for_a_deleted_service_does_not_reach_the_tls_server_name(
+    cluster: Cluster,
+) -> None:
+    port = cluster.allocate_port()
+    for name in ["origin", "deleted"]:
+        create_http_server(cluster, name, f"wss://0.0.0.0:{port}?server_name={name}.test")
+    cluster.run_command("service", "delete", "deleted")
+
+    def fetch_response(host: str) -> tuple[int, str]:
+        with open_socket(cluster, "wss", port, "origin.test") as client:
+            client.sendall(f"GET / HTTP/1.1\r\nHost: {host}\r\n\r\n".encode())
+            return read_response(client.makefile("rb"))
+
+    # The status is 503 until the deleted service is fenced.
+    assert fetch_response("deleted.test") in [(404, ""), (503, "")]
+    assert fetch_response("unknown.test") == (404, "")
+    for host in ["origin.test", f"{cluster.gateways[0].public_ip}:{port}", "[::1]"]:
+        assert fetch_response(host) == (200, "origin / 0")
 
 
 def test_gateway_without_public_ips_serves_a_specific_ip_beside_the_wildcard(

@@ -146,23 +146,19 @@ impl Directory {
 
     /// Completes `destination` with what a request names, and finds its service.
     ///
-    /// If `may_be_alias`, an `authority` that no URL names stands for the TLS server name: a CDN
-    /// or a client that dials an IP address sends such a pair.
+    /// An `authority` that is empty or an IP address leaves the TLS server name in force. An unknown
+    /// name must not: behind a proxy with one server name, it may be that of a deleted service.
     pub fn route_request(
         &self,
         destination: &mut Destination,
         authority: &str,
         path: &str,
-        may_be_alias: bool,
     ) -> Result<Match, Miss> {
-        let (entries, name) = (self.entries.read(), HostName::new(authority));
-        let is_udp = destination.scheme.is_multiplexed();
-        let dial = self.build_dial(is_udp, destination.address, &name, &[]);
-        if !may_be_alias || destination.name.as_str().is_empty() || entries.urls.has_name(&dial) {
-            destination.name = name;
+        if has_host_name(authority) || destination.name.as_str().is_empty() {
+            destination.name = HostName::new(authority);
         }
         destination.path = Some(RoutePath::new(path));
-        self.find_in_entries(&entries, destination)
+        self.route_destination(destination)
     }
 
     fn find_in_entries(
@@ -233,6 +229,11 @@ impl std::fmt::Display for Destination {
     }
 }
 
+fn has_host_name(authority: &str) -> bool {
+    let host = authority.split(':').next().unwrap_or_default();
+    !host.is_empty() && !host.starts_with('[') && host.parse::<IpAddr>().is_err()
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -265,7 +266,7 @@ mod tests {
     }
 
     #[test]
-    fn authority_selects_the_service_unless_it_is_an_alias_of_the_server_name() {
+    fn authority_selects_the_service_unless_it_has_no_host_name() {
         let directory = create_directory(&[
             "wss://0.0.0.0:1",
             "wss://0.0.0.0:1?server_name=a.test",
@@ -273,18 +274,20 @@ mod tests {
             "wss://0.0.0.0:1/match?server_name=c.test",
             "tls://0.0.0.0:1?server_name=d.test",
         ]);
-        for (authority, may_be_alias, expected_id) in [
-            ("B.test.:1", true, Some(2)),
-            ("192.0.2.1:1", true, Some(1)),
-            ("unknown.test", true, Some(1)),
-            ("unknown.test", false, Some(0)),
-            ("c.test", true, Some(0)),
-            ("d.test", true, None),
+        for (authority, expected_id) in [
+            ("B.test.:1", Some(2)),
+            ("", Some(1)),
+            ("192.0.2.1:1", Some(1)),
+            ("[2001:db8::1]:1", Some(1)),
+            ("unknown.test", Some(0)),
+            (&"a".repeat(300), Some(0)),
+            ("c.test", Some(0)),
+            ("d.test", None),
         ] {
             let address = "192.0.2.1:1".parse().unwrap();
             let (mut destination, _) =
                 directory.route_hello(false, address, Some("a.test"), &[]).unwrap();
-            let found = directory.route_request(&mut destination, authority, "/", may_be_alias);
+            let found = directory.route_request(&mut destination, authority, "/");
             assert_eq!(found.ok().map(|found| found.service.id.0), expected_id, "{authority}");
         }
     }

@@ -168,7 +168,7 @@ impl Clients {
         }
         let found = match request {
             Some(request) => {
-                self.directory.route_request(&mut destination, request.host, request.path, true)
+                self.directory.route_request(&mut destination, request.host, request.path)
             }
             None => self.directory.route_destination(&mut destination),
         };

@@ -304,7 +304,7 @@ impl Client {
         directory: &Directory,
         core: &mut Core,
     ) -> Result<(), Rejection> {
-        let found = directory.route_request(destination, &request.host, &request.path, true);
+        let found = directory.route_request(destination, &request.host, &request.path);
         let found = found.map_err(|miss| match miss {
             Miss::NoUrl => Rejection(StatusCode::NOT_FOUND, "no listen URL matches"),
             Miss::OwnerPending => {

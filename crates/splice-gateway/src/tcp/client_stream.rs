@@ -35,8 +35,7 @@ pub(super) struct HttpConnection {
 pub(super) struct RequestContext {
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
-    /// The authority of the connection's first request, once that is routed.
-    pub(super) first_authority: Option<String>,
+    pub(super) has_routed_request: bool,
 }
 
 #[derive(Clone, Serialize, Deserialize)]

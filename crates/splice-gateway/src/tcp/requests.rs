@@ -20,13 +20,13 @@ pub(super) enum Progress {
 
 impl HttpConnection {
     pub(super) fn new(stream: Stream, destination: Box<Destination>) -> Self {
-        let context = RequestContext { destination, first_authority: None };
+        let context = RequestContext { destination, has_routed_request: false };
         Self { stream, head: HeadBuffer::default(), context }
     }
 
     /// Returns whether it has served a request, and nothing of the next has arrived.
     pub(super) fn is_idle(&self) -> bool {
-        self.context.first_authority.is_some() && self.head.is_empty()
+        self.context.has_routed_request && self.head.is_empty()
     }
 
     /// Reads at most once, so that a client cannot occupy its worker.
@@ -60,19 +60,16 @@ impl HttpConnection {
     ) -> io::Result<Progress> {
         let (RequestHead { authority, path, .. }, context) = (&request, &mut self.context);
         let mut destination = *context.destination.clone();
-        // The client chose the server name for its first request only.
-        let may_be_alias =
-            authority == context.first_authority.get_or_insert_with(|| authority.clone());
-        let rejection =
-            match directory.route_request(&mut destination, authority, path, may_be_alias) {
-                Ok(found) => {
-                    let exchange = Exchange::new(request, self.head);
-                    let stream = ClientStream::with_exchange(self.stream, exchange, self.context);
-                    return Ok(Progress::Routed(stream, destination, found));
-                }
-                Err(Miss::NoUrl) => Rejection::NoService,
-                Err(Miss::OwnerPending) => Rejection::OwnerPending,
-            };
+        context.has_routed_request = true;
+        let rejection = match directory.route_request(&mut destination, authority, path) {
+            Ok(found) => {
+                let exchange = Exchange::new(request, self.head);
+                let stream = ClientStream::with_exchange(self.stream, exchange, self.context);
+                return Ok(Progress::Routed(stream, destination, found));
+            }
+            Err(Miss::NoUrl) => Rejection::NoService,
+            Err(Miss::OwnerPending) => Rejection::OwnerPending,
+        };
         let detail = format!("{destination}: {rejection}");
         self.reject_request(&rejection, CloseReason::NoService, detail)
     }

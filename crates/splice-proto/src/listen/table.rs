@@ -110,14 +110,6 @@ impl<V: Ord> ListenTable<V> {
         (url.scheme == scheme && url.accepts_alpn(alpn)).then_some(value)
     }
 
-    /// Returns whether the `server_name` of any URL of the dialled address matches the dialled name.
-    pub fn has_name(&self, dial: &Dial) -> bool {
-        self.list_addresses(dial).flat_map(BTreeMap::values).any(|names| {
-            list_covering_keys(dial.name.as_str())
-                .any(|key| !key.is_empty() && names.contains_key(key))
-        })
-    }
-
     /// Returns the values of the entries that [`ListenUrl::conflicts_with`] `url`.
     pub fn list_conflicts(&self, url: &ListenUrl) -> BTreeSet<&V> {
         let mut entries = Vec::new();
