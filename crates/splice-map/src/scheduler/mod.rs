@@ -1,6 +1,7 @@
 //! The leader's planner. It holds only what a new leader can learn again from heartbeats.
 
 mod admission;
+mod adoption;
 mod balance;
 mod capacity;
 mod config;
@@ -37,7 +38,7 @@ use self::{
     registration::PendingRegistrations,
     steering::SteeringPlanner,
 };
-use crate::{Command, Decision, RecoveryStep, RouteMap};
+use crate::{Command, Decision, RouteMap};
 
 /// A longer gap between two plans means that this node was paused or had no quorum. Silence
 /// during it says nothing about other nodes.
@@ -190,11 +191,7 @@ impl Scheduler {
             now_ms,
         };
         if let Some(adoption) = &map.cluster.adoption {
-            let is_due = adoption.list_awaited_gateways(&map.cluster).is_empty()
-                && (adoption.has_all_instances(&map.cluster)
-                    || observation
-                        .has_elapsed(self.adoption_started_at_ms, self.config.outage_timeout_ms));
-            return is_due.then(|| RecoveryStep::FinishAdoption.into()).into_iter().collect();
+            return adoption::plan_adoption(observation, adoption, self.adoption_started_at_ms);
         }
         self.adoption_started_at_ms = now_ms;
         let mut decisions = Vec::new();

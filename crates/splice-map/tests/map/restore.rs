@@ -201,3 +201,22 @@ fn move_that_finished_without_control_survives_a_restore() {
     assert_eq!(fleet.get_holder("s0").instance_id, grant.target.instance_id);
     assert_eq!(fleet.get_status().moves, []);
 }
+
+#[test]
+fn restore_skips_only_a_gateway_whose_heartbeat_is_of_the_first_release() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    start_restore(&mut fleet, backup);
+    let heartbeat =
+        splice_api::GatewayHeartbeat { supports_extended_urls: true, ..Default::default() };
+    fleet.gateway_loads.insert("g1".into(), heartbeat);
+    for silent_nodes in [&["g1"][..], &[]] {
+        fleet.silence_nodes(silent_nodes);
+        fleet.tick_for(20_000);
+        let waiting_for = fleet.map.list_services().remove(0).waiting_for;
+        assert_eq!(waiting_for.unwrap(), "gateway g1 to list its routes or be removed");
+    }
+    fleet.gateway_loads.clear();
+    fleet.tick_for(200);
+    assert_eq!(fleet.list_instances().len(), 1);
+}
