@@ -2,6 +2,7 @@
 
 mod benchmarks;
 mod checkpoints;
+mod damaged_checkpoint;
 mod endings;
 mod harness;
 mod http;
