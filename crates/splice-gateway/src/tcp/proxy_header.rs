@@ -38,7 +38,7 @@ pub(super) fn peek_input(socket: &TcpStream, buffer: &mut [u8]) -> io::Result<us
     }
 }
 
-fn parse_proxy_header(input: &[u8]) -> io::Result<Option<ProxyHeader>> {
+pub(super) fn parse_proxy_header(input: &[u8]) -> io::Result<Option<ProxyHeader>> {
     let build_error = |cause: String| io::Error::other(format!("invalid PROXY header: {cause}"));
     let is_version_1 = std::iter::zip(input, VERSION_1_PREFIX).all(|(left, right)| left == right);
     let max_len = if is_version_1 { MAX_VERSION_1_LEN } else { MAX_HEADER_LEN };

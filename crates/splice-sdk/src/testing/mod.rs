@@ -13,7 +13,7 @@ use splice_proto::{frame::StreamKind, id};
 
 use crate::{
     Message, Options, Protocol, Service, StopReason,
-    transfer::parts::PartCopier,
+    transfer::{parts::PartCopier, record::RecordReader, target::Target},
     websocket::frame::{MASK_BIT, Opcode, encode_frame, parse_length},
 };
 
@@ -204,6 +204,28 @@ impl<S: Service> ServiceTester<S> {
         self.moving.service.handle_stop(StopReason::Moved);
         self.moving.activate_target(service, context);
     }
+}
+
+/// Gives a move's target the encoded `records`, then `link_input`. Public for the fuzz targets.
+#[doc(hidden)]
+pub fn replay_transfer(
+    service: impl Service,
+    mut records: &[u8],
+    mut link_input: &[u8],
+) -> crate::Result {
+    let mut source = start_harness(service);
+    let ((_, mut context), service) = (source.freeze_source(), &mut source.service);
+    let (mut reader, mut target) = (RecordReader::default(), Target::default());
+    while let Some(record) = reader.read_record(&mut records)? {
+        target.apply_record(record, service, &mut context)?;
+        target.poll_service(service, &mut context)?;
+    }
+    context.dispatch_resumption(service);
+    let link = context.holder.accept_link("gateway".into());
+    context.dispatch_link_input(service, link, &mut link_input);
+    context.dispatch_local_events(service);
+    context.holder.write_output(link, &mut Vec::new(), usize::MAX);
+    Ok(())
 }
 
 fn start_harness<S: Service>(service: S) -> Harness<S> {

@@ -1,0 +1,107 @@
+#!/usr/bin/env python3
+"""Builds the fuzz targets and runs each on one core. Needs `cargo install cargo-fuzz`.
+
+Corpora, logs and failing inputs are kept under fuzz/target/runs.
+"""
+
+import argparse
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+FUZZ_DIRECTORY = Path(__file__).resolve().parent
+ROOT = FUZZ_DIRECTORY.parent
+GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.1.0"
+
+UPGRADE_REQUEST = (
+    b"GET /a HTTP/1.1\r\nHost: a.test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+    b"Sec-WebSocket-Key: dGhlIHNhbXBsZSBub25jZQ==\r\nSec-WebSocket-Version: 13\r\n"
+    b"Sec-WebSocket-Protocol: a, b\r\n\r\n"
+)
+BODIES = [
+    b"Content-Length: 2\r\nExpect: 100-continue\r\nUpgrade: h2c\r\n\r\nok",
+    b"Transfer-Encoding: chunked\r\nConnection: close\r\n\r\n2;x=y\r\nok\r\n0\r\nA: b\r\n\r\n",
+]
+# A fragmented text message around a ping, then a close.
+WEBSOCKET_FRAMES = bytes.fromhex("018100000000 61 898000000000 808100000000 62 888200000000 03e8")
+QPACK_REQUEST = (
+    b"\0\0\xcf\xd7\x50\x06a.test\x51\x02/a\x27\x02:protocol\x0cwebtransport\x5f\x4b\x01o"
+)
+CLOSE_CAPSULE_FRAME = bytes.fromhex("0008 6843 05 00000007 78")
+
+
+def read_hexadecimal_column(path: Path, first_word: str, column_index: int) -> list[bytes]:
+    rows = [line.split() for line in path.read_text().splitlines()]
+    return [bytes.fromhex(row[column_index]) for row in rows if row[:1] == [first_word]]
+
+
+def list_seeds() -> dict[str, list[bytes]]:
+    """Returns the initial inputs of each target: the golden bytes, where a format has them."""
+    messages = read_hexadecimal_column(GOLDEN_DIRECTORY / "samples.txt", "message", 1)
+    requests = [b"POST http://b.test/b?c HTTP/1.1\r\n" + body for body in BODIES]
+    responses = [b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\n" + body for body in BODIES]
+    requests.append(UPGRADE_REQUEST + WEBSOCKET_FRAMES)
+    responses.append(b"HTTP/1.1 101 Switching Protocols\r\n\r\n")
+    session = bytes([1, len(QPACK_REQUEST)]) + QPACK_REQUEST + CLOSE_CAPSULE_FRAME
+    chunk_len = b"\x06"
+    return {
+        "backup": [(ROOT / "crates/splice-map/tests/golden/backup-v1.bin").read_bytes()],
+        "client_packet": [
+            bytes.fromhex("060006 01000002 0303 01"),
+            bytes.fromhex("0b000161 04040701 0200000000 310162"),
+            b"PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\n",
+            b"PROXY TCP6 2001:db8::1 2001:db8::2 1 2\r\n",
+            b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes(12),
+        ],
+        "http_exchange": [
+            chunk_len + request + b"\0" + response for request in requests for response in responses
+        ],
+        "link": [
+            (GOLDEN_DIRECTORY / "link_input.bin").read_bytes(),
+            *(len(message).to_bytes(2, "little") + message for message in messages),
+            *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
+        ],
+        "service_input": [chunk_len + request for request in requests],
+        "text": [
+            b"wss://[::1]:443/a/../%2f?server_name=*.a.test&alpn=http/1.1",
+            b"192.0.2.1-192.0.2.9:1000-2000",
+            b"splice://gateway/a",
+            b"splice://instance/" + b"1" * 32 + b"/" + b"2" * 32,
+        ],
+        "transfer": [(GOLDEN_DIRECTORY / "transfer.bin").read_bytes()],
+        "webtransport": [chunk_len + QPACK_REQUEST, chunk_len + session],
+    }
+
+
+def start_target(name: str, seeds: list[bytes], seconds: int) -> subprocess.Popen[bytes]:
+    run_directory = FUZZ_DIRECTORY / "target/runs" / name
+    (run_directory / "corpus").mkdir(parents=True, exist_ok=True)
+    for index, seed in enumerate(seeds):
+        (run_directory / f"corpus/seed-{index}").write_bytes(seed)
+    [binary] = FUZZ_DIRECTORY.glob(f"target/*/release/{name}")
+    command = ["nice", str(binary), f"-max_total_time={seconds}", "-timeout=20", "corpus"]
+    with (run_directory / "log").open("wb") as log:
+        return subprocess.Popen(command, cwd=run_directory, stdout=log, stderr=log)
+
+
+def main() -> None:
+    seeds = list_seeds()
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seconds", type=int, default=600)
+    parser.add_argument("--target", action="append", choices=seeds, help="default: all")
+    arguments = parser.parse_args()
+    # The targets use the dependency versions of the product.
+    shutil.copy(ROOT / "Cargo.lock", FUZZ_DIRECTORY)
+    # Sanitizers need a nightly toolchain, and the parsers have no unsafe code.
+    build_command = ["cargo", "fuzz", "build", "--sanitizer=none", "--codegen-units=16"]
+    subprocess.run(build_command, cwd=ROOT, check=True)
+    names = arguments.target or seeds
+    processes = {name: start_target(name, seeds[name], arguments.seconds) for name in names}
+    failed_names = [name for name, process in processes.items() if process.wait() != 0]
+    if failed_names:
+        sys.exit("\n".join(f"failed: see fuzz/target/runs/{name}/log" for name in failed_names))
+
+
+if __name__ == "__main__":
+    main()

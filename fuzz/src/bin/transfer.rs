@@ -1,0 +1,23 @@
+//! The records of a move and the checkpoint in them, followed by a gateway's link input.
+#![no_main]
+
+const LENGTH_OFFSET: usize = 9;
+const CHECKSUM_OFFSET: usize = 13;
+const HEADER_LEN: usize = 17;
+
+libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    let mut records = input.to_vec();
+    update_checksums(&mut records);
+    let link_input = include_bytes!("../../../tools/splice-golden/0.1.0/link_input.bin");
+    let _ = splice_sdk::testing::replay_transfer(splice_fuzz::Echo, &records, link_input);
+});
+
+/// Without valid checksums, no mutation would reach the checkpoint's decoders.
+fn update_checksums(mut records: &mut [u8]) -> Option<()> {
+    loop {
+        let (fields, checksum) = records.split_off_mut(..HEADER_LEN)?.split_at_mut(CHECKSUM_OFFSET);
+        let payload_len = u32::from_le_bytes(*fields[LENGTH_OFFSET..].first_chunk()?);
+        let payload = records.split_off_mut(..payload_len as usize)?;
+        checksum.copy_from_slice(&crc32fast::hash(&[fields, payload].concat()).to_le_bytes());
+    }
+}
