@@ -23,6 +23,18 @@ const QUOTA: Limits = Limits { min_units: 1, initial_units: 32, max_units: 1024 
 const WINDOW_DURATION: Duration = Duration::from_millis(25);
 /// The same for the events of one client, while other clients are active.
 const QUOTA_DURATION: Duration = Duration::from_micros(200);
+/// A quota lasts this many empty round trips longer, so that wake-ups stay a small part of its cost.
+/// Any other client's message waits for about as many wake-ups on its own path.
+const QUOTA_ROUND_TRIP_COUNT: u32 = 3;
+/// Limits each sample of the empty round trip, which the service's timers can inflate.
+const MAX_EMPTY_ROUND_TRIP: Duration = Duration::from_micros(500);
+const CALIBRATION_INTERVAL: Duration = Duration::from_millis(50);
+/// Replaces `QUOTA_DURATION` while every active client pipelines.
+const PIPELINED_QUOTA_DURATION: Duration = Duration::from_millis(4);
+/// A client counts as pipelining for this long after it had a whole quota of events waiting.
+const PIPELINING_DURATION: Duration = Duration::from_millis(250);
+/// A new flood looks interactive at first, and must not displace the record of another client.
+const MAX_INTERACTIVE_EVENT_COUNT: usize = 4;
 /// Clients compete for this long after two of them have had events.
 const CONTENTION_DURATION: Duration = Duration::from_secs(10);
 
@@ -45,6 +57,11 @@ pub(super) struct EventWindow {
     quotas: FxHashMap<ClientId, Quota>,
     last_client: Option<ClientId>,
     last_contention_time: Option<Instant>,
+    /// The latest events of clients that do not pipeline, one for each client, oldest first.
+    interactive_events: VecDeque<(ClientId, Instant)>,
+    /// The moving average of the duration of a batch without events.
+    empty_round_trip: Duration,
+    next_calibration_time: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -53,12 +70,29 @@ struct Batch {
     has_filled_window: bool,
     /// The clients that used up their quota in this batch.
     paused_clients: Vec<ClientId>,
+    /// Clients that stay paused for this batch too, so that it is likely to be empty.
+    held_clients: Vec<ClientId>,
 }
 
 struct Quota {
     size_units: usize,
     used_units: usize,
     renewal_time: Instant,
+    /// An event was delivered in the turn of the renewal, so it had been waiting.
+    had_waiting_event: bool,
+    pipelining_end_time: Instant,
+}
+
+impl Quota {
+    fn new(size_units: usize, pipelining_end_time: Instant, now: Instant) -> Self {
+        Self {
+            size_units,
+            used_units: 0,
+            renewal_time: now,
+            had_waiting_event: false,
+            pipelining_end_time,
+        }
+    }
 }
 
 impl Limits {
@@ -85,6 +119,9 @@ impl EventWindow {
             quotas: FxHashMap::default(),
             last_client: None,
             last_contention_time: None,
+            interactive_events: VecDeque::new(),
+            empty_round_trip: Duration::ZERO,
+            next_calibration_time: None,
         }
     }
 
@@ -102,8 +139,15 @@ impl EventWindow {
         self.used_units += units;
         self.current_batch.units += units;
         self.current_batch.has_filled_window |= self.is_full();
-        let new_quota = Quota { size_units: QUOTA.initial_units, used_units: 0, renewal_time: now };
-        let quota = self.quotas.entry(client).or_insert(new_quota);
+        let quota = self.quotas.entry(client).or_insert(Quota::new(QUOTA.initial_units, now, now));
+        quota.had_waiting_event |= quota.renewal_time == now;
+        if quota.pipelining_end_time <= now {
+            self.interactive_events.retain(|&(sender, _)| sender != client);
+            if self.interactive_events.len() == MAX_INTERACTIVE_EVENT_COUNT {
+                self.interactive_events.pop_front();
+            }
+            self.interactive_events.push_back((client, now));
+        }
         quota.used_units += units;
         let is_exhausted = quota.used_units >= quota.size_units;
         self.current_batch.paused_clients.extend(is_exhausted.then_some(client));
@@ -119,8 +163,8 @@ impl EventWindow {
     #[must_use]
     pub fn poll_ping(&mut self, is_turn_end: bool, now: Instant) -> bool {
         let batch = &self.current_batch;
-        let is_due =
-            batch.units >= self.size_units / 2 || is_turn_end && !batch.paused_clients.is_empty();
+        let has_clients = !(batch.paused_clients.is_empty() && batch.held_clients.is_empty());
+        let is_due = batch.units >= self.size_units / 2 || is_turn_end && has_clients;
         let is_probe_due = !self.is_ping_answered
             && self.last_client.is_some()
             && self.unanswered_batches.is_empty();
@@ -143,7 +187,7 @@ impl EventWindow {
 
     /// Ends the oldest batch, and returns the clients to resume.
     pub fn handle_pong(&mut self, now: Instant) -> Vec<ClientId> {
-        let Some((ping_time, batch)) = self.unanswered_batches.pop_front() else {
+        let Some((ping_time, mut batch)) = self.unanswered_batches.pop_front() else {
             return Vec::new();
         };
         self.is_ping_answered = true;
@@ -152,24 +196,48 @@ impl EventWindow {
         if batch.has_filled_window {
             self.size_units = WINDOW.adapt_size(self.size_units, duration, WINDOW_DURATION);
         }
-        let is_contended =
-            self.last_contention_time.is_some_and(|time| now - time < CONTENTION_DURATION);
-        let target_duration = if is_contended { QUOTA_DURATION } else { WINDOW_DURATION / 4 };
+        let target_duration = self.select_quota_duration(now);
         for client in &batch.paused_clients {
             let Some(quota) = self.quotas.get_mut(client) else { continue };
             // A client that sends more slowly than the service works has not caused the delay.
             let size_units = if ping_time - quota.renewal_time > duration {
                 QUOTA.initial_units.min(2 * quota.size_units)
             } else {
+                if quota.had_waiting_event {
+                    quota.pipelining_end_time = now + PIPELINING_DURATION;
+                    self.interactive_events.retain(|(sender, _)| sender != client);
+                }
                 QUOTA.adapt_size(quota.size_units, duration, target_duration)
             };
-            *quota = Quota { size_units, used_units: 0, renewal_time: now };
+            *quota = Quota::new(size_units, quota.pipelining_end_time, now);
         }
+        if batch.units == 0 {
+            self.empty_round_trip =
+                (3 * self.empty_round_trip + duration.min(MAX_EMPTY_ROUND_TRIP)) / 4;
+        } else if self.used_units == 0 && self.next_calibration_time <= Some(now) {
+            self.next_calibration_time = Some(now + CALIBRATION_INTERVAL);
+            self.current_batch.held_clients.append(&mut batch.paused_clients);
+        }
+        for client in &batch.held_clients {
+            self.quotas.entry(*client).and_modify(|quota| quota.renewal_time = now);
+        }
+        batch.paused_clients.append(&mut batch.held_clients);
         batch.paused_clients
     }
 
     pub fn remove_client(&mut self, client: ClientId) {
         self.quotas.remove(&client);
+    }
+
+    fn select_quota_duration(&self, now: Instant) -> Duration {
+        let is_recent = |time| now - time < CONTENTION_DURATION;
+        if !self.last_contention_time.is_some_and(is_recent) {
+            WINDOW_DURATION / 4
+        } else if self.interactive_events.back().is_some_and(|&(_, time)| is_recent(time)) {
+            QUOTA_DURATION + QUOTA_ROUND_TRIP_COUNT * self.empty_round_trip
+        } else {
+            PIPELINED_QUOTA_DURATION
+        }
     }
 }
 
@@ -178,11 +246,20 @@ mod tests {
     use super::*;
 
     /// Lets `client_count` clients send without limit to a service that needs `event_duration` for
-    /// each event. Returns the number of events in the socket in each round.
+    /// each event. Returns the number of their events in the socket in each round.
     fn simulate_flood(client_count: u64, event_duration: Duration) -> Vec<u32> {
+        simulate_clients(client_count, event_duration, Duration::ZERO, true)[..10].to_vec()
+    }
+
+    fn simulate_clients(
+        client_count: u64,
+        event_duration: Duration,
+        round_trip: Duration,
+        has_interactive_client: bool,
+    ) -> Vec<u32> {
         let (mut window, mut now) = (EventWindow::new(2), Instant::now());
         let mut ready_clients: VecDeque<_> = (1..=client_count).map(ClientId).collect();
-        assert!(!window.record_event(ClientId(0), 0, now));
+        assert!(!(has_interactive_client && window.record_event(ClientId(0), 0, now)));
         let run_round = |_| {
             let mut event_count = 0;
             while let Some(client) = ready_clients.pop_front_if(|_| !window.is_full()) {
@@ -192,11 +269,11 @@ mod tests {
                 }
             }
             assert!(window.poll_ping(true, now), "paused clients wait for no Pong");
-            now += event_duration * event_count;
+            now += round_trip + event_duration * event_count;
             ready_clients.extend(window.handle_pong(now));
             event_count
         };
-        (0..10).map(run_round).collect()
+        (0..2000).map(run_round).filter(|&event_count| event_count > 0).collect()
     }
 
     #[test]
@@ -212,6 +289,18 @@ mod tests {
     fn one_client_gets_as_many_events_as_fit_its_time() {
         assert_eq!(simulate_flood(1, Duration::from_millis(1))[3..], [1; 7]);
         assert_eq!(simulate_flood(1, Duration::from_micros(1))[3..], [200; 7]);
+    }
+
+    #[test]
+    fn clients_that_all_pipeline_get_large_quotas() {
+        assert_eq!(simulate_clients(4, Duration::from_micros(2), Duration::ZERO, false)[20], 2000);
+    }
+
+    #[test]
+    fn slow_wake_ups_do_not_shrink_the_quota() {
+        let round_trip = Duration::from_micros(300);
+        let mut event_counts = simulate_clients(1, Duration::from_micros(2), round_trip, true);
+        assert!((380..=400).contains(&event_counts.pop().unwrap()));
     }
 
     #[test]
