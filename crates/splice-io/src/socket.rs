@@ -15,14 +15,14 @@ const TCP_RTO_MAX_MS: c_int = 44;
 const TCP_RTO_MIN_US: c_int = 45;
 const TCP_DELACK_MAX_US: c_int = 46;
 
-/// Values for each link timer, in order of preference. The kernel rejects a value below two
-/// ticks, and a tick is 1 to 10 ms.
-const LINK_TIMERS: [(c_int, &[c_int]); 3] = [
+/// The kernel rejects a value below two ticks, and a tick is 1 to 10 ms.
+const LINK_TIMERS: [(c_int, c_int); 3] = [
     // Below the delay of a briefly full queue, thousands of links retransmit into that queue and
     // keep it full. A route's `rto_min` overrides this. See `journal/full-size.md`.
-    (TCP_RTO_MIN_US, &[50_000]),
-    (TCP_DELACK_MAX_US, &[5_000, 20_000]),
-    (TCP_RTO_MAX_MS, &[1_000]),
+    (TCP_RTO_MIN_US, 50_000),
+    // Long enough for the next segment in either direction to save the ACK, and well below the RTO.
+    (TCP_DELACK_MAX_US, 20_000),
+    (TCP_RTO_MAX_MS, 1_000),
 ];
 
 /// Limit on the bytes that a link's socket holds beyond those in flight.
@@ -42,13 +42,20 @@ pub fn configure_link(socket: &impl AsFd) -> io::Result<()> {
     let options = SockRef::from(socket);
     options.set_tcp_nodelay(true)?;
     options.set_tcp_notsent_lowat(LINK_UNSENT_LIMIT)?;
-    for (option, values) in LINK_TIMERS {
-        // A kernel without the option rejects every value and keeps its default timer.
-        let _ = values.iter().any(|&value| {
-            set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, option, value).is_ok()
-        });
+    for (option, value) in LINK_TIMERS {
+        // A kernel without the option keeps its default timer.
+        let _ = set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, option, value);
     }
     Ok(())
+}
+
+/// Makes the next read of `socket` send an ACK only for every second small segment.
+///
+/// Otherwise Linux sends one for each, unless this end has recently answered within its ACK delay.
+/// The kernel clears the setting whenever that delay expires.
+pub fn delay_acknowledgement(socket: &impl AsFd) {
+    // A failure costs only a packet.
+    let _ = set_integer_option(socket.as_fd(), libc::IPPROTO_TCP, libc::TCP_QUICKACK, 0);
 }
 
 /// Configures a public listener or a client leg's socket.

@@ -9,7 +9,10 @@ use mio::net::TcpStream;
 use rustls::pki_types::ServerName;
 use splice_gateway_core::Permit;
 use splice_identity::Credentials;
-use splice_io::{Read, Stream, socket::configure_link};
+use splice_io::{
+    Read, Stream,
+    socket::{configure_link, delay_acknowledgement},
+};
 use splice_proto::route::Placement;
 
 /// The most that one link is read in one turn, so that a busy service cannot starve the others.
@@ -80,6 +83,7 @@ impl Link {
     pub(super) fn read_input(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(stream) = &mut self.stream else { return Ok(0) };
         let (prefix, rest) = buffer.split_at_mut(self.partial_input.len());
+        delay_acknowledgement(stream.socket());
         match stream.read_into(&mut rest[..READ_QUANTUM])? {
             Read::Data(data) => {
                 prefix.copy_from_slice(&self.partial_input);
