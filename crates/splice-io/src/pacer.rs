@@ -12,9 +12,12 @@ use std::{
 };
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
-/// The turn interval rises from zero to its maximum as the mean wait for a CPU crosses this range.
+/// The turn interval rises from zero to `BASE_INTERVAL` as the mean wait for a CPU crosses this range.
 const MIN_WAIT_NS: f64 = 30_000.0;
 const MAX_WAIT_NS: f64 = 55_000.0;
+/// A higher maximum is approached with the square root of the wait, so only a loop that already
+/// waits long for each turn uses it. See `journal/instance-cost.md`.
+const BASE_INTERVAL: Duration = Duration::from_millis(3);
 /// A longer run counts as several timeslices, so that rare preemptions do not look like contention.
 const MAX_TIMESLICE_NS: u64 = 500_000;
 /// The weight of a new sample in the moving average of the wait.
@@ -109,7 +112,8 @@ impl IntervalEstimator {
         // The limit keeps one long wait from pacing the loop for seconds.
         self.mean_wait_ns += SAMPLE_WEIGHT * (wait_ns.min(3.0 * MAX_WAIT_NS) - self.mean_wait_ns);
         let share = (self.mean_wait_ns - MIN_WAIT_NS) / (MAX_WAIT_NS - MIN_WAIT_NS);
-        let interval = self.max_interval.mul_f64(share.clamp(0.0, 1.0));
+        let factor = share.clamp(0.0, 1.0) * (self.mean_wait_ns / MAX_WAIT_NS).max(1.0).sqrt();
+        let interval = self.max_interval.min(BASE_INTERVAL).mul_f64(factor).min(self.max_interval);
         if can_fill_interval(events_per_s, interval) { interval } else { Duration::ZERO }
     }
 }
@@ -147,6 +151,15 @@ mod tests {
         assert_eq!(estimate_interval(&[1e6; 5], 5000.0), MAX_INTERVAL);
         assert_eq!(estimate_interval(&[1e6; 5], 100.0), Duration::ZERO);
         assert_eq!(estimate_interval(&[5e3; 50], 1e6), Duration::ZERO);
+    }
+
+    #[test]
+    fn only_long_waits_raise_the_interval_above_its_base() {
+        let max_interval = Duration::from_millis(5);
+        for (wait_ns, expected) in [(MAX_WAIT_NS, BASE_INTERVAL), (1e6, max_interval)] {
+            let mut estimator = IntervalEstimator { max_interval, mean_wait_ns: wait_ns };
+            assert_eq!(estimator.update_interval(wait_ns, 5000.0), expected);
+        }
     }
 
     #[test]

@@ -58,7 +58,7 @@ impl Default for Options {
             copy_ahead_duration: Duration::from_millis(1500),
             termination_timeout: Duration::from_secs(25),
             finish_timeout: Duration::from_secs(60),
-            max_batching_delay: Duration::from_millis(3),
+            max_batching_delay: Duration::from_millis(5),
             websocket_ping_interval: Duration::from_secs(20),
             raw_websocket: false,
             move_refusal: None,
