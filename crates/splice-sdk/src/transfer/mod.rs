@@ -5,6 +5,7 @@ mod difference;
 mod error;
 mod heap;
 pub(crate) mod parts;
+mod queue_probe;
 pub(crate) mod record;
 mod rounds;
 pub(crate) mod source;

@@ -10,6 +10,7 @@ use rustc_hash::FxHashSet;
 
 use super::{
     Result,
+    queue_probe::QueueProbe,
     record::{Kind, RecordWriter},
     rounds::Rounds,
     source::read_service_state,
@@ -47,6 +48,7 @@ pub(crate) struct PartCopier {
     phase: RoundPhase,
     part_buffer: Vec<u8>,
     rate_limiter: RateLimiter,
+    queue_probe: QueueProbe,
     /// Zero once the warm-up has begun.
     warm_up_bytes: usize,
     min_round_trip: Duration,
@@ -86,7 +88,8 @@ enum RoundPhase {
 }
 
 impl PartCopier {
-    /// The first round takes at most about `duration`, if the network allows.
+    /// The first round takes at most about `duration`, if the network allows. Queues pause the copy
+    /// for at most `duration` in total.
     pub(crate) fn new(keys: Vec<u64>, duration: Duration, stream_count: usize) -> Self {
         let mut rounds = Rounds::default();
         rounds.start_round(keys.len() as u64);
@@ -97,6 +100,7 @@ impl PartCopier {
                 due_time: None,
                 has_delayed: false,
             },
+            queue_probe: QueueProbe::new(duration),
             warm_up_bytes: (stream_count * WARM_UP_BYTES_PER_STREAM).min(MAX_WARM_UP_BYTES),
             min_round_trip: Duration::MAX,
             dirty_keys: keys.iter().copied().collect(),
@@ -139,7 +143,11 @@ impl PartCopier {
     /// Returns when [`copy_slice`](Self::copy_slice) will next write a record.
     pub(crate) fn next_slice_time(&self, now: Instant) -> Option<Instant> {
         match self.phase {
-            RoundPhase::Copying => Some(self.rate_limiter.due_time.unwrap_or(now)),
+            RoundPhase::Copying if self.rounds.is_round_complete() => {
+                (!self.queue_probe.is_unanswered()).then_some(now)
+            }
+            RoundPhase::Copying => Some(self.rate_limiter.due_time.unwrap_or(now))
+                .max(self.queue_probe.get_pause_end_time(now)),
             RoundPhase::AwaitingSync { .. } => None,
             RoundPhase::Synced => (!self.dirty_queue.is_empty()).then_some(now),
         }
@@ -165,18 +173,27 @@ impl PartCopier {
                 || writer.backlog_bytes() >= SLICE_BYTES
                 || read_clock() - now > SLICE_DURATION
             {
+                self.queue_probe.send_if_due(writer, now);
                 return Ok(());
             }
             self.copy_next_part(service, writer)?;
             self.rate_limiter.record_part(self.part_buffer.len(), now);
             self.rounds.record_part();
         }
-        writer.push(Kind::Sync, 0, &[]);
-        self.phase = RoundPhase::AwaitingSync { send_time: now };
+        if !self.queue_probe.is_unanswered() {
+            writer.push(Kind::Sync, 0, &[]);
+            self.phase = RoundPhase::AwaitingSync { send_time: now };
+        }
         Ok(())
     }
 
     pub(crate) fn handle_synced(&mut self, now: Instant) {
+        if self.queue_probe.is_unanswered() {
+            // The schedule shifts, so that the copy does not catch up in a burst.
+            let pause_duration = self.queue_probe.handle_answer(now);
+            self.rate_limiter.due_time = self.rate_limiter.due_time.map(|it| it + pause_duration);
+            return;
+        }
         let RoundPhase::AwaitingSync { send_time } = self.phase else { return };
         self.min_round_trip = self.min_round_trip.min(now - send_time);
         self.phase = RoundPhase::Synced;
@@ -299,6 +316,40 @@ mod tests {
         }
         let expected = Duration::from_secs_f64(9.0 * PART_BYTES as f64 / MIN_BYTES_PER_SECOND);
         assert!(start_time.elapsed() >= expected - PACING_QUANTUM);
+    }
+
+    /// Copies 100 parts, paced over 1 s, on a path that carries `bytes_per_ms`. Returns the longest
+    /// time that a record was queued, and the duration of the copy, both in milliseconds.
+    fn simulate_bottleneck(bytes_per_ms: usize) -> (usize, usize) {
+        let mut source = Store((0..100).map(|key| (key, 0)).collect());
+        let mut copier = PartCopier::new((0..100).collect(), Duration::from_secs(1), 0);
+        let (start_time, mut queued_bytes, mut answer_ms) = (Instant::now(), 0_usize, None);
+        let mut max_delay_ms = 0;
+        let duration_ms = (0..5000).find(|&elapsed_ms| {
+            let now = start_time + Duration::from_millis(elapsed_ms as u64);
+            if answer_ms.take_if(|time_ms| *time_ms <= elapsed_ms).is_some() {
+                copier.handle_synced(now);
+            }
+            let mut writer = RecordWriter::default();
+            copier.copy_slice(&mut source, &mut writer, || now).unwrap();
+            queued_bytes = queued_bytes.saturating_sub(bytes_per_ms) + writer.backlog_bytes();
+            max_delay_ms = max_delay_ms.max(queued_bytes / bytes_per_ms);
+            let (mut reader, mut input) = (RecordReader::default(), writer.peek_output());
+            while let Some(record) = reader.read_record(&mut input).unwrap() {
+                if record.kind == Kind::Sync {
+                    assert_eq!(answer_ms.replace(elapsed_ms + queued_bytes / bytes_per_ms), None);
+                }
+            }
+            copier.is_ready()
+        });
+        (max_delay_ms, duration_ms.expect("the copy did not finish within 5 s"))
+    }
+
+    #[test]
+    fn copy_pauses_while_a_queue_builds() {
+        let (max_delay_ms, duration_ms) = simulate_bottleneck(3000);
+        assert!(max_delay_ms < 60 && duration_ms < 1800, "{max_delay_ms} ms, {duration_ms} ms");
+        assert!(simulate_bottleneck(100_000).1 <= 1000);
     }
 
     proptest! {

@@ -7,6 +7,7 @@ use super::{
     difference::apply_difference,
     heap::prefault_heap,
     parts::SLICE_BYTES,
+    queue_probe::PROBE_KEY,
     record::{Kind, MAX_PAYLOAD_BYTES, Record},
 };
 use crate::{Activation, Context, Service, context::Resumption, instance::Socket};
@@ -18,6 +19,7 @@ pub(crate) struct Target {
     base_snapshot: Vec<u8>,
     /// `Synced` is due once the service has applied the parts so far.
     is_sync_pending: bool,
+    has_complete_round: bool,
     is_service_busy: bool,
     /// The parts that the service was given since `poll_restore` was last ready, keys included.
     unconfirmed_part_bytes: usize,
@@ -91,7 +93,9 @@ impl Target {
             context.record_writer.push(Kind::Staged, 0, &[]);
         } else if std::mem::take(&mut self.is_sync_pending) {
             // Any earlier, the parts of the first round would use the memory up.
-            if let Some(stream_count) = self.expected_stream_count.take() {
+            if let Some(stream_count) =
+                self.expected_stream_count.take_if(|_| self.has_complete_round)
+            {
                 self.heap_anchor = prefault_heap(stream_count);
             }
             context.record_writer.push(Kind::Synced, 0, &[]);
@@ -146,7 +150,10 @@ impl Target {
                 self.version.run_decoder(|| context.restore_steady_streams(payload))?
             }
             (Kind::Backlogs, Step::AwaitingTunnels) => context.holder.restore_backlogs(payload)?,
-            (Kind::Sync, Step::AwaitingTunnels) => self.is_sync_pending = true,
+            (Kind::Sync, Step::AwaitingTunnels) => {
+                self.is_sync_pending = true;
+                self.has_complete_round |= key != PROBE_KEY;
+            }
             (Kind::Tunnels, Step::AwaitingTunnels) => {
                 context.holder.restore_checkpoint(payload)?;
                 self.step = Step::AwaitingStreams;
