@@ -3,6 +3,7 @@
 use std::{
     net::{Ipv4Addr, SocketAddr},
     path::Path,
+    thread::available_parallelism,
 };
 
 use anyhow::Result;
@@ -54,8 +55,9 @@ impl LocalBenchmark {
             Scenario::new(&self.workload, self.size_name, seed, &topology, directory)?;
         scenario.binaries = self.binaries.clone();
         scenario.steering = self.steering;
-        if let Some(count) = self.client_process_count {
-            scenario.spec.client_process_count = count;
+        match self.client_process_count {
+            Some(count) => scenario.spec.client_process_count = count,
+            None => scenario.spec.limit_client_processes(available_parallelism()?.get()),
         }
 
         let Size { control_nodes, gateways, hosts, .. } = size;

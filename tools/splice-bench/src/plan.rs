@@ -21,6 +21,8 @@ const SHARED_PORT_COUNT: usize = 8;
 const CONNECTIONS_PER_PROCESS: f64 = 10_000.0;
 /// Keeps a client process below about half a core, so that its queueing adds little lateness.
 const MESSAGES_PER_PROCESS_PER_S: f64 = 20_000.0;
+/// The limit for a client process on a machine that has no core for another one.
+const MAX_MESSAGES_PER_PROCESS_PER_S: f64 = 40_000.0;
 const HANDSHAKES_PER_PROCESS_PER_S: f64 = 600.0;
 
 /// Everything that a client process or test service needs to know about a run.
@@ -57,9 +59,7 @@ impl RunSpec {
             client_process_count: 0,
             first_port: DEFAULT_FIRST_PORT,
         };
-        let groups = spec.size.groups.iter();
-        let process_count: f64 = groups.map(|group| spec.estimate_process_count(group)).sum();
-        spec.client_process_count = (process_count.ceil() as usize).max(1);
+        spec.client_process_count = spec.count_processes(MESSAGES_PER_PROCESS_PER_S);
         let end_port = Plan::new(&spec).end_port;
         ensure!(end_port <= 1 << 16, "the services on tcp and ws need ports up to {end_port}");
         Ok(spec)
@@ -69,7 +69,20 @@ impl RunSpec {
         &self.profiles[&group.profile]
     }
 
-    fn estimate_process_count(&self, group: &Group) -> f64 {
+    /// Uses fewer client processes if they and the gateways would occupy all of `core_count` cores.
+    /// Both have a raised priority, so an instance would then wait behind one on every core.
+    pub(crate) fn limit_client_processes(&mut self, core_count: usize) {
+        let min_count = self.count_processes(MAX_MESSAGES_PER_PROCESS_PER_S);
+        self.client_process_count =
+            (core_count * 3 / 8).clamp(min_count, self.client_process_count);
+    }
+
+    fn count_processes(&self, messages_per_process_per_s: f64) -> usize {
+        let estimate = |group| self.estimate_process_count(group, messages_per_process_per_s);
+        (self.size.groups.iter().map(estimate).sum::<f64>().ceil() as usize).max(1)
+    }
+
+    fn estimate_process_count(&self, group: &Group, messages_per_process_per_s: f64) -> f64 {
         let (size, profile) = (&self.size, self.get_profile(group));
         let list_surges = |kind| size.surges.iter().filter(move |it| it.applies_to(kind, group));
         let factor = list_surges(SurgeKind::Rate).filter_map(|it| it.factor).fold(1.0, f64::max);
@@ -92,7 +105,7 @@ impl RunSpec {
             let probe_count = (connection_count * size.probe_share).max(group.services as f64);
             message_rate += probe_count * 2_000.0 / size.probe_interval_ms;
         }
-        (message_rate / MESSAGES_PER_PROCESS_PER_S)
+        (message_rate / messages_per_process_per_s)
             .max(connection_count / CONNECTIONS_PER_PROCESS)
             .max(connection_count / size.ramp_s.max(1.0) / HANDSHAKES_PER_PROCESS_PER_S)
     }
