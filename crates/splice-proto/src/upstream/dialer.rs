@@ -9,14 +9,11 @@ use crate::{
     id::LinkId,
     link::{Link, LinkState},
     route::Placement,
-    settings::Settings,
+    settings::{MAX_PING_INTERVAL, Settings},
 };
 
 const MIN_BACKOFF: Duration = Duration::from_millis(10);
 const MAX_BACKOFF: Duration = Duration::from_millis(500);
-/// However long the link timeout is, a gateway must notice a reset link before the tunnel timeout,
-/// and an instance of wire version 1 closes a link after 6 s of silence.
-const MAX_PING_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub(super) struct Dialer {
