@@ -15,9 +15,10 @@ use rustix::{
     process::{Pid, PidfdFlags, Signal, kill_process_group, pidfd_open, test_kill_process_group},
 };
 use serde::{Deserialize, Serialize};
+use splice_node::register_descriptor;
 use tokio::time::{Instant, sleep};
 
-use crate::syscalls::{detach_from_agent, register_descriptor};
+use crate::syscalls::detach_from_agent;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// How long killed descendants get to close their sockets. The wait needs a limit, because one that

@@ -4,14 +4,13 @@
 use std::{
     fs, io,
     os::{
-        fd::{AsRawFd, BorrowedFd, OwnedFd, RawFd},
+        fd::{AsRawFd, OwnedFd, RawFd},
         unix::process::CommandExt,
     },
     process::Command,
 };
 
 use rustix::thread::CapabilitySet;
-use tokio::io::{Interest, unix::AsyncFd};
 
 /// A second descriptor of the marker, above those that shell redirections use.
 pub(crate) const MARKER_DESCRIPTOR: RawFd = 10;
@@ -25,14 +24,6 @@ pub(crate) fn attach_marker(command: &mut Command, marker: fs::File) {
     };
     // SAFETY: the closure makes one async-signal-safe system call and does not allocate.
     unsafe { command.stdin(marker).pre_exec(duplicate_input) };
-}
-
-/// Registers `descriptor` with the Tokio reactor, for read readiness.
-pub(crate) fn register_descriptor(
-    descriptor: BorrowedFd<'_>,
-) -> io::Result<AsyncFd<BorrowedFd<'_>>> {
-    // SAFETY: the borrow keeps the descriptor open until the registration is dropped.
-    Ok(unsafe { AsyncFd::register_with_interest(descriptor, Interest::READABLE) }?)
 }
 
 /// Gives the process its own session, and none of the agent's ambient capabilities.
