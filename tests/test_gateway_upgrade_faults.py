@@ -76,6 +76,7 @@ def test_successor_that_fails_at_any_step_costs_no_connection(
                 upgrader.expect_failure(inject_fault(system_call, number, effect))
                 with endpoint.connect("echo", "tls") as new_client:
                     check_echo(new_client)
+        upgrader.expect_failure(inject_fault("recvmsg", 2, "signal=TERM"))
         stop = inject_fault("sendmsg", COMMIT_NUMBER, "error=EINTR:signal=STOP")
         assert "no Commit within timeouts.upgrade_ms" in upgrader.expect_failure(stop)
         check_echo(plain, encrypted)

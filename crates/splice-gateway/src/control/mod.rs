@@ -59,7 +59,6 @@ pub(crate) async fn run_control_thread(
     } else {
         (None, ProcessResources::acquire(&config.data_directory)?)
     };
-    let mut signal = ShutdownSignal::install()?;
     // The number of available cores can change while the process runs.
     config.worker_count = NonZeroUsize::new(config.get_worker_count());
     let polls =
@@ -111,11 +110,14 @@ pub(crate) async fn run_control_thread(
     tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     let session = Session::new(data_path.clone(), client.clone(), readiness, authority.clone());
-    if let Some(upgrade) = upgrade {
+    if let Some(upgrade) = &upgrade {
         upgrade
-            .take_over(&session, &data_path)
-            .context("cannot take over from the running gateway")?;
+            .import_connections(&session, &data_path)
+            .context("cannot import the connections")?;
     }
+    // Until here a signal ends the process, and so leaves a predecessor running.
+    let mut signal = ShutdownSignal::install()?;
+    upgrade.map_or(Ok(()), |upgrade| upgrade.commit(&session, &data_path))?;
     let apply_config = async |config: Config| {
         config.validate()?;
         let replacement = credentials.load_replacement(&config.credentials)?;

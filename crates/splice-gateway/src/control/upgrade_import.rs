@@ -38,6 +38,7 @@ pub(super) struct PendingUpgrade {
     incarnation: Incarnation,
     map: MapState,
     previous_worker_count: usize,
+    descriptor_count: usize,
     listeners: Vec<ListenerState<Socket>>,
     predecessors: Vec<(PredecessorState, Channel)>,
     workers: Vec<mpsc::Sender<Import>>,
@@ -99,6 +100,7 @@ impl PendingUpgrade {
             incarnation: offer.incarnation,
             map: offer.map,
             previous_worker_count: offer.worker_count,
+            descriptor_count: offer.descriptor_count,
             listeners,
             predecessors,
             workers: Vec::new(),
@@ -113,9 +115,14 @@ impl PendingUpgrade {
         receiver
     }
 
-    /// Imports the connections and commits. An error means that the predecessor still has them.
-    pub(super) fn take_over(self, session: &Session, data_path: &DataPath) -> Result<()> {
+    /// Imports the connections, which stay frozen until [`Self::commit`].
+    pub(super) fn import_connections(&self, session: &Session, data_path: &DataPath) -> Result<()> {
+        for worker in &self.workers {
+            let import = Import::Reserve(self.descriptor_count / self.workers.len());
+            ensure!(worker.send(import).is_ok(), "a worker has failed");
+        }
         session.inherit_map(&self.map, self.incarnation)?;
+        self.wait_for_imports()?;
         self.channel.try_send(&Reply::Prepared)?;
         let holders = self.receive_tunnels(data_path)?;
         holders.into_iter().for_each(|holder| data_path.directory.record_followed_holder(holder));
@@ -125,16 +132,21 @@ impl PendingUpgrade {
             "RLIMIT_NOFILE is too low for {} inherited descriptors",
             data_path.admission.count_used_descriptors()
         );
+        Ok(())
+    }
+
+    /// Takes the connections over. An error means that the predecessor still has them.
+    pub(super) fn commit(self, session: &Session, data_path: &DataPath) -> Result<()> {
         self.channel
             .try_send(&Reply::Commit)
             .context("the running gateway has cancelled the upgrade")?;
 
         let connection_count = data_path.balancer.count_connections();
         session.predecessors.inherit_processes(self.predecessors);
-        session.inherit_listeners(self.listeners);
         for worker in self.workers {
             worker.send(Import::Commit).expect("a worker that fails ends the process");
         }
+        session.inherit_listeners(self.listeners);
         session
             .predecessors
             .broadcast(&Directive::LoadCredentials(data_path.config.credentials.clone()));

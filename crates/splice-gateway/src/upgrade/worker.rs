@@ -21,6 +21,11 @@ use crate::{
     worker::Worker,
 };
 
+/// About what a TLS connection takes of the heap.
+const CONNECTION_HEAP_BYTES: usize = 3 << 10;
+/// Below the size from which malloc maps each block separately.
+const HEAP_BLOCK_BYTES: usize = 96 << 10;
+
 /// Freezes a predecessor's worker, and has it send its tunnels.
 pub(crate) struct ExportRequest {
     pub(crate) channel: Arc<Channel>,
@@ -39,6 +44,8 @@ pub(crate) struct Commit {
 
 /// Work for a successor's worker, before its first turn.
 pub(crate) enum Import {
+    /// Prepare the heap for about this many connections.
+    Reserve(usize),
     /// An encoded [`TunnelState`].
     Tunnel(Arc<Service>, Vec<u8>, ImportedDescriptors),
     /// Reply with the first error of the earlier imports.
@@ -64,9 +71,10 @@ impl Worker {
 
     /// Imports tunnels without using their sockets. Returns whether the upgrade was committed.
     pub(crate) fn run_import(&mut self, imports: mpsc::Receiver<Import>) -> bool {
-        let mut error = None;
+        let (mut error, mut _last_block) = (None, None);
         for import in imports {
             match import {
+                Import::Reserve(connection_count) => _last_block = prefault_heap(connection_count),
                 Import::Tunnel(service, state, descriptors) => {
                     error =
                         error.or_else(|| self.import_tunnel(&service, &state, descriptors).err());
@@ -120,4 +128,12 @@ impl Worker {
         }
         Ok(())
     }
+}
+
+/// Takes the page faults of the imports before clients wait for them. The allocator keeps the freed
+/// pages until the returned block, which follows them, is dropped.
+fn prefault_heap(connection_count: usize) -> Option<Vec<u8>> {
+    let block_count = connection_count * CONNECTION_HEAP_BYTES / HEAP_BLOCK_BYTES;
+    let blocks = (0..block_count).map(|_| std::hint::black_box(vec![1; HEAP_BLOCK_BYTES]));
+    blocks.collect::<Vec<_>>().pop()
 }
