@@ -3,13 +3,18 @@
 
 use std::{
     ops::{Deref, DerefMut},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use quinn_proto::{ConnectionEvent, Dir, ReadError, Side, StreamId, VarInt};
+use quinn_proto::{ConnectionEvent, Dir, ReadError, Side, StreamId, Transmit, VarInt};
 use rustc_hash::FxHashMap;
 
 use super::{frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_decrypted_packets};
+
+/// quinn's fixed delay of an acknowledgement that no other packet carries.
+const QUINN_ACK_DELAY: Duration = Duration::from_millis(25);
+/// Lets the next tick of a 30 Hz service carry that acknowledgement. `tls.rs` declares the sum.
+const EXTRA_ACK_DELAY: Duration = Duration::from_millis(10);
 
 /// Input must go through the methods of this type, not those of the inner connection.
 pub(super) struct Connection {
@@ -17,6 +22,8 @@ pub(super) struct Connection {
     pub(super) limits: InputLimits,
     /// Has the ended streams that are still being read. quinn sees every end as a FIN.
     stream_ends: FxHashMap<StreamId, StreamEnds>,
+    /// When quinn would acknowledge the data that arrived since the last sent packet.
+    ack_deadline: Option<Instant>,
 }
 
 /// A client may reset a stream after its FIN, instead of retransmitting what was lost.
@@ -27,7 +34,12 @@ struct StreamEnds {
 
 impl Connection {
     pub(super) fn new(inner: quinn_proto::Connection, now: Instant) -> Self {
-        Self { inner, limits: InputLimits::new(now), stream_ends: FxHashMap::default() }
+        Self {
+            inner,
+            limits: InputLimits::new(now),
+            stream_ends: FxHashMap::default(),
+            ack_deadline: None,
+        }
     }
 
     /// Handles a datagram from the client. Returns `false` if a limit dropped it.
@@ -38,6 +50,9 @@ impl Connection {
         let handle_event = || self.inner.handle_event(event);
         let (scan, is_accepted) = scan_decrypted_packets(self.limits.is_memory_full, handle_event);
         self.limits.record_packet(&scan, is_accepted, now);
+        if is_accepted && (scan.data_len > 0 || scan.has_datagram) {
+            self.ack_deadline.get_or_insert(now + QUINN_ACK_DELAY);
+        }
         for (id, end) in scan.stream_ends {
             let has_input = id.dir() == Dir::Bi || id.initiator() == Side::Client;
             if is_accepted && has_input && self.inner.recv_stream(id).received_reset().is_ok() {
@@ -49,6 +64,26 @@ impl Connection {
             }
         }
         is_accepted
+    }
+
+    /// Appends the next packets to the empty `buffer`, at most `max_count` of them.
+    pub(super) fn poll_transmit(
+        &mut self,
+        now: Instant,
+        max_count: usize,
+        buffer: &mut Vec<u8>,
+    ) -> Option<Transmit> {
+        self.inner.poll_transmit(now, max_count, buffer).inspect(|_| self.ack_deadline = None)
+    }
+
+    /// quinn reports only its earliest timer, so one that falls within [`EXTRA_ACK_DELAY`] waits too.
+    pub(super) fn poll_timeout(&mut self) -> Option<Instant> {
+        let deadline = self.inner.poll_timeout()?;
+        Some(if Some(deadline) == self.ack_deadline {
+            deadline + EXTRA_ACK_DELAY
+        } else {
+            deadline
+        })
     }
 
     /// Passes up to `limit` bytes to `handle_data`. Returns the stream's end if it came before

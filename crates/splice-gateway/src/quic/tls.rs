@@ -19,10 +19,11 @@ use rustls::{
 
 use super::packet_key::ScanningPacketKey;
 
-/// The transport parameter `max_ack_delay` at 30 ms. quinn omits it, which means 25 ms, and also sets
-/// its timer to 25 ms. Without an allowance for a late timer (RFC 9000 section 18.2), the other side
-/// sends probes for packets that were not lost.
-const MAX_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 30];
+/// The transport parameter `max_ack_delay`: the 35 ms of `connection.rs`, and 5 ms for a late timer
+/// (RFC 9000 section 18.2). Without that allowance, a peer sends probes for packets that were not lost.
+const OWN_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 40];
+/// A quinn client omits the parameter, which means 25 ms, and also sets its timer to 25 ms.
+const ASSUMED_ACK_DELAY_PARAMETER: [u8; 3] = [0x0b, 1, 30];
 
 /// Starts the sessions of an endpoint that supports only QUIC version 1.
 pub(super) struct TlsConfig(pub(super) Arc<rustls::ServerConfig>);
@@ -63,7 +64,7 @@ impl crypto::ServerConfig for TlsConfig {
     ) -> Box<dyn crypto::Session> {
         let mut encoded_parameters = Vec::new();
         parameters.write(&mut encoded_parameters);
-        encoded_parameters.extend(MAX_ACK_DELAY_PARAMETER);
+        encoded_parameters.extend(OWN_ACK_DELAY_PARAMETER);
         let connection = ServerConnection::new(self.0.clone(), Version::V1, encoded_parameters)
             .expect("the configuration has TLS 1.3 and no early data");
         Box::new(TlsSession {
@@ -159,12 +160,12 @@ impl crypto::Session for TlsSession {
     }
 }
 
-/// Decodes a client's parameters. An absent `max_ack_delay` becomes [`MAX_ACK_DELAY_PARAMETER`].
+/// Decodes a client's parameters. An absent `max_ack_delay` becomes [`ASSUMED_ACK_DELAY_PARAMETER`].
 fn decode_parameters(encoded: &[u8]) -> Result<TransportParameters, transport_parameters::Error> {
     let decode_bytes = |mut bytes: &[u8]| TransportParameters::read(Side::Server, &mut bytes);
     let declared = decode_bytes(encoded)?;
     // A repeated parameter is an error.
-    Ok(decode_bytes(&[encoded, &MAX_ACK_DELAY_PARAMETER].concat()).unwrap_or(declared))
+    Ok(decode_bytes(&[encoded, &ASSUMED_ACK_DELAY_PARAMETER].concat()).unwrap_or(declared))
 }
 
 fn convert_keys(keys: rustls::quic::Keys) -> Keys {
@@ -191,7 +192,7 @@ mod tests {
     #[test]
     fn only_an_absent_max_ack_delay_gets_the_allowance() {
         let declared = [0x0b, 1, 7];
-        for (encoded, expected) in [(&[][..], MAX_ACK_DELAY_PARAMETER), (&declared, declared)] {
+        for (encoded, expected) in [(&[][..], ASSUMED_ACK_DELAY_PARAMETER), (&declared, declared)] {
             let expected = TransportParameters::read(Side::Server, &mut &expected[..]).unwrap();
             assert_eq!(decode_parameters(encoded), Ok(expected));
         }
