@@ -5,6 +5,7 @@
 //! The `quic` feature adds the UDP sockets of quinn-proto's drivers.
 
 mod failure;
+pub mod huge_pages;
 mod pacer;
 mod poller;
 pub mod prefetch;

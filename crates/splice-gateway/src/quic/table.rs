@@ -9,7 +9,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use splice_gateway_core::TunnelKey;
-use splice_io::prefetch::PrefetchBox;
+use splice_io::{huge_pages::HeapRegions, prefetch::PrefetchBox};
 
 use super::{client::Client, listener::Listener, offload::Offload, timers::Timers};
 use crate::leg::QuicClientKey;
@@ -39,10 +39,12 @@ pub(super) struct ClientTable {
     /// Clients with streams or datagrams that their tunnel has refused.
     blocked_clients: FxHashMap<TunnelKey, VecDeque<QuicClientKey>>,
     timers: Timers,
+    heap_regions: HeapRegions,
 }
 
 impl ClientTable {
-    pub(super) fn insert(&mut self, index: usize, entry: PrefetchBox<Entry>) {
+    pub(super) fn insert(&mut self, index: usize, mut entry: PrefetchBox<Entry>) {
+        self.heap_regions.record_allocation(entry.get_mut());
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
         self.entries[index] = Some(entry);
     }
