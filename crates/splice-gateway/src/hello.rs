@@ -11,6 +11,7 @@ use rustls::{
 
 use crate::{
     certificates::{Certificates, PROVIDER},
+    compact_keys::CIPHER_SUITES,
     tickets::Ticketer,
 };
 
@@ -50,6 +51,7 @@ impl TlsConfigs {
         let mut without_alpn = Vec::new();
         for &group in &PROVIDER.kx_groups {
             let mut provider = CryptoProvider::clone(&PROVIDER);
+            provider.cipher_suites.clone_from(&CIPHER_SUITES);
             // A hybrid group ranks highest anyway, and TLS 1.2 needs another.
             if group.usable_for_version(ProtocolVersion::TLSv1_2) {
                 provider.kx_groups = vec![group];

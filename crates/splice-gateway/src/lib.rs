@@ -8,6 +8,7 @@
 mod applied_versions;
 mod certificates;
 pub mod command;
+mod compact_keys;
 mod config;
 mod control;
 mod data_path;

@@ -1,0 +1,175 @@
+//! QUIC packet keys that are expanded for each short packet.
+//!
+//! A connection has four keys, and each expands to about 600 bytes. With sparse traffic those are
+//! never cached. See `journal/quic-fleet-cost.md`.
+
+use std::sync::LazyLock;
+
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use parking_lot::Mutex;
+use rustls::{
+    CipherSuite, Error, SupportedCipherSuite, Tls13CipherSuite,
+    crypto::{
+        CipherSuiteCommon,
+        cipher::{self, AeadKey, Iv},
+    },
+    quic::{Algorithm, HeaderProtectionKey, PacketKey, Tag},
+};
+
+use crate::certificates::PROVIDER;
+
+/// The expanded key is kept after a payload of this length.
+const MIN_BULK_PAYLOAD_LEN: usize = 1024;
+
+/// The provider's cipher suites, with compact packet keys. TLS over TCP is not affected.
+pub(crate) static CIPHER_SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
+    let suites = PROVIDER.cipher_suites.iter();
+    suites.map(|&suite| suite.tls13().and_then(convert_suite).unwrap_or(suite)).collect()
+});
+
+#[derive(Clone, Copy)]
+struct CompactAlgorithm(&'static Parameters);
+
+struct Parameters {
+    original: &'static dyn Algorithm,
+    aead: &'static aead::Algorithm,
+    confidentiality_limit: u64,
+    integrity_limit: u64,
+}
+
+struct CompactKey {
+    parameters: &'static Parameters,
+    key: AeadKey,
+    iv: Iv,
+    /// Never contended. rustls requires a key to be `Sync`.
+    expanded_key: Mutex<Option<LessSafeKey>>,
+}
+
+fn convert_suite(suite: &'static Tls13CipherSuite) -> Option<SupportedCipherSuite> {
+    // The limits are those of RFC 9001 section 6.6.
+    let (aead, confidentiality_limit, integrity_limit) = match suite.common.suite {
+        CipherSuite::TLS13_AES_128_GCM_SHA256 => (&aead::AES_128_GCM, 1 << 23, 1 << 52),
+        CipherSuite::TLS13_AES_256_GCM_SHA384 => (&aead::AES_256_GCM, 1 << 23, 1 << 52),
+        CipherSuite::TLS13_CHACHA20_POLY1305_SHA256 => {
+            (&aead::CHACHA20_POLY1305, u64::MAX, 1 << 36)
+        }
+        _ => return None,
+    };
+    let parameters =
+        Parameters { original: suite.quic?, aead, confidentiality_limit, integrity_limit };
+    let algorithm = CompactAlgorithm(Box::leak(parameters.into()));
+    let suite = Tls13CipherSuite {
+        common: CipherSuiteCommon { ..suite.common },
+        quic: Some(Box::leak(Box::new(algorithm))),
+        ..*suite
+    };
+    Some(SupportedCipherSuite::Tls13(Box::leak(suite.into())))
+}
+
+impl Algorithm for CompactAlgorithm {
+    fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn PacketKey> {
+        Box::new(CompactKey { parameters: self.0, key, iv, expanded_key: Mutex::default() })
+    }
+
+    fn header_protection_key(&self, key: AeadKey) -> Box<dyn HeaderProtectionKey> {
+        self.0.original.header_protection_key(key)
+    }
+
+    fn aead_key_len(&self) -> usize {
+        self.0.aead.key_len()
+    }
+}
+
+impl CompactKey {
+    fn apply_key<T>(
+        &self,
+        packet_number: u64,
+        payload_len: usize,
+        operation: impl FnOnce(&LessSafeKey, Nonce) -> T,
+    ) -> T {
+        let mut expanded_key = self.expanded_key.lock();
+        let key = expanded_key.take().unwrap_or_else(|| {
+            let key = UnboundKey::new(self.parameters.aead, self.key.as_ref());
+            LessSafeKey::new(key.expect("rustls derives aead_key_len bytes"))
+        });
+        let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, packet_number).0);
+        let result = operation(&key, nonce);
+        *expanded_key = (payload_len >= MIN_BULK_PAYLOAD_LEN).then_some(key);
+        result
+    }
+}
+
+impl PacketKey for CompactKey {
+    fn encrypt_in_place(
+        &self,
+        packet_number: u64,
+        header: &[u8],
+        payload: &mut [u8],
+    ) -> Result<Tag, Error> {
+        let result = self.apply_key(packet_number, payload.len(), |key, nonce| {
+            key.seal_in_place_separate_tag(nonce, Aad::from(header), payload)
+        });
+        result.map(|tag| tag.as_ref().into()).map_err(|_| Error::EncryptError)
+    }
+
+    fn decrypt_in_place<'a>(
+        &self,
+        packet_number: u64,
+        header: &[u8],
+        payload: &'a mut [u8],
+    ) -> Result<&'a [u8], Error> {
+        let result = self.apply_key(packet_number, payload.len(), |key, nonce| {
+            key.open_in_place(nonce, Aad::from(header), payload)
+        });
+        Ok(result.map_err(|_| Error::DecryptError)?)
+    }
+
+    fn tag_len(&self) -> usize {
+        self.parameters.aead.tag_len()
+    }
+
+    fn confidentiality_limit(&self) -> u64 {
+        self.parameters.confidentiality_limit
+    }
+
+    fn integrity_limit(&self) -> u64 {
+        self.parameters.integrity_limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rustls::{Side, quic::Version};
+
+    use super::*;
+
+    fn derive_key(suite: &SupportedCipherSuite) -> Option<Box<dyn PacketKey>> {
+        Some(suite.tls13()?.quic_suite()?.keys(b"id", Side::Server, Version::V1).local.packet)
+    }
+
+    #[test]
+    fn compact_key_equals_the_original_key() {
+        let [compact_keys, original_keys] = [&*CIPHER_SUITES, &PROVIDER.cipher_suites]
+            .map(|suites| suites.iter().filter_map(derive_key).collect::<Vec<_>>());
+        assert_eq!(compact_keys.len(), 3);
+        for (compact, original) in compact_keys.iter().zip(&original_keys) {
+            assert_eq!(size_of_val(&**compact), size_of::<CompactKey>());
+            assert_eq!(compact.confidentiality_limit(), original.confidentiality_limit());
+            assert_eq!(compact.integrity_limit(), original.integrity_limit());
+            for (number, payload_len) in (0..).zip([20, 1200, 1200, 20, 20]) {
+                let plaintext = vec![7; payload_len];
+                let [mut packet, expected] = [compact, original].map(|key| {
+                    let mut payload = plaintext.clone();
+                    let tag = key.encrypt_in_place(number, b"header", &mut payload).unwrap();
+                    [&payload, tag.as_ref()].concat()
+                });
+                assert_eq!(packet, expected);
+                assert!(compact.decrypt_in_place(number, b"forged", &mut packet.clone()).is_err());
+                assert_eq!(
+                    compact.decrypt_in_place(number, b"header", &mut packet).unwrap(),
+                    plaintext
+                );
+            }
+        }
+    }
+}
