@@ -97,7 +97,7 @@ impl Substreams {
             let leg = Leg::QuicStream(client, self.streams.vacant_key() as u32);
             let Ok(tunnel_id) = legs.tunnel.open_stream(kind, leg) else { return false };
             self.client_queue.pop_front();
-            let key = self.streams.insert(Substream::new(tunnel_id, true, is_bidirectional));
+            let key = self.insert_stream(Substream::new(tunnel_id, true, is_bidirectional));
             self.keys.insert(id, key);
             self.update_stream(key, legs, |stream, legs| {
                 stream.quic_id = Some(id);
@@ -116,7 +116,7 @@ impl Substreams {
         tunnel_id: StreamId,
         is_bidirectional: bool,
     ) -> bool {
-        let key = self.streams.insert(Substream::new(tunnel_id, is_bidirectional, true));
+        let key = self.insert_stream(Substream::new(tunnel_id, is_bidirectional, true));
         legs.tunnel.set_context(tunnel_id, Leg::QuicStream(client, key as u32));
         // An earlier stream may be waiting for a raised limit whose event is not handled yet.
         self.service_queue.push_back(key);
@@ -180,6 +180,14 @@ impl Substreams {
         for (_, stream) in self.streams {
             tunnel.remove_stream(stream.tunnel_id, reason);
         }
+    }
+
+    fn insert_stream(&mut self, stream: Substream) -> usize {
+        // Most connections have one stream, and the slab would allocate for four.
+        if self.streams.is_empty() {
+            self.streams.reserve_exact(1);
+        }
+        self.streams.insert(stream)
     }
 
     fn end_streams(&mut self, legs: &mut Legs, should_end_input: fn(Input) -> bool) {
