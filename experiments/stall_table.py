@@ -2,7 +2,8 @@
 
 python3 experiments/stall_table.py BINARY CASE...
 
-A case is a workload name plus any of `:light`, `:small`, `:quick`, `:lab` and `:NODE.KEY=VALUE`.
+A case is a workload name plus any of `:light`, `:small`, `:quick`, `:lab`, `:NODE.KEY=VALUE`
+and `:--OPTION=VALUE`.
 """
 
 import json
@@ -60,7 +61,7 @@ def run_case(binary: str, case: str) -> str:
     for option in options:
         for pattern, replacement in VARIANTS.get(option, {}).items():
             workload = re.sub(pattern, replacement, workload)
-    arguments = [f"--set={option}" for option in options if "=" in option]
+    arguments = [re.sub("^(?!--)", "--set=", option) for option in options if "=" in option]
     arguments += [f"--{option}" for option in options if option in ("lab", "quick")]
     with tempfile.NamedTemporaryFile("w") as file:
         Path(file.name).write_text(workload)

@@ -34,7 +34,7 @@ sends beside 1,000 stalled ones.
 | Close a connection that floods | Rejected on paper: a slow service would lose honest clients. It remains the last resort behind a 0.1.0 gateway. |
 | Stop reading the link | Rejected on paper: it stalls every client of that gateway, and the move's own messages. |
 | Shrink the chunks of a byte stream whose handler is slow | Rejected on paper: a handler with a fixed cost for each call would lose most of its throughput. |
-| Return to a large sidecar quota while every active client pipelines | Not built. It should remove the cost below, but clients that send bursts would lose their protection. |
+| Return to a large sidecar quota while every active client pipelines | Built later; see the last section. |
 
 ## What went wrong
 
@@ -76,5 +76,29 @@ round. In the pipelined load, four clients send 1,000 each.
 Before writes shared frames, and under more load, Rust cost 3.6, 7.8 and 10.4 against 2.5, 3.5 and 3.1 when
 uneven, and 0.9 against 0.4 to 0.9 when pipelined.
 
-The last row is a real cost. A busy machine's wake-up time probably counts as the service's work, which shrinks
-the batches. We accept it, because the alternative let one client stall all others.
+## Larger batches for clients that pipeline
+
+The last row was a real cost. The wake-ups of a round trip counted as the service's work, and on a busy machine
+they alone fill 0.2 ms, so quotas shrank to a few events. Two changes followed:
+
+1. While every active client has had a whole quota of events waiting, a quota lasts 4 ms. A client that then sends
+   a single message waits that long once, and restores the short quotas for 10 s.
+2. Every 50 ms the paused clients wait for one more, empty batch. A short quota lasts three times that batch's round
+   trip longer, which is at most 1.5 ms. Another client's message pays about as many wake-ups anyway.
+
+`experiments/sidecar_cost.py`, in µs for each echo, in alternating runs at a load average of 60 to 110. The mixed
+load adds a client with single messages to the pipelined one. All sidecars ran today's Python library.
+
+| load | 0.1.0 | before | with change 1 |
+|---|---|---|---|
+| Pipelined | 2.6, 2.8, 2.2 | 10.5, 7.9, 15.4 | 3.0, 3.1, 4.1 |
+| Mixed | 2.3, 2.5 | 9.4, 7.7 | 5.4, 11.2 |
+
+| load | 0.1.0 | before | with both |
+|---|---|---|---|
+| Pipelined | 2.0, 2.9, 1.6 | 4.1, 6.5, 6.0 | 2.2, 4.2, 2.3 |
+| Mixed | 1.6, 1.6, 2.5 | 3.3, 5.6, 3.5 | 2.6, 3.2, 3.1 |
+| Uneven | 9.5, 12.1, 11.0 | 14.7, 12.0, 6.8 | 9.3, 10.9, 10.2 |
+
+By the medians, pipelined clients still cost 1.2 times as much as in 0.1.0, and 1.9 times beside a client that
+must be protected from them.

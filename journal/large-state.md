@@ -43,6 +43,30 @@ checkpoint behind whatever the socket buffers still hold.
 
 The figures above predate the pacing of rounds, which [stall.md](stall.md) describes.
 
+## Pausing when a queue builds
+
+A fixed pace fills the queue of a host that is slower than that pace. At [full size](full-size.md) such
+queues made links retransmit, and set the p99 of movers and bystanders alike.
+
+| signal | outcome |
+|---|---|
+| A full socket buffer | Rejected on paper: it fills only after the network's queue has. |
+| The round trip in `TCP_INFO` | Rejected on paper: it includes delayed ACKs, misses a target that is short of CPU, and the simulator cannot run it. |
+| A `Sync` record every 25 ms within a round | Built. The copy pauses while the answer is 10 ms later than the fastest one, and does not catch up afterwards. |
+
+Pauses are limited to `copy_ahead_duration` in total, so that other traffic cannot hold a move back for long.
+A model of a bottleneck, with 4.4 MB paced over 1 s, gave these queues. The middle column is calculated.
+
+| capacity, MB/s | longest queue at a fixed pace, ms | with pauses, ms |
+|---|---|---|
+| 4 | 100 | 26 |
+| 3 | 470 | 56 |
+| 2 | 1,200 | 221 |
+| 1 | 3,400 | 2,380: the limit is reached |
+
+The copies ended no later, since the bottleneck stayed busy. **The effect on real machines is not measured.**
+Parts that a sidecar service copies by itself are not paced, and so not paused either.
+
 ## Backlogs are large state too
 
 Output that waits for stuck readers first travelled in the checkpoint, so those readers stalled every

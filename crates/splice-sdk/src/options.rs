@@ -20,7 +20,8 @@ pub struct Options {
     /// A move is aborted when its pause lasts this long.
     pub freeze_timeout: Duration,
     /// Parts are copied ahead over at most about this time, and at 4 MiB/s or more. A shorter time
-    /// finishes a move sooner, but takes more of the network from clients.
+    /// finishes a move sooner, but takes more of the network from clients. Queues on the way to the
+    /// target pause the copy for at most this long in total.
     pub copy_ahead_duration: Duration,
     /// How long the holder waits to be moved after SIGTERM before it resets its clients.
     pub termination_timeout: Duration,
