@@ -20,7 +20,7 @@ class Address(Service):
     def restore(self, snapshot):
         pass
     def handle_open(self, stream, info):
-        self.context.send(stream, info.client_address.encode())
+        self.context.send(stream, info["client_address"].encode())
 run(Address)
 """
 VERSION_2_HEADER = b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c\xc0\0\x02\x01\xc0\0\x02\x02\0\x07\0\x08"

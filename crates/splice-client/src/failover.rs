@@ -180,10 +180,10 @@ mod tests {
 
     use super::*;
 
-    const NODE_COUNT: u16 = 5;
+    const ADDRESS_COUNT: u16 = 5;
 
     fn create_nodes() -> Nodes {
-        let addresses = (1..=NODE_COUNT).map(|port| ([127, 0, 0, 1], port).into()).collect();
+        let addresses = (1..=ADDRESS_COUNT).map(|port| ([127, 0, 0, 1], port).into()).collect();
         Nodes::new(watch::Sender::new(AddressBook::new(addresses)), Duration::from_secs(2))
     }
 
@@ -230,7 +230,7 @@ mod tests {
                 while nodes.run_with_failover(HEDGE_DELAY, timeout, attempt).await.is_err() {}
             };
             join_all((0..call_count).map(|_| call())).await;
-            assert!(failure_count.get() < NODE_COUNT, "{failure_count:?}");
+            assert!(failure_count.get() < ADDRESS_COUNT, "{failure_count:?}");
         }
     }
 }

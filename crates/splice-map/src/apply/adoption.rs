@@ -18,6 +18,8 @@ impl RouteMap {
             | Command::RegisterGateway { .. }
             | Command::RemoveGateway { .. }
             | Command::RecordAudit { .. }
+            | Command::RecordKey(_)
+            | Command::RevokeKeys { .. }
             | Command::Schedule(_) => Ok(()),
             _ => self.cluster.check_adoption_finished(ErrorCode::Unavailable),
         }
