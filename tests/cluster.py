@@ -83,6 +83,7 @@ class Node:
     ip: str
     public_ip: str = ""
     namespace: str = ""
+    restart_count: int = 0
 
     def kill(self) -> None:
         """Send SIGKILL and wait for the process to exit."""
@@ -184,6 +185,7 @@ class Cluster:
             process = subprocess.Popen(node.command, stdout=log, stderr=log)
         self._restarted_processes.append(process)
         node.pid = process.pid
+        node.restart_count += 1
 
     def reissue_key(self, node: Node | None) -> None:
         """Have `splice init` issue a new key for `node`, or else for the operator."""

@@ -31,6 +31,12 @@ def pytest_addoption(parser: pytest.Parser) -> None:
         metavar="NUMBER/COUNT",
         help="run this shard of the full fault matrix instead of its quick subset; 1/1 is all",
     )
+    parser.addoption(
+        "--io-paths",
+        metavar="PATH,...",
+        default="default",
+        help="spread the fault matrix's cells over these of default, epoll, io_uring and xdp",
+    )
 
 
 @pytest.fixture(scope="module")

@@ -44,8 +44,8 @@ def run_under_load(cluster: Cluster, action: Callable[[], None]) -> None:
     assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
 
 
-def rotate_authority(cluster: Cluster) -> None:
-    """Follow the procedure of docs/reload.md."""
+def rotate_authority(cluster: Cluster, after_switch: Callable[[], None] = lambda: None) -> None:
+    """Follow the procedure of docs/reload.md. `after_switch` runs while certificates renew."""
 
     def run_step(step: str, nodes: list[Node]) -> None:
         run_splice("rotate-ca", step, f"--directory={cluster.directory}")
@@ -61,6 +61,7 @@ def rotate_authority(cluster: Cluster) -> None:
 
     run_step("trust", cluster.nodes)
     run_step("switch", cluster.control_nodes)
+    after_switch()
     last_use_time = time.monotonic()
     wait_until(is_old_issuer_unused, "every renewal", 120)
     run_step("finish", cluster.nodes)
