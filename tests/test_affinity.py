@@ -11,9 +11,27 @@ from typing import Any
 import pytest
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
 
 GATEWAY_COUNT = 8
+WORKLOAD = """
+name = "steered"
+seed = 1
+[profile.echo]
+protocols = { tcp = 1 }
+flows = [{ kind = "echo", arrival = "periodic", per_s = 10, bytes = 64 }]
+[small]
+ramp_s = 1
+duration_s = 3
+drain_s = 2
+gateways = 6
+hosts = 2
+control_nodes = 1
+services = 1
+connections = 24
+groups = [{ name = "all", profile = "echo", services = 1, connections = 24 }]
+moves = [{ at_s = 1, select = "all", deadline_s = 10 }]
+"""
 
 
 @pytest.fixture
@@ -112,3 +130,13 @@ def test_skewed_clients_load_the_gateways_evenly(wide_cluster: Cluster) -> None:
         assert min(load["messages_per_s"], load["packets_per_s"]) > 0
         assert max(gateway_totals.values()) <= 1.25 * gateway_totals.total() / GATEWAY_COUNT
         assert len(list_names(wide_cluster, "large")) > len(list_names(wide_cluster, "small")) == 4
+
+
+@pytest.mark.exclusive
+def test_steered_benchmark_clients_use_four_gateways(tmp_path: Path) -> None:
+    workload_file = tmp_path / "workload.toml"
+    workload_file.write_text(WORKLOAD)
+    options = ["--quick", "--steering=affinity", f"--directory={tmp_path}"]
+    run_splice("bench", "run", str(workload_file), *options, "--set=gateway.worker_count=1")
+    logs = [path.read_text() for path in tmp_path.rglob("*.log") if "gateway-" in str(path)]
+    assert sorted("load-0" in log for log in logs) == [False] * 2 + [True] * 4

@@ -189,3 +189,18 @@ fn close_is_recorded_once_and_an_idle_service_loses_its_link() {
     assert_eq!(Vec::from_iter(records), [(CloseReason::LingerTimeout, 4)]);
     assert!(fixture.links.is_empty());
 }
+
+#[test]
+fn traffic_is_reported_once_and_only_for_a_service_with_clients() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let (lease, key) = (service.assign_worker(), fixture.connect_client(&service));
+    let stream = fixture.expect_stream(key);
+    (0..5).for_each(|_| fixture.send_data(stream, b"message"));
+    fixture.advance_time(1);
+    let traffic = service.take_traffic().unwrap();
+    assert_eq!((traffic.connection_count, traffic.arrival_count, traffic.message_count), (1, 1, 5));
+    assert!(traffic.packet_count >= 5);
+    drop(lease);
+    assert_eq!(service.take_traffic(), None);
+}
