@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import signal
 import socket
 import ssl
 import subprocess
@@ -251,3 +252,25 @@ def test_each_request_of_a_pooled_connection_is_still_routed(
                 client.sendall(segment)
             assert read_response(reader) == (200, f"{scheme}-a /a {zlib.crc32(body)}")
             assert read_response(reader) == (200, f"{scheme}-b /b 0")
+
+
+def test_incomplete_proxy_header_continues(endpoint: ScriptedEndpoint, upgrader: Upgrader) -> None:
+    with upgrader.change_config({"proxy_protocol_sources": ["127.0.0.0/8"]}):
+        replace_process(upgrader)
+    with endpoint.open_socket() as client:
+        client.sendall(b"PROXY TCP4 192.0.2.1 ")
+        wait_until(lambda: endpoint.read_metric("handshakes"), "the accept")
+        replace_process(upgrader)
+        client.sendall(b"192.0.2.2 1000 443\r\necho\n")
+        check_echo(client)
+
+
+def test_client_that_waits_for_its_tunnel_continues(cluster: Cluster, upgrader: Upgrader) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    holder_pid = cluster.get_holder(endpoint.name)["pid"]
+    os.kill(holder_pid, signal.SIGSTOP)
+    with endpoint.connect("echo", "tls") as client:
+        for _ in range(2):
+            replace_process(upgrader)
+        os.kill(holder_pid, signal.SIGCONT)
+        check_echo(client)

@@ -10,9 +10,12 @@ pub const LAUNCH_FILE: &[u8] = include_bytes!("../0.1.0/launch.json");
 /// A sidecar's `Snapshot` record: the service's snapshot, and the sidecar's trailer.
 pub const SIDECAR_SNAPSHOT: &[u8] = include_bytes!("../0.1.0/sidecar_snapshot.bin");
 
+const SAMPLE_FILES: [&str; 2] =
+    [include_str!("../0.1.0/samples.txt"), include_str!("../gateway-upgrade-1/samples.txt")];
+
 /// Returns the postcard encoding and the JSON form of each sample of the type `name`.
 pub fn list_samples(name: &str) -> Vec<(Vec<u8>, Value)> {
-    let lines = include_str!("../0.1.0/samples.txt").lines();
+    let lines = SAMPLE_FILES.iter().flat_map(|text| text.lines());
     let samples: Vec<_> = lines
         .filter_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.split_once(' '))
         .map(|(bytes, json)| (hex::decode(bytes).unwrap(), serde_json::from_str(json).unwrap()))

@@ -133,3 +133,13 @@ pub(crate) enum Directive {
     /// Reset the remaining connections, and exit.
     Stop,
 }
+
+#[test]
+fn messages_of_format_version_1_decode() {
+    splice_golden::assert_samples_decode!("upgrade_offer", OfferResult);
+    splice_golden::assert_samples_decode!("upgrade_reply", Reply);
+    splice_golden::assert_samples_decode!("upgrade_transfer", Transfer);
+    splice_golden::assert_samples_decode!("upgrade_tunnel", TunnelState);
+    splice_golden::assert_samples_decode!("upgrade_report", Report);
+    splice_golden::assert_samples_decode!("upgrade_directive", Directive);
+}
