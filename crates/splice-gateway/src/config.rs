@@ -51,6 +51,9 @@ pub struct Config {
     pub proxy_protocol_sources: Vec<ipnet::IpNet>,
     /// Event loops. Default: one per available core.
     pub worker_count: Option<NonZeroUsize>,
+    /// How the workers read and write TCP sockets.
+    #[serde(default)]
+    pub io_driver: IoDriver,
     /// Serves metrics, health and readiness over plain HTTP.
     pub metrics_address: Option<SocketAddr>,
     /// Budget for all buffered payload, in MiB.
@@ -81,6 +84,17 @@ pub struct Config {
     pub quic: QuicOptions,
     #[serde(default)]
     pub dns: crate::DnsOptions,
+}
+
+/// The kernel interface for the small messages of TCP clients and links.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum IoDriver {
+    /// io_uring where the kernel permits it, and otherwise epoll.
+    #[default]
+    Auto,
+    IoUring,
+    Epoll,
 }
 
 /// A PEM certificate chain and its PEM private key. Both are reloaded when they change.
@@ -169,6 +183,7 @@ impl Config {
             reuse_port: false,
             proxy_protocol_sources: Vec::new(),
             worker_count: None,
+            io_driver: IoDriver::default(),
             metrics_address: None,
             buffer_mib: get_default_buffer_mib(),
             certificates: Vec::new(),

@@ -14,7 +14,7 @@ use anyhow::Result;
 use mio::{Poll, Waker};
 use splice_gateway_core::{Admission, Balancer, Directory, WorkerCore, WorkerSettings};
 use splice_identity::Credentials;
-use splice_io::Pacer;
+use splice_io::{Pacer, Poller, Ring};
 use splice_node::LogQueue;
 use splice_proto::{
     budget::{Budget, Pool},
@@ -24,7 +24,7 @@ use tokio::sync::oneshot;
 
 use crate::{
     applied_versions::AppliedVersions,
-    config::Config,
+    config::{Config, IoDriver},
     hello::TlsConfigs,
     links::LinkDriver,
     mailbox::Mailboxes,
@@ -154,12 +154,21 @@ impl DataPath {
     ) -> io::Result<()> {
         let (config, registry) = (&self.config, Rc::new(poll.registry().try_clone()?));
         let (credentials, link_counter) = (self.credentials.clone(), self.admission.links.clone());
+        let mut poller = Poller::new(poll);
+        let ring = enable_ring(&mut poller, config.io_driver, index)?;
         let mut worker = Worker {
             index,
             core: WorkerCore::new(index, self.settings.clone(), Instant::now()),
-            links: LinkDriver::new(registry.clone(), credentials, config.link_proxy, link_counter),
-            tcp: TcpDriver::new(index, registry.clone(), config, &self.tcp),
+            links: LinkDriver::new(
+                registry.clone(),
+                ring.clone(),
+                credentials,
+                config.link_proxy,
+                link_counter,
+            ),
+            tcp: TcpDriver::new(index, registry.clone(), ring.clone(), config, &self.tcp),
             quic: QuicDriver::new(index, registry, self.quic.clone())?,
+            ring,
             mailboxes: self.mailboxes.clone(),
             applied_versions: self.applied_versions.clone(),
             recorder: self.recorder.clone(),
@@ -167,8 +176,24 @@ impl DataPath {
         if imports.is_some_and(|imports| !worker.run_import(imports)) {
             return Ok(());
         }
-        worker
-            .run_loop(poll, Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())))
+        worker.run_loop(
+            poller,
+            Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())),
+        )
+    }
+}
+
+/// Returns `None` if the worker at `index` is to use only epoll.
+fn enable_ring(poller: &mut Poller, driver: IoDriver, index: usize) -> io::Result<Option<Ring>> {
+    match (driver != IoDriver::Epoll).then(|| poller.enable_ring()) {
+        Some(Err(error)) if driver == IoDriver::Auto => {
+            tracing::info!(%error, index, "io_uring is unavailable, so the worker uses epoll");
+            Ok(None)
+        }
+        Some(Err(error)) => Err(io::Error::other(format!(
+            "io_driver = \"io_uring\" needs Linux 6.1 and the permission to use io_uring: {error}"
+        ))),
+        result => result.transpose(),
     }
 }
 

@@ -76,6 +76,8 @@ define_metrics! {
     quic_xdp_sent_packets: Counter,
     /// Links to instances, including standby links and dials in progress.
     links: Gauge,
+    /// Client and link sockets that are read through io_uring.
+    io_uring_sockets: Gauge,
     /// Dials and links that failed, by reason.
     link_failures: LabelledCounter,
     /// Plaintext bytes read from links.

@@ -1,15 +1,14 @@
 //! One event loop, which connects the core to its drivers.
 
 use std::{
-    io::{self, ErrorKind},
-    mem,
+    io, mem,
     sync::Arc,
     time::{Duration, Instant},
 };
 
-use mio::{Events, Poll, event::Event};
+use mio::event::Event;
 use splice_gateway_core::{Action, MapUpdate};
-use splice_io::Pacer;
+use splice_io::{Pacer, Poller, Ring};
 use splice_proto::{frame::AbortReason, tunnel};
 use tokio::sync::oneshot;
 
@@ -25,7 +24,6 @@ use crate::{
     upgrade::ExportRequest,
 };
 
-const EVENT_CAPACITY: usize = 1024;
 /// Handshakes get as much of a turn as traffic took, within these bounds.
 const MIN_HANDSHAKE_SLICE: Duration = Duration::from_micros(200);
 const MAX_HANDSHAKE_SLICE: Duration = Duration::from_millis(2);
@@ -54,6 +52,8 @@ struct Requests {
 pub(crate) struct Worker {
     pub(crate) index: usize,
     pub(crate) core: Core,
+    /// `None` if the worker uses only epoll.
+    pub(crate) ring: Option<Ring>,
     pub(crate) links: LinkDriver,
     pub(crate) tcp: TcpDriver,
     pub(crate) quic: QuicDriver,
@@ -64,22 +64,29 @@ pub(crate) struct Worker {
 
 impl Worker {
     /// Runs until [`Message::Stop`].
-    pub(crate) fn run_loop(mut self, mut poll: Poll, mut pacer: Pacer) -> io::Result<()> {
-        let mut events = Events::with_capacity(EVENT_CAPACITY);
+    pub(crate) fn run_loop(mut self, mut poller: Poller, mut pacer: Pacer) -> io::Result<()> {
         let (mut link_input, mut staging) = (vec![0; INPUT_BUFFER_LEN], Staging::default());
         let (mut busy_time, mut publish_time) = (Duration::ZERO, self.core.now());
-        let mut requests = Requests::default();
+        let (mut requests, mut published_socket_count) = (Requests::default(), 0);
         // Inherited tunnels need the map before their first input.
         let mut is_running = self.handle_messages(&mut requests);
         while is_running {
-            self.wait_for_events(&mut poll, &mut events, &mut pacer)?;
+            self.wait_for_events(&mut poller, &mut pacer)?;
             let now = Instant::now();
             self.core.start_turn(now);
             self.quic.start_turn(now);
-            for event in &events {
+            for &token in poller.readable_tokens() {
+                match token.into() {
+                    Source::Client(key) => self.tcp.clients.handle_ring_input(key),
+                    Source::Link(key) => self.links.handle_ring_input(key),
+                    source => unreachable!("{source:?} is never attached to the ring"),
+                }
+            }
+            for event in poller.events() {
                 is_running &= self.handle_event(event, &mut requests);
             }
-            staging = self.relay_traffic(&mut link_input, staging, events.is_empty());
+            staging = self.relay_traffic(&mut link_input, staging, poller.count_events() == 0);
+            self.ring.iter().for_each(Ring::submit_writes);
             self.advance_handshakes();
             if let Some(reply) = requests.flush_reply.take_if(|_| self.core.is_flushed()) {
                 // The receiver is gone after `timeouts.shutdown_ms`.
@@ -91,35 +98,31 @@ impl Worker {
                 let metrics = &self.recorder.metrics;
                 metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
                 self.links.publish_statistics(metrics);
+                let socket_count = self.ring.as_ref().map_or(0, Ring::count_active_sockets) as i64;
+                metrics.io_uring_sockets.inc_by(socket_count - published_socket_count);
+                published_socket_count = socket_count;
             }
             if let Some(request) = requests.export.take() {
+                self.ring.iter().for_each(Ring::quiesce_sockets);
                 self.run_export(request);
             }
         }
         Ok(())
     }
 
-    fn wait_for_events(
-        &mut self,
-        poll: &mut Poll,
-        events: &mut Events,
-        pacer: &mut Pacer,
-    ) -> io::Result<()> {
+    fn wait_for_events(&mut self, poller: &mut Poller, pacer: &mut Pacer) -> io::Result<()> {
         let now = self.core.now();
         let link_deadline = self.links.has_work().then_some(now);
         let deadlines = [link_deadline, self.tcp.get_deadline(now), self.quic.get_deadline(now)];
         let deadline = deadlines.into_iter().flatten().fold(self.core.get_deadline(), Ord::min);
-        pacer.record_turn(now, events.iter().count());
+        pacer.record_turn(now, poller.count_events());
         if self.core.take_window_limited() {
             pacer.suspend(now);
         }
         if deadline > now {
             pacer.wait_for_next_turn(now);
         }
-        match poll.poll(events, Some(deadline.saturating_duration_since(Instant::now()))) {
-            Err(error) if error.kind() == ErrorKind::Interrupted => Ok(()),
-            result => result,
-        }
+        poller.wait_for_events(deadline.saturating_duration_since(Instant::now()))
     }
 
     /// Returns false if the worker must stop after this turn.

@@ -16,7 +16,7 @@ use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use splice_gateway_core::{Counter, LinkFailure, LinkKey, LinkOutput};
 use splice_identity::Credentials;
-use splice_io::{MAX_TLS_WRITE_LEN, Stream};
+use splice_io::{MAX_TLS_WRITE_LEN, Ring, Stream};
 use splice_proto::{frame::MAX_MESSAGE_BYTES, route::Placement, tunnel};
 pub(crate) use transfer::LinkState;
 
@@ -38,6 +38,7 @@ const MAX_BATCH_COUNT: usize = 4;
 
 pub(crate) struct LinkDriver {
     registry: Rc<Registry>,
+    ring: Option<Ring>,
     credentials: Credentials,
     proxy: Option<SocketAddr>,
     link_counter: Counter,
@@ -59,12 +60,14 @@ struct Statistics {
 impl LinkDriver {
     pub(crate) fn new(
         registry: Rc<Registry>,
+        ring: Option<Ring>,
         credentials: Credentials,
         proxy: Option<SocketAddr>,
         link_counter: Counter,
     ) -> Self {
         Self {
             registry,
+            ring,
             credentials,
             proxy,
             link_counter,
@@ -86,10 +89,11 @@ impl LinkDriver {
     }
 
     pub(crate) fn handle_event(&mut self, key: LinkKey, event: &Event) {
-        if let Some(stream) = self.links.get_mut(key).and_then(|link| link.stream.as_mut()) {
-            stream.handle_event(event);
-            self.queue_link(key);
-        }
+        self.update_readiness(key, |stream| stream.handle_event(event));
+    }
+
+    pub(crate) fn handle_ring_input(&mut self, key: LinkKey) {
+        self.update_readiness(key, Stream::mark_readable);
     }
 
     pub(crate) fn has_work(&self) -> bool {
@@ -123,6 +127,9 @@ impl LinkDriver {
             let Some(key) = self.read_queue.pop_front_if(|_| has_space) else { break };
             let Some(link) = self.links.get_mut(key) else { continue };
             link.is_queued = false;
+            if let (Some(ring), Some(stream)) = (&self.ring, &mut link.stream) {
+                stream.attach_ring(ring, Source::Link(key).into());
+            }
             match link.read_input(buffer) {
                 Ok(0) => {}
                 Ok(read_len) => {
@@ -180,6 +187,13 @@ impl LinkDriver {
             self.queue_link(key);
         }
         Ok(())
+    }
+
+    fn update_readiness(&mut self, key: LinkKey, update: impl FnOnce(&mut Stream)) {
+        if let Some(stream) = self.links.get_mut(key).and_then(|link| link.stream.as_mut()) {
+            update(stream);
+            self.queue_link(key);
+        }
     }
 
     fn queue_link(&mut self, key: LinkKey) {

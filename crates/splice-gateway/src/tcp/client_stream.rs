@@ -9,7 +9,7 @@ use mio::{
 };
 use serde::{Deserialize, Serialize};
 use splice_gateway_core::Destination;
-use splice_io::{Read, ReadBuffer, Stream};
+use splice_io::{Read, ReadBuffer, Ring, Stream};
 
 use crate::http::{Exchange, HeadBuffer};
 
@@ -70,6 +70,19 @@ impl ClientStream {
 
     pub(super) fn handle_event(&mut self, event: &Event) {
         self.stream.handle_event(event);
+    }
+
+    /// Does nothing during an HTTP exchange, after which the connection changes its registration.
+    #[inline]
+    pub(super) fn attach_ring(&mut self, ring: &Ring, token: Token) {
+        if self.http.is_none() {
+            self.stream.attach_ring(ring, token);
+        }
+    }
+
+    #[inline]
+    pub(super) fn mark_readable(&mut self) {
+        self.stream.mark_readable();
     }
 
     #[inline]

@@ -6,7 +6,7 @@ use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
 use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, Linger};
-use splice_io::ReadBuffer;
+use splice_io::{ReadBuffer, Ring};
 use splice_proto::{frame::AbortReason, tunnel};
 
 use super::{
@@ -24,6 +24,7 @@ use crate::{
 /// The clients whose tunnels this worker owns.
 pub(crate) struct Clients {
     pub(super) registry: Rc<Registry>,
+    ring: Option<Ring>,
     pub(super) admission: Arc<Admission>,
     pub(super) table: SecondaryMap<ClientKey, Client>,
     /// Clients with work, served round-robin.
@@ -35,11 +36,12 @@ pub(crate) struct Clients {
 impl Clients {
     pub(super) fn new(
         registry: Rc<Registry>,
+        ring: Option<Ring>,
         admission: Arc<Admission>,
         socket_buffers: SocketBuffers,
     ) -> Self {
         let (table, queue, read_buffer) = Default::default();
-        Self { registry, admission, table, queue, read_buffer, socket_buffers }
+        Self { registry, ring, admission, table, queue, read_buffer, socket_buffers }
     }
 
     #[inline]
@@ -47,6 +49,13 @@ impl Clients {
         if let Some(client) = self.queue_client(key) {
             client.stream.handle_event(event);
             client.has_error_event |= event.is_error();
+        }
+    }
+
+    #[inline]
+    pub(crate) fn handle_ring_input(&mut self, key: ClientKey) {
+        if let Some(client) = self.queue_client(key) {
+            client.stream.mark_readable();
         }
     }
 
@@ -125,6 +134,9 @@ impl Clients {
             let Some(key) = self.queue.pop_front() else { break };
             let Some(client) = self.table.get_mut(key) else { continue };
             client.is_queued = false;
+            if let (Some(ring), Some(_)) = (&self.ring, client.stream_key) {
+                client.stream.attach_ring(ring, Source::Client(key).into());
+            }
             slices.clear();
             let payloads = staging.list_payloads(client.staged.take());
             slices.extend(payloads.filter_map(|payload| client.admit_output(payload)));

@@ -4,6 +4,7 @@ use std::{rc::Rc, sync::Arc, time::Instant};
 
 use mio::Registry;
 use splice_gateway_core::{Admission, Directory};
+use splice_io::Ring;
 use splice_proto::budget::Pool;
 use tokio::sync::mpsc::UnboundedSender;
 
@@ -54,6 +55,7 @@ impl TcpDriver {
     pub(crate) fn new(
         worker_index: usize,
         registry: Rc<Registry>,
+        ring: Option<Ring>,
         config: &Config,
         resources: &TcpResources,
     ) -> Self {
@@ -77,7 +79,7 @@ impl TcpDriver {
                 admission.clone(),
                 recorder.clone(),
             ),
-            clients: Clients::new(registry, admission.clone(), socket_buffers),
+            clients: Clients::new(registry, ring, admission.clone(), socket_buffers),
             worker_index,
             mailboxes: resources.mailboxes.clone(),
             next_worker_index: worker_index,
