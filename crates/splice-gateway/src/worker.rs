@@ -178,7 +178,7 @@ impl Worker {
         let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
         self.links.read_links(link_input, &mut self.core, handle_event);
         self.run_actions();
-        self.tcp.serve_clients(&staging, &mut self.core);
+        self.tcp.serve_clients(&mut staging, &mut self.core);
         self.quic.serve_clients(&mut self.core);
         let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
         self.core.end_turn(is_idle, handle_event, |key, output| self.links.write_link(key, output));

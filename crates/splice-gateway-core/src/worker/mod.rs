@@ -154,6 +154,13 @@ impl<L: Copy> WorkerCore<L> {
         backend.upstream.tunnel_mut().filter(|_| backend.reset_count == key.reset_count)
     }
 
+    /// Returns the tunnel unless it is lost, without causing a write of its link.
+    #[inline]
+    pub fn peek_tunnel(&self, key: TunnelKey) -> Option<&Tunnel<L>> {
+        let backend = self.backends.get(key.service)?;
+        backend.upstream.tunnel().filter(|_| backend.reset_count == key.reset_count)
+    }
+
     /// Returns whether no tunnel has a stream or an unacknowledged frame.
     pub fn is_flushed(&self) -> bool {
         self.backends.values().filter_map(|backend| backend.upstream.tunnel()).all(Tunnel::is_idle)

@@ -16,7 +16,7 @@ use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use splice_gateway_core::{Counter, LinkFailure, LinkKey, LinkOutput};
 use splice_identity::Credentials;
-use splice_io::{MAX_TLS_WRITE_LEN, Ring, Stream};
+use splice_io::{MAX_TLS_WRITE_LEN, Ring, Stream, prefetch::prefetch_value};
 use splice_proto::{frame::MAX_MESSAGE_BYTES, route::Placement, tunnel};
 pub(crate) use transfer::LinkState;
 
@@ -35,6 +35,8 @@ const MAX_READ_LEN: usize = MAX_MESSAGE_BYTES + READ_QUANTUM;
 const BATCH_LEN: usize = MAX_TLS_WRITE_LEN - (16 << 10);
 /// The most batches that one link is written in one turn.
 const MAX_BATCH_COUNT: usize = 4;
+/// The memory of this many links is requested at once, so that their cache misses overlap.
+const PREFETCH_BATCH_COUNT: usize = 8;
 
 pub(crate) struct LinkDriver {
     registry: Rc<Registry>,
@@ -122,7 +124,10 @@ impl LinkDriver {
         core: &mut Core,
         mut handle_event: impl FnMut(Leg, tunnel::Event<'a>, &mut Tunnel),
     ) {
-        for _ in 0..self.read_queue.len() {
+        for index in 0..self.read_queue.len() {
+            if index % PREFETCH_BATCH_COUNT == 0 {
+                self.prefetch_links();
+            }
             let has_space = buffer.len() > MAX_READ_LEN;
             let Some(key) = self.read_queue.pop_front_if(|_| has_space) else { break };
             let Some(link) = self.links.get_mut(key) else { continue };
@@ -187,6 +192,13 @@ impl LinkDriver {
             self.queue_link(key);
         }
         Ok(())
+    }
+
+    fn prefetch_links(&self) {
+        let keys = self.read_queue.iter().take(PREFETCH_BATCH_COUNT);
+        let links = keys.filter_map(|&key| self.links.get(key));
+        links.clone().for_each(prefetch_value);
+        links.filter_map(|link| link.stream.as_ref()).for_each(Stream::prefetch_state);
     }
 
     fn update_readiness(&mut self, key: LinkKey, update: impl FnOnce(&mut Stream)) {

@@ -81,6 +81,11 @@ impl ClientStream {
     }
 
     #[inline]
+    pub(super) fn prefetch_state(&self) {
+        self.stream.prefetch_state();
+    }
+
+    #[inline]
     pub(super) fn mark_readable(&mut self) {
         self.stream.mark_readable();
     }

@@ -6,7 +6,7 @@ use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
 use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, Linger};
-use splice_io::{ReadBuffer, Ring};
+use splice_io::{ReadBuffer, Ring, prefetch::prefetch_value};
 use splice_proto::{frame::AbortReason, tunnel};
 
 use super::{
@@ -20,6 +20,9 @@ use crate::{
     leg::{Core, Leg},
     token::Source,
 };
+
+/// The memory of this many clients is requested at once, so that their cache misses overlap.
+const PREFETCH_BATCH_COUNT: usize = 16;
 
 /// The clients whose tunnels this worker owns.
 pub(crate) struct Clients {
@@ -67,9 +70,11 @@ impl Clients {
         staging: &mut Staging<'a>,
     ) {
         use tunnel::Event::*;
+        if let Data { data, .. } = event {
+            return staging.stage_payload(key, data);
+        }
         let Some(client) = self.queue_client(key) else { return };
         match event {
-            Data { data, .. } => staging.stage_payload(&mut client.staged, data),
             Finished { .. } => client.output_state = OutputState::Finishing,
             Stopped { .. } if client.input_state == InputState::Open => {
                 client.input_state = InputState::Discarding;
@@ -79,7 +84,7 @@ impl Clients {
                 client.output_state = OutputState::Aborted(AbortReason::Service(code))
             }
             Aborted { reason, .. } => client.output_state = OutputState::Aborted(reason),
-            Stopped { .. } | Writable { .. } | Opened { .. } | Datagram { .. } => {}
+            Data { .. } | Stopped { .. } | Writable { .. } | Opened { .. } | Datagram { .. } => {}
         }
     }
 
@@ -125,12 +130,16 @@ impl Clients {
     /// Serves each queued client once. Returns the connections that can carry another HTTP request.
     pub(super) fn serve_clients(
         &mut self,
-        staging: &Staging,
+        staging: &mut Staging,
         core: &mut Core,
     ) -> Vec<UnroutedConnection> {
         self.socket_buffers.shrink_idle_buffers(&self.table, core.now());
         let (mut slices, mut reusable_connections) = (Vec::new(), Vec::new());
-        for _ in 0..self.queue.len() {
+        self.chain_payloads(staging);
+        for index in 0..self.queue.len() {
+            if index % PREFETCH_BATCH_COUNT == 0 {
+                self.prefetch_clients(core);
+            }
             let Some(key) = self.queue.pop_front() else { break };
             let Some(client) = self.table.get_mut(key) else { continue };
             client.is_queued = false;
@@ -155,6 +164,29 @@ impl Clients {
             }
         }
         reusable_connections
+    }
+
+    /// Runs apart from the parsing of links, because a short loop overlaps its cache misses.
+    fn chain_payloads(&mut self, staging: &mut Staging) {
+        for index in 0.. {
+            let Some(key) = staging.get_client(index) else { break };
+            if let Some(client) = self.queue_client(key) {
+                staging.extend_chain(&mut client.staged, index);
+            }
+        }
+    }
+
+    /// Each pass finds its addresses in the memory that the previous one requested.
+    fn prefetch_clients(&self, core: &Core) {
+        let keys = self.queue.iter().take(PREFETCH_BATCH_COUNT);
+        let clients = keys.filter_map(|&key| self.table.get(key));
+        clients.clone().for_each(prefetch_value);
+        clients.clone().for_each(|client| client.stream.prefetch_state());
+        let readable_clients = clients.filter(|client| client.staged.is_none());
+        let streams = readable_clients.filter_map(|client| client.stream_key);
+        let tunnels = streams.filter_map(|key| Some((core.peek_tunnel(key.tunnel)?, key.id)));
+        tunnels.clone().for_each(|(tunnel, _)| prefetch_value(tunnel));
+        tunnels.filter_map(|(tunnel, id)| tunnel.context(id)).for_each(prefetch_value);
     }
 
     #[inline]

@@ -126,7 +126,7 @@ impl TcpDriver {
     }
 
     /// Serves each client that has work once.
-    pub(crate) fn serve_clients(&mut self, staging: &Staging, core: &mut Core) {
+    pub(crate) fn serve_clients(&mut self, staging: &mut Staging, core: &mut Core) {
         for connection in self.clients.serve_clients(staging, core) {
             self.handle_message(Message::Connection(Connection::Unrouted(connection)), core);
         }

@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, iter, num::NonZeroU32};
 
+use splice_gateway_core::ClientKey;
+
 const MAX_CHUNK_LEN: usize = 16 << 10;
 
 /// Chains the payloads of one turn by client, so that each client gets one write, and a broadcast
@@ -18,7 +20,9 @@ pub(super) struct Chain {
     last: NonZeroU32,
 }
 
+#[derive(Default)]
 struct Segment<'a> {
+    client: ClientKey,
     payload: &'a [u8],
     next: Option<NonZeroU32>,
 }
@@ -37,14 +41,24 @@ impl<'a> Staging<'a> {
     pub(crate) fn into_empty(mut self) -> Staging<'static> {
         self.segments.clear();
         // `collect` reuses the allocation.
-        let segments = self.segments.into_iter().map(|_| Segment { payload: &[], next: None });
+        let segments = self.segments.into_iter().map(|_| Segment::default());
         Staging { segments: segments.collect() }
     }
 
     #[inline]
-    pub(super) fn stage_payload(&mut self, chain: &mut Option<Chain>, payload: &'a [u8]) {
-        let number = NonZeroU32::MIN.saturating_add(self.segments.len() as u32);
-        self.segments.push(Segment { payload, next: None });
+    pub(super) fn stage_payload(&mut self, client: ClientKey, payload: &'a [u8]) {
+        self.segments.push(Segment { client, payload, next: None });
+    }
+
+    /// Returns the client of the payload at `index`.
+    pub(super) fn get_client(&self, index: usize) -> Option<ClientKey> {
+        self.segments.get(index).map(|segment| segment.client)
+    }
+
+    /// Appends the payload at `index` to its client's `chain`.
+    #[inline]
+    pub(super) fn extend_chain(&mut self, chain: &mut Option<Chain>, index: usize) {
+        let number = NonZeroU32::MIN.saturating_add(index as u32);
         match chain {
             None => *chain = Some(Chain { first: number, last: number }),
             Some(chain) => {
@@ -100,8 +114,10 @@ mod tests {
     fn chains_keep_their_order_and_share_payloads() {
         let input = b"abcdef".to_vec();
         let (mut staging, mut chains) = (Staging::default(), [None; 2]);
-        for (client, range) in [(0, 0..2), (1, 0..2), (1, 2..3), (0, 4..6)] {
-            staging.stage_payload(&mut chains[client], &input[range]);
+        let payloads = [(0, 0..2), (1, 0..2), (1, 2..3), (0, 4..6)];
+        for (index, (client, range)) in payloads.into_iter().enumerate() {
+            staging.stage_payload(ClientKey::default(), &input[range]);
+            staging.extend_chain(&mut chains[client], index);
         }
         let outputs = chains.map(|chain| staging.list_payloads(chain).collect::<Vec<_>>().concat());
         assert_eq!(outputs, [&b"abef"[..], b"abc"]);
