@@ -28,5 +28,5 @@ mod token;
 mod upgrade;
 mod worker;
 
-pub use config::{CertificateFiles, Config, Limits, QuicOptions, Timeouts};
+pub use config::{CertificateFiles, Config, IoDriver, Limits, QuicOptions, Timeouts};
 pub use dns::DnsOptions;
