@@ -225,11 +225,6 @@ impl<T> Tunnel<T> {
         self.streams.get(&id)?.context.as_ref()
     }
 
-    /// Returns a stream's context.
-    pub fn context_mut(&mut self, id: StreamId) -> Option<&mut T> {
-        self.streams.get_mut(&id)?.context.as_mut()
-    }
-
     /// Returns every stream that has a context, in no particular order.
     pub fn contexts(&self) -> impl Iterator<Item = (StreamId, &T)> {
         self.streams.iter().filter_map(|(id, stream)| Some((*id, stream.context.as_ref()?)))

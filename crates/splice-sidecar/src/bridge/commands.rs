@@ -10,11 +10,10 @@ use anyhow::{Context as _, Result, ensure};
 use bytes::Buf;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use splice_sdk::{ConnectionId, Context, Direction, Message, StreamId};
+use splice_sdk::{ConnectionId, Context, Direction, HttpResponse, Message, StreamId};
 
 use super::{
     frame::{Command, Event, Frame},
-    http::decode_response,
     input_quota::InputQuotas,
 };
 
@@ -155,6 +154,41 @@ pub(super) fn apply_command(
         }
     }
     Ok(())
+}
+
+#[derive(Deserialize)]
+struct ResponseHead {
+    status: u16,
+    /// Each character of a value is one byte (Latin-1).
+    headers: Vec<(String, String)>,
+}
+
+/// Decodes the payload of `Respond` or `StartResponse`, and records an upgrade's subprotocol.
+fn decode_response(
+    command: Command,
+    stream: StreamId,
+    mut payload: &[u8],
+    answers: &mut PendingAnswers,
+) -> Result<HttpResponse> {
+    let head_bytes = payload.try_get_u32_le()? as usize;
+    let (head, body) = (payload.split_at_checked(head_bytes))
+        .with_context(|| format!("head length {head_bytes} exceeds the payload"))?;
+    let ResponseHead { status, headers } = serde_json::from_slice(head)?;
+    if let Some(description) = answers.opens.get_mut(&stream) {
+        let header = headers.iter().find(|it| it.0.eq_ignore_ascii_case("sec-websocket-protocol"));
+        description["request"]["subprotocol"] = json!(header.map(|(_, value)| value));
+    }
+    let headers = headers.into_iter().map(encode_header).collect::<Result<_>>()?;
+    Ok(match command {
+        Command::StartResponse => HttpResponse::Streamed { status, headers },
+        _ => HttpResponse::Complete { status, headers, body: body.to_vec() },
+    })
+}
+
+fn encode_header((name, value): (String, String)) -> Result<(String, Vec<u8>)> {
+    let bytes: Result<_, _> = value.chars().map(u8::try_from).collect();
+    let bytes = bytes.with_context(|| format!("the value of header {name:?} is not Latin-1"))?;
+    Ok((name, bytes))
 }
 
 /// Splits a broadcast's payload into its `stream_count` streams and its data.

@@ -1,25 +1,14 @@
-//! Passes HTTP requests to the service, and decodes its responses.
+//! Passes HTTP requests to the service.
 
-use anyhow::{Context as _, Result};
-use bytes::Buf;
-use serde::Deserialize;
 use serde_json::json;
 use splice_sdk::{Context, HttpRequest, HttpResponse, StreamId};
 
 use super::{
     Bridge,
-    commands::PendingAnswers,
     descriptions::{describe_request, describe_stream},
     event_window::OPEN_BYTES,
-    frame::{Command, Event},
+    frame::Event,
 };
-
-#[derive(Deserialize)]
-struct ResponseHead {
-    status: u16,
-    /// Each character of a value is one byte (Latin-1).
-    headers: Vec<(String, String)>,
-}
 
 impl Bridge {
     /// Sends `request` to the service, or answers it if the service does not handle its kind.
@@ -63,32 +52,4 @@ impl Bridge {
         self.record_event(context, context.client_id(stream), OPEN_BYTES + payload.len());
         HttpResponse::Deferred
     }
-}
-
-/// Decodes the payload of `Respond` or `StartResponse`, and records an upgrade's subprotocol.
-pub(super) fn decode_response(
-    command: Command,
-    stream: StreamId,
-    mut payload: &[u8],
-    answers: &mut PendingAnswers,
-) -> Result<HttpResponse> {
-    let head_bytes = payload.try_get_u32_le()? as usize;
-    let (head, body) = (payload.split_at_checked(head_bytes))
-        .with_context(|| format!("head length {head_bytes} exceeds the payload"))?;
-    let ResponseHead { status, headers } = serde_json::from_slice(head)?;
-    if let Some(description) = answers.opens.get_mut(&stream) {
-        let header = headers.iter().find(|it| it.0.eq_ignore_ascii_case("sec-websocket-protocol"));
-        description["request"]["subprotocol"] = json!(header.map(|(_, value)| value));
-    }
-    let headers = headers.into_iter().map(encode_header).collect::<Result<_>>()?;
-    Ok(match command {
-        Command::StartResponse => HttpResponse::Streamed { status, headers },
-        _ => HttpResponse::Complete { status, headers, body: body.to_vec() },
-    })
-}
-
-fn encode_header((name, value): (String, String)) -> Result<(String, Vec<u8>)> {
-    let bytes: Result<_, _> = value.chars().map(u8::try_from).collect();
-    let bytes = bytes.with_context(|| format!("the value of header {name:?} is not Latin-1"))?;
-    Ok((name, bytes))
 }

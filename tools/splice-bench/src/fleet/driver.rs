@@ -11,10 +11,11 @@ use splice_lab::{files, local_cluster::wait_for_registrations};
 
 use super::{
     COORDINATOR_PORT, DRIVER_RESULT_FILE, FleetPlan, START_SIGNAL_PORT,
-    start_signal::{RunStart, announce_start, bind_listener},
+    start_signal::{RunStart, announce_start},
 };
 use crate::{
     coordinator::Coordinator,
+    coordinator::bind_listener,
     driver::{Driver, RunKind},
     fault::{FaultRunner, MachineLoss, Participant},
 };
@@ -60,6 +61,7 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     let size = scenario.size();
     let address = SocketAddr::new(plan.driver_ip, COORDINATOR_PORT);
     let coordinator = Coordinator::bind(address, scenario.spec.clone())?;
+    // Machines wait in the backlog until the driver knows the start time.
     let listener = bind_listener((plan.driver_ip, START_SIGNAL_PORT).into())
         .with_context(|| format!("cannot bind port {START_SIGNAL_PORT}"))?;
 

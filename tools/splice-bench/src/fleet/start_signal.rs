@@ -8,7 +8,7 @@ use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 use tokio::{
     io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Take},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     time::{Instant, sleep, timeout},
 };
 
@@ -16,8 +16,6 @@ use crate::schedule::{add_seconds, subtract_instants};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(10);
-/// Machines wait in the backlog until the driver knows the start time.
-const LISTEN_BACKLOG: u32 = 4096;
 const MAX_MESSAGE_BYTES: u64 = 1024;
 
 /// The parameters of a run that the driver chooses.
@@ -39,13 +37,6 @@ struct Message {
 /// A machine's connection to the driver.
 pub struct DriverConnection {
     reader: BufReader<Take<TcpStream>>,
-}
-
-pub fn bind_listener(address: SocketAddr) -> Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    Ok(socket.listen(LISTEN_BACKLOG)?)
 }
 
 /// Sends `start` to each machine that connects. Dropping the future closes their connections.
