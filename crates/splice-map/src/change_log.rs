@@ -27,13 +27,19 @@ impl<Key: Copy + Ord> ChangeLogs<Key> {
         Self { initial_version, logs: FxHashMap::default() }
     }
 
-    pub fn record_change(&mut self, view: &str, view_size: usize, version: MapVersion, key: Key) {
+    pub fn record_change(
+        &mut self,
+        view: &str,
+        view_entry_count: usize,
+        version: MapVersion,
+        key: Key,
+    ) {
         let log = self.logs.entry(view.to_owned()).or_insert_with(|| ChangeLog {
             truncated_version: self.initial_version,
             changes: VecDeque::new(),
         });
         log.changes.push_back((version, key));
-        while log.changes.len() > MIN_CAPACITY + view_size
+        while log.changes.len() > MIN_CAPACITY + view_entry_count
             && let Some((oldest_version, _)) = log.changes.pop_front()
         {
             log.truncated_version = oldest_version;

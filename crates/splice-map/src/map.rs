@@ -193,8 +193,13 @@ impl RouteMap {
         for instance in iter_changed_instances(&previous.instances, service) {
             has_changed = true;
             if service.has_agent() {
-                let view_size = self.index.count_instances(&instance.host) as usize;
-                self.host_changes.record_change(&instance.host, view_size, version, instance.id());
+                let view_entry_count = self.index.count_instances(&instance.host) as usize;
+                self.host_changes.record_change(
+                    &instance.host,
+                    view_entry_count,
+                    version,
+                    instance.id(),
+                );
                 self.cluster.topics.push(Topic::Host(instance.host.clone()));
             }
         }

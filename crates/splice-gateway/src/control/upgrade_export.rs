@@ -26,7 +26,8 @@ use crate::{
     upgrade::{
         Channel, Commit, ExportRequest, UpgradeListener,
         messages::{
-            ListenerState, Offer, OfferResult, PredecessorState, PredecessorStatus, Reply, Transfer,
+            ListenerState, Offer, OfferResult, PredecessorState, PredecessorStatus, Reply,
+            TunnelExport,
         },
     },
     worker::Message,
@@ -201,7 +202,7 @@ fn transfer_tunnels(
     for _ in &workers {
         results.recv_timeout(get_remaining_time()).context("timeouts.upgrade_ms has passed")??;
     }
-    let end = Transfer::End(data_path.directory.list_followed_holders());
+    let end = TunnelExport::End(data_path.directory.list_followed_holders());
     channel.send(&end, &ExportedDescriptors::default())?;
     receive_reply(channel, Reply::Commit, get_remaining_time())?;
     tracing::info!(

@@ -24,7 +24,7 @@ use crate::{
         Channel, Import, UpgradeListener,
         messages::{
             Directive, ListenerState, MapState, Offer, OfferResult, PredecessorState, Reply,
-            Transfer,
+            TunnelExport,
         },
     },
 };
@@ -161,9 +161,9 @@ impl PendingUpgrade {
         let mut loads = vec![0; self.workers.len()];
         loop {
             match self.channel.receive(RECEIVE_TIMEOUT)? {
-                (Transfer::End(holders), _) => return Ok(holders),
+                (TunnelExport::End(holders), _) => return Ok(holders),
                 (
-                    Transfer::Tunnel { service_id, mut worker_index, client_count, state },
+                    TunnelExport::Tunnel { service_id, mut worker_index, client_count, state },
                     descriptors,
                 ) => {
                     if loads.len() != self.previous_worker_count {

@@ -95,7 +95,7 @@ pub(crate) enum Reply {
 
 /// From the predecessor, while it is frozen.
 #[derive(Serialize, Deserialize)]
-pub(crate) enum Transfer {
+pub(crate) enum TunnelExport {
     /// A worker decodes the [`TunnelState`] in `state`.
     Tunnel {
         service_id: ServiceId,
@@ -138,7 +138,7 @@ pub(crate) enum Directive {
 fn messages_of_format_version_1_decode() {
     splice_golden::assert_samples_decode!("upgrade_offer", OfferResult);
     splice_golden::assert_samples_decode!("upgrade_reply", Reply);
-    splice_golden::assert_samples_decode!("upgrade_transfer", Transfer);
+    splice_golden::assert_samples_decode!("upgrade_transfer", TunnelExport);
     splice_golden::assert_samples_decode!("upgrade_tunnel", TunnelState);
     splice_golden::assert_samples_decode!("upgrade_report", Report);
     splice_golden::assert_samples_decode!("upgrade_directive", Directive);

@@ -12,7 +12,7 @@ use tokio::sync::mpsc::UnboundedSender;
 
 use super::{
     channel::Channel,
-    messages::{Transfer, TunnelState},
+    messages::{TunnelExport, TunnelState},
 };
 use crate::{
     descriptors::{ExportedDescriptors, ImportedDescriptors},
@@ -93,7 +93,7 @@ impl Worker {
             let links = links.collect::<Result<_>>()?;
             let export_client = |&key| self.tcp.clients.export_client(key, &mut descriptors);
             let clients = keys.clients.iter().map(export_client).collect::<Result<_>>()?;
-            let transfer = Transfer::Tunnel {
+            let transfer = TunnelExport::Tunnel {
                 service_id: backend.service_id,
                 worker_index: self.index,
                 client_count: keys.clients.len(),

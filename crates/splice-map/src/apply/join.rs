@@ -23,7 +23,7 @@ impl RouteMap {
         replace_holder: bool,
         now_ms: u64,
     ) -> Result<(), ApiError> {
-        self.find_vacancy(token_hash, replace_holder, now_ms).map(drop)
+        self.find_joinable_service(token_hash, replace_holder, now_ms).map(drop)
     }
 
     /// Returns the service of a join token.
@@ -69,7 +69,8 @@ impl RouteMap {
             let message = format!("gateways cannot dial private_address {address}");
             return Err(ApiError::new(ErrorCode::InvalidRequest, message));
         }
-        let service_id = self.find_vacancy(token_hash, replace_holder, self.cluster.time_ms)?.id();
+        let service_id =
+            self.find_joinable_service(token_hash, replace_holder, self.cluster.time_ms)?.id();
         let location = Location::Joined { host, address };
         let launch = self.update_service(service_id, |service, cluster| {
             if service.needs_first_instance() {
@@ -80,11 +81,11 @@ impl RouteMap {
             }
             service.get_successor().map(|instance| service.describe_launch(instance, cluster))
         });
-        let launch = launch.flatten().expect("find_vacancy found the service idle");
+        let launch = launch.flatten().expect("find_joinable_service found the service idle");
         Ok(Reply::Launch(Box::new(launch)))
     }
 
-    fn find_vacancy(
+    fn find_joinable_service(
         &self,
         token_hash: &TokenHash,
         replace_holder: bool,
@@ -99,10 +100,10 @@ impl RouteMap {
         let is_due = |record: &MoveRecord| record.due_at_ms <= now_ms;
         let is_launch_due =
             service.recovery.launch_due_at_ms <= now_ms || self.cluster.is_version_1();
-        let has_vacancy = (service.needs_first_instance() && is_launch_due)
+        let needs_instance = (service.needs_first_instance() && is_launch_due)
             || service.get_admissible_move().is_some_and(is_due)
             || (replace_holder && service.is_idle());
-        has_vacancy.then_some(service).ok_or_else(|| {
+        needs_instance.then_some(service).ok_or_else(|| {
             let message = format!("service {} needs no new instance now", service.spec.name);
             ApiError::new(ErrorCode::NoVacancy, message)
         })

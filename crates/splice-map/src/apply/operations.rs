@@ -14,7 +14,7 @@ use crate::{
 };
 
 const MAX_MOVES_PER_SERVICE: usize = 32;
-const MAX_BATCH_SIZE: usize = 100_000;
+const MAX_BATCH_MOVE_COUNT: usize = 100_000;
 const MAX_ATTEMPTS: u32 = 100;
 const MAX_FINISHED_OPERATIONS: usize = 1_000;
 const MAX_CONCURRENT_REBALANCING_MOVES: u32 = 2;
@@ -57,7 +57,7 @@ impl RouteMap {
     }
 
     pub(super) fn request_batch(&mut self, batch: MoveBatchRequest) -> Result<Reply, ApiError> {
-        check_range("the number of moves", batch.moves.len(), 0..=MAX_BATCH_SIZE)?;
+        check_range("the number of moves", batch.moves.len(), 0..=MAX_BATCH_MOVE_COUNT)?;
         let options = OperationOptions::new(OperationKind::Batch, batch.dry_run);
         let requests = batch.moves.into_iter().map(|request| (request, MoveGoal::UseLatest));
         Ok(Reply::Plan(self.start_operation(requests.collect(), &options)))

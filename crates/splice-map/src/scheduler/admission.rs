@@ -50,8 +50,13 @@ pub(super) fn plan_admissions(
     }
     let mut capacity = Capacity::new(observation, random);
     let reservations = Reservations::new(observation, &mut capacity);
-    let mut admission =
-        Admission { observation, capacity, reservations, trial_counts: BTreeMap::new(), decisions };
+    let mut admission = MovePlanner {
+        observation,
+        capacity,
+        reservations,
+        trial_counts: BTreeMap::new(),
+        decisions,
+    };
     for service in launches {
         if !admission.capacity.has_candidates() {
             break;
@@ -65,7 +70,7 @@ pub(super) fn plan_admissions(
     true
 }
 
-struct Admission<'a, 'b> {
+struct MovePlanner<'a, 'b> {
     observation: Observation<'a>,
     capacity: Capacity<'a>,
     reservations: Reservations<'a>,
@@ -74,7 +79,7 @@ struct Admission<'a, 'b> {
     decisions: &'b mut Vec<Decision>,
 }
 
-impl<'a> Admission<'a, '_> {
+impl<'a> MovePlanner<'a, '_> {
     fn plan_launch(&mut self, service: &'a ServiceRecord) {
         let requested = service.spec.host.as_ref().map(|host| self.capacity.check_target(host, 0));
         let selection = match requested {
