@@ -52,6 +52,10 @@ impl<T> Tunnel<T> {
                 | Frame::Broadcast { .. }
         );
         let event = match frame {
+            // The position would not advance, so the caller would apply this frame forever.
+            Frame::Stream(..) | Frame::Open { .. } if self.broadcast_cursor != 0 => {
+                return Err(ProtocolError::UnexpectedMessage);
+            }
             Frame::Stream(id, frame) => self.handle_stream_frame(id, frame, payload),
             Frame::Open { stream, credit, kind } => self.handle_open(stream, credit, kind)?,
             Frame::Broadcast { data_bytes } => {

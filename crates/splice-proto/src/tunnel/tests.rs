@@ -75,3 +75,11 @@ fn one_connection_has_a_bounded_share_of_the_log() {
     tunnel.handle_acknowledgement(cursor).unwrap();
     assert!(tunnel.send_datagram(CONNECTION, b""));
 }
+
+#[test]
+fn other_frame_at_the_position_of_an_unfinished_broadcast_is_an_error() {
+    let mut tunnel = create_tunnel(&create_settings());
+    tunnel.broadcast_cursor = 2;
+    let (frame, now) = (Frame::Stream(CONNECTION, StreamFrame::Datagram), tunnel.writer.now);
+    assert_eq!(tunnel.handle_frame(frame, b"data", 10, now), Err(ProtocolError::UnexpectedMessage));
+}
