@@ -36,9 +36,10 @@ class QuicLines(QuicConnectionProtocol):
                 self.reader.feed_data(event.data)
                 if event.end_stream:
                     self.reader.feed_eof()
-            case events.ConnectionTerminated(error_code=0):
+            # ConnectionTerminated would come only after the draining period.
+            case events.ConnectionClosing(error_code=0):
                 self.reader.feed_eof()
-            case events.ConnectionTerminated() | events.StreamReset():
+            case events.ConnectionClosing() | events.StreamReset():
                 self.reader.set_exception(ConnectionResetError(repr(event)))
 
     async def wait_closed(self) -> None:
