@@ -6,6 +6,7 @@ Corpora, logs and failing inputs are kept under fuzz/target/runs.
 
 import argparse
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -28,6 +29,7 @@ WEBSOCKET_FRAMES = bytes.fromhex("018100000000 61 898000000000 808100000000 62 8
 QPACK_REQUEST = (
     b"\0\0\xcf\xd7\x50\x06a.test\x51\x02/a\x27\x02:protocol\x0cwebtransport\x5f\x4b\x01o"
 )
+RESPONSE_HEAD = b'{"status":200,"headers":[["Content-Length","2"],["a","b"]]}'
 CLOSE_CAPSULE_FRAME = bytes.fromhex("0008 6843 05 00000007 78")
 
 
@@ -60,9 +62,13 @@ def list_seeds() -> dict[str, list[bytes]]:
         "link": [
             (GOLDEN_DIRECTORY / "link_input.bin").read_bytes(),
             *(len(message).to_bytes(2, "little") + message for message in messages),
-            *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
         ],
         "service_input": [chunk_len + request for request in requests],
+        "sidecar": [
+            (GOLDEN_DIRECTORY / "sidecar_snapshot.bin").read_bytes(),
+            struct.pack("<IBQI", len(RESPONSE_HEAD) + 4, 83, 4, len(RESPONSE_HEAD)) + RESPONSE_HEAD,
+            *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
+        ],
         "text": [
             b"wss://[::1]:443/a/../%2f?server_name=*.a.test&alpn=http/1.1",
             b"192.0.2.1-192.0.2.9:1000-2000",

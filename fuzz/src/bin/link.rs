@@ -1,18 +1,15 @@
-//! Tunnel frames at both ends of an attached link, and the frames of the sidecar protocol.
+//! Tunnel frames at both ends of an attached link.
 #![no_main]
 
 #[path = "../../../crates/splice-proto/tests/main/fixture.rs"]
 mod fixture;
-#[path = "../../../crates/splice-sidecar/src/bridge/frame.rs"]
-mod sidecar_frame;
+
+/// The fixture would never be idle, because an incomplete message stays in its pipe.
+const TURN_COUNT: usize = 6;
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     check_link_input(input, &[]);
     check_link_input(&[], input);
-    let mut unread = input;
-    while let Ok(Some(frame)) = sidecar_frame::Frame::decode(&mut unread) {
-        assert!(input[..input.len() - unread.len()].ends_with(frame.payload));
-    }
 });
 
 /// No input may overdraw or leak the gateway's memory budget.
@@ -21,7 +18,9 @@ fn check_link_input(to_instance: &[u8], to_gateway: &[u8]) {
     fixture.open_stream();
     fixture.pipes[0].to_instance = to_instance.into();
     fixture.pipes[0].to_gateway = to_gateway.into();
-    fixture.run_until_idle();
+    for _ in 0..TURN_COUNT {
+        fixture.run_turn(usize::MAX, usize::MAX);
+    }
     let budget = fixture.gateway_budget.clone();
     assert!(budget.used() <= budget.limit());
     drop(fixture);

@@ -1,6 +1,7 @@
 //! The records of a move and the checkpoint in them, followed by a gateway's link input.
 #![no_main]
 
+const SIZE_HINT_KIND: u8 = 14;
 const LENGTH_OFFSET: usize = 9;
 const CHECKSUM_OFFSET: usize = 13;
 const HEADER_LEN: usize = 17;
@@ -16,6 +17,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
 fn update_checksums(mut records: &mut [u8]) -> Option<()> {
     loop {
         let (fields, checksum) = records.split_off_mut(..HEADER_LEN)?.split_at_mut(CHECKSUM_OFFSET);
+        if fields[0] == SIZE_HINT_KIND {
+            // A large hint makes the target touch 256 MiB, which would dominate the run.
+            fields[2..LENGTH_OFFSET].fill(0);
+        }
         let payload_len = u32::from_le_bytes(*fields[LENGTH_OFFSET..].first_chunk()?);
         let payload = records.split_off_mut(..payload_len as usize)?;
         checksum.copy_from_slice(&crc32fast::hash(&[fields, payload].concat()).to_le_bytes());

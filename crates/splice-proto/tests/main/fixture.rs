@@ -263,10 +263,12 @@ impl Fixture {
     }
 
     fn dial_instance(&mut self, gateway_link: LinkId, placement: Placement) {
-        if self.unreachable_epochs.contains(&placement.epoch.0) {
+        let instance_index = placement.instance_id.0 as usize;
+        if instance_index >= self.instances.len()
+            || self.unreachable_epochs.contains(&placement.epoch.0)
+        {
             return;
         }
-        let instance_index = placement.instance_id.0 as usize;
         let instance_link = self.instances[instance_index].accept_link("gateway".into());
         self.upstream.handle_link_established(gateway_link, placement.instance_id, self.now);
         let (to_instance, to_gateway) = Default::default();
