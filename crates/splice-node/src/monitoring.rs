@@ -10,7 +10,10 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{
     Router,
-    http::{StatusCode, header::CONTENT_TYPE},
+    http::{
+        HeaderMap, StatusCode,
+        header::{ACCEPT, CONTENT_TYPE},
+    },
     response::IntoResponse,
     routing::get,
 };
@@ -18,7 +21,7 @@ use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use prometheus_client::{
     collector::Collector,
-    encoding::{DescriptorEncoder, text},
+    encoding::{DescriptorEncoder, prometheus_text, text},
     metrics::MetricType,
     registry::Registry,
 };
@@ -34,7 +37,8 @@ use tokio::{
 const MAX_CONNECTION_COUNT: usize = 16;
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(10);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
-const METRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const PROMETHEUS_CONTENT_TYPE: &str = "text/plain; version=0.0.4; charset=utf-8";
+const OPENMETRICS_CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
 /// What `/ready` answers: 200, or 503 with a reason. It starts as not ready. Clones share the state.
 #[derive(Debug, Clone)]
@@ -100,7 +104,10 @@ pub fn spawn_monitoring_task(
     let router = Router::new()
         .route("/health", get(async || "ok\n"))
         .route("/ready", get(move || async move { readiness.build_response() }))
-        .route("/metrics", get(move || async move { encode_metrics(&*registries) }));
+        .route(
+            "/metrics",
+            get(move |headers: HeaderMap| async move { encode_metrics(&*registries, &headers) }),
+        );
     listener.set_nonblocking(true)?;
     Ok(tokio::spawn(serve_connections(TcpListener::from_std(listener)?, router)))
 }
@@ -123,13 +130,20 @@ async fn serve_connections(listener: TcpListener, router: Router) {
     }
 }
 
-fn encode_metrics(registries: &[Registry]) -> impl IntoResponse + use<> {
+fn encode_metrics(registries: &[Registry], headers: &HeaderMap) -> impl IntoResponse + use<> {
+    let accepts_openmetrics = (headers.get_all(ACCEPT).iter())
+        .filter_map(|value| value.to_str().ok())
+        .any(|value| value.to_ascii_lowercase().contains("application/openmetrics-text"));
     let mut body = String::new();
-    registries
-        .iter()
-        .try_for_each(|registry| text::encode_registry(&mut body, registry))
-        .and_then(|()| text::encode_eof(&mut body))
-        .map(|()| ([(CONTENT_TYPE, METRICS_CONTENT_TYPE)], body))
+    let result = match accepts_openmetrics {
+        true => (registries.iter().try_for_each(|it| text::encode_registry(&mut body, it)))
+            .and_then(|()| text::encode_eof(&mut body))
+            .map(|()| OPENMETRICS_CONTENT_TYPE),
+        false => (registries.iter().try_for_each(|it| prometheus_text::encode(&mut body, it)))
+            .map(|()| PROMETHEUS_CONTENT_TYPE),
+    };
+    result
+        .map(|content_type| ([(CONTENT_TYPE, content_type)], body))
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
 
