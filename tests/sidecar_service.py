@@ -23,6 +23,7 @@ class FaultyService(Service):
 
     def restore(self, snapshot: bytes) -> None:
         self.state = json.loads(snapshot)
+        time.sleep(self.state.pop("delay_restore", 0))
         if "fail_restore" in self.state:
             raise RuntimeError("scripted restore failure")
 

@@ -149,14 +149,18 @@ def test_deletion_is_logged_although_the_instance_stops_first(
                 client.recv(100)
 
         def list_close_metrics() -> list[str]:
-            return [name for name in gateway.read_metrics() if "closes_total" in name]
+            return list_nonzero_metrics(gateway, "closes_total")
 
         metrics = wait_until(list_close_metrics, "the close")
         assert metrics == ['splice_gateway_closes_total{reason="service_deleted"}']
 
 
+def list_nonzero_metrics(node: Node, substring: str) -> list[str]:
+    return [name for name, value in node.read_metrics().items() if substring in name and value]
+
+
 def wait_for_link_failure(gateway: Node) -> None:
-    wait_until(lambda: "link_failures_total{" in gateway.fetch_page("/metrics"), "a link failure")
+    wait_until(lambda: list_nonzero_metrics(gateway, "link_failures_total{"), "a link failure")
 
 
 @pytest.mark.parametrize("holder_signal", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])

@@ -93,4 +93,4 @@ def test_moves_need_no_source_port_per_client(network: Lab) -> None:
     for _ in range(20):
         network.run_command("reshuffle", *(f"--service={name}" for name in names))
     check_ledger_replies(clients, 2)
-    assert 'splice_gateway_link_failures_total{reason="dial"}' not in gateway.read_metrics()
+    assert gateway.read_metrics()['splice_gateway_link_failures_total{reason="dial"}'] == 0

@@ -27,7 +27,7 @@ use crate::{
     host::Host,
     instance::{self, Origin},
     launcher::Launcher,
-    logs::Logs,
+    logs::{Logs, answer_log_queries},
     metrics::Metrics,
     working_directories::WorkingDirectories,
 };
@@ -110,6 +110,7 @@ async fn serve_host(
     register_host(client, &host.get_config(), host.origin).await?;
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     tokio::spawn(heartbeat::send_heartbeats(client.clone(), host.clone()));
+    tokio::spawn(answer_log_queries(client.clone(), host.directory.logs_path()));
     tokio::spawn(host.clone().reconcile_periodically());
     let retention = Duration::from_secs(host.get_config().deleted_service_retention_s);
     tokio::spawn(host.working_directories.clone().collect_periodically(client.clone(), retention));

@@ -1,5 +1,7 @@
 //! The output of instances. They write straight to files, because a pipe would break with the agent.
 
+mod queries;
+
 use std::{
     cmp::Reverse,
     collections::{BTreeMap, HashSet, VecDeque},
@@ -13,6 +15,7 @@ use std::{
 use splice_api::AgentInstance;
 use tokio::{task::spawn_blocking, time::sleep};
 
+pub(crate) use self::queries::answer_log_queries;
 use crate::{
     Config,
     directory::{DataDirectory, create_private_directory},
@@ -23,6 +26,9 @@ const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const TAIL_BYTES: usize = 400;
 /// Shorter values, such as `1` or `off`, would mask unrelated text.
 const MIN_SECRET_BYTES: usize = 4;
+
+/// Keeps a reader from seeing a rotation half done.
+static ROTATION_LOCK: Mutex<()> = Mutex::new(());
 
 /// The log directory.
 pub(crate) struct Logs {
@@ -70,6 +76,7 @@ impl Logs {
             && let Some(oldest) = exited.pop_front()
         {
             let _ = fs::remove_file(oldest.rotated_path());
+            let _ = fs::remove_file(oldest.offset_path());
             let _ = fs::remove_file(oldest.0);
         }
     }
@@ -122,9 +129,22 @@ impl InstanceLog {
 
     /// Copies the last `limit_bytes` to the rotated file. Truncates the log even if that fails.
     fn rotate(&self, limit_bytes: u64) -> io::Result<()> {
+        let _guard = ROTATION_LOCK.lock();
+        let mut tail = self.open_tail(limit_bytes)?;
         let copied = File::create(self.rotated_path())
-            .and_then(|mut rotated| io::copy(&mut self.open_tail(limit_bytes)?, &mut rotated));
-        self.open_for_append()?.set_len(0).and(copied.map(drop))
+            .and_then(|mut rotated| io::copy(&mut tail, &mut rotated));
+        self.open_for_append()?.set_len(0)?;
+        let base_offset = self.read_base_offset() + tail.into_inner().stream_position()?;
+        copied.and(fs::write(self.offset_path(), base_offset.to_string()))
+    }
+
+    /// Returns how many bytes of output precede the current file. The rotated file ends there.
+    fn read_base_offset(&self) -> u64 {
+        fs::read_to_string(self.offset_path()).ok().and_then(|text| text.parse().ok()).unwrap_or(0)
+    }
+
+    fn offset_path(&self) -> PathBuf {
+        self.0.with_extension("offset")
     }
 
     fn open_tail(&self, length: u64) -> io::Result<io::Take<File>> {

@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use serde::{Deserialize, Serialize};
 use splice_proto::id::MapVersion;
 
-use crate::{Gateway, Host, Move, Operation, PolicyStatus, Service};
+use crate::{Gateway, Host, Move, Operation, PolicyStatus, Problem, Service};
 
 /// The upper limit of [`WaitQuery::wait_ms`]. Larger values are clamped.
 pub const MAX_WAIT_MS: u64 = 30_000;
@@ -67,6 +67,10 @@ pub struct Status {
     /// The unfinished operations.
     pub operations: Vec<Operation>,
     pub reshuffle_policy: PolicyStatus,
+    /// The most urgent first, and at most 100 of one kind. `None` from a leader of release 0.1.0.
+    pub problems: Option<Vec<Problem>>,
+    /// How many more voters may fail without loss of the quorum.
+    pub quorum_margin: Option<u32>,
 }
 
 /// Grants a browser read-only access to the dashboard.
@@ -89,6 +93,8 @@ pub struct Member {
     pub is_voter: bool,
     /// Log entries by which it trails the leader, if known.
     pub log_lag: Option<u64>,
+    /// It answers the leader. `None` from a leader of release 0.1.0.
+    pub is_live: Option<bool>,
 }
 
 /// Adds a running control node as a learner, and makes it a voter once it has caught up.

@@ -9,31 +9,38 @@ mod apply;
 mod cluster;
 mod endpoints;
 mod error;
+mod events;
 mod gateway_pool;
 mod inventory;
 mod launch;
 mod load;
+mod logs;
 mod moves;
 mod node;
 mod pool;
+mod problem;
 mod report;
 mod rollout;
 #[cfg(feature = "openapi")]
 mod schema;
 mod service;
+mod template;
 mod watch;
 
 pub use apply::*;
 pub use cluster::*;
 pub use endpoints::*;
 pub use error::*;
+pub use events::*;
 pub use gateway_pool::*;
 pub use inventory::*;
 pub use launch::*;
 pub use load::*;
+pub use logs::*;
 pub use moves::*;
 pub use node::*;
 pub use pool::*;
+pub use problem::*;
 pub use report::*;
 pub use rollout::*;
 pub use service::*;
@@ -41,4 +48,5 @@ pub use splice_proto::{
     frame::Protocol as Scheme,
     listen::{ListenUrl, ParseListenUrlError},
 };
+pub use template::*;
 pub use watch::*;

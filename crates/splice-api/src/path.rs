@@ -1,4 +1,5 @@
 //! Paths and headers of the API. A call needs the operator role unless another is named.
+//! The OpenAPI document lists those that viewers and matchmakers may make too.
 //!
 //! A failed call answers [`ApiError`](crate::ApiError). "Waits" marks a long poll: it takes
 //! [`WaitQuery`](crate::WaitQuery) and answers with the current state when `wait_ms` elapses.
@@ -32,10 +33,21 @@ pub const SERVICE_ENDPOINTS: &str = "/v1/services/{name}/endpoints";
 pub const ENDPOINTS: &str = "/v1/endpoints";
 /// GET: `Vec<ServiceLoad>`, ordered by service name.
 pub const SERVICE_LOADS: &str = "/v1/service-loads";
+/// GET: `Vec<Gateway>` of the service's group, with only what tells whether they serve it.
+pub const SERVICE_GATEWAYS: &str = "/v1/services/{name}/gateways";
+/// POST `LogRequest`: `LogPage`. It changes nothing.
+pub const SERVICE_LOGS: &str = "/v1/services/{name}/logs";
 /// POST: `Service`. Fences the current generation and starts the next. Connections are reset.
 pub const SERVICE_RESTART: &str = "/v1/services/{name}/restart";
 /// POST `JoinTokenRequest`: `JoinToken`. DELETE revokes all of the service's tokens: `Committed`.
 pub const SERVICE_JOIN_TOKENS: &str = "/v1/services/{name}/join-tokens";
+
+/// GET: each `ServiceTemplate` by name.
+pub const TEMPLATES: &str = "/v1/templates";
+/// PUT `ServiceTemplate`: `Committed`. DELETE: `Committed`.
+pub const TEMPLATE: &str = "/v1/templates/{name}";
+/// POST `TemplateServiceRequest`: `CreatedService`.
+pub const TEMPLATE_SERVICES: &str = "/v1/templates/{name}/services";
 
 /// GET with `MoveQuery`: `Vec<Move>`. POST `MoveRequest`: `Move`, as queued.
 pub const MOVES: &str = "/v1/moves";
@@ -97,6 +109,8 @@ pub const GATEWAY_HEARTBEAT: &str = "/v1/gateway/heartbeat";
 pub const GATEWAY_TICKET_KEYS: &str = "/v1/gateway/ticket-keys";
 /// Gateway role. POST `GatewayLoadReport`: `null`.
 pub const GATEWAY_LOAD: &str = "/v1/gateway/load";
+/// Gateway role. POST `GatewayEventReport`: the next sequence number.
+pub const GATEWAY_EVENTS: &str = "/v1/gateway/events";
 /// Gateway role. POST `GatewayStop`: `Committed`.
 pub const GATEWAY_STOP: &str = "/v1/gateway/stop";
 /// Gateway role. POST `GatewayInventory`: `null`.
@@ -110,6 +124,8 @@ pub const AGENT_WATCH: &str = "/v1/agent/watch";
 pub const AGENT_HEARTBEAT: &str = "/v1/agent/heartbeat";
 /// Agent role. POST `AgentLoadReport`: `null`.
 pub const AGENT_LOAD: &str = "/v1/agent/load";
+/// Agent role. POST `LogAnswer` (waits for a query): `Option<LogQuery>`.
+pub const AGENT_LOG_QUERIES: &str = "/v1/agent/log-queries";
 /// Agent role. POST `Vec<AgentReport>`: `Committed`.
 pub const AGENT_REPORTS: &str = "/v1/agent/reports";
 /// Agent role. POST `LaunchRequest`: `LaunchResponse`.

@@ -19,6 +19,7 @@ use crate::{
     api::encode_json,
     clock::ClusterClock,
     consensus::{Consensus, build_internal_error, build_unavailable_error},
+    diagnostics::Diagnostics,
     raft::{EncodedProposal, MemberId, Types},
     storage::record::encode_versioned_record,
     ticket_keys::TicketSecrets,
@@ -54,6 +55,9 @@ pub(crate) enum LeaderRequest {
     GetTicketKeys {
         group: String,
     },
+    Diagnose {
+        json: String,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,6 +88,7 @@ impl LeaderRequest {
             Self::Propose { command, .. } if matches!(**command, Command::Restore { .. }) => 60,
             Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
             Self::Propose { .. } => 2,
+            Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
             _ => 0,
         })
     }
@@ -97,6 +102,7 @@ pub(crate) struct LeaderState {
     pub gateway_heartbeat: Notify,
     pub clock: ClusterClock,
     pub ticket_secrets: TicketSecrets,
+    pub diagnostics: Diagnostics,
     /// Serializes membership changes.
     pub membership_lock: Mutex<()>,
 }
@@ -136,6 +142,7 @@ impl Consensus {
                 self.confirm_leadership().await?;
                 encode_json(&self.leader_state.ticket_secrets.derive_keys(&group))
             }
+            LeaderRequest::Diagnose { json } => self.handle_diagnostic_request(&json).await?,
             LeaderRequest::GetStatus => encode_json(&self.get_status().await?),
             LeaderRequest::ListHosts => {
                 encode_json(&self.read_scheduler(Scheduler::list_hosts).await?)
@@ -218,7 +225,7 @@ impl Consensus {
         command: Command,
     ) -> Result<Vec<u8>, ApiError> {
         let time_ms = self.leader_state.clock.get_time_ms();
-        let is_creation = matches!(command, Command::CreateService(_));
+        let is_creation = matches!(command, Command::CreateService(_) | Command::Template(_));
         let proposal = encode_proposal(version, time_ms, actor, idempotency_key, command);
         let response = self.raft.client_write(proposal).await.map_err(convert_raft_error)?;
         match response.data.expect("the state machine answers each proposal")? {
@@ -275,7 +282,7 @@ impl Consensus {
         )
     }
 
-    async fn read_scheduler<T>(
+    pub async fn read_scheduler<T>(
         &self,
         read: impl FnOnce(&Scheduler, &RouteMap, u64) -> T,
     ) -> Result<T, ApiError> {

@@ -13,6 +13,7 @@ mod certificates;
 mod clock;
 mod config;
 mod consensus;
+mod diagnostics;
 mod feed;
 mod fence_command;
 mod keys;

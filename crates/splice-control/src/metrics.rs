@@ -10,14 +10,23 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
-use splice_api::{Move, MoveMode, Status};
+use splice_api::{Move, MoveMode, Severity, Status};
 
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 
 type ReadFigure = fn(&Status) -> u64;
 
 /// Name, help text and source of the gauges that only the leader knows. They are 0 on other nodes.
-const STATUS_GAUGES: [(&str, &str, ReadFigure); 7] = [
+const STATUS_GAUGES: [(&str, &str, ReadFigure); 10] = [
+    ("critical_problems", "Critical problems in the status", |status| {
+        count_problems(status, Severity::Critical)
+    }),
+    ("warnings", "Other problems in the status", |status| {
+        count_problems(status, Severity::Warning)
+    }),
+    ("quorum_margin", "Voters that may fail without loss of the quorum", |status| {
+        status.quorum_margin.unwrap_or(0).into()
+    }),
     ("services", "Services in the map", |status| status.service_count.into()),
     ("unavailable_services", "Services without a holder", |status| {
         status.unavailable_service_count.into()
@@ -136,6 +145,10 @@ impl Drop for GaugeGuard {
     fn drop(&mut self) {
         self.0.dec();
     }
+}
+
+fn count_problems(status: &Status, severity: Severity) -> u64 {
+    status.problems.iter().flatten().filter(|problem| problem.severity == severity).count() as u64
 }
 
 fn add_metric<T: Metric + Default + Clone>(registry: &mut Registry, name: &str, help: &str) -> T {

@@ -3,7 +3,11 @@
 use std::time::Duration;
 
 use splice_api::Scheme;
-use splice_proto::{frame::AbortReason, route::Placement};
+use splice_proto::{
+    frame::AbortReason,
+    id::{Epoch, InstanceId},
+    route::Placement,
+};
 
 use crate::{
     close::{CloseReason, CloseRecord},
@@ -42,7 +46,14 @@ pub enum Observation {
     /// A tunnel followed a move or a readdress.
     Moved,
     /// The time from the source's freeze to the target's first input.
-    Stalled(Duration),
+    Stalled(Box<Stall>),
+}
+
+/// How long a tunnel waited for the target of a move.
+pub struct Stall {
+    pub instance_id: InstanceId,
+    pub epoch: Epoch,
+    pub duration: Duration,
 }
 
 /// Why a link ended before it was obsolete.
@@ -56,6 +67,9 @@ pub enum LinkFailure {
 }
 
 impl LinkFailure {
+    pub const ALL: [Self; 5] =
+        [Self::Dial, Self::Identity, Self::Closed, Self::Timeout, Self::Protocol];
+
     /// Returns the name used in logs and metric labels.
     pub fn as_str(self) -> &'static str {
         match self {

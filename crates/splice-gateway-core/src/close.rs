@@ -52,6 +52,38 @@ pub struct BackendStatus {
 }
 
 impl CloseReason {
+    /// Returns one reason for each value of [`Self::as_str`].
+    pub fn iter_all() -> impl Iterator<Item = Self> {
+        use AbortReason::*;
+        let aborts = [
+            Client(0),
+            Service(0),
+            ClientTimeout,
+            ClientProtocol,
+            BacklogOverflow,
+            BudgetExhausted,
+            OffsetMismatch,
+            LinkProtocol,
+            UnknownTunnel,
+            GatewayLost,
+            GatewayShutdown,
+            Takeover,
+            ServiceDeleted,
+            WrongService,
+        ];
+        let others = [
+            Self::Finished,
+            Self::NoService,
+            Self::HandshakeFailed,
+            Self::HandshakeTimeout,
+            Self::HandshakeLimit,
+            Self::DescriptorLimit,
+            Self::ConnectTimeout,
+            Self::LingerTimeout,
+        ];
+        aborts.into_iter().map(Self::Aborted).chain(others)
+    }
+
     /// Returns what the service learns of a stream that is still open.
     pub fn to_abort_reason(self) -> AbortReason {
         match self {

@@ -19,7 +19,7 @@ mod test_support;
 mod traffic;
 mod worker;
 
-pub use action::{Action, ClientEvent, LinkFailure, Observation};
+pub use action::{Action, ClientEvent, LinkFailure, Observation, Stall};
 pub use admission::{Admission, Counter, Permit, Refusal, SourceCounter, SourcePermit};
 pub use backend::LinkOutput;
 pub use close::{BackendStatus, CloseReason, CloseRecord};

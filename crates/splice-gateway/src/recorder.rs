@@ -1,13 +1,16 @@
 //! Counts what the core and the drivers observe, and logs closed connections.
 
+mod events;
+
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use splice_api::Scheme;
-use splice_gateway_core::{CloseRecord, Observation};
+use splice_gateway_core::{CloseReason, CloseRecord, LinkFailure, Observation};
 use tokio::{sync::mpsc, time::sleep};
 
+use self::events::PendingEvents;
 use crate::metrics::Metrics;
 
 const RATE_WINDOW: Duration = Duration::from_secs(1);
@@ -20,6 +23,7 @@ const RESET_BATCH_INTERVAL: Duration = Duration::from_millis(10);
 /// The metrics and the close log of one process.
 pub(crate) struct Recorder {
     pub(crate) metrics: Metrics,
+    pub(crate) events: PendingEvents,
     lines_per_window: u32,
     /// Start and line count of each reason's window. A flood of one reason hides no other.
     windows: Mutex<FxHashMap<&'static str, (Instant, u32)>>,
@@ -32,8 +36,16 @@ pub(crate) struct ResetLog(mpsc::Receiver<CloseRecord>);
 
 impl Recorder {
     pub(crate) fn new(metrics: Metrics, lines_per_window: u32) -> (Self, ResetLog) {
+        // Prometheus sees no increase in a series whose first sample already counts the event.
+        for reason in CloseReason::iter_all() {
+            drop(metrics.closes.get_or_create(&[("reason", reason.as_str())]));
+        }
+        for failure in LinkFailure::ALL {
+            drop(metrics.link_failures.get_or_create(&[("reason", failure.as_str())]));
+        }
         let (resets, receiver) = mpsc::channel(MAX_QUEUED_RESET_COUNT);
-        (Self { metrics, lines_per_window, windows: Mutex::default(), resets }, ResetLog(receiver))
+        let (events, windows) = Default::default();
+        (Self { metrics, events, lines_per_window, windows, resets }, ResetLog(receiver))
     }
 
     pub(crate) fn record_observation(&self, observation: Observation) {
@@ -47,13 +59,17 @@ impl Recorder {
                 link_failures.get_or_create(&[("reason", failure.as_str())]).inc();
             }
             Observation::Moved => _ = moves.inc(),
-            Observation::Stalled(duration) => stall_seconds.observe(duration.as_secs_f64()),
+            Observation::Stalled(stall) => {
+                stall_seconds.observe(stall.duration.as_secs_f64());
+                self.events.record_stall(&stall);
+            }
         }
     }
 
     pub(crate) fn record_close(&self, record: CloseRecord) {
         let reason = record.reason.as_str();
         self.metrics.closes.get_or_create(&[("reason", reason)]).inc();
+        self.events.record_close(&record);
         if self.admit_line(reason, Instant::now()) {
             write_line(&record);
         } else if !record.reason.is_caused_by_cluster() || self.resets.try_send(record).is_err() {

@@ -17,6 +17,8 @@ pub enum Identity {
     Gateway { name: String },
     Agent { name: String },
     Operator { name: String },
+    Viewer { name: String },
+    Matchmaker { name: String },
     Instance { service_id: ServiceId, instance_id: InstanceId },
 }
 
@@ -27,6 +29,10 @@ pub enum Role {
     Gateway,
     Agent,
     Operator,
+    /// Reads what holds no secret.
+    Viewer,
+    /// Creates, locates and deletes the services of the templates that name it.
+    Matchmaker,
     Instance,
 }
 
@@ -45,7 +51,9 @@ impl Identity {
             Self::Control { name }
             | Self::Gateway { name }
             | Self::Agent { name }
-            | Self::Operator { name } => Some(name),
+            | Self::Operator { name }
+            | Self::Viewer { name }
+            | Self::Matchmaker { name } => Some(name),
             Self::Instance { .. } => None,
         }
     }
@@ -57,6 +65,8 @@ impl Identity {
             Self::Gateway { .. } => Role::Gateway,
             Self::Agent { .. } => Role::Agent,
             Self::Operator { .. } => Role::Operator,
+            Self::Viewer { .. } => Role::Viewer,
+            Self::Matchmaker { .. } => Role::Matchmaker,
             Self::Instance { .. } => Role::Instance,
         }
     }
@@ -76,6 +86,8 @@ impl Identity {
             "gateway" => Some(Self::Gateway { name }),
             "agent" => Some(Self::Agent { name }),
             "operator" => Some(Self::Operator { name }),
+            "viewer" => Some(Self::Viewer { name }),
+            "matchmaker" => Some(Self::Matchmaker { name }),
             _ => None,
         }
     }
@@ -96,7 +108,9 @@ impl fmt::Display for Identity {
             Self::Control { name }
             | Self::Gateway { name }
             | Self::Agent { name }
-            | Self::Operator { name } => formatter.write_str(name),
+            | Self::Operator { name }
+            | Self::Viewer { name }
+            | Self::Matchmaker { name } => formatter.write_str(name),
             Self::Instance { service_id, instance_id } => {
                 write!(formatter, "{service_id}/{instance_id}")
             }
@@ -111,6 +125,8 @@ impl fmt::Display for Role {
             Self::Gateway => "gateway",
             Self::Agent => "agent",
             Self::Operator => "operator",
+            Self::Viewer => "viewer",
+            Self::Matchmaker => "matchmaker",
             Self::Instance => "instance",
         })
     }

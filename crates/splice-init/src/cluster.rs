@@ -228,7 +228,7 @@ fn bootstrap_control_nodes(directory: &Path, topology: &Topology) -> Result<()> 
     splice_control::bootstrap_cluster(&members)
 }
 
-fn create_private_directory(directory: &Path) -> Result<()> {
+pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {
     let create = || {
         fs::create_dir_all(directory.parent().unwrap_or(directory))?;
         DirBuilder::new().recursive(true).mode(0o700).create(directory)

@@ -15,6 +15,8 @@ pub const AUTHORITY_DIRECTORY: &str = "authority";
 pub const NODES_DIRECTORY: &str = "nodes";
 /// The operator's configuration, beside its credentials.
 pub const OPERATOR_CONFIG_FILE: &str = "operator/operator.toml";
+/// Holds one self-contained directory per named operator, viewer and matchmaker.
+pub const USERS_DIRECTORY: &str = "users";
 /// Verifies the gateways' development certificate.
 pub const DEVELOPMENT_CA_FILE: &str = "development/ca.pem";
 /// A node's state, inside its own directory.

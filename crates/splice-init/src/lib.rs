@@ -8,5 +8,7 @@ pub mod topology;
 
 mod cluster;
 mod node_config;
+mod users;
 
 pub use cluster::{Purpose, create_operator_client, initialize_cluster, override_config};
+pub use users::issue_user_key;

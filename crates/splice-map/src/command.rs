@@ -14,7 +14,9 @@ use splice_api::{
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
-use crate::{AffinityStep, KeyUse, OwnershipStep, RecoveryStep, Stored, WatchStep};
+use crate::{
+    AffinityStep, KeyUse, OwnershipStep, RecoveryStep, Stored, TemplateCommand, WatchStep,
+};
 
 /// The SHA-256 hash of a join token.
 pub type TokenHash = [u8; 32];
@@ -127,6 +129,7 @@ pub enum Command {
     StartRollout(#[serde(with = "As::<Stored>")] RolloutRequest),
     StartRollback(#[serde(with = "As::<Stored>")] RollbackRequest),
     ApplyServices(#[serde(with = "As::<Vec<Stored>>")] Vec<ServiceSpec>),
+    Template(TemplateCommand),
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.

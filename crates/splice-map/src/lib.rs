@@ -19,7 +19,7 @@ mod state;
 mod watch;
 
 pub use affinity::{AffinityStep, GatewayWeight};
-pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, WatchStep};
+pub use apply::{MIN_CLOCK_STEP_MS, RecoveryStep, TemplateCommand, WatchStep};
 pub use command::{Applied, Command, Decision, Proposal, Relocation, Reply, TokenHash, Topic};
 pub use format::{DecodeError, FormatVersion, Since2, Stored};
 pub use map::RouteMap;

@@ -1,4 +1,4 @@
-//! `splice member`, `splice backup`, `splice restore`, `splice dashboard` and `splice audit`.
+//! `splice member`, `splice backup`, `splice restore` and `splice audit`.
 
 use std::{
     fs,
@@ -11,14 +11,14 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use serde_json::json;
 use splice_api::{
-    AddMemberRequest, AuditEntry, AuditQuery, Committed, DashboardSession, Member, Status,
+    AddMemberRequest, AuditEntry, AuditQuery, Committed, Member, Status,
     path::{self, fill_parameter},
 };
 use splice_identity::write_private_file;
 use splice_proto::id::MapVersion;
 
 use super::{
-    output::{ProgressReporter, format_optional, format_table},
+    output::{ProgressReporter, format_node_state, format_optional, format_table},
     parse::parse_name,
     session::{Progress, Session},
 };
@@ -40,8 +40,6 @@ pub enum ClusterCommand {
         #[arg(long)]
         no_wait: bool,
     },
-    /// Print a URL that opens the read-only dashboard in a browser.
-    Dashboard,
     /// Show recent control changes, and who made them.
     Audit {
         /// Only the changes after this map version.
@@ -99,10 +97,6 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
             output.print(&document, |_| format!("wrote {byte_count} bytes to {file_name}"))
         }
         ClusterCommand::Restore { file, no_wait } => restore_backup(session, &file, no_wait).await,
-        ClusterCommand::Dashboard => {
-            let request = client.post(path::DASHBOARD_SESSIONS);
-            output.print_response(request, |DashboardSession { url, .. }| url).await
-        }
         ClusterCommand::Audit { since, limit } => {
             let query = AuditQuery { since: since.map(MapVersion), limit: Some(limit) };
             output.print_response(client.get(path::AUDIT).query(&query), format_audit).await
@@ -113,9 +107,16 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
 pub fn format_members(members: Vec<Member>) -> String {
     let rows = members.into_iter().map(|member| {
         let role = if member.is_voter { "voter" } else { "learner" };
-        [member.name, member.address.to_string(), role.to_owned(), format_optional(member.log_lag)]
+        let state = format_optional(member.is_live.map(|is_live| format_node_state(is_live, None)));
+        [
+            member.name,
+            member.address.to_string(),
+            role.to_owned(),
+            format_optional(member.log_lag),
+            state,
+        ]
     });
-    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG"], rows)
+    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG", "STATE"], rows)
 }
 
 /// The API accepts the removal of an unknown name so that a retry succeeds, which would hide a typo.

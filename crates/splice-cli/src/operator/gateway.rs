@@ -9,7 +9,7 @@ use splice_api::{
 };
 
 use super::{
-    output::{ProgressReporter, format_node_state, format_optional, format_table},
+    output::{ProgressReporter, format_node_state, format_reported, format_table},
     parse::parse_name,
     session::{Progress, Session},
 };
@@ -80,9 +80,10 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
             gateway.group.clone(),
             format_state(gateway),
             gateway.map_lag.to_string(),
-            format_optional(load.map(|load| load.connection_count)),
-            format_optional(load.map(|load| load.link_count)),
-            format_optional(
+            format_reported(gateway.is_live, load.map(|load| load.connection_count)),
+            format_reported(gateway.is_live, load.map(|load| load.link_count)),
+            format_reported(
+                gateway.is_live,
                 budget
                     .map(|(used, limit)| format!("{} of {}", HumanBytes(used), HumanBytes(limit))),
             ),

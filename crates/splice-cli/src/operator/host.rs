@@ -10,7 +10,7 @@ use splice_api::{
 use super::{
     moves::RequestOptions,
     operation::{OperationOptions, start_operation},
-    output::{format_node_state, format_optional, format_table},
+    output::{format_node_state, format_reported, format_table},
     parse::parse_name,
     session::Session,
 };
@@ -91,7 +91,7 @@ pub fn format_hosts(hosts: Vec<Host>) -> String {
             format_node_state(host.is_live, restriction),
             host.service_count.to_string(),
             host.move_count.to_string(),
-            format_optional(host.load.map(|load| format!("{}%", load.cpu_percent))),
+            format_reported(host.is_live, host.load.map(|load| format!("{}%", load.cpu_percent))),
             host.free_address_count.to_string(),
             host.pool.to_string(),
         ]

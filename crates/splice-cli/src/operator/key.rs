@@ -1,13 +1,20 @@
 //! `splice key`.
 
+use std::path::PathBuf;
+
 use anyhow::Result;
-use clap::Subcommand;
+use clap::{Args, Subcommand};
 use splice_api::{Key, RevocationRequest, path};
 
-use super::{output::format_table, session::Session};
+use super::{
+    output::{Output, format_table},
+    session::Session,
+};
 
 #[derive(Subcommand)]
 pub enum KeyCommand {
+    /// Write a directory with a new key and its configuration. It needs no running cluster.
+    Issue(IssueArguments),
     /// List the keys that nodes and operators have used.
     List,
     /// Revoke one key, or every key of a subject except the one that this command uses.
@@ -18,9 +25,29 @@ pub enum KeyCommand {
     },
 }
 
+#[derive(Args)]
+pub struct IssueArguments {
+    /// operator/NAME, viewer/NAME (read-only) or matchmaker/NAME.
+    #[arg(value_name = "ROLE/NAME")]
+    subject: String,
+    /// The directory that `splice init` wrote, with its authority.
+    #[arg(long, value_name = "DIR")]
+    directory: PathBuf,
+}
+
+pub fn issue_key(
+    output: &Output,
+    IssueArguments { subject, directory }: &IssueArguments,
+) -> Result<()> {
+    let config_file = splice_init::issue_user_key(directory, subject)?.display().to_string();
+    let document = serde_json::json!({ "subject": subject, "config_file": config_file });
+    output.print(&document, |_| format!("issued a key to {subject}: SPLICE_CONFIG={config_file}"))
+}
+
 pub async fn run_command(session: &Session, command: KeyCommand) -> Result<()> {
     let Session { client, output, .. } = session;
     match command {
+        KeyCommand::Issue(arguments) => issue_key(output, &arguments),
         KeyCommand::List => output.print_response(client.get(path::KEYS), format_keys).await,
         KeyCommand::Revoke { target } => {
             let message = match target.contains('/') {

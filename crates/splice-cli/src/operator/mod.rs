@@ -2,10 +2,12 @@
 
 mod apply;
 mod cluster;
+mod dashboard;
 mod endpoints;
 mod gateway;
 mod host;
 mod key;
+mod logs;
 mod manifest;
 mod moves;
 mod operation;
@@ -16,6 +18,8 @@ mod rollout;
 mod service;
 mod session;
 mod status;
+mod template;
+mod top;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
@@ -25,8 +29,15 @@ use self::{output::Output, session::Session};
 
 #[derive(Subcommand)]
 pub enum OperatorCommand {
-    /// Show nodes, map lag, budgets, moves in flight and what each waits for.
+    /// Show problems, nodes, map lag, budgets, moves in flight and what each waits for.
     Status,
+    /// Open the read-only dashboard in a browser. If stdout is not a terminal, print a link to it.
+    Dashboard(dashboard::DashboardArguments),
+    /// Show the connections, messages and CPU use of each service.
+    Top(top::TopArguments),
+    /// Define the templates from which matchmakers create services.
+    #[command(subcommand)]
+    Template(template::TemplateCommand),
     /// Create, inspect, change and delete services.
     #[command(subcommand)]
     Service(service::ServiceCommand),
@@ -50,7 +61,7 @@ pub enum OperatorCommand {
     /// List, evacuate, cordon and remove hosts.
     #[command(subcommand)]
     Host(host::HostCommand),
-    /// List and revoke the keys of nodes and operators.
+    /// Issue keys to operators, viewers and matchmakers, and list and revoke any key.
     #[command(subcommand)]
     Key(key::KeyCommand),
     #[command(flatten)]
@@ -76,6 +87,10 @@ pub fn add_operator_options(command: clap::Command) -> clap::Command {
 
 /// Runs one operator command.
 pub fn run_operator_command(options: &OperatorOptions, command: OperatorCommand) -> Result<()> {
+    if let OperatorCommand::Key(key::KeyCommand::Issue(arguments)) = &command {
+        let output = Output::new(options.json);
+        return key::issue_key(&output, arguments).inspect_err(|error| output.print_error(error));
+    }
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     runtime.block_on(async {
         let session = Session::new(options)
@@ -88,6 +103,9 @@ pub fn run_operator_command(options: &OperatorOptions, command: OperatorCommand)
 async fn dispatch_command(session: &Session, command: OperatorCommand) -> Result<()> {
     match command {
         OperatorCommand::Status => status::print_status(session).await,
+        OperatorCommand::Dashboard(arguments) => dashboard::run_command(session, arguments).await,
+        OperatorCommand::Top(arguments) => top::run_command(session, arguments).await,
+        OperatorCommand::Template(command) => template::run_command(session, command).await,
         OperatorCommand::Service(command) => service::run_command(session, command).await,
         OperatorCommand::Apply(arguments) => apply::run_command(session, arguments).await,
         OperatorCommand::Move(arguments) => moves::run_move(session, arguments).await,

@@ -18,7 +18,7 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Prints a command's result.
 pub struct Output {
-    is_json: bool,
+    pub is_json: bool,
     has_printed: Cell<bool>,
 }
 
@@ -134,4 +134,9 @@ pub fn format_variant(variant: impl Serialize) -> String {
 pub fn format_node_state(is_live: bool, flag: Option<&str>) -> String {
     let liveness = if is_live { "live" } else { "silent" };
     flag.map_or_else(|| liveness.to_owned(), |flag| format!("{liveness},{flag}"))
+}
+
+/// Formats a figure of a node's last heartbeat, which is stale unless the node is live.
+pub fn format_reported(is_live: bool, value: Option<impl Display>) -> String {
+    format_optional(value.map(|value| format!("{value}{}", if is_live { "" } else { " (stale)" })))
 }

@@ -6,13 +6,14 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use splice_api::{
     Committed, CreatedService, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service,
-    ServiceSpec, ServiceUpdate, VersionQuery,
+    ServiceSpec, ServiceUpdate, TemplateServiceRequest, VersionQuery,
     path::{self, fill_parameter},
 };
 use splice_proto::id::MapVersion;
 
 use super::{
     endpoints::{attach_endpoints, print_endpoints},
+    logs::{LogArguments, print_logs},
     output::{format_optional, format_table},
     parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
     session::{LONG_POLL_WAIT, Progress, Session},
@@ -30,6 +31,8 @@ pub enum ServiceCommand {
     Get(ServiceName),
     /// Show where clients should connect: the service's preferred live gateways, best first.
     Endpoints(ServiceName),
+    /// Print the output of a service's instances on all hosts, the oldest instance first.
+    Logs(LogArguments),
     /// List all services.
     List,
     /// Replace parts of a definition. A new command or environment is pending until it is deployed.
@@ -71,24 +74,31 @@ pub struct Definition {
     /// webtransport. The IP 0.0.0.0 means each gateway's own public address. NAME may be *.DOMAIN.
     #[arg(long, value_name = "URL", num_args = 1.., value_parser = parse_listen_url)]
     listen: Vec<ListenUrl>,
+    #[command(flatten)]
+    settings: LaunchSettings,
+}
+
+/// What a service's definition shares with a template.
+#[derive(Args)]
+pub struct LaunchSettings {
     /// An environment variable for the command.
     #[arg(long = "env", value_name = "KEY=VALUE", value_parser = parse_key_value)]
-    environment: Vec<(String, String)>,
+    pub environment: Vec<(String, String)>,
     /// A label by which reshuffles can select the service.
     #[arg(long = "label", value_name = "KEY=VALUE", value_parser = parse_key_value)]
-    labels: Vec<(String, String)>,
+    pub labels: Vec<(String, String)>,
     /// The path, on every host, in which the command runs. By default, or if it is empty, the
     /// service has a directory of its own on each host.
     #[arg(long, value_name = "DIR")]
-    working_directory: Option<String>,
+    pub working_directory: Option<String>,
     /// The program that agents start, and its arguments.
     #[arg(last = true)]
-    command: Vec<String>,
+    pub command: Vec<String>,
 }
 
 #[derive(Args)]
-#[command(mut_arg("listen", |listen| listen.required(true)))]
-#[command(mut_arg("command", |command| command.required_unless_present("external")))]
+#[command(mut_arg("listen", |listen| listen.required_unless_present("template")))]
+#[command(mut_arg("command", |command| command.required_unless_present_any(["external", "template"])))]
 pub struct CreateArguments {
     #[command(flatten)]
     definition: Definition,
@@ -101,6 +111,9 @@ pub struct CreateArguments {
     /// An orchestrator starts the instances, with a join token and no agent.
     #[arg(long, conflicts_with_all = ["command", "host", "environment", "working_directory"])]
     external: bool,
+    /// Take the whole definition from this template. NAME must start with TEMPLATE and a hyphen.
+    #[arg(long, value_parser = parse_name, conflicts_with_all = ["LaunchSettings", "listen", "host", "group", "external"])]
+    template: Option<String>,
     /// Return once the service is registered.
     #[arg(long)]
     no_wait: bool,
@@ -130,6 +143,7 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
             output.print_response(request, |service| format_service(&service)).await
         }
         ServiceCommand::Endpoints(ServiceName { name }) => print_endpoints(session, &name).await,
+        ServiceCommand::Logs(arguments) => print_logs(session, arguments).await,
         ServiceCommand::List => {
             output.print_response(client.get(path::SERVICES), format_services).await
         }
@@ -138,7 +152,7 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
             client.post(fill_parameter(path::SERVICE_RESTART, &name)).send::<Service>().await?;
             let service = wait_for_start(session, &name).await?;
             check_started(&service)?;
-            print_when_served(session, &service).await
+            print_when_served(session, &service, path::GATEWAYS).await
         }
         ServiceCommand::Delete { service: ServiceName { name }, expected_version } => {
             let committed =
@@ -175,16 +189,24 @@ pub fn format_services(services: Vec<Service>) -> String {
 }
 
 async fn create_service(session: &Session, arguments: CreateArguments) -> Result<()> {
-    let CreateArguments { definition, host, group, external, no_wait } = arguments;
+    let CreateArguments { definition, host, group, external, template, no_wait } = arguments;
+    if let Some(template) = template {
+        let name = definition.service.name;
+        // A matchmaker may not list all gateways.
+        let gateways_path = fill_parameter(path::SERVICE_GATEWAYS, &name);
+        let request = session.client.post(fill_parameter(path::TEMPLATE_SERVICES, template));
+        let created = request.json(&TemplateServiceRequest { name }).send().await?;
+        return finish_creation(session, created, no_wait, &gateways_path).await;
+    }
     let spec = ServiceSpec {
         name: definition.service.name,
         listen: definition.listen,
-        command: resolve_program(definition.command)?,
-        environment: definition.environment.into_iter().collect(),
-        labels: definition.labels.into_iter().collect(),
+        command: resolve_program(definition.settings.command)?,
+        environment: definition.settings.environment.into_iter().collect(),
+        labels: definition.settings.labels.into_iter().collect(),
         group,
         host,
-        working_directory: resolve_directory(definition.working_directory)?
+        working_directory: resolve_directory(definition.settings.working_directory)?
             .filter(|path| !path.is_empty()),
     };
     if let Some(group) = spec.group.as_ref().filter(|_| !no_wait) {
@@ -195,16 +217,25 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         );
     }
     let created: CreatedService = session.client.post(path::SERVICES).json(&spec).send().await?;
-    if external || no_wait {
+    finish_creation(session, created, external || no_wait, path::GATEWAYS).await
+}
+
+async fn finish_creation(
+    session: &Session,
+    created: CreatedService,
+    no_wait: bool,
+    gateways_path: &str,
+) -> Result<()> {
+    if no_wait {
         return session.output.print(&created, |created| format_service(&created.service));
     }
-    let service = wait_for_start(session, &spec.name).await?;
+    let service = wait_for_start(session, &created.service.name).await?;
     if service.epoch.0 == 0 {
         // It never had a holder, so nothing is lost, and a corrected command can reuse the name.
         delete_service(session, &service.name, Some(service.version)).await?;
     }
     check_started(&service)?;
-    print_when_served(session, &service).await
+    print_when_served(session, &service, gateways_path).await
 }
 
 async fn update_service(session: &Session, arguments: UpdateArguments) -> Result<()> {
@@ -217,11 +248,11 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
     let expected_version = expected_version.map(MapVersion);
     let update = ServiceUpdate {
         listen: collect_unless_empty(definition.listen),
-        command: collect_unless_empty(resolve_program(definition.command)?),
-        environment: collect_unless_empty(definition.environment),
-        labels: collect_unless_empty(definition.labels),
+        command: collect_unless_empty(resolve_program(definition.settings.command)?),
+        environment: collect_unless_empty(definition.settings.environment),
+        labels: collect_unless_empty(definition.settings.labels),
         expected_version,
-        working_directory: resolve_directory(definition.working_directory)?,
+        working_directory: resolve_directory(definition.settings.working_directory)?,
         set_environment: set_environment.into_iter().collect(),
         unset_environment,
     };
@@ -230,7 +261,7 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
         "no change is given; see `splice service update --help`"
     );
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
-    print_when_served(session, &request.json(&update).send().await?).await
+    print_when_served(session, &request.json(&update).send().await?, path::GATEWAYS).await
 }
 
 async fn delete_service(
@@ -292,9 +323,13 @@ async fn wait_for_listen_urls(session: &Session, service: &Service) -> Result<Se
 }
 
 /// Prints the service once every live gateway of its group has applied its version.
-async fn print_when_served(session: &Session, service: &Service) -> Result<()> {
+async fn print_when_served(
+    session: &Session,
+    service: &Service,
+    gateways_path: &str,
+) -> Result<()> {
     let service = &wait_for_listen_urls(session, service).await?;
-    let request = session.client.get(path::GATEWAYS);
+    let request = session.client.get(gateways_path);
     let poll = async || check_gateways(service, request.send().await?);
     let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
     result.with_context(|| format!("service {} is registered but not served", service.name))?;
@@ -322,14 +357,14 @@ pub fn check_gateways(service: &Service, mut gateways: Vec<Gateway>) -> Result<P
 }
 
 /// Makes a relative program path absolute, because agents have another working directory.
-fn resolve_program(mut command: Vec<String>) -> Result<Vec<String>> {
+pub fn resolve_program(mut command: Vec<String>) -> Result<Vec<String>> {
     if let Some(program) = command.first_mut().filter(|program| program.contains('/')) {
         *program = std::path::absolute(&program)?.to_string_lossy().into_owned();
     }
     Ok(command)
 }
 
-fn resolve_directory(directory: Option<String>) -> Result<Option<String>> {
+pub fn resolve_directory(directory: Option<String>) -> Result<Option<String>> {
     Ok(match directory {
         Some(path) if !path.is_empty() => Some(std::path::absolute(path)?.to_string_lossy().into()),
         directory => directory,

@@ -1,11 +1,17 @@
 //! `splice status`.
 
 use anyhow::Result;
-use splice_api::{Status, path};
+use splice_api::{Problem, Status, path};
 
 use super::{
-    cluster::format_members, gateway::format_gateways, host::format_hosts, moves::format_moves,
-    operation::format_operations, reshuffle::format_policy, service::format_services,
+    cluster::format_members,
+    gateway::format_gateways,
+    host::format_hosts,
+    moves::format_moves,
+    operation::format_operations,
+    output::{format_optional, format_table, format_variant},
+    reshuffle::format_policy,
+    service::format_services,
     session::Session,
 };
 
@@ -21,8 +27,9 @@ fn format_status(mut status: Status) -> String {
     status.gateways.sort_by_key(|gateway| (gateway.is_live, !gateway.is_draining));
     [
         format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),
+        format!("quorum margin: {}\n", format_optional(status.quorum_margin)),
         format!(
-            "services: {}, of which {} without a holder\n",
+            "services: {}, of which {} unavailable\n",
             status.service_count, status.unavailable_service_count
         ),
         format!(
@@ -30,6 +37,7 @@ fn format_status(mut status: Status) -> String {
             status.active_move_count, status.max_active_moves, status.queued_move_count
         ),
         format_policy(status.reshuffle_policy) + "\n",
+        format_problems(status.problems),
         format_section(status.members, format_members, "member list"),
         format_section(status.gateways, format_gateways, "gateway list"),
         format_section(status.hosts, format_hosts, "host list"),
@@ -38,6 +46,18 @@ fn format_status(mut status: Status) -> String {
         format_section(status.moves, format_moves, "moves list --unfinished"),
     ]
     .concat()
+}
+
+fn format_problems(problems: Option<Vec<Problem>>) -> String {
+    match problems {
+        None => "problems: unknown, because the leader runs release 0.1.0\n".to_owned(),
+        Some(problems) if problems.is_empty() => "problems: none\n".to_owned(),
+        Some(problems) => {
+            let rows = (problems.into_iter())
+                .map(|it| [format_variant(it.severity), format_variant(it.kind), it.message]);
+            format!("\n{}", format_table(["SEVERITY", "KIND", "PROBLEM"], rows))
+        }
+    }
 }
 
 fn format_section<T>(mut rows: Vec<T>, format_rows: fn(Vec<T>) -> String, command: &str) -> String {

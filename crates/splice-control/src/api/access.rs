@@ -18,6 +18,30 @@ pub(super) enum Access {
     Token,
     AnyRole,
     Role(Role),
+    /// An operator, or one of these roles.
+    OperatorOr(&'static [Role]),
+}
+
+impl Access {
+    /// For the calls that change nothing, and reveal no secret after redaction.
+    pub const READ: Self = Self::OperatorOr(&[Role::Viewer]);
+
+    /// Returns the permitted roles, or none if the role does not matter.
+    pub fn list_roles(self) -> Vec<Role> {
+        match self {
+            Self::Token | Self::AnyRole => Vec::new(),
+            Self::Role(role) => vec![role],
+            Self::OperatorOr(roles) => [&[Role::Operator], roles].concat(),
+        }
+    }
+
+    pub fn list_names(self) -> Vec<String> {
+        match self {
+            Self::Token => vec!["token".into()],
+            Self::AnyRole => vec!["any".into()],
+            _ => self.list_roles().iter().map(Role::to_string).collect(),
+        }
+    }
 }
 
 impl Caller {
@@ -36,7 +60,10 @@ impl Caller {
     pub(super) fn authorize(&self, access: Access) -> Result<(), ApiError> {
         match access {
             Access::Token => Ok(()),
-            Access::Role(role) if self.get_identity()?.role() != role => {
+            Access::Role(_) | Access::OperatorOr(_)
+                if !access.list_roles().contains(&self.get_identity()?.role()) =>
+            {
+                let role = access.list_names().join(" or ");
                 let message = format!("this call needs the {role} role, but the caller is {self}");
                 Err(ApiError::new(ErrorCode::Forbidden, message))
             }
@@ -57,6 +84,20 @@ impl Caller {
         name.ok_or_else(|| ApiError::new(ErrorCode::Forbidden, format!("{self} has no name")))
     }
 
+    /// Returns the caller's name if it is a matchmaker.
+    pub(super) fn get_matchmaker(&self) -> Option<&str> {
+        match &self.0.as_ref()?.identity {
+            Identity::Matchmaker { name } => Some(name),
+            _ => None,
+        }
+    }
+
+    pub(super) fn needs_redaction(&self) -> bool {
+        self.0
+            .as_ref()
+            .is_some_and(|it| matches!(it.identity.role(), Role::Viewer | Role::Matchmaker))
+    }
+
     /// Fails if the caller's key is revoked.
     pub(super) async fn check_key(&self, consensus: &Consensus) -> Result<(), ApiError> {
         match &self.0 {
@@ -71,16 +112,6 @@ impl fmt::Display for Caller {
         match &self.0 {
             Some(certificate) => certificate.identity.fmt(formatter),
             None => formatter.write_str("anonymous"),
-        }
-    }
-}
-
-impl fmt::Display for Access {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Token => formatter.write_str("token"),
-            Self::AnyRole => formatter.write_str("any"),
-            Self::Role(role) => role.fmt(formatter),
         }
     }
 }

@@ -10,7 +10,9 @@ use super::{
 use crate::leader::{Heartbeat, LeaderRequest};
 
 pub(super) async fn get_endpoints(call: Call, _: NoBody) -> JsonResult<Endpoints> {
-    Ok(Json::new(&call.consensus.read_map().await?.get_endpoints(&call.parameter)?))
+    let map = call.consensus.read_map().await?;
+    call.check_service_access(&map)?;
+    Ok(Json::new(&map.get_endpoints(&call.parameter)?))
 }
 
 pub(super) async fn list_endpoints(call: Call, _: NoBody) -> JsonResult<Vec<Endpoints>> {

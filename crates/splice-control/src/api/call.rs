@@ -79,6 +79,7 @@ impl<Query: DeserializeOwned> Call<Query> {
         };
         let max_bytes = match access {
             Access::Role(role) if role != Role::Instance => Body::MAX_BYTES,
+            Access::OperatorOr(_) => Body::MAX_BYTES,
             _ => MAX_UNTRUSTED_BODY_BYTES,
         };
         let body = Body::decode(read_body(body, max_bytes).await?)?;
@@ -95,6 +96,18 @@ impl<Query: DeserializeOwned> Call<Query> {
 }
 
 impl<Query> Call<Query> {
+    /// Returns the service that the path names, if the caller may see it.
+    pub fn get_service(&self, map: &RouteMap) -> Result<splice_api::Service, ApiError> {
+        self.check_service_access(map)?;
+        map.get_service(&self.parameter)
+    }
+
+    pub fn check_service_access(&self, map: &RouteMap) -> Result<(), ApiError> {
+        self.caller
+            .get_matchmaker()
+            .map_or(Ok(()), |name| map.check_matchmaker(name, &self.parameter))
+    }
+
     pub fn parse_id(&self) -> Result<u64, ApiError> {
         self.parameter.parse().map_err(|_| {
             ApiError::new(

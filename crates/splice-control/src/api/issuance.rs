@@ -87,7 +87,7 @@ pub(super) async fn renew_certificate(
     let identity = call.caller.get_identity()?;
     let map = call.consensus.read_map().await?;
     let is_registered = match identity {
-        Identity::Operator { .. } => true,
+        Identity::Operator { .. } | Identity::Viewer { .. } | Identity::Matchmaker { .. } => true,
         // Control nodes sign their own certificates.
         Identity::Control { .. } => false,
         Identity::Gateway { name } => map.get_gateway_group(name).is_ok(),

@@ -26,14 +26,17 @@ mod body;
 mod call;
 mod cluster;
 mod dashboard;
+mod diagnostics;
 mod issuance;
 mod keys;
 mod moves;
 mod nodes;
 mod peer;
+mod redaction;
 mod registry;
 mod rollouts;
 mod services;
+mod templates;
 mod watch;
 
 pub(crate) use access::Caller;
@@ -85,54 +88,66 @@ macro_rules! build_registry {
 fn register_endpoints() -> Registry {
     build_registry! {
         Access::Role(Role::Operator) => {
-            Get SERVICES services::list_services, "List services";
             Post SERVICES services::create_service, "Create a service";
             Post SERVICE_BATCHES services::apply_services, "Create or change many services";
-            Get SERVICE services::get_service, "Get a service, or wait for its holder";
             Patch SERVICE services::update_service, "Change a service's definition";
-            Delete SERVICE services::delete_service, "Delete a service";
-            Get SERVICE_ENDPOINTS affinity::get_endpoints, "Get a service's preferred gateways";
-            Get ENDPOINTS affinity::list_endpoints, "List every service's preferred gateways";
-            Get SERVICE_LOADS affinity::list_service_loads, "List every service's measured load";
+            Post SERVICE_LOGS diagnostics::read_logs, "Read the output of a service's instances";
+            Put TEMPLATE templates::set_template, "Create or replace a template";
+            Delete TEMPLATE templates::delete_template, "Delete a template without services";
             Post SERVICE_RESTART services::restart_service, "Start a new generation, with resets";
             Post SERVICE_JOIN_TOKENS issuance::create_join_token, "Create a join token";
             Delete SERVICE_JOIN_TOKENS issuance::revoke_join_tokens, "Revoke all join tokens";
 
-            Get MOVES moves::list_moves, "List unfinished and recent moves";
             Post MOVES moves::request_move, "Queue a move or readdress";
-            Get MOVE moves::get_move, "Get a move, or wait until it is finished";
             Post MOVE_CANCEL moves::cancel_move, "Cancel a move";
             Post MOVE_BATCHES moves::request_batch, "Queue many moves in one commit";
             Post RESHUFFLES moves::request_reshuffle, "Move each selected service once";
-            Get RESHUFFLE_POLICY moves::get_policy, "Get the recurring reshuffle";
             Put RESHUFFLE_POLICY moves::set_policy, "Set or end the recurring reshuffle";
             Post ROLLOUTS rollouts::start_rollout, "Deploy pending revisions in stages";
-            Post ROLLOUT_STATUS rollouts::get_status, "Get pending revisions and the latest rollout";
             Post ROLLBACKS rollouts::start_rollback, "Undo a deployment";
-            Get OPERATIONS moves::list_operations, "List batches, reshuffles and evacuations";
-            Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";
             Post OPERATION_CANCEL moves::cancel_operation, "Cancel an operation";
             Post HOST_EVACUATE moves::evacuate_host, "Cordon a host and move its services";
 
-            Get HOSTS nodes::list_hosts, "List hosts";
             Delete HOST nodes::remove_host, "Remove a host whose instances have exited";
             Put HOST_CORDON nodes::cordon_host, "Place no new instances on a host";
             Delete HOST_CORDON nodes::uncordon_host, "Place instances on a host again";
-            Get GATEWAYS nodes::list_gateways, "List gateways";
             Delete GATEWAY nodes::remove_gateway, "Remove a gateway that has exited";
             Put GATEWAY_DRAIN nodes::start_drain, "Stop a gateway from accepting clients";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
-            Get STATUS cluster::get_status, "Get the state of the cluster";
-            Get AUDIT cluster::list_audit, "List recent changes and who made them";
-            Get KEYS keys::list_keys, "List the keys of nodes and operators";
             Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";
-            Get MEMBERS cluster::list_members, "List control nodes";
             Post MEMBERS cluster::add_member, "Add a control node";
             Delete MEMBER cluster::remove_member, "Remove a control node";
             Get BACKUP cluster::get_backup, "Get a snapshot of the map";
             Post RESTORE cluster::restore_backup, "Restore a backup";
+        }
+        Access::READ => {
+            Get SERVICE_LOADS affinity::list_service_loads, "List every service's measured load";
+            Get ENDPOINTS affinity::list_endpoints, "List every service's preferred gateways";
+            Get MOVES moves::list_moves, "List unfinished and recent moves";
+            Get MOVE moves::get_move, "Get a move, or wait until it is finished";
+            Get RESHUFFLE_POLICY moves::get_policy, "Get the recurring reshuffle";
+            Post ROLLOUT_STATUS rollouts::get_status, "Get pending revisions and the latest rollout";
+            Get OPERATIONS moves::list_operations, "List batches, reshuffles and evacuations";
+            Get OPERATION moves::get_operation, "Get an operation, or wait until it is finished";
+            Get HOSTS nodes::list_hosts, "List hosts";
+            Get GATEWAYS nodes::list_gateways, "List gateways";
+            Get STATUS cluster::get_status, "Get the state of the cluster";
+            Get AUDIT cluster::list_audit, "List recent changes and who made them";
+            Get KEYS keys::list_keys, "List the keys of nodes and operators";
+            Get MEMBERS cluster::list_members, "List control nodes";
             Post DASHBOARD_SESSIONS dashboard::create_session, "Create a link to the dashboard";
+            Get TEMPLATES templates::list_templates, "List templates";
+        }
+        Access::OperatorOr(&[Role::Viewer, Role::Matchmaker]) => {
+            Get SERVICES services::list_services, "List services";
+            Get SERVICE services::get_service, "Get a service, or wait for its holder";
+            Get SERVICE_ENDPOINTS affinity::get_endpoints, "Get a service's preferred gateways";
+            Get SERVICE_GATEWAYS services::list_service_gateways, "List its group's gateways";
+        }
+        Access::OperatorOr(&[Role::Matchmaker]) => {
+            Delete SERVICE services::delete_service, "Delete a service";
+            Post TEMPLATE_SERVICES templates::create_from_template, "Create a template's service";
         }
         Access::Role(Role::Gateway) => {
             Post GATEWAY_REGISTER nodes::register_gateway, "Register a new incarnation";
@@ -140,6 +155,7 @@ fn register_endpoints() -> Registry {
             Get GATEWAY_TICKET_KEYS nodes::get_ticket_keys, "Get the group's session ticket keys";
             Post GATEWAY_HEARTBEAT nodes::record_gateway_heartbeat, "Report progress and load";
             Post GATEWAY_LOAD affinity::record_gateway_load, "Report each service's traffic";
+            Post GATEWAY_EVENTS diagnostics::record_gateway_events, "Report stalls and resets";
             Post GATEWAY_STOP nodes::confirm_gateway_stop, "Confirm the exit of an incarnation";
             Post GATEWAY_INVENTORY nodes::record_gateway_inventory, "List routes after a restore";
         }
@@ -149,6 +165,7 @@ fn register_endpoints() -> Registry {
             Get AGENT_WATCH watch::watch_agent, "Watch the host's instances";
             Post AGENT_HEARTBEAT nodes::record_agent_heartbeat, "Report liveness and load";
             Post AGENT_LOAD affinity::record_agent_load, "Report each instance's CPU time";
+            Post AGENT_LOG_QUERIES diagnostics::poll_log_queries, "Answer and await log queries";
             Post AGENT_REPORTS nodes::commit_agent_reports, "Report addresses and exits";
             Post AGENT_UNKNOWN_SERVICES nodes::find_unknown_services, "Find deleted services";
             Post AGENT_LAUNCH issuance::launch_instance, "Get a committed launch's certificate";

@@ -26,6 +26,7 @@ use super::{
     access::{Access, Caller},
     body::{Content, RequestBody, ResponseBody, Schemas, build_error_response},
     call::Call,
+    redaction::redact_response,
 };
 use crate::node::Node;
 
@@ -67,12 +68,16 @@ impl Registry {
                           Extension(caller): Extension<Caller>,
                           request: Request| async move {
             let method = request.method().to_string();
+            let needs_redaction = caller.needs_redaction();
             let result = async {
                 let (call, body) = Call::decode(node.clone(), caller, access, request).await?;
                 let header = AppendHeaders(Reply::MEDIA_TYPE.map(|value| (CONTENT_TYPE, value)));
                 Ok((header, handler(call, body).await?.into_body()).into_response())
             };
-            let response = result.await.unwrap_or_else(build_error_response);
+            let mut response = result.await.unwrap_or_else(build_error_response);
+            if needs_redaction {
+                response = redact_response(response).await;
+            }
             let status = response.status().as_str().to_owned();
             let labels = [("method", method), ("path", endpoint.1.into()), ("status", status)];
             node.metrics.requests.get_or_create(&labels).inc();
@@ -113,7 +118,7 @@ impl Registry {
         }
         let mut operation = OperationBuilder::new()
             .summary(Some(*summary))
-            .tag(self.access.to_string())
+            .tags(Some(self.access.list_names()))
             .parameters(Some(Query::into_params(|| Some(ParameterIn::Query))))
             .response("200", success)
             .response("default", failure);
@@ -129,7 +134,7 @@ impl Registry {
             operation =
                 operation.parameter(describe_parameter(name, ParameterIn::Path, Required::True));
         }
-        if *method != HttpMethod::Get && self.access == Access::Role(Role::Operator) {
+        if *method != HttpMethod::Get && self.access.list_roles().contains(&Role::Operator) {
             operation = operation.parameter(describe_parameter(
                 IDEMPOTENCY_KEY_HEADER,
                 ParameterIn::Header,
@@ -137,8 +142,9 @@ impl Registry {
             ));
         }
         if self.access != Access::Token {
-            operation = operation
-                .security(SecurityRequirement::new(SECURITY_SCHEME, [self.access.to_string()]));
+            for name in self.access.list_names() {
+                operation = operation.security(SecurityRequirement::new(SECURITY_SCHEME, [name]));
+            }
         }
         let body = self.describe_content::<Body>().map(|(media_type, content)| {
             RequestBodyBuilder::new()

@@ -38,6 +38,18 @@ fn list_endpoints() -> Vec<[String; 3]> {
     endpoints
 }
 
+/// Returns whether `identity` may make an operator's call.
+fn is_delegated(identity: &str, method: &str, path: &str) -> bool {
+    match (identity, method) {
+        ("viewer/a", "get") => path != path::BACKUP,
+        ("viewer/a", "post") => [path::ROLLOUT_STATUS, path::DASHBOARD_SESSIONS].contains(&path),
+        ("matchmaker/a", "get") => path.starts_with(path::SERVICES),
+        ("matchmaker/a", "post") => path == "/v1/templates/1/services",
+        ("matchmaker/a", "delete") => path == "/v1/services/1",
+        _ => false,
+    }
+}
+
 fn create_anonymous_client(cluster: &Cluster) -> ControlClient {
     ControlClient::new_anonymous(cluster.operator.addresses(), cluster.root.certificate_pem())
         .unwrap()
@@ -52,7 +64,15 @@ async fn renew_certificate(client: &ControlClient) -> Result<Value, Error> {
 async fn every_endpoint_refuses_a_missing_certificate_and_each_wrong_role() {
     let cluster = Cluster::start(1).await;
     let mut callers = vec![("", create_anonymous_client(&cluster), ErrorCode::Unauthenticated)];
-    for identity in ["operator/a", "gateway/a", "agent/a", "control/a", UNKNOWN_INSTANCE] {
+    for identity in [
+        "operator/a",
+        "gateway/a",
+        "agent/a",
+        "control/a",
+        "viewer/a",
+        "matchmaker/a",
+        UNKNOWN_INSTANCE,
+    ] {
         callers.push((identity, cluster.create_client(identity), ErrorCode::Forbidden));
     }
     for [method, path, role] in list_endpoints() {
@@ -65,7 +85,10 @@ async fn every_endpoint_refuses_a_missing_certificate_and_each_wrong_role() {
         };
         assert_eq!(role, expected_role, "{path}");
         for (identity, client, expected) in &callers {
-            if identity.starts_with(&role) || (role == "any" && !identity.is_empty()) {
+            if identity.starts_with(&role)
+                || (role == "any" && !identity.is_empty())
+                || (role == "operator" && is_delegated(identity, &method, &path))
+            {
                 continue;
             }
             let request = match method.as_str() {

@@ -168,9 +168,10 @@ impl Session {
         }
     }
 
-    /// Reports each service's traffic. It never returns.
+    /// Reports each service's traffic, stalls and resets. It never returns.
     pub(super) async fn report_load(&self) {
-        send_load_reports(&self.client, &self.services).await;
+        let events = self.data_path.recorder.events.send_reports(&self.client);
+        tokio::join!(send_load_reports(&self.client, &self.services), events);
     }
 
     /// Relays refusals until their instances acknowledge them. Heartbeats report that to control.

@@ -65,6 +65,9 @@ impl RouteMap {
                 let gateway = self.cluster.get_gateway(&name);
                 if gateway.is_ok_and(|(_, gateway)| gateway.peer.incarnation == incarnation) {
                     self.unregister_gateway(&name);
+                    if !self.cluster.is_version_1() {
+                        self.cluster.expired_gateways.insert(name);
+                    }
                 }
             }
             Decision::StartPolicyRound { due_at_ms } => self.start_policy_round(due_at_ms),

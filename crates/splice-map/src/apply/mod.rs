@@ -18,13 +18,16 @@ mod selection;
 mod service_batch;
 mod service_diff;
 mod services;
+mod templates;
 mod trials;
 
 use splice_api::{AgentReport, ApiError, Committed, ErrorCode, OperationPlan};
 use splice_proto::id::{InstanceId, LinkSecret, MapVersion, MoveId};
 
 pub(crate) use self::ownership::PreviousOwnership;
-pub use self::{clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep, trials::WatchStep};
+pub use self::{
+    clock::MIN_CLOCK_STEP_MS, recovery::RecoveryStep, templates::TemplateCommand, trials::WatchStep,
+};
 use crate::{
     Applied, Command, FormatVersion, Proposal, Reply, RouteMap, Topic,
     service::ServiceRecord,
@@ -94,6 +97,7 @@ impl RouteMap {
             Command::CreateService(spec) => return self.create_service(spec),
             Command::UpdateService { name, update } => return self.redefine_service(&name, update),
             Command::ApplyServices(specs) => return self.apply_services(specs),
+            Command::Template(command) => return self.apply_template_command(command),
             Command::RestartService { name } => return self.restart_service(&name),
             Command::RequestMove(request) => return self.request_move(request),
             Command::RequestBatch(request) => return self.request_batch(request),

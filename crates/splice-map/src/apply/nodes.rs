@@ -96,6 +96,7 @@ impl RouteMap {
         let is_draining =
             self.cluster.get_gateway(&name).is_ok_and(|(_, old)| old.peer.is_draining);
         self.unregister_gateway(&name);
+        self.cluster.expired_gateways.remove(&name);
 
         // The process that holds the lock may be the one that ran the last incarnation, so it
         // inherits that incarnation's duty to confirm fences.
@@ -151,13 +152,16 @@ impl RouteMap {
     /// Deletes the replaced or expired incarnations of `name` or, if there are none, the current
     /// one. An operator's word about a lost machine thus does not extend to its replacement.
     pub(super) fn remove_gateway(&mut self, name: &str) -> Result<(), ApiError> {
+        let has_expired = self.cluster.expired_gateways.remove(name);
         if self.skip_gateway_inventory(name) && self.cluster.get_gateway(name).is_err() {
             return Ok(());
         }
         let is_removed = |gateway: &GatewayRecord| {
             gateway.peer.name == name && gateway.removed_version.is_some()
         };
-        if !self.cluster.groups.values().flat_map(|group| &group.gateways).any(is_removed) {
+        if !has_expired
+            && !self.cluster.groups.values().flat_map(|group| &group.gateways).any(is_removed)
+        {
             self.cluster.get_gateway(name)?;
             self.unregister_gateway(name);
         }

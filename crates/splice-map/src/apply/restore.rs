@@ -28,6 +28,10 @@ impl RouteMap {
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
         self.get_keys_mut().merge_backup(&backup.keys);
+        // A template that still exists is kept, so that a removed matchmaker does not return.
+        for (name, template) in std::mem::take(&mut backup.templates) {
+            self.cluster.templates.entry(name).or_insert(template);
+        }
 
         let mut adoption = backup.adoption.take().unwrap_or_else(|| {
             services.retain(|_, service| !service.is_deleted);

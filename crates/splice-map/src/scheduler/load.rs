@@ -1,5 +1,7 @@
 //! The measured load of each service. It lives only in the leader's memory.
 
+use std::collections::BTreeMap;
+
 use rustc_hash::FxHashMap;
 use splice_api::{AgentLoadReport, GatewayLoadReport, ServiceLoad};
 use splice_proto::id::ServiceId;
@@ -103,6 +105,14 @@ impl Scheduler {
             }
         };
         map.index.names.iter().map(describe_load).collect()
+    }
+
+    /// Returns the number of the service's connections on each gateway that has any.
+    pub fn count_connections(&self, service_id: ServiceId) -> BTreeMap<String, u64> {
+        let counts = self.loads.gateways.iter().filter_map(|(name, gateway)| {
+            Some((name.clone(), gateway.services.get(&service_id)?.connection_count as u64))
+        });
+        counts.filter(|(_, count)| *count > 0).collect()
     }
 
     /// Records a report from the gateway `name`.

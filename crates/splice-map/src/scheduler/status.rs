@@ -1,8 +1,11 @@
 //! Reads that combine the map with heartbeats, and so are served by the leader.
 
+mod problems;
+
 use rustc_hash::FxHashMap;
 use splice_api::{Gateway, Host, Member, Service, Status};
 
+use self::problems::{compute_quorum_margin, list_problems};
 use super::{Observation, Scheduler};
 use crate::{
     RouteMap,
@@ -89,7 +92,9 @@ impl Scheduler {
         let listed_moves = admitted.iter().copied().chain(queued).take(MAX_LISTED_MOVES);
         let restored = map.cluster.adoption.as_ref().map_or(Vec::new(), |_| map.list_services());
         let operations = map.cluster.operations.values();
-        Status {
+        let status = Status {
+            problems: None,
+            quorum_margin: Some(compute_quorum_margin(&members)),
             leader,
             map_version: map.version(),
             members,
@@ -112,7 +117,8 @@ impl Scheduler {
                 .cloned()
                 .collect(),
             reshuffle_policy: map.get_policy(),
-        }
+        };
+        Status { problems: Some(list_problems(&status, map, now_ms)), ..status }
     }
 }
 

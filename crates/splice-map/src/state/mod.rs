@@ -8,14 +8,18 @@ mod host_health;
 mod keys;
 mod operations;
 
-use std::{collections::BTreeMap, net::SocketAddr, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+    sync::Arc,
+};
 
 use rand::{Rng, SeedableRng, rngs::ChaCha12Rng};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 use splice_api::{
     AddressPolicy, AddressPool, ApiError, AuditEntry, ErrorCode, HostRegistration, Move,
-    MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus,
+    MoveOutcome, MovePhase, Operation, OperationId, PolicyStatus, ServiceTemplate,
 };
 use splice_proto::{
     id::{LinkSecret, MapVersion, ServiceId},
@@ -58,6 +62,11 @@ pub(crate) struct Cluster {
     /// Has an entry for each unfinished operation that started in version 2.
     #[serde(with = "As::<Since2>")]
     pub watches: BTreeMap<OperationId, OperationWatch>,
+    /// The gateways that expired, and have neither registered again nor been removed.
+    #[serde(with = "As::<Since2>")]
+    pub expired_gateways: BTreeSet<String>,
+    #[serde(with = "As::<Since2<BTreeMap<Same, Stored>>>")]
+    pub templates: BTreeMap<String, ServiceTemplate>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -16,6 +16,7 @@ fn hung_holder_is_reported_and_keeps_its_service() {
         fleet.scheduler.record_instance_heartbeat(holder.instance_id, heartbeat, fleet.now_ms);
         fleet.run_for(100_000);
         assert_eq!(fleet.get_status().unavailable_service_count, u32::from(is_hung));
+        assert_eq!(fleet.list_problem_subjects(ProblemKind::ServiceUnavailable) == ["s0"], is_hung);
         assert_eq!(fleet.apply(Command::RequestMove(build_readdress("s0"))).is_err(), is_hung);
         assert_eq!(fleet.get_holder("s0").instance_id, holder.instance_id);
     }

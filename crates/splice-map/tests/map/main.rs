@@ -13,6 +13,7 @@ mod join;
 mod loss;
 mod ownership;
 mod placement;
+mod problems;
 mod random_faults;
 mod recovery;
 mod registration;

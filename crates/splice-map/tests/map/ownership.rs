@@ -72,6 +72,7 @@ fn every_kind_of_loss_is_pending_until_any_kind_of_confirmation() {
             assert_contains(fleet.get_service("new").waiting_for, "gateway g0 to apply");
             assert_contains(fleet.get_service("new").waiting_for, "service old on host h0");
             assert!(fleet.get_status().unavailable_services.iter().any(|it| it.name == "new"));
+            assert_eq!(fleet.list_problem_subjects(ProblemKind::ListenPending), ["new"]);
 
             let fence = get_view(&fleet).fences.remove(0);
             confirm_fence(&mut fleet, &fence);

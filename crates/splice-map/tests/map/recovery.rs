@@ -21,7 +21,10 @@ fn run_with_broken_hosts(fleet: &mut Fleet, is_broken: impl Fn(&str) -> bool, du
 }
 
 fn count_quarantined_hosts(fleet: &Fleet) -> usize {
-    fleet.get_status().hosts.iter().filter(|host| host.quarantine_reason.is_some()).count()
+    let count =
+        fleet.get_status().hosts.iter().filter(|host| host.quarantine_reason.is_some()).count();
+    assert_eq!(fleet.list_problem_subjects(ProblemKind::HostQuarantined).len(), count);
+    count
 }
 
 fn acknowledge_roster(fleet: &mut Fleet, service: &str) {

@@ -61,6 +61,7 @@ fn late_loss_moves_the_survivors_back_unless_that_is_declined() {
         assert_eq!((fleet.count_takeovers(), fleet.count_holders("new")), (1, expected_new_count));
         let status = fleet.map.get_rollout_status(&Selection::default()).unwrap();
         assert_contains(status.operation.unwrap().halt_reason, &canary.service_name);
+        assert_eq!(fleet.list_problem_subjects(ProblemKind::OperationHalted).len(), 1);
         assert_eq!(status.rollback.is_some_and(|it| it.has_succeeded()), !skip_rollback);
         assert_eq!(status.pending_services.len(), 30 - expected_new_count);
     }

@@ -1,4 +1,6 @@
-//! The read-only dashboard. It needs an operator's certificate, or a session that an operator made.
+//! The read-only dashboard. It needs an operator's or viewer's certificate, or a session of one.
+
+mod overview;
 
 use std::{sync::Arc, time::Duration};
 
@@ -7,43 +9,29 @@ use axum::{
     Extension, Router,
     extract::{Request, State},
     http::header::{
-        CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, COOKIE, SET_COOKIE,
-        X_CONTENT_TYPE_OPTIONS,
+        ACCESS_CONTROL_ALLOW_ORIGIN, CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, COOKIE,
+        SET_COOKIE, X_CONTENT_TYPE_OPTIONS,
     },
     middleware::{self, Next},
     response::{Html, IntoResponse, Redirect, Response},
     routing::get,
 };
-use serde::Serialize;
-use serde_json::Value;
-use splice_api::{
-    ApiError, AuditEntry, AuditQuery, DashboardSession, Move, MoveQuery, Service, Status,
-    strip_process_output,
-};
-use splice_identity::Role;
+use splice_api::{ApiError, DashboardSession};
 
 use super::{
     access::{Access, Caller},
     body::{Json, NoBody, build_error_response},
     call::{Call, JsonResult},
 };
-use crate::{clock::get_unix_time_ms, leader::LeaderRequest, node::Node};
+use crate::{clock::get_unix_time_ms, node::Node};
 
 const PAGE_PATH: &str = "/dashboard";
 const COOKIE_PREFIX: &str = "__Host-splice-session=";
 const SESSION_LIFETIME: Duration = Duration::from_hours(12);
-const MAX_SERVICES: usize = 200;
-const MAX_FINISHED_MOVES: usize = 1000;
-const MAX_AUDIT_ENTRIES: usize = 50;
-const SECURITY_POLICY: &str = "default-src 'self'; img-src data:; frame-ancestors 'none'";
-
-#[derive(Serialize)]
-struct Overview {
-    status: Status,
-    services: Vec<Service>,
-    finished_moves: Vec<Move>,
-    audit: Vec<AuditEntry>,
-}
+/// Tells the page its session, which it needs to read from another control node.
+const SESSION_HEADER: &str = "splice-session";
+const SECURITY_POLICY: &str =
+    "default-src 'self'; connect-src 'self' https:; img-src data:; frame-ancestors 'none'";
 
 pub(super) async fn create_session(call: Call, _: NoBody) -> JsonResult<DashboardSession> {
     let expires_at_ms = get_unix_time_ms() + SESSION_LIFETIME.as_millis() as u64;
@@ -54,17 +42,18 @@ pub(super) async fn create_session(call: Call, _: NoBody) -> JsonResult<Dashboar
 }
 
 pub(super) fn build_router(node: Arc<Node>) -> Router<Arc<Node>> {
+    let serve_script = |text: &'static str| get(([(CONTENT_TYPE, "text/javascript")], text));
     Router::new()
         .route(PAGE_PATH, get(Html(include_str!("index.html"))))
-        .route(
-            "/dashboard/script.js",
-            get(([(CONTENT_TYPE, "text/javascript")], include_str!("script.js"))),
-        )
+        .route("/dashboard/script.js", serve_script(include_str!("script.js")))
+        .route("/dashboard/elements.js", serve_script(include_str!("elements.js")))
+        .route("/dashboard/charts.js", serve_script(include_str!("charts.js")))
+        .route("/dashboard/sections.js", serve_script(include_str!("sections.js")))
         .route(
             "/dashboard/style.css",
             get(([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
         )
-        .route("/dashboard/overview", get(get_overview))
+        .route("/dashboard/overview", get(overview::get_overview))
         .route_layer(middleware::from_fn_with_state(node, authenticate_request))
 }
 
@@ -83,11 +72,17 @@ async fn authenticate_request(
         let cookie = format!("{COOKIE_PREFIX}{token}; Path=/; Secure; HttpOnly; SameSite=Lax");
         return ([(SET_COOKIE, cookie)], Redirect::to(PAGE_PATH)).into_response();
     }
-    let has_session = (request.headers().get_all(COOKIE).iter())
+    let cookie_token = (request.headers().get_all(COOKIE).iter())
         .flat_map(|header| header.to_str().unwrap_or_default().split("; "))
-        .any(|cookie| cookie.strip_prefix(COOKIE_PREFIX).is_some_and(is_valid));
+        .filter_map(|cookie| cookie.strip_prefix(COOKIE_PREFIX))
+        .find(|token| is_valid(token))
+        .map(str::to_owned);
+    // A page that another control node served has no cookie for this one.
+    let has_query_token = (request.uri().query().unwrap_or_default().split('&'))
+        .any(|pair| pair.strip_prefix("session=").is_some_and(is_valid));
+    let has_session = cookie_token.is_some() || has_query_token;
     let check_certificate = async {
-        caller.authorize(Access::Role(Role::Operator))?;
+        caller.authorize(Access::READ)?;
         caller.check_key(node.get_consensus()?).await
     };
     if !has_session && let Err(error) = check_certificate.await {
@@ -101,58 +96,17 @@ async fn authenticate_request(
         (X_CONTENT_TYPE_OPTIONS, "nosniff"),
         (CACHE_CONTROL, "no-store"),
     ];
-    (headers, next.run(request).await).into_response()
+    let origin_header = has_query_token.then_some([(ACCESS_CONTROL_ALLOW_ORIGIN, "*")]);
+    let session_header = cookie_token.map(|token| [(SESSION_HEADER, token)]);
+    (headers, origin_header, session_header, next.run(request).await).into_response()
 }
 
-/// The whole query string is a filter on service names, which need no percent-decoding.
-async fn get_overview(State(node): State<Arc<Node>>, request: Request) -> Response {
-    let name_filter = request.uri().query().unwrap_or_default().to_owned();
-    let overview = read_overview(&node, name_filter).await;
-    let document = overview.map(|overview| remove_secrets(serde_json::json!(overview)));
-    document.map(axum::Json).map_err(build_error_response).into_response()
-}
-
-/// Removes what a viewer must not see: the output of processes, and the arguments of commands.
-fn remove_secrets(value: Value) -> Value {
-    match value {
-        Value::String(text) => strip_process_output(&text).into(),
-        Value::Array(items) => items.into_iter().map(remove_secrets).collect(),
-        Value::Object(mut fields) => {
-            if let Some(Value::Array(command)) = fields.get_mut("command") {
-                command.truncate(1);
-            }
-            fields.into_iter().map(|(key, value)| (key, remove_secrets(value))).collect()
-        }
-        value => value,
-    }
-}
-
-async fn read_overview(node: &Node, name_filter: String) -> Result<Overview, ApiError> {
-    let consensus = node.get_consensus()?;
-    let status =
-        Json::from_text(consensus.call_leader(LeaderRequest::GetStatus).await?).decode()?;
-    consensus.wait_for_barrier().await?;
-    let moves = MoveQuery {
-        is_finished: Some(true),
-        limit: Some(MAX_FINISHED_MOVES),
-        ..MoveQuery::default()
-    };
-    let overview = consensus.replica.read_in_background(move |map| Overview {
-        status,
-        services: (map.list_services().into_iter())
-            .filter(|service| service.name.contains(&name_filter))
-            .take(MAX_SERVICES)
-            .collect(),
-        finished_moves: map.list_moves(&moves),
-        audit: map.list_audit(&AuditQuery { since: None, limit: Some(MAX_AUDIT_ENTRIES) }),
-    });
-    Ok(overview.await)
-}
-
-/// Revoking an operator's key changes this key, which ends the sessions that the operator made.
+/// Revoking an operator's or viewer's key changes this key, which ends the sessions that it made.
 fn derive_session_key(node: &Node) -> Result<hmac::Key, ApiError> {
     let keys = node.get_consensus()?.replica.get_keys().list_keys().into_iter();
-    let count = keys.filter(|key| key.is_revoked && key.subject.starts_with("operator/")).count();
+    let is_user =
+        |subject: &str| subject.starts_with("operator/") || subject.starts_with("viewer/");
+    let count = keys.filter(|key| key.is_revoked && is_user(&key.subject)).count();
     let secret = hmac::sign(&node.certificates.get_session_key(), &count.to_le_bytes());
     Ok(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()))
 }

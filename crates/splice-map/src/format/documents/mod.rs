@@ -9,6 +9,7 @@ mod moves;
 mod nodes;
 mod replies;
 mod services;
+mod templates;
 
 /// Encodes a document in its stored layout: `#[serde(with = "As::<Option<Stored>>")]`.
 pub struct Stored;

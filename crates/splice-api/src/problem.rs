@@ -1,0 +1,50 @@
+//! What needs an operator's attention.
+
+use serde::{Deserialize, Serialize};
+
+/// One fault of the cluster. `status` and the dashboard show the same list.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Problem {
+    pub severity: Severity,
+    pub kind: ProblemKind,
+    /// The name of the node, service, group or operation. Empty for the cluster as a whole.
+    pub subject: String,
+    pub message: String,
+}
+
+/// How urgent a [`Problem`] is.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum Severity {
+    /// Clients are affected, or one more failure stops the control plane.
+    Critical,
+    Warning,
+}
+
+/// The class of a [`Problem`]. Likely causes sort before their effects.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+#[serde(rename_all = "snake_case")]
+pub enum ProblemKind {
+    QuorumMargin,
+    ControlNodeSilent,
+    GatewaySilent,
+    HostSilent,
+    /// A new leader has not yet heard the node, so its state is unknown.
+    NodeUnconfirmed,
+    GroupWithoutGateway,
+    GatewayRefusingClients,
+    HostQuarantined,
+    MissingAddresses,
+    DataDirectoryFailed,
+    OperationHalted,
+    BindError,
+    ServiceUnavailable,
+    ServiceUnreachable,
+    ListenPending,
+    /// A kind that a later release has added.
+    #[serde(other)]
+    Other,
+}

@@ -1,0 +1,129 @@
+//! The document that the dashboard renders.
+
+use std::sync::Arc;
+
+use axum::{
+    extract::{Query, State},
+    response::{IntoResponse, Response},
+};
+use serde::{Deserialize, Serialize};
+use splice_api::{
+    ApiError, AuditEntry, AuditQuery, ErrorCode, Move, MoveQuery, Operation, Service, Status,
+};
+use splice_map::RouteMap;
+
+use crate::{
+    api::{
+        body::{Json, build_error_response},
+        redaction::remove_secrets,
+    },
+    diagnostics::{DiagnosticRequest, MeasurementQuery, Measurements},
+    leader::LeaderRequest,
+    node::Node,
+    replica::run_in_background,
+};
+
+const PAGE_SIZE: usize = 100;
+const MAX_FINISHED_MOVES: usize = 1000;
+const MAX_FINISHED_OPERATIONS: usize = 20;
+const MAX_AUDIT_ENTRIES: usize = 50;
+
+#[derive(Default, Deserialize)]
+#[serde(default)]
+pub(super) struct OverviewQuery {
+    /// Limits services, moves and resets to one service.
+    service: Option<String>,
+    search: String,
+    page: usize,
+}
+
+#[derive(Serialize)]
+struct Overview {
+    status: Status,
+    /// One page of the matches.
+    services: Vec<Service>,
+    match_count: usize,
+    page: usize,
+    page_count: usize,
+    finished_moves: Vec<Move>,
+    operations: Vec<Operation>,
+    audit: Vec<AuditEntry>,
+    /// `None` while a control node runs release 0.1.0.
+    measurements: Option<Measurements>,
+}
+
+pub(super) async fn get_overview(
+    State(node): State<Arc<Node>>,
+    Query(query): Query<OverviewQuery>,
+) -> Response {
+    match read_overview(&node, query).await {
+        Ok(overview) => {
+            run_in_background(move || {
+                axum::Json(remove_secrets(serde_json::json!(overview))).into_response()
+            })
+            .await
+        }
+        Err(error) => build_error_response(error),
+    }
+}
+
+async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, ApiError> {
+    let (consensus, service) = (node.get_consensus()?, query.service.clone());
+    let status =
+        Json::from_text(consensus.call_leader(LeaderRequest::GetStatus).await?).decode()?;
+    consensus.wait_for_barrier().await?;
+    let overview =
+        consensus.replica.read_in_background(move |map| build_overview(map, status, query)).await;
+    let request = DiagnosticRequest::Measure(MeasurementQuery {
+        service,
+        listed_services: overview.services.iter().map(|service| service.name.clone()).collect(),
+        targets: (overview.finished_moves.iter())
+            .map(|record| Some((record.target.as_ref()?.instance_id, record.epoch?)))
+            .collect(),
+    });
+    let measurements = match consensus.call_diagnostics(&request).await {
+        Err(error) if error.code == ErrorCode::Refused => None,
+        result => Some(Json::from_text(result?).decode()?),
+    };
+    Ok(Overview { measurements, ..overview })
+}
+
+fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overview {
+    let (mut services, search) = (map.list_services(), query.search.to_lowercase());
+    services.retain(|service| match &query.service {
+        Some(name) => service.name == *name,
+        None => search.is_empty() || is_search_match(service, &search),
+    });
+    let page_count = services.len().div_ceil(PAGE_SIZE).max(1);
+    let page = query.page.min(page_count - 1);
+    let finished_operations = (map.list_operations().into_iter().rev())
+        .filter(|operation| operation.finished_at_ms.is_some())
+        .filter(|it| status.operations.iter().all(|other| other.operation_id != it.operation_id))
+        .take(MAX_FINISHED_OPERATIONS);
+    Overview {
+        match_count: services.len(),
+        services: services.into_iter().skip(page * PAGE_SIZE).take(PAGE_SIZE).collect(),
+        page,
+        page_count,
+        finished_moves: map.list_moves(&MoveQuery {
+            service: query.service,
+            operation_id: None,
+            is_finished: Some(true),
+            limit: Some(MAX_FINISHED_MOVES),
+        }),
+        operations: status.operations.iter().cloned().chain(finished_operations).collect(),
+        audit: map.list_audit(&AuditQuery { since: None, limit: Some(MAX_AUDIT_ENTRIES) }),
+        measurements: None,
+        status,
+    }
+}
+
+/// Returns whether each word of `search`, which is in lower case, occurs in a field of `service`.
+fn is_search_match(service: &Service, search: &str) -> bool {
+    let mut fields = vec![service.name.clone()];
+    fields.extend(service.holder.iter().map(|it| format!("{} {}", it.host, it.private_address)));
+    fields.extend(service.listen.iter().map(ToString::to_string));
+    fields.extend(service.labels.iter().map(|(key, value)| format!("{key}={value}")));
+    let text = fields.join(" ").to_lowercase();
+    search.split_whitespace().all(|word| text.contains(word))
+}

@@ -1,0 +1,220 @@
+// Renders the overview of the cluster, or of one service.
+
+import { renderStalls } from "./charts.js";
+import {
+  createElement,
+  createServiceLink,
+  createState,
+  formatCount,
+  formatStall,
+  formatTime,
+  getElement,
+  renderFigures,
+  renderTable,
+} from "./elements.js";
+
+const MAX_MOVE_ROWS = 100;
+const SERVICE_KINDS = ["bind_error", "service_unavailable", "service_unreachable", "listen_pending"];
+
+const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
+const formatMebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;
+const formatMicroseconds = (timeUs) => (timeUs == null ? null : formatStall(timeUs / 1000));
+const formatInstance = (instance) => instance && `${instance.host} (${instance.private_address})`;
+const isAboutService = (problem) => SERVICE_KINDS.includes(problem.kind) && problem.subject !== "";
+
+/** A silent node's figures are those of its last heartbeat. */
+const markIfStale = (node, text) =>
+  node.is_live || text == null ? text : createState("stale", `${text} (stale)`);
+
+function createLiveness(node, restriction) {
+  if (node.is_live == null || (node.is_live && node.load === null)) return "unknown";
+  if (!node.is_live) return createState("bad", "silent");
+  return createState(restriction ? "warning" : "good", restriction || "live");
+}
+
+/** A service's page omits only the problems of other services, since any node's may affect it. */
+function renderProblems(problems, serviceName) {
+  const isShown = (problem) =>
+    !serviceName || !isAboutService(problem) || problem.subject === serviceName;
+  const columns = {
+    Severity: ({ severity }) => createState(severity === "critical" ? "bad" : "warning", severity),
+    Kind: (problem) => problem.kind.replaceAll("_", " "),
+    Subject: (problem) =>
+      isAboutService(problem) ? createServiceLink(problem.subject) : problem.subject || null,
+    Problem: (problem) => problem.message,
+  };
+  const emptyContent = problems ? createState("good", "None") : "Unknown: the leader runs 0.1.0";
+  renderTable("problems", (problems ?? []).filter(isShown), columns, emptyContent);
+}
+
+function renderClusterFigures(status) {
+  const liveGateways = status.gateways.filter((gateway) => gateway.is_live);
+  const count = formatCount(sumValues(liveGateways.map(({ load }) => load?.connection_count ?? 0)));
+  const isComplete = status.gateways.every((gateway) => gateway.is_live && gateway.load);
+  const highlightIf = (isBad, value) => (isBad ? createState("bad", value) : value);
+  const unavailableCount = status.unavailable_service_count;
+  const isQuorumReduced = status.problems?.some((problem) => problem.kind === "quorum_margin");
+  renderFigures({
+    Services: formatCount(status.service_count),
+    Unavailable: highlightIf(unavailableCount > 0, formatCount(unavailableCount)),
+    Connections: isComplete ? count : createState("warning", `≥ ${count}`),
+    "Active moves": formatCount(status.active_move_count),
+    "Queued moves": formatCount(status.queued_move_count),
+    "Quorum margin": highlightIf(isQuorumReduced, status.quorum_margin),
+    Leader: status.leader,
+  });
+}
+
+function renderServiceFigures({ status, services: [service], measurements }) {
+  const load = measurements?.loads[0];
+  renderFigures({
+    Host: service?.holder?.host ?? createState("bad", service ? "no holder" : "no such service"),
+    Connections: formatCount(load?.connection_count),
+    "Messages/s": formatCount(load?.messages_per_s),
+    "CPU cores": load?.cpu_cores.toFixed(2),
+    Revision: service?.revision,
+    Generation: service?.generation,
+    Epoch: service?.epoch,
+  });
+  getElement("last-failure").textContent = service?.last_failure ?? "None";
+  const counts = new Map(Object.entries(measurements?.connection_counts ?? {}));
+  renderTable("connections", status.gateways.filter((gateway) => counts.has(gateway.name)), {
+    Gateway: (gateway) => gateway.name,
+    Connections: (gateway) => markIfStale(gateway, formatCount(counts.get(gateway.name))),
+  });
+}
+
+function renderNodes({ hosts, gateways, members, leader }) {
+  const sortSilentFirst = (nodes) => nodes.toSorted((left, right) => left.is_live - right.is_live);
+  renderTable("hosts", sortSilentFirst(hosts), {
+    Name: (host) => host.name,
+    State: (host) =>
+      createLiveness(host, host.is_cordoned ? "cordoned" : host.quarantine_reason && "quarantined"),
+    Services: (host) => host.service_count,
+    Moves: (host) => host.move_count,
+    "Free addresses": (host) => formatCount(host.free_address_count),
+    CPU: (host) => markIfStale(host, host.load && `${host.load.cpu_percent}%`),
+  });
+  renderTable("gateways", sortSilentFirst(gateways), {
+    Name: (gateway) => gateway.name,
+    State: (gateway) => createLiveness(gateway, gateway.is_draining && "draining"),
+    Group: (gateway) => gateway.group,
+    Connections: (gateway) => markIfStale(gateway, formatCount(gateway.load?.connection_count)),
+    Buffers: (gateway) =>
+      markIfStale(gateway, gateway.load && formatMebibytes(gateway.load.budget_used_bytes)),
+    "Map lag": (gateway) => gateway.map_lag,
+  });
+  renderTable("members", members, {
+    Name: (member) => member.name,
+    State: (member) => createLiveness(member),
+    Role: (member) => (!member.is_voter ? "learner" : member.name === leader ? "leader" : "voter"),
+    Address: (member) => member.address,
+    "Log lag": (member) => member.log_lag,
+  });
+}
+
+function createOperationState(operation) {
+  if (operation.halt_reason) return createState("bad", `halted: ${operation.halt_reason}`);
+  if (operation.finished_at_ms == null) return "running";
+  const isSuccess = operation.completed_count === operation.total_count && !operation.lost_count;
+  return isSuccess ? createState("good", "succeeded") : createState("warning", "incomplete");
+}
+
+function renderOperations(operations) {
+  renderTable("operations", operations, {
+    Operation: (operation) => operation.operation_id,
+    Kind: (operation) => [operation.kind.replace("_", " "), operation.host].join(" "),
+    Started: (operation) => formatTime(operation.started_at_ms),
+    Completed: ({ completed_count: value, total_count: max }) => {
+      const bar = Object.assign(createElement("progress"), { max, value });
+      return createElement("span", bar, ` ${formatCount(value)} of ${formatCount(max)}`);
+    },
+    Failed: (operation) => operation.failed_count,
+    Cancelled: (operation) => operation.cancelled_count,
+    "Targets lost": (operation) => operation.lost_count,
+    State: createOperationState,
+  });
+}
+
+function renderMoves(unfinished, finished) {
+  const columns = {
+    Move: (move) => move.move_id,
+    Service: (move) => createServiceLink(move.service),
+    Mode: (move) => move.mode,
+    From: (move) => formatInstance(move.source),
+    To: (move) => formatInstance(move.target),
+  };
+  renderTable("moves", unfinished.slice(0, MAX_MOVE_ROWS), {
+    ...columns,
+    Phase: (move) => move.phase,
+    "Waiting for": (move) => move.waiting_for,
+  });
+  const listNewest = (isCompleted) =>
+    finished
+      .filter((move) => (move.outcome === "completed") === isCompleted)
+      .sort((left, right) => right.finished_at_ms - left.finished_at_ms)
+      .slice(0, MAX_MOVE_ROWS);
+  const finishedColumns = { Time: (move) => formatTime(move.finished_at_ms), ...columns };
+  renderTable("completed-moves", listNewest(true), {
+    ...finishedColumns,
+    Connections: (move) => formatCount(move.statistics?.connection_count),
+    "Source's freeze": (move) => formatMicroseconds(move.statistics?.stall_us),
+    "Stall at gateways": (move) => formatMicroseconds(move.gatewayStallUs),
+  });
+  renderTable("failures", listNewest(false), {
+    ...finishedColumns,
+    Outcome: (move) => createState("warning", move.outcome),
+    Reason: (move) => move.reason,
+  });
+  renderStalls(finished);
+}
+
+function renderServices({ services, match_count, page, page_count, measurements }) {
+  const loads = new Map(measurements?.loads.map((load) => [load.service, load]));
+  getElement("page").textContent =
+    `${formatCount(match_count)} found, page ${page + 1} of ${page_count}`;
+  Object.assign(getElement("previous-page"), { value: page - 1, disabled: page === 0 });
+  Object.assign(getElement("next-page"), { value: page + 1, disabled: page + 1 === page_count });
+  renderTable("services", services, {
+    Name: (service) => createServiceLink(service.name),
+    Host: (service) => service.holder?.host,
+    "Private address": (service) => service.holder?.private_address,
+    Connections: (service) => formatCount(loads.get(service.name)?.connection_count),
+    "Messages/s": (service) => formatCount(loads.get(service.name)?.messages_per_s),
+    Listen: (service) => service.listen.join(" "),
+    Labels: (service) => Object.entries(service.labels).map((pair) => pair.join("=")).join(" "),
+    "Waiting for": ({ waiting_for }) => waiting_for && createState("bad", waiting_for),
+  });
+}
+
+/** `serviceName` is null for the whole cluster. */
+export function renderOverview(overview, serviceName) {
+  const { status, finished_moves, operations, audit, measurements } = overview;
+  document.body.dataset.view = serviceName ? "service" : "cluster";
+  getElement("service-name").textContent = serviceName ? ` / ${serviceName}` : "";
+  renderProblems(status.problems, serviceName);
+  if (serviceName) renderServiceFigures(overview);
+  else renderClusterFigures(status);
+  renderNodes(status);
+  renderOperations(operations);
+  renderServices(overview);
+  const stallsUs = measurements?.gateway_stalls_us ?? [];
+  renderMoves(
+    status.moves.filter((move) => !serviceName || move.service === serviceName),
+    finished_moves.map((move, index) => ({ ...move, gatewayStallUs: stallsUs[index] })),
+  );
+  const resetColumns = {
+    Reason: (reset) => reset.reason,
+    "Last 5 minutes": (reset) => formatCount(reset.five_minute_count),
+    "Last hour": (reset) => formatCount(reset.hour_count),
+  };
+  renderTable("resets", measurements?.resets ?? [], resetColumns, measurements ? "None" : "Unknown");
+  renderTable("audit", audit.reverse(), {
+    Time: (entry) => formatTime(entry.committed_at_ms),
+    Version: (entry) => entry.version,
+    Actor: (entry) => entry.actor,
+    Action: (entry) => entry.action,
+  });
+  getElement("updated").textContent =
+    `Map version ${status.map_version}, updated ${formatTime(Date.now())}`;
+}

@@ -1,0 +1,152 @@
+//! The stalls and resets that gateways have reported to this leader.
+
+use std::collections::{BTreeMap, HashMap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+use splice_api::{EVENT_RETENTION, EventDetail, GatewayEventReport};
+use splice_proto::id::{Epoch, InstanceId};
+
+/// Twice the number of finished moves that the map keeps.
+const MAX_STALLS: usize = 20_000;
+/// Beyond this, the oldest are dropped early.
+const MAX_RESET_BUCKETS: usize = 200_000;
+const BUCKET_MS: u64 = 60_000;
+const RECENT_PERIOD_MS: u64 = 5 * BUCKET_MS;
+const RETENTION_MS: u64 = EVENT_RETENTION.as_millis() as u64;
+
+type Target = (InstanceId, Epoch);
+
+#[derive(Default)]
+pub(super) struct EventHistory {
+    /// The next sequence number and the time of the last report, by gateway and log id.
+    cursors: HashMap<(String, u64), (u64, u64)>,
+    stalls_us: HashMap<Target, u64>,
+    stall_order: VecDeque<Target>,
+    /// By minute, service and reason.
+    reset_counts: BTreeMap<(u64, Option<String>, String), u64>,
+}
+
+/// The connections that ended for one reason.
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct ResetCount {
+    reason: String,
+    five_minute_count: u64,
+    hour_count: u64,
+}
+
+impl EventHistory {
+    /// Records the events that are new, and returns the sequence number of the next.
+    pub fn record_report(
+        &mut self,
+        gateway: String,
+        report: GatewayEventReport,
+        now_ms: u64,
+    ) -> u64 {
+        let key = (gateway, report.log_id);
+        if !self.cursors.contains_key(&key) {
+            self.cursors.retain(|_, (_, reported_at_ms)| now_ms <= *reported_at_ms + RETENTION_MS);
+        }
+        let mut sequence = self.cursors.get(&key).map_or(0, |it| it.0).max(report.oldest_sequence);
+        // A report that starts after `sequence` was meant for an earlier leader.
+        if let Some(known_count) = sequence.checked_sub(report.first_sequence) {
+            for event in report.events.into_iter().skip(known_count as usize) {
+                self.record_event(event.detail, now_ms.saturating_sub(event.age_ms));
+                sequence = sequence.saturating_add(1);
+            }
+        }
+        self.cursors.insert(key, (sequence, now_ms));
+        while let Some((&(minute, ..), _)) = self.reset_counts.first_key_value()
+            && (!is_within(minute, RETENTION_MS, now_ms)
+                || self.reset_counts.len() > MAX_RESET_BUCKETS)
+        {
+            self.reset_counts.pop_first();
+        }
+        sequence
+    }
+
+    /// Returns the longest stall that any gateway measured.
+    pub fn get_stall_us(&self, target: Target) -> Option<u64> {
+        self.stalls_us.get(&target).copied()
+    }
+
+    /// Counts the resets of `service`, or of all services.
+    pub fn count_resets(&self, service: Option<&str>, now_ms: u64) -> Vec<ResetCount> {
+        let mut totals = BTreeMap::<&str, [u64; 2]>::new();
+        for ((minute, name, reason), &count) in &self.reset_counts {
+            for (index, period_ms) in [RECENT_PERIOD_MS, RETENTION_MS].into_iter().enumerate() {
+                if is_within(*minute, period_ms, now_ms)
+                    && (service.is_none() || service == name.as_deref())
+                {
+                    let total = &mut totals.entry(reason).or_default()[index];
+                    *total = total.saturating_add(count);
+                }
+            }
+        }
+        (totals.into_iter())
+            .map(|(reason, [five_minute_count, hour_count])| ResetCount {
+                reason: reason.to_owned(),
+                five_minute_count,
+                hour_count,
+            })
+            .collect()
+    }
+
+    fn record_event(&mut self, detail: EventDetail, time_ms: u64) {
+        match detail {
+            EventDetail::Stall { instance_id, epoch, stall_us } => {
+                let longest_us = self.stalls_us.entry((instance_id, epoch)).or_insert_with(|| {
+                    self.stall_order.push_back((instance_id, epoch));
+                    0
+                });
+                *longest_us = stall_us.max(*longest_us);
+                let excess_count = self.stall_order.len().saturating_sub(MAX_STALLS);
+                for target in self.stall_order.drain(..excess_count) {
+                    self.stalls_us.remove(&target);
+                }
+            }
+            EventDetail::Resets { service, reason, connection_count } => {
+                let count =
+                    self.reset_counts.entry((time_ms / BUCKET_MS, service, reason)).or_default();
+                *count = count.saturating_add(connection_count);
+            }
+        }
+    }
+}
+
+fn is_within(minute: u64, period_ms: u64, now_ms: u64) -> bool {
+    (minute + 1) * BUCKET_MS + period_ms > now_ms
+}
+
+#[cfg(test)]
+mod tests {
+    use splice_api::GatewayEvent;
+
+    use super::*;
+
+    #[test]
+    fn each_event_counts_once_and_a_gap_is_requested_again() {
+        let mut history = EventHistory::default();
+        let detail = EventDetail::Resets {
+            service: Some("a".into()),
+            reason: "takeover".into(),
+            connection_count: 1,
+        };
+        for (first_sequence, event_count, expected) in [(5, 1, 2), (2, 3, 5), (2, 3, 5), (4, 2, 6)]
+        {
+            let events = vec![GatewayEvent { age_ms: 0, detail: detail.clone() }; event_count];
+            let report =
+                GatewayEventReport { log_id: 1, oldest_sequence: 2, first_sequence, events };
+            assert_eq!(history.record_report("gateway".into(), report, 0), expected);
+        }
+        let get_counts = |service, now_ms| {
+            history
+                .count_resets(service, now_ms)
+                .pop()
+                .map(|it| (it.five_minute_count, it.hour_count))
+        };
+        assert_eq!(get_counts(Some("a"), 0), Some((4, 4)));
+        assert_eq!(get_counts(Some("b"), 0), None);
+        assert_eq!(get_counts(None, 2 * RECENT_PERIOD_MS), Some((0, 4)));
+        assert_eq!(get_counts(None, 2 * RETENTION_MS), None);
+    }
+}

@@ -1,0 +1,118 @@
+//! What the leader collects from nodes for operators, outside the log.
+
+mod events;
+mod logs;
+
+use serde::{Deserialize, Serialize};
+use splice_api::{ApiError, ErrorCode, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad};
+use splice_map::{FormatVersion, Scheduler};
+use splice_proto::id::{Epoch, InstanceId};
+use std::collections::BTreeMap;
+
+use self::{
+    events::{EventHistory, ResetCount},
+    logs::LogRelay,
+};
+use crate::{
+    consensus::{Consensus, build_internal_error},
+    leader::LeaderRequest,
+};
+
+/// The leader's part of the state.
+#[derive(Default)]
+pub(crate) struct Diagnostics {
+    events: parking_lot::Mutex<EventHistory>,
+    logs: LogRelay,
+}
+
+/// It travels as JSON, since it contains API types.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum DiagnosticRequest {
+    RecordEvents { gateway: String, report: GatewayEventReport },
+    Measure(MeasurementQuery),
+    ReadLogs { service: String, request: LogRequest },
+    PollLogQueries { host: String, answer: LogAnswer, wait_ms: u64 },
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct MeasurementQuery {
+    /// Limits the resets to one service, and asks for its connections.
+    pub service: Option<String>,
+    /// The services whose load is needed, in order.
+    pub listed_services: Vec<String>,
+    /// The targets of the moves whose stall is needed.
+    pub targets: Vec<Option<(InstanceId, Epoch)>>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Measurements {
+    pub loads: Vec<ServiceLoad>,
+    pub resets: Vec<ResetCount>,
+    /// By gateway.
+    pub connection_counts: BTreeMap<String, u64>,
+    /// One for each target.
+    pub gateway_stalls_us: Vec<Option<u64>>,
+}
+
+impl Consensus {
+    /// Has the leader handle `request`, and returns JSON.
+    pub async fn call_diagnostics(
+        &self,
+        request: &DiagnosticRequest,
+    ) -> Result<bytes::Bytes, ApiError> {
+        let is_upgraded = self.replica.map.read().await.format_version() > FormatVersion::V1;
+        if !is_upgraded && self.read_map().await?.format_version() == FormatVersion::V1 {
+            let message = "this call needs every control node to be newer than release 0.1.0";
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+        let json = serde_json::to_string(request).map_err(build_internal_error)?;
+        self.call_leader(LeaderRequest::Diagnose { json }).await
+    }
+
+    pub async fn handle_diagnostic_request(&self, json: &str) -> Result<Vec<u8>, ApiError> {
+        drop(self.lock_scheduler().await?);
+        let Diagnostics { events, logs } = &self.leader_state.diagnostics;
+        let response = match serde_json::from_str(json).map_err(build_internal_error)? {
+            DiagnosticRequest::RecordEvents { gateway, report } => {
+                let now_ms = self.leader_state.clock.get_time_ms();
+                serde_json::to_vec(&events.lock().record_report(gateway, report, now_ms))
+            }
+            DiagnosticRequest::Measure(query) => {
+                serde_json::to_vec(&self.collect_measurements(query).await?)
+            }
+            DiagnosticRequest::ReadLogs { service, request } => {
+                let hosts = self.read_scheduler(Scheduler::list_hosts).await?;
+                serde_json::to_vec(&logs.collect_page(&hosts, service, request).await)
+            }
+            DiagnosticRequest::PollLogQueries { host, answer, wait_ms } => {
+                serde_json::to_vec(&logs.poll_query(&host, answer, wait_ms).await)
+            }
+        };
+        response.map_err(build_internal_error)
+    }
+
+    async fn collect_measurements(
+        &self,
+        query: MeasurementQuery,
+    ) -> Result<Measurements, ApiError> {
+        let service = query.service.as_deref();
+        self.read_scheduler(|scheduler, map, now_ms| {
+            let mut loads = scheduler.list_service_loads(map);
+            loads.retain(|load| query.listed_services.binary_search(&load.service).is_ok());
+            let events = self.leader_state.diagnostics.events.lock();
+            Measurements {
+                loads,
+                resets: events.count_resets(service, now_ms),
+                connection_counts: (service.and_then(|name| map.get_service(name).ok()))
+                    .map(|service| scheduler.count_connections(service.service_id))
+                    .unwrap_or_default(),
+                gateway_stalls_us: query
+                    .targets
+                    .iter()
+                    .map(|&target| events.get_stall_us(target?))
+                    .collect(),
+            }
+        })
+        .await
+    }
+}

@@ -1,0 +1,219 @@
+//! The list of problems in the cluster's status.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use splice_api::{
+    Gateway, Host, Member, Operation, Problem, ProblemKind,
+    Severity::{self, Critical, Warning},
+    Status,
+};
+
+use crate::RouteMap;
+
+const MAX_PROBLEMS_PER_KIND: usize = 100;
+/// A halted operation is listed for this time, unless a later one of its kind succeeds.
+const HALT_LISTING_MS: u64 = 3_600_000;
+
+/// Returns the number of live voters beyond a majority.
+pub(super) fn compute_quorum_margin(members: &[Member]) -> u32 {
+    let (live_count, voter_count) = count_voters(members);
+    live_count.saturating_sub(voter_count / 2 + 1) as u32
+}
+
+/// Returns the problems that `status` and `map` show, the most urgent first.
+pub(super) fn list_problems(status: &Status, map: &RouteMap, now_ms: u64) -> Vec<Problem> {
+    let mut list = ProblemList::default();
+    list.check_members(&status.members);
+    status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
+    list.check_groups(&status.gateways, map);
+    status.hosts.iter().for_each(|host| list.check_host(host));
+    list.check_services(status, map);
+    list.check_operations(map, now_ms);
+    list.into_problems()
+}
+
+fn count_voters(members: &[Member]) -> (usize, usize) {
+    let voters = members.iter().filter(|member| member.is_voter);
+    (voters.clone().filter(|voter| voter.is_live == Some(true)).count(), voters.count())
+}
+
+#[derive(Default)]
+struct ProblemList {
+    problems: Vec<Problem>,
+    /// Includes the problems that are not listed.
+    counts: BTreeMap<(Severity, ProblemKind), usize>,
+}
+
+impl ProblemList {
+    fn add_problem(
+        &mut self,
+        severity: Severity,
+        kind: ProblemKind,
+        subject: &str,
+        message: String,
+    ) {
+        let count = self.counts.entry((severity, kind)).or_default();
+        *count += 1;
+        if *count <= MAX_PROBLEMS_PER_KIND {
+            self.problems.push(Problem { severity, kind, subject: subject.to_owned(), message });
+        }
+    }
+
+    fn into_problems(mut self) -> Vec<Problem> {
+        for ((severity, kind), count) in self.counts {
+            if count > MAX_PROBLEMS_PER_KIND {
+                let message = format!("{} more of this kind", count - MAX_PROBLEMS_PER_KIND);
+                self.problems.push(Problem { severity, kind, subject: String::new(), message });
+            }
+        }
+        self.problems.sort_by_key(|problem| (problem.severity, problem.kind));
+        self.problems
+    }
+
+    fn check_members(&mut self, members: &[Member]) {
+        for Member { name, address, .. } in members.iter().filter(|it| it.is_live == Some(false)) {
+            let message = format!("control node {name} at {address} does not answer the leader");
+            self.add_problem(Warning, ProblemKind::ControlNodeSilent, name, message);
+        }
+        let (live_count, voter_count) = count_voters(members);
+        if live_count < voter_count {
+            let (severity, outlook) = match compute_quorum_margin(members) {
+                0 => (Critical, "one more failure stops all moves and takeovers".to_owned()),
+                margin => (Warning, format!("{margin} more may fail")),
+            };
+            let message = format!("{live_count} of {voter_count} voters are live: {outlook}");
+            self.add_problem(severity, ProblemKind::QuorumMargin, "", message);
+        }
+    }
+
+    fn add_unconfirmed_node(&mut self, role: &str, name: &str) {
+        let message = format!("{role} {name} has not yet reported to this leader");
+        self.add_problem(Warning, ProblemKind::NodeUnconfirmed, name, message);
+    }
+
+    fn check_gateway(&mut self, gateway: &Gateway, map: &RouteMap) {
+        let name = &gateway.name;
+        if !gateway.is_live {
+            let message = format!("gateway {name} is silent");
+            return self.add_problem(Critical, ProblemKind::GatewaySilent, name, message);
+        }
+        let Some(load) = &gateway.load else { return self.add_unconfirmed_node("gateway", name) };
+        if load.profile.is_refusing_clients {
+            let message = format!("gateway {name} is shutting down, or has no free descriptor");
+            self.add_problem(Warning, ProblemKind::GatewayRefusingClients, name, message);
+        }
+        let find_service = |id| map.services.get(id).filter(|service| !service.is_deleted);
+        for error in &load.listen_errors {
+            let Some(service) = find_service(&error.service_id).map(|it| &it.spec.name) else {
+                continue;
+            };
+            let message =
+                format!("gateway {name} cannot serve service {service}: {}", error.message);
+            self.add_problem(Critical, ProblemKind::BindError, service, message);
+        }
+        let silent_services = load.silent_services.iter().filter_map(find_service);
+        for service in silent_services.filter(|it| !it.is_unavailable()).map(|it| &it.spec.name) {
+            let message = format!("service {service} does not answer gateway {name}");
+            self.add_problem(Warning, ProblemKind::ServiceUnreachable, service, message);
+        }
+    }
+
+    fn check_groups(&mut self, gateways: &[Gateway], map: &RouteMap) {
+        let records = map.cluster.groups.values().flat_map(|group| &group.gateways);
+        let mut expired_names: BTreeSet<_> =
+            records.map(|record| &record.peer.name).chain(&map.cluster.expired_gateways).collect();
+        for gateway in gateways {
+            expired_names.remove(&gateway.name);
+        }
+        for name in expired_names {
+            let message = format!(
+                "gateway {name} is silent and off the roster: start it, or run `splice gateway \
+                 remove {name}`"
+            );
+            self.add_problem(Critical, ProblemKind::GatewaySilent, name, message);
+        }
+        let served_groups: BTreeSet<_> =
+            gateways.iter().filter(|it| it.is_live).map(|it| it.group.as_str()).collect();
+        let unserved_groups: BTreeSet<_> = (map.services.values())
+            .filter(|service| !service.is_deleted)
+            .map(|service| service.spec.group_name())
+            .filter(|group| !served_groups.contains(group))
+            .collect();
+        for group in unserved_groups {
+            let message = format!("group {group} has services but no live gateway");
+            self.add_problem(Critical, ProblemKind::GroupWithoutGateway, group, message);
+        }
+    }
+
+    fn check_host(&mut self, host: &Host) {
+        let Host { name, service_count, .. } = host;
+        if let Some(reason) = &host.quarantine_reason {
+            let message = format!("host {name} is quarantined: {reason}");
+            self.add_problem(Warning, ProblemKind::HostQuarantined, name, message);
+        }
+        if !host.is_live {
+            let severity = if *service_count > 0 { Critical } else { Warning };
+            let message = format!("the agent of host {name} is silent (services: {service_count})");
+            return self.add_problem(severity, ProblemKind::HostSilent, name, message);
+        }
+        let Some(load) = host.load else { return self.add_unconfirmed_node("host", name) };
+        if let count @ 1.. = load.missing_address_count {
+            let message = format!("host {name} cannot restore {count} of its private addresses");
+            self.add_problem(Critical, ProblemKind::MissingAddresses, name, message);
+        }
+        if load.has_data_directory_failed {
+            let message = format!("host {name} cannot write to its data directory");
+            self.add_problem(Warning, ProblemKind::DataDirectoryFailed, name, message);
+        }
+    }
+
+    fn check_services(&mut self, status: &Status, map: &RouteMap) {
+        for service in &status.unavailable_services {
+            let (name, reason) =
+                (&service.name, service.waiting_for.as_deref().unwrap_or("a holder"));
+            if map.services.get(&service.service_id).is_none_or(|record| record.is_unavailable()) {
+                let message = format!("service {name} is unavailable, and waits for {reason}");
+                self.add_problem(Critical, ProblemKind::ServiceUnavailable, name, message);
+            }
+            for url in &service.pending_listen {
+                let message = format!("listen URL {url} of service {name} waits for {reason}");
+                self.add_problem(Warning, ProblemKind::ListenPending, name, message);
+            }
+        }
+        let listed_count = status.unavailable_services.len() as u32;
+        if let count @ 1.. = status.unavailable_service_count - listed_count {
+            self.problems.push(Problem {
+                severity: Critical,
+                kind: ProblemKind::ServiceUnavailable,
+                subject: String::new(),
+                message: format!("{count} more services are unavailable or have a pending URL"),
+            });
+        }
+    }
+
+    fn check_operations(&mut self, map: &RouteMap, now_ms: u64) {
+        let mut succeeded_kinds = Vec::new();
+        for operation in map.cluster.operations.values().rev() {
+            let Operation { operation_id, kind, finished_at_ms, lost_count, .. } = operation;
+            if succeeded_kinds.contains(kind)
+                || finished_at_ms.is_some_and(|at_ms| at_ms + HALT_LISTING_MS < now_ms)
+            {
+                continue;
+            }
+            if let Some(reason) = &operation.halt_reason {
+                let message = format!(
+                    "operation {operation_id} halted (targets lost: {lost_count}): {reason}"
+                );
+                let subject = operation_id.to_string();
+                self.add_problem(Warning, ProblemKind::OperationHalted, &subject, message);
+            } else if finished_at_ms.is_some() && operation.has_succeeded() {
+                succeeded_kinds.push(*kind);
+            }
+        }
+        if let Some(reason) = &map.cluster.policy.halt_reason {
+            let message =
+                format!("the reshuffle policy only readdresses until it is set again: {reason}");
+            self.add_problem(Warning, ProblemKind::OperationHalted, "", message);
+        }
+    }
+}
