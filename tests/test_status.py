@@ -6,6 +6,7 @@ import os
 import pty
 import socket
 import subprocess
+import time
 import urllib.parse
 from collections.abc import Iterator
 from pathlib import Path
@@ -14,6 +15,7 @@ from playwright.sync_api import Browser, Page, expect
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, wait_until
+from lab import Lab
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 
@@ -160,6 +162,30 @@ def test_dashboard_finds_one_of_4000_services_with_its_stall_and_resets(
         expect(page.locator("#problems")).to_contain_text("2 of 3 voters")
         expect(page.locator("#resets td")).to_have_text(["takeover", "1", "1"])
         expect(cells.last).to_have_text(stall)
+
+
+def test_stall_includes_the_wait_for_a_target_after_the_release(lab: Lab) -> None:
+    gateway, port = lab.gateways[0], lab.create_service("cut-off", "tcp")["tcp"]
+    target = next(it.name for it in lab.agents if it.name != lab.get_holder("cut-off")["host"])
+    with socket.create_connection((gateway.public_ip, port), timeout=30) as client:
+        client.sendall(b"before\n")
+        assert client.recv(100)
+        lab.add_partition(f"--from={gateway.name}", f"--to={target}")
+        lab.run_command("move", "cut-off", f"--to={target}", "--force")
+        time.sleep(1)
+        lab.heal_partitions()
+        client.sendall(b"after\n")
+        assert client.recv(100)
+
+    def get_stall_us() -> int | None:
+        overview = json.loads(lab.call_api("/dashboard/overview"))
+        stall_us: int | None = overview["measurements"]["gateway_stalls_us"][0]
+        return stall_us
+
+    [move] = lab.run_json("moves", "list")
+    stalls_us = wait_until(get_stall_us, "the report"), move["statistics"]["stall_us"]
+    print(f"stall at the gateway and the source's freeze: {stalls_us} us")
+    assert stalls_us[0] > stalls_us[1] + 500_000
 
 
 def test_promtool_accepts_every_role_and_alert_series_start_at_zero(

@@ -67,7 +67,7 @@ pub struct Status {
     /// The unfinished operations.
     pub operations: Vec<Operation>,
     pub reshuffle_policy: PolicyStatus,
-    /// The most urgent first, and at most 100 of one kind. `None` from a leader of release 0.1.0.
+    /// Ordered by kind, and at most 100 of one kind. `None` from a leader of release 0.1.0.
     pub problems: Option<Vec<Problem>>,
     /// How many more voters may fail without loss of the quorum.
     pub quorum_margin: Option<u32>,

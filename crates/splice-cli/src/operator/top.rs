@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use clap::{Args, ValueEnum};
-use splice_api::{Host, ServiceLoad, path};
+use splice_api::{Host, ServiceLoad, Status, path};
 
 use super::{
     output::{format_optional, format_table},
@@ -32,6 +32,15 @@ enum Column {
 
 pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<()> {
     let mut loads: Vec<ServiceLoad> = session.client.get(path::SERVICE_LOADS).send().await?;
+    if loads.is_empty()
+        && session.client.get(path::STATUS).send::<Status>().await?.service_count > 0
+    {
+        loads = session.client.get(path::SERVICE_LOADS).send().await?;
+        ensure!(
+            !loads.is_empty(),
+            "no load is measured during a restore, or while a control node runs release 0.1.0"
+        );
+    }
     if let Some(name) = &arguments.host {
         let hosts: Vec<Host> = session.client.get(path::HOSTS).send().await?;
         ensure!(hosts.iter().any(|host| host.name == *name), "host {name} does not exist");

@@ -34,7 +34,7 @@ fn faults_in_heartbeats_are_listed_until_they_end() {
     fleet.host_loads.insert("h1".into(), host_load);
     fleet.gateway_loads.insert("g0".into(), gateway_load);
     fleet.tick();
-    let expected = [MissingAddresses, BindError, DataDirectoryFailed, ServiceUnreachable];
+    let expected = [MissingAddresses, DataDirectoryFailed, BindError, ServiceUnreachable];
     assert_eq!(fleet.list_problem_kinds(), expected);
     (fleet.host_loads, fleet.gateway_loads) = Default::default();
     fleet.tick();
@@ -45,7 +45,7 @@ fn faults_in_heartbeats_are_listed_until_they_end() {
     fleet.run_for(5_000);
     assert_eq!(
         fleet.list_problem_kinds(),
-        [GatewaySilent, GatewaySilent, GroupWithoutGateway, HostSilent]
+        [GatewaySilent, GatewaySilent, HostSilent, GroupWithoutGateway]
     );
 }
 

@@ -44,7 +44,9 @@ function renderProblems(problems, serviceName) {
     Problem: (problem) => problem.message,
   };
   const emptyContent = problems ? createState("good", "None") : "Unknown: the leader runs 0.1.0";
-  renderTable("problems", (problems ?? []).filter(isShown), columns, emptyContent);
+  const rows = (problems ?? []).filter(isShown);
+  getElement("problem-kinds").textContent = [...new Set(rows.map(columns.Kind))].join(", ");
+  renderTable("problems", rows, columns, emptyContent);
 }
 
 function renderClusterFigures(status) {

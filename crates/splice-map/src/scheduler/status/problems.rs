@@ -20,7 +20,7 @@ pub(super) fn compute_quorum_margin(members: &[Member]) -> u32 {
     live_count.saturating_sub(voter_count / 2 + 1) as u32
 }
 
-/// Returns the problems that `status` and `map` show, the most urgent first.
+/// Returns the problems that `status` and `map` show, likely causes first.
 pub(super) fn list_problems(status: &Status, map: &RouteMap, now_ms: u64) -> Vec<Problem> {
     let mut list = ProblemList::default();
     list.check_members(&status.members);
@@ -66,7 +66,10 @@ impl ProblemList {
                 self.problems.push(Problem { severity, kind, subject: String::new(), message });
             }
         }
-        self.problems.sort_by_key(|problem| (problem.severity, problem.kind));
+        // By kind first, so that a hundred unavailable services do not hide the dead node.
+        self.problems.sort_by_cached_key(|it| {
+            (it.kind, it.severity, it.subject.is_empty(), it.subject.clone())
+        });
         self.problems
     }
 
