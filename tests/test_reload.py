@@ -52,6 +52,11 @@ def rotate_authority(cluster: Cluster, after_switch: Callable[[], None] = lambda
         for node in nodes:
             assert reload_node(node).startswith("reloaded")
 
+    run_step("trust", cluster.nodes)
+    run_step("switch", cluster.control_nodes)
+    after_switch()
+    last_use_time = time.monotonic()
+
     def is_old_issuer_unused() -> bool:
         nonlocal last_use_time
         name = "splice_control_old_issuer_connections"
@@ -59,10 +64,6 @@ def rotate_authority(cluster: Cluster, after_switch: Callable[[], None] = lambda
             last_use_time = time.monotonic()
         return time.monotonic() - last_use_time > 3
 
-    run_step("trust", cluster.nodes)
-    run_step("switch", cluster.control_nodes)
-    after_switch()
-    last_use_time = time.monotonic()
     wait_until(is_old_issuer_unused, "every renewal", 120)
     run_step("finish", cluster.nodes)
 
