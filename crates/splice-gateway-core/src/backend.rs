@@ -38,7 +38,10 @@ pub(crate) struct Backend<L> {
     /// Clients without a stream, oldest first.
     pub(crate) waiting_clients: VecDeque<ClientKey>,
     pub(crate) is_dirty: bool,
+    /// The service is in `delayed_services`.
     pub(crate) is_delayed: bool,
+    /// Small output waits until then, to share a packet with more.
+    pub(crate) next_write_time: Instant,
     pub(crate) timer_deadline: Option<Instant>,
     pub(crate) last_use_time: Instant,
     pub(crate) move_id: Option<MoveId>,
@@ -88,6 +91,7 @@ impl<L: Copy> Backend<L> {
             waiting_clients: VecDeque::new(),
             is_dirty: false,
             is_delayed: false,
+            next_write_time: now,
             timer_deadline: None,
             last_use_time: now,
             move_id: None,
@@ -164,10 +168,11 @@ impl<L: Copy> Backend<L> {
         self.report_input_time(None);
     }
 
-    /// Returns whether all output may wait to be merged with more.
+    /// Returns whether output is due, and all of it may wait to be merged with more.
     pub(crate) fn can_delay_output(&self) -> bool {
         let &[(link, _)] = &self.links[..] else { return false };
-        self.upstream.delayable_bytes(link).is_some_and(|len| len < MAX_DELAYED_LEN)
+        self.upstream.has_output(link)
+            && self.upstream.delayable_bytes(link).is_some_and(|len| len < MAX_DELAYED_LEN)
     }
 
     pub(crate) fn get_deadline(&self, now: Instant) -> Option<Instant> {

@@ -59,11 +59,10 @@ pub struct Config {
     /// Budget for all buffered payload, in MiB.
     #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
-    /// Lets a busy worker hold small link writes for this long, to merge them.
-    ///
-    /// Off because it gained no throughput. Try it if the private network limits the packet rate.
-    /// See `journal/gateway-cost.md`.
-    pub link_write_delay_us: Option<u16>,
+    /// The minimum interval between small writes to one link, while hundreds of a worker's
+    /// connections are active. 0 turns this off.
+    #[serde(default = "get_default_link_write_delay_us")]
+    pub link_write_delay_us: u16,
     /// The longest that a worker waits to batch events, while it competes for a CPU. A worker with
     /// a core of its own never waits. 0 turns this off.
     #[serde(default = "get_default_batching_delay_us")]
@@ -174,7 +173,7 @@ impl Config {
             credentials: CredentialFiles::default(),
             link_proxy: None,
             max_batching_delay_us: get_default_batching_delay_us(),
-            link_write_delay_us: None,
+            link_write_delay_us: get_default_link_write_delay_us(),
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
             advertised_ips: Vec::new(),
@@ -299,6 +298,10 @@ fn get_default_group() -> String {
 
 fn get_default_data_directory() -> PathBuf {
     "data".into()
+}
+
+fn get_default_link_write_delay_us() -> u16 {
+    2000
 }
 
 fn get_default_batching_delay_us() -> u16 {

@@ -212,6 +212,7 @@ fn build_settings(config: &Config, boot_id: u64) -> WorkerSettings {
         connect_timeout: Duration::from_millis(timeouts.connect_ms),
         linger_timeout: Duration::from_millis(timeouts.linger_ms),
         idle_timeout: SERVICE_IDLE_TIMEOUT,
-        link_write_delay: config.link_write_delay_us.map(u64::from).map(Duration::from_micros),
+        link_write_delay: Some(Duration::from_micros(config.link_write_delay_us.into()))
+            .filter(|delay| !delay.is_zero()),
     }
 }

@@ -85,7 +85,7 @@ impl Worker {
             for event in poller.events() {
                 is_running &= self.handle_event(event, &mut requests);
             }
-            staging = self.relay_traffic(&mut link_input, staging, poller.count_events() == 0);
+            staging = self.relay_traffic(&mut link_input, staging);
             self.ring.iter().for_each(Ring::submit_writes);
             self.advance_handshakes();
             if let Some(reply) = requests.flush_reply.take_if(|_| self.core.is_flushed()) {
@@ -173,7 +173,6 @@ impl Worker {
         &mut self,
         link_input: &'a mut [u8],
         mut staging: Staging<'a>,
-        is_idle: bool,
     ) -> Staging<'static> {
         let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
         self.links.read_links(link_input, &mut self.core, handle_event);
@@ -181,7 +180,7 @@ impl Worker {
         self.tcp.serve_clients(&mut staging, &mut self.core);
         self.quic.serve_clients(&mut self.core);
         let handle_event = create_event_handler(&mut self.tcp, &mut self.quic, &mut staging);
-        self.core.end_turn(is_idle, handle_event, |key, output| self.links.write_link(key, output));
+        self.core.end_turn(handle_event, |key, output| self.links.write_link(key, output));
         self.run_actions();
         staging.into_empty()
     }

@@ -109,7 +109,6 @@ impl Gateway {
         };
         let clients = &mut self.clients;
         self.core.end_turn(
-            true,
             |key, event, _| clients.handle_tunnel_event(key, event, environment),
             write_link,
         );

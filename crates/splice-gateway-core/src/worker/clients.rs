@@ -155,8 +155,10 @@ impl<L: Copy> WorkerCore<L> {
         self.actions.push_back(Action::Record(Observation::ClientClosed(record)));
     }
 
-    /// Has the drivers reset every client.
+    /// Has the drivers reset every client. No link write is delayed afterwards, since this turn may
+    /// be the last.
     pub fn fail_all_clients(&mut self, reason: AbortReason) {
+        self.settings.link_write_delay = None;
         for key in self.clients.keys().collect::<Vec<_>>() {
             self.fail_client(key, reason.into());
         }

@@ -1,6 +1,6 @@
 //! The input, output and failures of a worker's links.
 
-use std::{error::Error, io, mem};
+use std::{cmp::Reverse, error::Error, io, mem};
 
 use splice_proto::{
     id::{Epoch, InstanceId, LinkId},
@@ -15,6 +15,9 @@ use crate::{
     backend::LinkOutput,
     key::{LinkKey, ServiceKey},
 };
+
+/// After this much input at once, the instance may be waiting for credit or an acknowledgement.
+const MIN_BULK_INPUT_LEN: usize = 16 << 10;
 
 #[derive(Clone, Copy)]
 pub(super) struct Link {
@@ -43,9 +46,16 @@ impl<L: Copy> WorkerCore<L> {
         mut handle_event: impl FnMut(L, Event<'a>, &mut Tunnel<L>),
     ) {
         let (Some(&link), now) = (self.links.get(key), self.now) else { return };
-        let Some(backend) = self.mark_dirty(link.service) else { return };
+        self.mark_dirty(link.service);
+        let Some(backend) = self.backends.get_mut(link.service) else { return };
         let input_bytes = input.len();
+        if input.len() >= MIN_BULK_INPUT_LEN {
+            backend.next_write_time = now;
+        }
         while let Some(event) = backend.upstream.poll_input(link.id, input, now) {
+            if let Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } = event {
+                self.activity.record_stream((link.service, stream));
+            }
             backend.dispatch_event(event, &mut handle_event);
         }
         backend.traffic.record_link_transfer(input_bytes - input.len());
@@ -74,26 +84,33 @@ impl<L: Copy> WorkerCore<L> {
     }
 
     /// Runs the timers, and offers `write_link` the output of each service that this turn used.
-    /// `write_link` returns whether it left output that its socket would accept. `is_idle` says
-    /// that the turn began without any event.
+    /// `write_link` returns whether it left output that its socket would accept.
     pub fn end_turn<'a>(
         &mut self,
-        is_idle: bool,
         mut handle_event: impl FnMut(L, Event<'a>, &mut Tunnel<L>),
         mut write_link: impl FnMut(LinkKey, LinkOutput<L>) -> io::Result<bool>,
     ) {
         self.run_service_timers();
         self.run_client_timers();
-        self.update_write_delay(is_idle);
+        self.release_delayed_services();
         for _ in 0..self.dirty_services.len() {
             let Some(key) = self.dirty_services.pop_front() else { break };
             self.advance_backend(key, &mut handle_event);
             let Some(backend) = self.backends.get_mut(key) else { continue };
             backend.is_dirty = false;
-            if self.delay_end_time.is_none() || !backend.can_delay_output() {
-                self.write_links(key, &mut write_link);
-            } else if !mem::replace(&mut backend.is_delayed, true) {
-                self.delayed_services.push(key);
+            let delay = self.settings.link_write_delay;
+            match delay.filter(|_| self.activity.is_busy() && backend.can_delay_output()) {
+                Some(_) if self.now < backend.next_write_time => {
+                    if !mem::replace(&mut backend.is_delayed, true) {
+                        self.delayed_services.push(Reverse((backend.next_write_time, key)));
+                    }
+                }
+                delay => {
+                    if let Some(delay) = delay {
+                        backend.next_write_time = self.now + delay;
+                    }
+                    self.write_links(key, &mut write_link);
+                }
             }
             self.arm_service_timer(key);
         }
@@ -162,19 +179,20 @@ impl<L: Copy> WorkerCore<L> {
             backend.dispatch_event(event, handle_event);
         }
         let tunnel = backend.upstream.tunnel_mut();
-        self.is_window_limited |= tunnel.is_some_and(Tunnel::take_window_limited);
+        if tunnel.is_some_and(Tunnel::take_window_limited) {
+            (self.is_window_limited, backend.next_write_time) = (true, self.now);
+        }
         self.open_waiting_clients(key);
     }
 
-    fn update_write_delay(&mut self, is_idle: bool) {
-        if self.delay_end_time.take_if(|time| is_idle || *time <= self.now).is_some() {
-            while let Some(key) = self.delayed_services.pop() {
-                if let Some(backend) = self.mark_dirty(key) {
-                    backend.is_delayed = false;
-                }
+    fn release_delayed_services(&mut self) {
+        while let Some(&Reverse((time, key))) = self.delayed_services.peek()
+            && time <= self.now
+        {
+            self.delayed_services.pop();
+            if let Some(backend) = self.mark_dirty(key) {
+                backend.is_delayed = false;
             }
-        } else if let Some(delay) = self.settings.link_write_delay.filter(|_| !is_idle) {
-            self.delay_end_time.get_or_insert(self.now + delay);
         }
     }
 

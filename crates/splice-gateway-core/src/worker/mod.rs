@@ -1,5 +1,6 @@
 //! The state of one worker: the services that it follows, their links and their clients.
 
+mod activity;
 mod clients;
 mod links;
 #[cfg(test)]
@@ -14,6 +15,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use activity::ActivityEstimator;
 use clients::Client;
 pub use clients::Linger;
 use links::Link;
@@ -54,7 +56,7 @@ pub struct WorkerSettings {
     pub linger_timeout: Duration,
     /// A service without clients keeps its tunnel and link for this long.
     pub idle_timeout: Duration,
-    /// How long a busy worker may hold small link writes, to merge them.
+    /// The minimum interval between a busy worker's small writes to one link.
     pub link_write_delay: Option<Duration>,
 }
 
@@ -82,9 +84,9 @@ pub struct WorkerCore<L> {
     actions: VecDeque<Action<L>>,
     /// Services that may have events, actions or output.
     dirty_services: VecDeque<ServiceKey>,
-    /// Services whose output waits for `delay_end_time`.
-    delayed_services: Vec<ServiceKey>,
-    delay_end_time: Option<Instant>,
+    /// Services whose output waits for their `next_write_time`.
+    delayed_services: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
+    activity: ActivityEstimator,
     /// An item counts only while it equals its backend's `timer_deadline`.
     service_timers: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
     client_timers: BTreeSet<(Instant, ClientKey)>,
@@ -105,8 +107,8 @@ impl<L: Copy> WorkerCore<L> {
             clients: SlotMap::with_key(),
             actions: VecDeque::new(),
             dirty_services: VecDeque::new(),
-            delayed_services: Vec::new(),
-            delay_end_time: None,
+            delayed_services: BinaryHeap::new(),
+            activity: ActivityEstimator::new(now),
             service_timers: BinaryHeap::new(),
             client_timers: BTreeSet::new(),
             next_sweep_time: now,
@@ -121,6 +123,7 @@ impl<L: Copy> WorkerCore<L> {
     /// Sets the time of all calls until the next turn.
     pub fn start_turn(&mut self, now: Instant) {
         self.now = now;
+        self.activity.advance_time(now);
     }
 
     /// Returns the start of the current turn.
@@ -140,11 +143,10 @@ impl<L: Copy> WorkerCore<L> {
         let client_timer = self.client_timers.first().map(|(deadline, _)| *deadline);
         let timer =
             service_timer.into_iter().chain(client_timer).fold(self.next_sweep_time, Ord::min);
-        let has_work = timer <= self.now
-            || !self.actions.is_empty()
-            || !self.dirty_services.is_empty()
-            || !self.delayed_services.is_empty();
-        if has_work { self.now } else { timer.max(self.now + TIMER_GRANULARITY) }
+        let has_work =
+            timer <= self.now || !self.actions.is_empty() || !self.dirty_services.is_empty();
+        let deadline = if has_work { self.now } else { timer.max(self.now + TIMER_GRANULARITY) };
+        self.delayed_services.peek().map_or(deadline, |Reverse((time, _))| deadline.min(*time))
     }
 
     /// Returns the tunnel unless it is lost, and writes its link at the end of the turn.

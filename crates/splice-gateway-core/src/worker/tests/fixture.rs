@@ -34,7 +34,7 @@ pub(super) struct Fixture {
     /// The payload that each instance has received.
     pub(super) received: BTreeMap<InstanceId, Vec<u8>>,
     pub(super) close_records: Vec<CloseRecord>,
-    now: Instant,
+    pub(super) now: Instant,
     holders: BTreeMap<InstanceId, Holder<()>>,
     events: BTreeMap<ClientKey, Vec<ClientEvent>>,
 }
@@ -147,7 +147,7 @@ impl Fixture {
         }
     }
 
-    fn run_turn(&mut self) {
+    pub(super) fn run_turn(&mut self) {
         self.core.start_turn(self.now);
         self.holders.values_mut().for_each(|holder| holder.handle_time(self.now));
         for (&key, (instance_id, link)) in &self.links {
@@ -173,7 +173,7 @@ impl Fixture {
             }
             Ok(false)
         };
-        self.core.end_turn(true, |_, _, _| {}, write_link);
+        self.core.end_turn(|_, _, _| {}, write_link);
         self.run_actions();
     }
 

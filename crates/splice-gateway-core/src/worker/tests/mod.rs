@@ -2,6 +2,7 @@
 
 mod fixture;
 mod transfer;
+mod write_delay;
 
 use fixture::*;
 use splice_proto::{
