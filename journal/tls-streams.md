@@ -13,7 +13,8 @@ not take. A short read or write marks the socket as drained or full, which saves
 return `EAGAIN` (0.4 µs of each message).
 
 A record layer of our own on extracted keys would save rustls's allocation and copies per record. It
-was not built: it would also have to handle key updates, alerts and key usage limits.
+was not built at first: it would also have to handle key updates, alerts and key usage limits.
+[It came later](tls-record-layer.md), and rustls now runs only the handshake.
 
 ## Traps
 
