@@ -6,6 +6,8 @@ from collections import defaultdict
 
 from faults.history import Event, History, Session, TimedMessage
 
+MAX_STALL_S = 2
+
 
 def check_replies(history: History) -> None:
     """P1, P2: each reply is from this service, and covers exactly the requests sent before it."""
@@ -103,7 +105,40 @@ def check_route_order(history: History) -> None:
         assert is_ordered, f"{later} was read after {earlier}"
 
 
-CLIENT_CHECKS = (check_replies, check_takeover_cause, check_session_ends, check_route_order)
+def check_counter_order(history: History) -> None:
+    """P1, P7: without a takeover, the totals in all replies come from one linearizable counter."""
+    if history.has_takeover():
+        return
+    observations = [
+        (message.time, message is reply, int(reply.data.split(b" ", 3)[2]))
+        for session in history.sessions
+        for request, reply in zip(session.sent, session.list_replies(), strict=False)
+        for message in (request, reply)
+    ]
+    totals = [total for _, is_received, total in observations if is_received]
+    assert len(totals) == len(set(totals)), f"{history.service_name} repeated a total"
+    max_total = 0
+    for _, is_received, total in sorted(observations):
+        if is_received:
+            max_total = max(max_total, total)
+        else:
+            assert total > max_total, f"{history.service_name} counted {total} after {max_total}"
+
+
+def check_stall(history: History) -> None:
+    """P5, P8: with the data path intact, the p99 latency is below `MAX_STALL_S`."""
+    latencies = sorted(history.list_latencies())
+    p99_s = latencies[len(latencies) * 99 // 100]
+    assert p99_s < MAX_STALL_S, f"{history.service_name} has a p99 latency of {p99_s:.2f} s"
+
+
+CLIENT_CHECKS = (
+    check_replies,
+    check_counter_order,
+    check_takeover_cause,
+    check_session_ends,
+    check_route_order,
+)
 INSTANCE_CHECKS = (
     check_input_origin,
     check_active_intervals,
@@ -117,6 +152,7 @@ INSTANCE_CHECKS = (
 def is_reset_allowed(history: History, session: Session, inputs: list[Event]) -> bool:
     has_gateway_crashed = any(
         outage.gateway == session.gateway
+        and (outage.kinds is None or session.kind in outage.kinds)
         and session.start_time < outage.end_time
         and outage.start_time < session.end_time
         for outage in history.gateway_outages

@@ -1,8 +1,16 @@
 """Selects the quick fault tests, or with --fault-matrix one shard of all of them."""
 
+import zlib
 from pathlib import Path
 
 import pytest
+
+
+@pytest.fixture
+def io_path(request: pytest.FixtureRequest) -> str:
+    """One of --io-paths. Rotating that list gives each cell the next path."""
+    paths: list[str] = request.config.getoption("--io-paths").split(",")
+    return paths[zlib.crc32(request.node.name.encode()) % len(paths)]
 
 
 def pytest_collection_modifyitems(config: pytest.Config, items: list[pytest.Item]) -> None:

@@ -3,6 +3,8 @@
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
+QUIC_KINDS = ("quic", "datagram")
+
 
 class TimedMessage(NamedTuple):
     time: float
@@ -54,6 +56,8 @@ class Outage(NamedTuple):
     gateway: str
     start_time: float
     end_time: float
+    # The kinds of session that the crashed process had, or None for all.
+    kinds: tuple[str, ...] | None = None
 
 
 @dataclass
@@ -74,12 +78,17 @@ class History:
     def has_takeover(self) -> bool:
         return self.routes[0].generation != self.routes[-1].generation
 
-    def format_summary(self) -> str:
-        latencies = [
+    def list_latencies(self) -> list[float]:
+        """Return the seconds from request to reply, for the clients that read promptly."""
+        return [
             reply.time - request.time
             for session in self.sessions
+            if session.kind != "small_buffer"
             for request, reply in zip(session.sent, session.list_replies(), strict=False)
         ]
+
+    def format_summary(self) -> str:
+        latencies = self.list_latencies()
         reset_count = sum(session.end == "reset" for session in self.sessions)
         return (
             f"{self.service_name}: sessions={len(self.sessions)} replies={len(latencies)} "

@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from cluster import Node, wait_until
-from faults.history import Session, TimedMessage, is_reply
+from faults.history import QUIC_KINDS, Session, TimedMessage, is_reply
 from faults.service import LedgerService
 from faults.transports import TRANSPORT_OPENERS, Transport
 from ledger_clients import SCHEMES
@@ -68,11 +68,11 @@ class Client:
                     task.cancel()
 
     async def _send_requests(self, session: Session, transport: Transport) -> None:
-        generator, gateway_pid = random.Random(session.name), self.gateway.pid
+        generator, restart_count = random.Random(session.name), self.gateway.restart_count
         sizes = DATAGRAM_PAYLOAD_SIZES if self.kind == "datagram" else STREAM_PAYLOAD_SIZES
         is_last = False
         while not is_last:
-            if self.kind in ("quic", "datagram") and self.gateway.pid != gateway_pid:
+            if self.kind in QUIC_KINDS and self.gateway.restart_count != restart_count:
                 raise ConnectionAbortedError("gateway restarted; aioquic ignores stateless resets")
             if len(session.sent) - self.reply_count < MAX_UNANSWERED_REQUESTS:
                 is_last = self.is_stopping or (self.is_short_lived and bool(session.sent))

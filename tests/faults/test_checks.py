@@ -7,7 +7,8 @@ from typing import Any
 import pytest
 
 from faults import checks
-from faults.history import Event, History, Outage, RouteVersion, Session, TimedMessage
+from faults.history import QUIC_KINDS, Event, History, Outage, RouteVersion, Session, TimedMessage
+from faults.ownership import Assignment, Endpoint, Probe, check_single_owner
 
 Check = Callable[[History], None]
 ALL_CHECKS = (*checks.CLIENT_CHECKS, *checks.INSTANCE_CHECKS)
@@ -31,6 +32,7 @@ def build_history() -> History:
 
 FIRST_REPLY, LAST_REPLY = build_history().sessions[0].received
 FOREIGN_REPLY = TimedMessage(3, FIRST_REPLY.data.replace(b" a ", b" b "))
+SWAPPED_REPLIES = [TimedMessage(4, LAST_REPLY.data), TimedMessage(8, FIRST_REPLY.data)]
 
 # A name, and then the check, the list of the history, the index in it and the changed fields.
 VIOLATIONS: dict[str, tuple[Check, str, int, dict[str, Any]]] = {
@@ -44,6 +46,8 @@ VIOLATIONS: dict[str, tuple[Check, str, int, dict[str, Any]]] = {
     "two holders": (checks.check_single_holder, "events", 6, {"pid": 1, "epoch": 1}),
     "two generations": (checks.check_fencing, "events", 5, {"generation": 2}),
     "fenced input": (checks.check_fencing, "events", 4, {"generation": 2}),
+    "repeated total": (checks.check_counter_order, "sessions", 0, {"received": [LAST_REPLY] * 2}),
+    "decreasing total": (checks.check_counter_order, "sessions", 0, {"received": SWAPPED_REPLIES}),
     "lost state": (checks.check_state_lineage, "events", 5, {"total": 1}),
     "altered input": (checks.check_delivery, "events", 1, {"crc32": 0}),
     "lost tail": (checks.check_delivery, "sessions", 0, {"received": [FIRST_REPLY]}),
@@ -87,6 +91,7 @@ def test_gateway_crash_permits_only_resets_of_its_own_open_sessions() -> None:
     history = build_history()
     history.sessions[0].end = "reset"
     history.gateway_outages = [Outage("gateway-2", 1, 2), Outage("gateway-1", 9, 10)]
+    history.gateway_outages.append(Outage("gateway-1", 1, 2, QUIC_KINDS))
     with pytest.raises(AssertionError):
         checks.check_session_ends(history)
     history.gateway_outages.append(Outage("gateway-1", 1, 2))
@@ -94,3 +99,28 @@ def test_gateway_crash_permits_only_resets_of_its_own_open_sessions() -> None:
     history.sessions[0].end = "truncated"
     with pytest.raises(AssertionError):
         checks.check_session_ends(history)
+
+
+def test_long_stall_is_rejected() -> None:
+    history = build_history()
+    with pytest.raises(AssertionError):
+        checks.check_stall(history)
+    history.sessions[0].sent = [TimedMessage(3, b""), TimedMessage(7, b"")]
+    checks.check_stall(history)
+
+
+@pytest.mark.parametrize(
+    "probe",
+    [
+        pytest.param(Probe("gateway-1", 1, 2, "c"), id="never an owner"),
+        pytest.param(Probe("gateway-1", 3, 4, "b"), id="future owner"),
+        pytest.param(Probe("gateway-1", 8, 9, "a"), id="former owner"),
+    ],
+)
+def test_misrouted_client_is_rejected(probe: Probe) -> None:
+    probes = [Probe("gateway-2", 6, 7, "b"), Probe("gateway-1", 6.5, 9, "a")]
+    endpoint = Endpoint("tcp", 1, [""], [Assignment(0, "a"), Assignment(5, "b")], probes)
+    check_single_owner(endpoint)
+    probes[1] = probe
+    with pytest.raises(AssertionError):
+        check_single_owner(endpoint)

@@ -11,14 +11,16 @@ from pathlib import Path
 
 import pytest
 
-from cluster import is_process_running
 from faults.handover import Handover, hold_handover
+from faults.io_paths import IO_PATH_OPTIONS, wait_for_io_path
 from faults.load import Load, run_checked_load
 from faults.matrix import DURATIONS_S, NETWORK_FAULTS, VICTIM_FAULTS, Cell, Injector, list_cells
-from faults.service import LedgerService, RecordedService
-from lab import Lab, run_lab
+from faults.scenario import LAB_OPTIONS, check_nodes_running, run_scenario
+from faults.service import RecordedService
+from lab import run_lab
 
-LAB_OPTIONS = ["--pool-size=8", "--set=gateway.worker_count=2"]
+# The default of `holder_timeout_ms`. A shorter silence must not cause a takeover (P7).
+HOLDER_TIMEOUT_S = 3
 SEED_COUNT = 60
 ROUNDS_PER_SEED = 4
 QUICK_CELLS = [
@@ -51,45 +53,37 @@ def check_availability(
         load.wait_for_progress(service)
 
 
-def check_nodes_running(lab: Lab) -> None:
-    """Require that no daemon has crashed by itself, which redundancy would hide from clients."""
-    assert not [node.name for node in lab.nodes if not is_process_running(node.pid)]
-
-
 @pytest.mark.parametrize("cell", CELL_PARAMETERS)
-def test_promises_hold(cell: Cell, tmp_path: Path) -> None:
-    with run_lab(tmp_path, *LAB_OPTIONS) as lab:
-        service, ledger = RecordedService(lab, "recorded"), LedgerService(lab, "ledger")
-        injector = Injector(lab, cell)
-        service.history.gateway_outages = ledger.history.gateway_outages = injector.gateway_outages
-        if cell.is_instance_lost():
+def test_promises_hold(cell: Cell, io_path: str, tmp_path: Path) -> None:
+    with run_scenario(tmp_path, io_path) as scenario:
+        service, ledger = scenario.service, scenario.ledger
+        injector = Injector(scenario.lab, cell)
+        ledger.write_label()
+        with contextlib.ExitStack() as fault_stack:
+            with hold_handover(scenario.lab, service, cell.step) as handover:
+                start_time = time.monotonic()
+                fault_stack.enter_context(injector.inject_fault(handover))
+            end_time = time.monotonic() + DURATIONS_S[cell.duration]
+            if cell.duration == "long" or cell.victim == "control":
+                check_availability(cell, service, scenario.load, handover)
+            time.sleep(max(0, end_time - time.monotonic()))
+        scenario.record_outages(*injector.gateway_outages)
+        has_timed_out = time.monotonic() - start_time > HOLDER_TIMEOUT_S
+        if cell.is_instance_lost() and (cell.fault == "kill" or has_timed_out):
             service.history.is_takeover_allowed = cell.is_holder_affected()
             ledger.history.is_takeover_allowed = cell.fault in NETWORK_FAULTS
-        with run_checked_load(service, ledger) as load:
-            ledger.write_label()
-            lab.run_command("reshuffle", "policy", "--interval=1", "--service=ledger")
-            with contextlib.ExitStack() as fault_stack:
-                with hold_handover(lab, service, cell.step) as handover:
-                    fault_stack.enter_context(injector.inject_fault(handover))
-                end_time = time.monotonic() + DURATIONS_S[cell.duration]
-                if cell.duration == "long" or cell.victim == "control":
-                    check_availability(cell, service, load, handover)
-                time.sleep(max(0, end_time - time.monotonic()))
-            load.wait_for_progress()
-            service.run_move()
-        check_nodes_running(lab)
-        print(*cell, service.history.format_summary(), ledger.history.format_summary())
 
 
 @pytest.mark.full_matrix
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
-def test_promises_hold_under_overlapping_faults(seed: int, tmp_path: Path) -> None:
+def test_promises_hold_under_overlapping_faults(seed: int, io_path: str, tmp_path: Path) -> None:
     """The holder, a gateway and control fail together during continual moves or readdresses."""
     generator = random.Random(seed)
     victim_groups = [["source", "source_host", "source_agent"], ["gateway"], ["leader", "control"]]
-    with run_lab(tmp_path, *LAB_OPTIONS) as lab:
+    with run_lab(tmp_path, *LAB_OPTIONS, *IO_PATH_OPTIONS[io_path]) as lab:
         services = [RecordedService(lab, name) for name in ("a", "b")]
         with run_checked_load(*services) as load:
+            wait_for_io_path(lab, io_path)
             mode = generator.choice(["move", "readdress"])
             lab.run_command("reshuffle", "policy", "--interval=1", f"--mode={mode}")
             for _ in range(ROUNDS_PER_SEED):

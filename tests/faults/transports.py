@@ -15,6 +15,8 @@ from websockets.exceptions import ConnectionClosed, InvalidMessage
 
 from ledger_clients import QUIC_ALPN, Ledger, open_stream
 
+WEBSOCKET_PATH = "/match"
+
 
 class Transport(NamedTuple):
     send_message: Callable[[bytes], Awaitable[None]]
@@ -78,7 +80,7 @@ async def open_websocket_transport(ledger: Ledger, ip: str, kind: str) -> AsyncI
 
     try:
         async with websockets.asyncio.client.connect(
-            f"{kind}://localhost:{ledger.ports[kind]}/",
+            f"{kind}://localhost:{ledger.ports[kind]}{WEBSOCKET_PATH}",
             create_connection=Connection,
             host=ip,
             proxy=None,

@@ -1,0 +1,109 @@
+"""Listen URLs change their owners behind a stale gateway, while new clients dial all of them."""
+
+import contextlib
+import json
+import random
+import time
+from pathlib import Path
+
+import pytest
+
+from cluster import SPLICE_BINARY, Node, wait_until
+from faults.ownership import Endpoint, run_probes
+from faults.scenario import run_scenario
+from faults.transports import WEBSOCKET_PATH
+from lab import Lab
+
+SEED_COUNT = 24
+SERVICE_NAMES = ["red", "green", "blue"]
+FAULTS = ["stale_gateway", "stale_gateway_and_host", "isolated_gateway_and_host", "gateway-pause"]
+EFFECT_TIMEOUT_S = 4
+
+
+class Routes:
+    """Changes the listen URLs of `SERVICE_NAMES`, and records each endpoint's owner."""
+
+    def __init__(self, lab: Lab, generator: random.Random) -> None:
+        self.lab, self.generator = lab, generator
+        names, paths = ["?server_name=localhost", ""], [WEBSOCKET_PATH, ""]
+        suffixes = {"tcp": [""], "tls": names, "quic": names, "ws": paths, "wss": paths}
+        self.endpoints = [Endpoint(it, lab.allocate_port(), suffixes[it]) for it in suffixes]
+        self._fixed_urls = {name: f"tcp://0.0.0.0:{lab.allocate_port()}" for name in SERVICE_NAMES}
+
+    def swap_urls(self) -> None:
+        """Give each URL to a random service or to none, and create the deleted services."""
+        urls = {name: [url] for name, url in self._fixed_urls.items()}
+        for endpoint in self.endpoints:
+            for url in endpoint.list_urls():
+                self.generator.choice([*urls.values(), []]).append(url)
+        command = [SPLICE_BINARY, "example", "ledger"]
+        services = [{"name": name, "listen": urls[name], "command": command} for name in urls]
+        path = self.lab.directory / "services.json"
+        path.write_text(json.dumps({"services": services}))
+        self.run_change("apply", "-f", str(path))
+
+    def run_change(self, *arguments: str) -> None:
+        request_time = time.monotonic()
+        self.lab.run_command(*arguments)
+        self.record_owners(request_time)
+
+    def record_owners(self, request_time: float) -> None:
+        services = self.lab.run_json("service", "list")
+        url_owners = {url: service["name"] for service in services for url in service["listen"]}
+        for endpoint in self.endpoints:
+            endpoint.record_owner(request_time, url_owners)
+
+    def wait_for_owners(self, gateways: list[Node], timeout_s: float = 30) -> None:
+        def list_outdated_endpoints() -> list[str]:
+            return [
+                f"{gateway.name}/{endpoint.scheme}/{endpoint.assignments[-1].owner}"
+                for endpoint in self.endpoints
+                for gateway in gateways
+                if not endpoint.is_current(gateway)
+            ]
+
+        try:
+            wait_until(lambda: not list_outdated_endpoints(), "the owners", timeout_s)
+        except TimeoutError as error:
+            raise TimeoutError(f"{error} {list_outdated_endpoints()}") from None
+
+
+@pytest.mark.full_matrix
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_promises_hold_during_route_changes(seed: int, io_path: str, tmp_path: Path) -> None:
+    generator = random.Random(seed)
+    with run_scenario(tmp_path, io_path) as scenario:
+        lab, routes = scenario.lab, Routes(scenario.lab, generator)
+        with run_probes(lab, routes.endpoints):
+            routes.swap_urls()
+            routes.wait_for_owners(lab.gateways)
+            backup_file = scenario.save_backup()
+            for change in generator.sample(["upgrade", "delete", "restore"], 3):
+                fault, name = generator.choice(FAULTS), generator.choice(SERVICE_NAMES)
+                print(fault, change)
+                with scenario.inject_fault(fault):
+                    lab.run_command("move", name, "--no-wait")
+                    if change == "delete":
+                        routes.run_change("service", "delete", name)
+                    if change == "restore":
+                        routes.run_change("restore", backup_file)
+                    else:
+                        routes.swap_urls()
+                    # A change may stay pending until the fault ends.
+                    with contextlib.suppress(TimeoutError):
+                        routes.wait_for_owners(lab.gateways[1:], EFFECT_TIMEOUT_S)
+                        print("effective during the fault")
+                    if change == "upgrade" and fault != "gateway-pause":
+                        scenario.upgrader.upgrade_gateway()
+                routes.wait_for_owners(lab.gateways)
+
+            with scenario.inject_fault("stale_gateway"):
+                routes.swap_urls()
+                routes.wait_for_owners(lab.gateways[1:])
+                request_time = time.monotonic()
+                scenario.restore_new_cluster()
+            scenario.service.run_move()
+            routes.record_owners(request_time)
+            routes.wait_for_owners(lab.gateways)
+        names = [probe.service_name for it in routes.endpoints for probe in it.probes]
+        print(f"probes={len(names)} refused={names.count(None)}")
