@@ -206,7 +206,8 @@ impl<S: Service> ServiceTester<S> {
     }
 }
 
-/// Gives a move's target the encoded `records`, then `link_input`. Public for the fuzz targets.
+/// Gives a move's target the encoded `records`, then `link_input` if they activate it.
+/// Public for the fuzz targets.
 #[doc(hidden)]
 pub fn replay_transfer(
     service: impl Service,
@@ -219,6 +220,9 @@ pub fn replay_transfer(
     while let Some(record) = reader.read_record(&mut records)? {
         target.apply_record(record, service, &mut context)?;
         target.poll_service(service, &mut context)?;
+    }
+    if !context.is_active() {
+        return Ok(());
     }
     context.dispatch_resumption(service);
     let link = context.holder.accept_link("gateway".into());
