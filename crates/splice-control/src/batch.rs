@@ -3,7 +3,7 @@
 use splice_api::ApiError;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::consensus::build_unavailable_error;
+use crate::error::build_unavailable_error;
 
 /// Further callers wait for space.
 const MAX_QUEUED_ITEMS: usize = 16_384;

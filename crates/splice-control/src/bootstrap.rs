@@ -15,9 +15,9 @@ use crate::{
     Config, Peer,
     certificates::Certificates,
     clock::get_unix_time_ms,
-    leader::encode_proposal,
-    raft::{Entry, LogId, MemberId, Vote, generate_member_id},
-    storage::{Change, Database, MarkFile, SnapshotFile, record::decode_versioned_record},
+    raft::{Entry, LogId, MemberId, Vote, encode_proposal, generate_member_id},
+    record::decode_versioned_record,
+    storage::{Change, Database, MarkFile, SnapshotFile},
 };
 
 /// An operator's override of the checks that keep a node from starting.

@@ -1,27 +1,32 @@
 //! A running Raft member: it routes requests to the leader and makes reads linearizable.
 
-use std::{fmt::Display, net::SocketAddr, sync::Arc, time::Duration};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use openraft::{async_runtime::WatchReceiver, metrics::RaftMetrics};
 use splice_api::{ApiError, ErrorCode};
-use splice_map::RouteMap;
+use splice_map::{RouteMap, Scheduler};
 use tokio::{
-    sync::{RwLockReadGuard, watch},
+    sync::{Mutex, Notify, RwLockReadGuard, watch},
     time::{sleep, timeout},
 };
 
 use crate::{
+    Config,
     batch::{BatchReceiver, BatchSender, create_batch_channel},
-    leader::{Heartbeat, LeaderRequest, LeaderState},
-    node::Node,
+    certificates::Certificates,
+    clock::ClusterClock,
+    diagnostics::state::Diagnostics,
+    error::{build_internal_error, build_unavailable_error},
+    leader_request::{Heartbeat, LeaderRequest},
+    metrics::Metrics,
     raft::{
-        LogId, MemberId, Raft, Types, build_raft_config,
+        LogId, MemberId, Types, build_raft_config,
         transport::{Connector, LEADER_PATH, PeerClient},
     },
     replica::Replica,
-    startup::AcceptedDisk,
-    storage::{LogStore, MarkFile, StateMachine},
+    storage::{Database, LogStore, MarkFile, Raft, StateMachine},
+    ticket_keys::TicketSecrets,
 };
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
@@ -46,42 +51,54 @@ pub(crate) struct Consensus {
     quorum: watch::Sender<Result<(), ApiError>>,
 }
 
-pub(crate) fn build_internal_error(error: impl Display) -> ApiError {
-    ApiError::new(ErrorCode::Internal, error.to_string())
+/// State that is not replicated.
+#[derive(Default)]
+pub(crate) struct LeaderState {
+    /// Present while this node leads. Lock it before the map.
+    pub scheduler: Mutex<Option<Scheduler>>,
+    pub gateway_heartbeat: Notify,
+    pub clock: ClusterClock,
+    pub ticket_secrets: TicketSecrets,
+    pub diagnostics: Diagnostics,
+    /// Serializes membership changes.
+    pub membership_lock: Mutex<()>,
 }
 
-pub(crate) fn build_unavailable_error(error: impl Display) -> ApiError {
-    ApiError::new(ErrorCode::Unavailable, error.to_string())
+pub(crate) struct AcceptedDisk {
+    pub database: Database,
+    pub election_floor: Option<LogId>,
 }
 
 impl Consensus {
-    pub async fn start(node: &Node, disk: AcceptedDisk) -> anyhow::Result<Arc<Self>> {
+    pub async fn start(
+        config: &Config,
+        certificates: &Certificates,
+        connector: &Connector,
+        metrics: &Metrics,
+        disk: AcceptedDisk,
+    ) -> anyhow::Result<Arc<Self>> {
         let AcceptedDisk { database, election_floor } = disk;
         let member_id = database.header.member_id;
-        let mark =
-            MarkFile::create(&node.certificates.mark_file, &database.header, election_floor)?;
-        let log = LogStore::start(database, mark, node.metrics.disk_commit_seconds.clone())?;
+        let mark = MarkFile::create(&certificates.mark_file, &database.header, election_floor)?;
+        let log = LogStore::start(database, mark, metrics.disk_commit_seconds.clone())?;
         let replica = Arc::new(Replica::default());
-        let machine = StateMachine::open(
-            &node.config.data_directory,
-            replica.clone(),
-            node.metrics.moves.clone(),
-        )
-        .await?;
-        let config = Arc::new(build_raft_config(&node.config));
+        let machine =
+            StateMachine::open(&config.data_directory, replica.clone(), metrics.moves.clone())
+                .await?;
+        let raft_config = Arc::new(build_raft_config(config));
         let raft =
-            Raft::new(member_id, config, node.connector.clone(), log.clone(), machine).await?;
+            Raft::new(member_id, raft_config, connector.clone(), log.clone(), machine).await?;
         let (barriers, barrier_queue) = create_batch_channel();
         let (heartbeats, heartbeat_queue) = create_batch_channel();
         let consensus = Arc::new(Self {
-            name: node.certificates.node_name.clone(),
+            name: certificates.node_name.clone(),
             raft,
             log,
             replica,
-            connector: node.connector.clone(),
+            connector: connector.clone(),
             leader_state: LeaderState::default(),
             election_floor,
-            election_timeout: Duration::from_millis(node.config.election_timeout_ms),
+            election_timeout: Duration::from_millis(config.election_timeout_ms),
             leader_client: parking_lot::Mutex::default(),
             heartbeats,
             barriers,

@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    api::encode_json,
+    json::encode_json,
     replica::{Replica, run_in_background},
 };
 

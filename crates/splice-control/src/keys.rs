@@ -6,7 +6,7 @@ use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity};
 use splice_map::{Command, FormatVersion, KeyUse};
 
-use crate::{consensus::Consensus, leader::LeaderRequest};
+use crate::{consensus::Consensus, leader_request::LeaderRequest};
 
 const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 

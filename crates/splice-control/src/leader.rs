@@ -1,131 +1,18 @@
 //! What only the leader does: it appends proposals, confirms reads, and records heartbeats.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver, errors::RaftError};
-use serde::{Deserialize, Serialize};
-use serde_with::As;
-use splice_api::{
-    AgentHeartbeat, AgentLoadReport, ApiError, CreatedService, GatewayHeartbeat, GatewayLoadReport,
-    InstanceHeartbeat, Status,
-};
-use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, Scheduler, Stored};
-use splice_proto::id::{InstanceId, ServiceId};
-use tokio::sync::{MappedMutexGuard, Mutex, MutexGuard, Notify};
+use openraft::{Instant, ReadPolicy, async_runtime::WatchReceiver};
+use splice_api::{ApiError, CreatedService, Status};
+use splice_map::{Command, FormatVersion, Reply, RouteMap, Scheduler};
+use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::{
-    Peer,
-    api::encode_json,
-    clock::ClusterClock,
-    consensus::{Consensus, build_internal_error, build_unavailable_error},
-    diagnostics::Diagnostics,
-    raft::{EncodedProposal, MemberId, Types},
-    storage::record::encode_versioned_record,
-    ticket_keys::TicketSecrets,
+    consensus::Consensus,
+    error::build_unavailable_error,
+    json::encode_json,
+    leader_request::{Heartbeat, LeaderRequest},
+    raft::{convert_raft_error, encode_proposal},
 };
-
-/// A request that any node passes to the leader. Each is safe to repeat.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum LeaderRequest {
-    GetReadIndex,
-    Propose {
-        actor: String,
-        idempotency_key: Option<String>,
-        command: Box<Command>,
-    },
-    RecordHeartbeats(Vec<Heartbeat>),
-    GetStatus,
-    ListHosts,
-    ListGateways,
-    ListMembers,
-    AddMember {
-        actor: String,
-        peer: Peer,
-    },
-    RemoveMember {
-        actor: String,
-        name: String,
-    },
-    /// A member without a usable disk asks to be a learner under a new id.
-    Rejoin(MemberId, Peer),
-    /// A running member asks to be the only voter with its name.
-    Promote(MemberId, Peer),
-    ListServiceLoads,
-    GetTicketKeys {
-        group: String,
-    },
-    Diagnose {
-        json: String,
-    },
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) enum Heartbeat {
-    Gateway(String, #[serde(with = "As::<Stored>")] GatewayHeartbeat),
-    Agent(String, #[serde(with = "As::<Stored>")] AgentHeartbeat),
-    Instance(InstanceId, #[serde(with = "As::<Stored>")] InstanceHeartbeat),
-    /// A process is waiting to join the service.
-    Standby(ServiceId),
-    GatewayLoad(String, #[serde(with = "As::<Stored>")] GatewayLoadReport),
-    AgentLoad(String, #[serde(with = "As::<Stored>")] AgentLoadReport),
-}
-
-impl LeaderRequest {
-    /// Returns the request as a leader that reads `version` can decode it.
-    pub fn restrict_to_version(mut self, version: FormatVersion) -> Result<Self, ApiError> {
-        if let Self::Propose { command, .. } = &mut self
-            && version < FormatVersion::CURRENT
-        {
-            **command = command.clone().restrict_to_version(version)?;
-        }
-        Ok(self)
-    }
-
-    /// Returns the time that the request may need beyond an election.
-    pub fn get_extra_timeout(&self) -> Duration {
-        Duration::from_secs(match self {
-            Self::Propose { command, .. } if matches!(**command, Command::Restore { .. }) => 60,
-            Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
-            Self::Propose { .. } => 2,
-            Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
-            _ => 0,
-        })
-    }
-}
-
-/// State that is not replicated.
-#[derive(Default)]
-pub(crate) struct LeaderState {
-    /// Present while this node leads. Lock it before the map.
-    pub scheduler: Mutex<Option<Scheduler>>,
-    pub gateway_heartbeat: Notify,
-    pub clock: ClusterClock,
-    pub ticket_secrets: TicketSecrets,
-    pub diagnostics: Diagnostics,
-    /// Serializes membership changes.
-    pub membership_lock: Mutex<()>,
-}
-
-pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>) -> ApiError {
-    match error {
-        RaftError::APIError(error) => build_unavailable_error(format!("no quorum: {error}")),
-        RaftError::Fatal(error) => {
-            build_internal_error(format!("the control node failed: {error}"))
-        }
-    }
-}
-
-pub(crate) fn encode_proposal(
-    version: FormatVersion,
-    time_ms: u64,
-    actor: String,
-    idempotency_key: Option<String>,
-    command: Command,
-) -> EncodedProposal {
-    let proposal = Proposal { time_ms, seed: rand::random(), actor, idempotency_key, command };
-    EncodedProposal(encode_versioned_record(version, &proposal).into())
-}
 
 impl Consensus {
     /// Returns the JSON response to `request`, or `ErrorCode::Unavailable` unless this node leads.

@@ -15,10 +15,10 @@ use tokio::{sync::MutexGuard, time::sleep};
 
 use crate::{
     Peer,
-    consensus::{Consensus, build_unavailable_error},
-    leader::convert_raft_error,
-    raft::{MemberId, Types},
-    startup::probe_node,
+    consensus::Consensus,
+    error::build_unavailable_error,
+    probe::probe_node,
+    raft::{MemberId, Types, convert_raft_error},
 };
 
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);

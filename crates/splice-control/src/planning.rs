@@ -12,10 +12,8 @@ use splice_proto::id::InstanceId;
 use tokio::{sync::mpsc, time::sleep};
 
 use crate::{
-    clock::get_unix_time_ms,
-    consensus::{Consensus, build_internal_error},
-    fence_command::run_fence_command,
-    leader::encode_proposal,
+    clock::get_unix_time_ms, consensus::Consensus, error::build_internal_error,
+    fence_command::run_fence_command, raft::encode_proposal,
 };
 
 const MAX_PLANNING_INTERVAL: Duration = Duration::from_millis(50);

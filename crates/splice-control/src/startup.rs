@@ -8,89 +8,34 @@
 //! | No mark, and the others have a quorum. | It rejoins. |
 //! | No mark, no quorum, and every member answers. | It starts with an election floor. |
 
-use std::{collections::BTreeSet, io, net::SocketAddr, time::Duration};
+use std::{collections::BTreeSet, net::SocketAddr, time::Duration};
 
 use anyhow::ensure;
 use bytes::Bytes;
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
-use openraft::entry::RaftEntry;
-use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, ErrorCode};
 use tokio::time::sleep;
 
 use crate::{
     Peer,
-    consensus::{Consensus, build_unavailable_error},
-    leader::LeaderRequest,
+    consensus::{AcceptedDisk, Consensus},
+    error::build_unavailable_error,
+    leader_request::LeaderRequest,
     node::Node,
-    raft::{
-        LogId, MemberId, Membership, Vote,
-        transport::{Connector, LEADER_PATH, PROBE_PATH},
-    },
-    storage::{Change, Database, Mark, SnapshotFile},
+    probe::{NodeReport, probe_node},
+    raft::{LogId, Membership, Vote, transport::LEADER_PATH},
+    storage::{Change, Database, Mark},
 };
 
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(20);
 const MAX_RETRY_INTERVAL: Duration = Duration::from_millis(250);
-
-/// What a control node tells a starting peer about itself.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct NodeReport {
-    pub peer: Peer,
-    /// The id under which the node runs or, if it does not run yet, would rejoin.
-    pub member_id: MemberId,
-    pub is_running: bool,
-    pub position: Position,
-}
-
-/// How far a node's vote and log reach. The default is an empty disk.
-#[derive(Debug, Default, Clone, Serialize, Deserialize)]
-pub(crate) struct Position {
-    /// The id on the disk.
-    pub member_id: MemberId,
-    pub vote: Option<Vote>,
-    pub last_log_id: Option<LogId>,
-    pub membership: Membership,
-}
-
-pub(crate) struct AcceptedDisk {
-    pub database: Database,
-    pub election_floor: Option<LogId>,
-}
 
 /// An upper bound on what a node can have forgotten: each vote that it granted is on its
 /// candidate's disk, and each committed entry that it stored is on another member's.
 struct Bound {
     higher_vote: Option<Vote>,
     last_log_id: Option<LogId>,
-}
-
-impl Position {
-    pub fn read(database: &Database, snapshot_file: &SnapshotFile) -> anyhow::Result<Self> {
-        let snapshot = snapshot_file.read()?.map(|snapshot| snapshot.meta).unwrap_or_default();
-        let mut position = Self {
-            member_id: database.header.member_id,
-            vote: database.header.vote,
-            last_log_id: snapshot.last_log_id,
-            membership: snapshot.last_membership.membership().clone(),
-        };
-        for entry in database.read_entries()?.values() {
-            if snapshot.last_log_id.is_none_or(|last| entry.log_id.index > last.index) {
-                position.last_log_id = Some(entry.log_id);
-                position.membership = entry.get_membership().unwrap_or(position.membership);
-            }
-        }
-        Ok(position)
-    }
-}
-
-pub(crate) async fn probe_node(
-    connector: &Connector,
-    address: SocketAddr,
-) -> io::Result<NodeReport> {
-    connector.create_client(address).call(PROBE_PATH, &(), PROBE_TIMEOUT).await
 }
 
 /// Waits until there is evidence for `database`, or until the leader admits a replacement.
@@ -251,6 +196,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+    use crate::{probe::Position, raft::MemberId};
 
     /// Returns a report from a cluster with the voters 1, 2 and 3, and the learner 4.
     fn build_report(member_id: MemberId, term: u64, last_index: u64) -> NodeReport {

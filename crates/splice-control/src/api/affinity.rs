@@ -7,7 +7,7 @@ use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
-use crate::leader::{Heartbeat, LeaderRequest};
+use crate::leader_request::{Heartbeat, LeaderRequest};
 
 pub(super) async fn get_endpoints(call: Call, _: NoBody) -> JsonResult<Endpoints> {
     let map = call.consensus.read_map().await?;

@@ -15,6 +15,8 @@ use utoipa::{
     openapi::{RefOr, Schema},
 };
 
+use crate::{error::build_internal_error, json::encode_json};
+
 pub(super) const MAX_BACKUP_BYTES: usize = 512 << 20;
 const MAX_JSON_BYTES: usize = 8 << 20;
 const BODY_TIMEOUT: Duration = Duration::from_secs(120);
@@ -109,7 +111,7 @@ impl<T: Serialize> Json<T> {
 
 impl<T: DeserializeOwned> Json<T> {
     pub fn decode(&self) -> Result<T, ApiError> {
-        serde_json::from_slice(&self.0).map_err(crate::consensus::build_internal_error)
+        serde_json::from_slice(&self.0).map_err(build_internal_error)
     }
 }
 
@@ -147,10 +149,6 @@ where
     fn into_body(self) -> Body {
         self.0
     }
-}
-
-pub(crate) fn encode_json(value: &impl Serialize) -> Vec<u8> {
-    serde_json::to_vec(value).expect("API types have only string keys")
 }
 
 pub(super) async fn read_body(body: Body, max_bytes: usize) -> Result<Bytes, ApiError> {

@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     consensus::Consensus,
-    leader::{Heartbeat, LeaderRequest},
+    leader_request::{Heartbeat, LeaderRequest},
     node::Node,
     replica::run_in_background,
 };

@@ -9,7 +9,7 @@ use super::{
     body::{Binary, NoBody},
     call::{Call, JsonResult},
 };
-use crate::{Peer, leader::LeaderRequest, replica::run_in_background};
+use crate::{Peer, leader_request::LeaderRequest, replica::run_in_background};
 
 pub(super) async fn get_status(call: Call, _: NoBody) -> JsonResult<Status> {
     call.call_leader(LeaderRequest::GetStatus).await

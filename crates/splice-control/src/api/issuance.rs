@@ -13,7 +13,7 @@ use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
-use crate::leader::Heartbeat;
+use crate::leader_request::Heartbeat;
 
 pub(super) async fn launch_instance(
     call: Call,

@@ -40,7 +40,6 @@ mod templates;
 mod watch;
 
 pub(crate) use access::Caller;
-pub(crate) use body::encode_json;
 
 const OPENAPI_PATH: &str = "/v1/openapi.json";
 

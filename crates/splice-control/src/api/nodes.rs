@@ -12,7 +12,7 @@ use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
-use crate::leader::{Heartbeat, LeaderRequest};
+use crate::leader_request::{Heartbeat, LeaderRequest};
 
 pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
     call.call_leader(LeaderRequest::ListHosts).await
@@ -140,6 +140,6 @@ pub(super) async fn get_ticket_keys(call: Call, _: NoBody) -> JsonResult<TicketK
     let name = call.caller.get_name()?;
     // A gateway asks while it is still registering, and then has to retry.
     let group = (call.consensus.read_map().await?.get_gateway_group(&name).map(str::to_owned))
-        .map_err(crate::consensus::build_unavailable_error)?;
+        .map_err(crate::error::build_unavailable_error)?;
     call.call_leader(LeaderRequest::GetTicketKeys { group }).await
 }

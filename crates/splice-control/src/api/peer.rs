@@ -21,15 +21,14 @@ use super::{
     body::{MAX_BACKUP_BYTES, build_error_response, read_body},
 };
 use crate::{
-    consensus::{Consensus, build_internal_error},
-    leader::LeaderRequest,
+    consensus::Consensus,
+    error::build_internal_error,
+    leader_request::LeaderRequest,
     node::Node,
-    raft::{
-        MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse,
-        snapshot::install_snapshot, transport,
-    },
-    startup::NodeReport,
-    storage::record::{decode_record, encode_record},
+    probe::NodeReport,
+    raft::{MemberId, Snapshot, SnapshotMeta, Types, network::AppendResponse, transport},
+    record::{decode_record, encode_record},
+    storage::install_snapshot,
 };
 
 pub(super) fn build_router() -> Router<Arc<Node>> {

@@ -5,7 +5,7 @@ use serde_json::Value;
 use splice_api::strip_process_output;
 
 use super::body::build_error_response;
-use crate::{consensus::build_internal_error, replica::run_in_background};
+use crate::{error::build_internal_error, replica::run_in_background};
 
 /// Applies [`remove_secrets`] to the body. One that is not JSON is withheld.
 pub(super) async fn redact_response(response: Response) -> Response {

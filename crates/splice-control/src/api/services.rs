@@ -10,7 +10,7 @@ use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
-use crate::leader::LeaderRequest;
+use crate::leader_request::LeaderRequest;
 
 pub(super) async fn list_services(call: Call, _: NoBody) -> JsonResult<Vec<Service>> {
     let Some(matchmaker) = call.caller.get_matchmaker().map(str::to_owned) else {

@@ -2,6 +2,7 @@
 
 mod events;
 mod logs;
+pub(crate) mod state;
 
 use serde::{Deserialize, Serialize};
 use splice_api::{ApiError, ErrorCode, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad};
@@ -9,21 +10,8 @@ use splice_map::{FormatVersion, Scheduler};
 use splice_proto::id::{Epoch, InstanceId};
 use std::collections::BTreeMap;
 
-use self::{
-    events::{EventHistory, ResetCount},
-    logs::LogRelay,
-};
-use crate::{
-    consensus::{Consensus, build_internal_error},
-    leader::LeaderRequest,
-};
-
-/// The leader's part of the state.
-#[derive(Default)]
-pub(crate) struct Diagnostics {
-    events: parking_lot::Mutex<EventHistory>,
-    logs: LogRelay,
-}
+use self::{events::ResetCount, state::Diagnostics};
+use crate::{consensus::Consensus, error::build_internal_error, leader_request::LeaderRequest};
 
 /// It travels as JSON, since it contains API types.
 #[derive(Serialize, Deserialize)]

@@ -3,15 +3,18 @@
 use std::{fmt, net::SocketAddr};
 
 use bytes::Bytes;
-use openraft::type_config::alias;
+use openraft::{errors::RaftError, type_config::alias};
 use serde::{Deserialize, Serialize};
 use splice_api::ApiError;
-use splice_map::Reply;
+use splice_map::{Command, FormatVersion, Proposal, Reply};
 
-use crate::{Config, storage::StateMachine};
+use crate::{
+    Config,
+    error::{build_internal_error, build_unavailable_error},
+    record::encode_versioned_record,
+};
 
 pub(crate) mod network;
-pub(crate) mod snapshot;
 pub(crate) mod transport;
 
 openraft::declare_raft_types!(
@@ -19,7 +22,6 @@ openraft::declare_raft_types!(
 );
 
 pub(crate) type MemberId = u64;
-pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type Entry = alias::EntryOf<Types>;
 pub(crate) type LogId = alias::LogIdOf<Types>;
 pub(crate) type Vote = alias::VoteOf<Types>;
@@ -80,4 +82,24 @@ pub(crate) fn build_raft_config(config: &Config) -> openraft::Config {
         install_snapshot_timeout: 120_000,
         ..Default::default()
     }
+}
+
+pub(crate) fn convert_raft_error(error: RaftError<Types, impl std::error::Error>) -> ApiError {
+    match error {
+        RaftError::APIError(error) => build_unavailable_error(format!("no quorum: {error}")),
+        RaftError::Fatal(error) => {
+            build_internal_error(format!("the control node failed: {error}"))
+        }
+    }
+}
+
+pub(crate) fn encode_proposal(
+    version: FormatVersion,
+    time_ms: u64,
+    actor: String,
+    idempotency_key: Option<String>,
+    command: Command,
+) -> EncodedProposal {
+    let proposal = Proposal { time_ms, seed: rand::random(), actor, idempotency_key, command };
+    EncodedProposal(encode_versioned_record(version, &proposal).into())
 }

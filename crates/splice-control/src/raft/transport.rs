@@ -17,7 +17,7 @@ use splice_map::FormatVersion;
 use tokio::{net::TcpSocket, runtime::Handle, sync::Mutex, time::timeout};
 use tokio_rustls::TlsConnector;
 
-use crate::storage::record::{decode_record, encode_versioned_record};
+use crate::record::{decode_record, encode_versioned_record};
 
 pub(crate) const APPEND_PATH: &str = "/raft/append";
 pub(crate) const VOTE_PATH: &str = "/raft/vote";

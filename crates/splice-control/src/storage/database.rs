@@ -12,11 +12,11 @@ use anyhow::Context;
 use redb::{DatabaseError, ReadableDatabase, ReadableTable, TableDefinition};
 use serde::{Deserialize, Serialize};
 
-use super::{
+use super::state_machine::SNAPSHOT_FILE;
+use crate::{
+    raft::{Entry, LogId, MemberId, Vote},
     record::{decode_record, encode_record},
-    state_machine::SNAPSHOT_FILE,
 };
-use crate::raft::{Entry, LogId, MemberId, Vote};
 
 const DATABASE_FILE: &str = "raft.redb";
 const PARTIAL_DATABASE_FILE: &str = "raft.redb.partial";

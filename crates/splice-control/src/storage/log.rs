@@ -13,7 +13,11 @@ use tokio::{
     time::Instant,
 };
 
-use super::{Change, Database, MarkFile, entries::EncodedEntries};
+use super::{
+    database::{Change, Database},
+    entries::EncodedEntries,
+    mark::MarkFile,
+};
 use crate::raft::{Entry, LogId, Types, Vote};
 
 /// Raft waits when this many changes are queued for the disk.

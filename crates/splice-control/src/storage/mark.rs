@@ -13,11 +13,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use splice_identity::write_private_file;
 
-use super::{
-    database::Header,
+use super::database::Header;
+use crate::{
+    raft::LogId,
     record::{decode_record, encode_record},
 };
-use crate::raft::LogId;
 
 const BOOT_ID_FILE: &str = "/proc/sys/kernel/random/boot_id";
 

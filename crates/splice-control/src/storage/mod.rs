@@ -2,14 +2,15 @@
 
 mod database;
 mod entries;
+mod install;
 mod log;
 mod mark;
-pub(crate) mod record;
 mod state_machine;
 #[cfg(test)]
 mod tests;
 
 pub(crate) use database::{Change, Database};
+pub(crate) use install::install_snapshot;
 pub(crate) use log::LogStore;
 pub(crate) use mark::{Mark, MarkFile};
-pub(crate) use state_machine::{SnapshotFile, StateMachine};
+pub(crate) use state_machine::{Raft, SnapshotFile, StateMachine};

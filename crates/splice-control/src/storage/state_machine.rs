@@ -18,12 +18,14 @@ use parking_lot::Mutex;
 use splice_map::{Applied, FormatVersion, Proposal, RouteMap, Topic};
 use tokio::task::spawn_blocking;
 
-use super::record::{decode_record, decode_versioned_record, encode_record};
 use crate::{
     metrics::MoveMetrics,
     raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
+    record::{decode_record, decode_versioned_record, encode_record},
     replica::Replica,
 };
+
+pub(crate) type Raft = openraft::Raft<Types, StateMachine>;
 
 pub(super) const SNAPSHOT_FILE: &str = "snapshot";
 const PARTIAL_SNAPSHOT_FILE: &str = "snapshot.partial";

@@ -13,18 +13,16 @@ use splice_identity::{Authority, Credentials, DEFAULT_LIFETIME};
 use splice_map::RouteMap;
 use tempfile::TempDir;
 
-use super::{
-    Database, LogStore, Mark, MarkFile, StateMachine,
-    record::{decode_record, encode_record},
-};
+use super::{Database, LogStore, Mark, MarkFile, StateMachine};
 use crate::{
     Config, Peer,
-    leader::LeaderRequest,
+    leader_request::LeaderRequest,
     metrics::Metrics,
     raft::{
-        Entry, LogId, Raft, Snapshot, SnapshotMeta, Types, Vote, build_raft_config,
-        snapshot::install_snapshot, transport::Connector,
+        Entry, LogId, Snapshot, SnapshotMeta, Types, Vote, build_raft_config, transport::Connector,
     },
+    record::{decode_record, encode_record},
+    storage::{Raft, install_snapshot},
 };
 
 /// Openraft's suite needs this.

@@ -18,7 +18,7 @@ use crate::{
         redaction::remove_secrets,
     },
     diagnostics::{DiagnosticRequest, MeasurementQuery, Measurements},
-    leader::LeaderRequest,
+    leader_request::LeaderRequest,
     node::Node,
     replica::run_in_background,
 };

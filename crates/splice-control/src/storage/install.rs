@@ -5,8 +5,8 @@ use openraft::{
     raft::{AppendEntriesRequest, SnapshotResponse},
 };
 
-use super::{LogId, Raft, Snapshot, Types, Vote};
-use crate::storage::LogStore;
+use super::{log::LogStore, state_machine::Raft};
+use crate::raft::{LogId, Snapshot, Types, Vote};
 
 /// First removes entries that have a later term than the snapshot but a lower index.
 ///

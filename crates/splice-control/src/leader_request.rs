@@ -1,0 +1,83 @@
+//! The requests that a control node passes to the leader.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::{
+    AgentHeartbeat, AgentLoadReport, ApiError, GatewayHeartbeat, GatewayLoadReport,
+    InstanceHeartbeat,
+};
+use splice_map::{Command, FormatVersion, Stored};
+use splice_proto::id::{InstanceId, ServiceId};
+
+use crate::{Peer, raft::MemberId};
+
+/// A request that any node passes to the leader. Each is safe to repeat.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum LeaderRequest {
+    GetReadIndex,
+    Propose {
+        actor: String,
+        idempotency_key: Option<String>,
+        command: Box<Command>,
+    },
+    RecordHeartbeats(Vec<Heartbeat>),
+    GetStatus,
+    ListHosts,
+    ListGateways,
+    ListMembers,
+    AddMember {
+        actor: String,
+        peer: Peer,
+    },
+    RemoveMember {
+        actor: String,
+        name: String,
+    },
+    /// A member without a usable disk asks to be a learner under a new id.
+    Rejoin(MemberId, Peer),
+    /// A running member asks to be the only voter with its name.
+    Promote(MemberId, Peer),
+    ListServiceLoads,
+    GetTicketKeys {
+        group: String,
+    },
+    Diagnose {
+        json: String,
+    },
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Heartbeat {
+    Gateway(String, #[serde(with = "As::<Stored>")] GatewayHeartbeat),
+    Agent(String, #[serde(with = "As::<Stored>")] AgentHeartbeat),
+    Instance(InstanceId, #[serde(with = "As::<Stored>")] InstanceHeartbeat),
+    /// A process is waiting to join the service.
+    Standby(ServiceId),
+    GatewayLoad(String, #[serde(with = "As::<Stored>")] GatewayLoadReport),
+    AgentLoad(String, #[serde(with = "As::<Stored>")] AgentLoadReport),
+}
+
+impl LeaderRequest {
+    /// Returns the request as a leader that reads `version` can decode it.
+    pub fn restrict_to_version(mut self, version: FormatVersion) -> Result<Self, ApiError> {
+        if let Self::Propose { command, .. } = &mut self
+            && version < FormatVersion::CURRENT
+        {
+            **command = command.clone().restrict_to_version(version)?;
+        }
+        Ok(self)
+    }
+
+    /// Returns the time that the request may need beyond an election.
+    pub fn get_extra_timeout(&self) -> Duration {
+        Duration::from_secs(match self {
+            Self::Propose { command, .. } if matches!(**command, Command::Restore { .. }) => 60,
+            Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
+            Self::Propose { .. } => 2,
+            Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
+            _ => 0,
+        })
+    }
+}
