@@ -36,6 +36,11 @@ separate the two drivers. Neither did unbatched sends, or removing the sockets f
 were not tried: the descriptor lookup is 0.2 to 0.35 µs, of which part is a cache miss that would remain.
 A CPU with costlier system calls should gain more, which was not measured.
 
+The ring lengthens an upgrade's freeze. On a loaded machine, cancelling 7,500 receives took 22, 11 and 14 ms.
+**Wrong guess:** that the kernel's cancellation of all requests is quadratic. One request for each socket took
+13, 11 and 23 ms. `workloads/gateway-upgrade.toml` had a stall p99 of 234 and 145 ms, while the same
+workload on epoll ran beside it with 129 and 142.
+
 ## Tests
 
 The stream tests run on both drivers. Of six faults seeded in the ring path, they found five at once. The sixth

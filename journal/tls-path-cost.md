@@ -16,7 +16,7 @@ The targets are 3 times the better peer with affinity, and 2 times without.
 
 About half of the user time was first accesses to a client, its keys and its tunnel stream. AES-GCM itself was
 0.4 µs. The kernel's share was 69%, so no change in user space can gain more than 1.45 times. After the changes
-below, a game message took 2.9 µs in user space and 8.8 in the kernel.
+below, a game message at 70,000 a second took 2.9 µs in user space and 8.8 in the kernel.
 
 ## Each change
 
@@ -36,7 +36,7 @@ differences below a fifth mean nothing. `experiments/tls-path-variants.patch` ad
 | with huge pages for the heap | 19.2, 18.5, 15.7 | 14.2, 13.5, 9.7 | 20.6, 20.0, 18.6 | |
 | [Merged link writes](link-write-merging.md) | 22.0, 19.5, 21.2 | 15.3, 13.3, 11.9 | 30.0, 20.6, 14.9 | 28.2, 28.9, 28.3 |
 
-The first row always ran while the spread case started its 500 services, which overstates its cost. The
+The first row ran while the spread case started its 500 services, which probably overstates its cost. The
 measured build also prefetched each link's upstream state, which the product does not.
 
 ## Capacity
@@ -50,3 +50,18 @@ machine's stalls set the p99. In the third they waited 28 s.
 | rustls records, epoll | 2, 9, 80 | 2, 16, 103 |
 | All but merged link writes | 2, 9, 76 | 9, 19, 76 |
 | All | 6, 8, 95 | 7, 11, 134 |
+
+The one usable run has 2.5 and 3.8 times nginx. That does not establish the target.
+
+## Other cases
+
+Three alternating runs on a loaded machine. The new build had no LTO, and each version used its own SDK.
+
+| | 0.1.0 | new |
+|---|---|---|
+| Idle bytes per connection | 8,265, 8,268, 8,270 | 5,345, 5,303, 5,315 |
+| Bulk, Gbit/s | 5.22, 4.23, 4.67 | 5.64, 3.55, 4.67 |
+| New connections a second | 2,455, 3,018, 2,964 | 2,266, 2,303, 2,733 |
+
+New connections were 8 to 24% slower, and the cause was not isolated. The idle connections had exchanged too
+few messages to use io_uring, whose request adds kernel memory.
