@@ -115,7 +115,11 @@ impl ControlClient {
     pub fn spawn_discovery(&self, names: ControlAddresses, data_directory: &std::path::Path) {
         let members_file = data_directory.join(MEMBERS_FILE_NAME);
         let saved = std::fs::read(&members_file).unwrap_or_default();
-        let members = serde_json::from_slice(&saved).unwrap_or_default();
+        // Members that were learned under other names could bypass a newly configured proxy.
+        let members = match serde_json::from_slice::<(ControlAddresses, _)>(&saved) {
+            Ok((saved_names, members)) if saved_names == names => members,
+            _ => Vec::new(),
+        };
         self.nodes.address_book.send_modify(|book| (book.names, book.members) = (names, members));
         tokio::spawn(self.clone().run_discovery(members_file, saved));
     }
@@ -131,8 +135,10 @@ impl ControlClient {
     async fn run_discovery(self, members_file: PathBuf, mut saved: Vec<u8>) {
         let mut book = self.nodes.address_book.subscribe();
         loop {
-            let encoded = serde_json::to_vec(&book.borrow_and_update().members)
-                .expect("addresses are JSON strings");
+            let encoded = {
+                let book = book.borrow_and_update();
+                serde_json::json!([book.names, book.members]).to_string().into_bytes()
+            };
             if encoded != saved {
                 let (path, contents) = (members_file.clone(), encoded.clone());
                 if let Ok(Ok(())) =
