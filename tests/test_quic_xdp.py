@@ -65,6 +65,18 @@ def is_program_attached(lab: Lab) -> bool:
     return "prog/xdp" in run_ip(lab, "gateway-1", "link show dev direct")
 
 
+def restart_gateway(lab: Lab, capabilities: str) -> None:
+    """Start the killed gateway with only `capabilities` and the one for low ports."""
+    gateway = lab.gateways[0]
+    index = gateway.command.index("gateway") - 1
+    gateway.command[index:index] = [
+        "setpriv",
+        f"--bounding-set=-all,+net_bind_service{capabilities}",
+    ]
+    lab.restart_node(gateway)
+    wait_until(gateway.is_ready, "the restart")
+
+
 def count_xdp_packets(lab: Lab, action: Callable[[], None]) -> tuple[float, float]:
     """Return the packets that the gateways received and sent through AF_XDP during `action`."""
     names = ["quic_xdp_received_packets_total", "quic_xdp_sent_packets_total"]
@@ -76,6 +88,14 @@ def count_xdp_packets(lab: Lab, action: Callable[[], None]) -> tuple[float, floa
 def check_xdp_use(lab: Lab, stream: LedgerStream) -> None:
     """Exchange over 80 packets each way, most of which must take AF_XDP."""
     assert min(count_xdp_packets(lab, lambda: stream.exchange_requests(2, 60_000))) > 60
+
+
+def repeat_until_echoed(client: QuicClient, payload: bytes) -> None:
+    def check_echo() -> bool:
+        client.send_datagram(payload)
+        return any(datagram.split()[5] == payload for datagram in client.datagrams)
+
+    client.run_until(check_echo)
 
 
 def test_connections_use_xdp_through_moves_and_rebinding(direct_lab: Lab) -> None:
@@ -108,8 +128,8 @@ def test_replies_have_valid_headers(direct_lab: Lab) -> None:
         check_xdp_use(direct_lab, stream)
         # Retransmissions through the UDP socket would otherwise hide a wrong checksum.
         run_ip(direct_lab, "gateway-1", f"route add blackhole {route}")
-        for size in range(1000, 1040, 2):
-            stream.exchange_requests(2, size)
+        for size in range(1000, 1020):
+            repeat_until_echoed(stream.client, b"x" * size)
 
 
 def test_replies_follow_an_asymmetric_route(direct_lab: Lab) -> None:
@@ -149,8 +169,8 @@ def test_crash_and_exit_detach_the_program(direct_lab: Lab) -> None:
     assert is_program_attached(lab)
     gateway.kill()
     wait_until(lambda: not is_program_attached(lab), "the kernel to detach the program")
-    lab.restart_node(gateway)
-    wait_until(lambda: gateway.is_ready() and sum_metric(lab, "quic_xdp_attached"), "the restart")
+    restart_gateway(lab, ",+bpf,+net_admin,+net_raw,+ipc_lock")
+    wait_until(lambda: sum_metric(lab, "quic_xdp_attached"), "the XDP program")
     stream = LedgerStream(QuicClient(lab, ANYCAST_ADDRESS))
     check_xdp_use(lab, stream)
     os.kill(gateway.pid, signal.SIGTERM)
@@ -180,11 +200,9 @@ def test_successor_attaches_once_its_predecessor_has_exited(direct_lab: Lab) -> 
 def test_gateway_without_the_capability_uses_sockets(direct_lab: Lab) -> None:
     lab, gateway = direct_lab, direct_lab.gateways[0]
     gateway.kill()
-    gateway.command[:0] = ["setpriv", "--bounding-set=-net_raw"]
-    lab.restart_node(gateway)
+    restart_gateway(lab, "")
     log_path = Path(gateway.log_file)
     wait_until(lambda: "Operation not permitted" in log_path.read_text(), "the warning")
-    wait_until(gateway.is_ready, "the restart")
     LedgerStream(QuicClient(lab, ANYCAST_ADDRESS)).exchange_requests(2, 60_000)
     assert not is_program_attached(lab)
     assert sum_metric(lab, "quic_xdp_attached") == 0

@@ -84,6 +84,7 @@ pub(crate) fn build_program(
     let mut assembler = Assembler::default();
     assembler.copy_register(CONTEXT_REGISTER, 1);
     for layout in &LAYOUTS {
+        assembler.clear_stack();
         assembler.check_headers(layout);
         assembler.find_worker(layout, flows);
         assembler.redirect_frame(sockets, worker_count);
@@ -95,6 +96,13 @@ pub(crate) fn build_program(
 }
 
 impl Assembler {
+    /// Pads the key. Without `CAP_PERFMON`, the verifier also refuses an uninitialized buffer.
+    fn clear_stack(&mut self) {
+        for offset in (HEADERS_STACK_OFFSET..0).step_by(8) {
+            self.add_instruction(BPF_ST | BPF_MEM | BPF_DW, STACK_REGISTER, 0, offset, 0);
+        }
+    }
+
     fn check_headers(&mut self, layout: &Layout) {
         self.copy_to_stack(0, HEADERS_STACK_OFFSET, layout.payload_offset + 1);
         for &(offset, mask, expected) in layout.conditions {
@@ -107,9 +115,6 @@ impl Assembler {
 
     /// Leaves a pointer to the worker's index in register 0.
     fn find_worker(&mut self, layout: &Layout, flows: BorrowedFd) {
-        for offset in (KEY_STACK_OFFSET..0).step_by(8) {
-            self.add_instruction(BPF_ST | BPF_MEM | BPF_DW, STACK_REGISTER, 0, offset, 0);
-        }
         // UDP's length and checksum lie between the ports and the payload.
         let addresses_len = layout.payload_offset - 4 - layout.source_ip_offset;
         let id_len = CONNECTION_ID_LEN as i16;
