@@ -2,16 +2,12 @@
 
 mod operator;
 
-use std::{alloc::System, io::Write, process::ExitCode};
+use std::{io::Write, process::ExitCode};
 
 use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 use clap_complete::Shell;
-use splice_io::prefetch::RecordingAllocator;
 
 use crate::operator::{GatewayCommand, OperatorCommand, OperatorOptions, run_operator_command};
-
-#[global_allocator]
-static ALLOCATOR: RecordingAllocator<System> = RecordingAllocator(System);
 
 /// Moves live services between hosts without dropping their connections.
 #[derive(Parser)]

@@ -1,9 +1,8 @@
 //! Turns Initial packets into connections: flood limits, routing and the start of the handshake.
 
-use quinn_proto::{AcceptError, ConnectionId, DatagramEvent, Incoming};
+use quinn_proto::{ConnectionHandle, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
 use splice_gateway_core::{CloseReason, CloseRecord, SourcePermit};
-use splice_io::prefetch::PrefetchBox;
 use splice_proto::frame::AbortReason;
 
 use super::{
@@ -174,22 +173,16 @@ impl QuicDriver {
             &self.resources.tls_configs,
         );
         let (listener, client_address) = (attempt.listener.clone(), attempt.path.client_address);
-        let mut index = 0;
-        let create_entry = || -> Result<_, Box<AcceptError>> {
-            let (handle, quic) =
-                self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config))?;
-            index = handle.0;
-            let flow_control = FlowControl::new(&self.resources.buffer_pool, now);
-            let session = Session::new(
-                Connection::new(quic, now),
-                flow_control,
-                attempt.destination.scheme == Scheme::WebTransport,
-            );
-            Ok(Entry::new(Client::new(index as u32, session, attempt, core), listener.clone()))
-        };
-        match PrefetchBox::try_new(create_entry) {
-            Ok(entry) => {
-                self.clients.insert(index, entry);
+        match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
+            Ok((ConnectionHandle(index), quic)) => {
+                let flow_control = FlowControl::new(&self.resources.buffer_pool, now);
+                let session = Session::new(
+                    Connection::new(quic, now),
+                    flow_control,
+                    attempt.destination.scheme == Scheme::WebTransport,
+                );
+                let client = Client::new(index as u32, session, attempt, core);
+                self.clients.insert(index, Box::new(Entry::new(client, listener)));
                 self.serve_client(index, core);
                 self.send_queued_packets();
             }

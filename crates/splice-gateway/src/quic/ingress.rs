@@ -150,9 +150,9 @@ impl QuicDriver {
                 if unrelayed_len > MAX_UNRELAYED_LEN
                     && let Some(index) = self.clients.get_last_due_index()
                 {
-                    self.clients.update_entry(index, |entry| {
-                        entry.client.relay_input(&self.resources, core)
-                    });
+                    self.clients
+                        .get_entry(index)
+                        .map(|entry| entry.client.relay_input(&self.resources, core));
                     self.release_packets();
                     unrelayed_len = 0;
                 }

@@ -344,7 +344,8 @@ impl QuicDriver {
             }
             (blocking_tunnel, client.is_done())
         };
-        let Some((blocking_tunnel, is_done)) = self.clients.update_entry(index, serve_entry) else {
+        let Some((blocking_tunnel, is_done)) = self.clients.get_entry(index).map(serve_entry)
+        else {
             return true;
         };
         if is_done || self.send_queue.is_full() {

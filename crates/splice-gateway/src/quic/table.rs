@@ -9,7 +9,7 @@ use std::{
 
 use rustc_hash::FxHashMap;
 use splice_gateway_core::TunnelKey;
-use splice_io::{huge_pages::HeapRegions, prefetch::PrefetchBox};
+use splice_io::{huge_pages::HeapRegions, prefetch::prefetch_unless_repeated};
 
 use super::{client::Client, listener::Listener, offload::Offload, timers::Timers};
 use crate::leg::QuicClientKey;
@@ -34,7 +34,7 @@ impl Entry {
 #[derive(Default)]
 pub(super) struct ClientTable {
     /// Indexed by quinn's connection handle.
-    entries: Vec<Option<PrefetchBox<Entry>>>,
+    entries: Vec<Option<Box<Entry>>>,
     due_indexes: VecDeque<usize>,
     /// Clients with streams or datagrams that their tunnel has refused.
     blocked_clients: FxHashMap<TunnelKey, VecDeque<QuicClientKey>>,
@@ -43,28 +43,19 @@ pub(super) struct ClientTable {
 }
 
 impl ClientTable {
-    pub(super) fn insert(&mut self, index: usize, mut entry: PrefetchBox<Entry>) {
-        self.heap_regions.record_allocation(entry.get_mut());
+    pub(super) fn insert(&mut self, index: usize, entry: Box<Entry>) {
+        self.heap_regions.record_allocation(&*entry);
         self.entries.resize_with(self.entries.len().max(index + 1), || None);
         self.entries[index] = Some(entry);
     }
 
     /// Returns the offload of the client, which the caller must end.
     pub(super) fn remove(&mut self, index: usize) -> Option<Offload> {
-        self.entries[index].take()?.get_mut().offload.take()
-    }
-
-    /// Applies `operation` to an entry, if it exists.
-    pub(super) fn update_entry<T>(
-        &mut self,
-        index: usize,
-        operation: impl FnOnce(&mut Entry) -> T,
-    ) -> Option<T> {
-        Some(self.entries.get_mut(index)?.as_mut()?.update(operation))
+        self.entries[index].take()?.offload
     }
 
     pub(super) fn get_entry(&mut self, index: usize) -> Option<&mut Entry> {
-        self.entries.get_mut(index)?.as_mut().map(PrefetchBox::get_mut)
+        self.entries.get_mut(index)?.as_deref_mut()
     }
 
     pub(super) fn list_indexes(&self) -> std::ops::Range<usize> {
@@ -75,10 +66,11 @@ impl ClientTable {
     pub(super) fn update_client(&mut self, index: usize, operation: impl FnOnce(&mut Client)) {
         let Some(Some(entry)) = self.entries.get_mut(index) else { return };
         self.timers.prefetch_timer(index);
-        if !mem::replace(&mut entry.prefetch().get_mut().is_due, true) {
+        prefetch_unless_repeated(&**entry);
+        if !mem::replace(&mut entry.is_due, true) {
             self.due_indexes.push_back(index);
         }
-        entry.update(|entry| operation(&mut entry.client));
+        operation(&mut entry.client);
     }
 
     pub(super) fn get_last_due_index(&self) -> Option<usize> {
@@ -94,7 +86,7 @@ impl ClientTable {
     }
 
     pub(super) fn mark_blocked(&mut self, index: usize, tunnel: TunnelKey) {
-        if let Some(entry) = self.entries[index].as_mut().map(PrefetchBox::get_mut)
+        if let Some(entry) = self.entries[index].as_deref_mut()
             && !mem::replace(&mut entry.is_blocked, true)
         {
             self.blocked_clients.entry(tunnel).or_default().push_back(entry.client.key);

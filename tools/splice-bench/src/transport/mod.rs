@@ -18,7 +18,7 @@ use std::net::SocketAddr;
 pub use network::{Arrival, BATCH_LEN, Network, QuicLimits};
 pub use path::NetworkPath;
 use quic::QuicTransport;
-use splice_io::prefetch::PrefetchBox;
+use splice_io::prefetch::prefetch_unless_repeated;
 use tcp::TcpTransport;
 pub use timers::{ConnectionTimers, Deadlines};
 
@@ -48,7 +48,7 @@ pub struct ConnectOptions<'a> {
 #[expect(clippy::large_enum_variant, reason = "a box would add a cache miss to each message")]
 pub enum AnyTransport {
     Tcp(TcpTransport),
-    Quic(PrefetchBox<QuicTransport>),
+    Quic(Box<QuicTransport>),
 }
 
 /// A client's socket or QUIC connection.
@@ -135,8 +135,7 @@ impl AnyTransport {
         random: &mut Random,
     ) -> anyhow::Result<Self> {
         if options.protocol == Protocol::Quic {
-            PrefetchBox::try_new(|| QuicTransport::connect(options, key, network, random))
-                .map(Self::Quic)
+            QuicTransport::connect(options, key, network, random).map(Box::new).map(Self::Quic)
         } else {
             TcpTransport::connect(options, key, network, random).map(Self::Tcp)
         }
@@ -146,7 +145,10 @@ impl AnyTransport {
     pub fn update<T>(&mut self, function: impl FnOnce(&mut dyn Transport) -> T) -> T {
         match self {
             Self::Tcp(transport) => function(transport),
-            Self::Quic(transport) => transport.prefetch().update(|transport| function(transport)),
+            Self::Quic(transport) => {
+                prefetch_unless_repeated(&**transport);
+                function(&mut **transport)
+            }
         }
     }
 
@@ -154,7 +156,7 @@ impl AnyTransport {
     pub fn get_mut(&mut self) -> &mut dyn Transport {
         match self {
             Self::Tcp(transport) => transport,
-            Self::Quic(transport) => transport.get_mut(),
+            Self::Quic(transport) => &mut **transport,
         }
     }
 
@@ -163,7 +165,7 @@ impl AnyTransport {
         match self {
             Self::Tcp(transport) => transport.close(closure, network),
             Self::Quic(mut transport) => {
-                transport.get_mut().close(closure, network);
+                transport.close(closure, network);
                 None
             }
         }
