@@ -112,6 +112,7 @@ quinn's pointers are private. Forking it means maintaining 31,000 lines, and an 
 means writing an allocator, so neither was built. `PrefetchBox` has the global allocator note the
 addresses that a connection allocates in its first 64 operations. It costs 512 bytes a connection and a
 thread-local test per allocation. An address is only a hint, so a stale one cannot corrupt anything.
+[Huge pages later replaced that hook](quic-fleet-cost.md).
 
 Wrong guess: overlapping the misses would hide most of them. The prefetch instructions themselves then
 took a tenth of the time, probably in nested page walks, since huge pages still gain after it.
