@@ -4,6 +4,7 @@ import os
 import signal
 import socket
 import ssl
+import statistics
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
@@ -113,6 +114,20 @@ def test_rebinding_keeps_the_connection(
     assert len(stream.pids) == 2
     has_forwarded = sum_metric(cluster, "quic_forwarded_packets_total") > forwarded_count
     assert has_forwarded == is_address_shared
+
+
+def test_lone_acknowledgement_waits_for_a_30_hz_tick(cluster: Cluster, address: Address) -> None:
+    stream = LedgerStream(client := QuicClient(cluster, address))
+    stream.exchange_requests()
+    delays_s = []
+    for _ in range(9):
+        start_time = time.monotonic()
+        # The ledger does not answer an incomplete line.
+        client.quic.send_stream_data(stream.stream_id, b"x")
+        client.flush_packets()
+        delays_s.append(time.monotonic() - start_time)
+    assert statistics.median(delays_s) > 1 / 30
+    assert client.quic._loss.max_ack_delay == 0.04
 
 
 def test_failed_path_validation_keeps_the_connection(cluster: Cluster, address: Address) -> None:
