@@ -5,7 +5,7 @@ use std::mem;
 use serde::{Deserialize, Serialize};
 
 /// Limit on a chunk's size line and on a trailer line.
-const MAX_LINE_LEN: usize = 16 << 10;
+const MAX_LINE_BYTES: usize = 16 << 10;
 
 /// What remains of a body. Variant order is part of the checkpoint format.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,7 +59,7 @@ impl Body {
                 }
                 Self::Line(kind, line) => {
                     let part = rest.split_inclusive(|&byte| byte == b'\n').next().unwrap_or(rest);
-                    if line.len() + part.len() > MAX_LINE_LEN {
+                    if line.len() + part.len() > MAX_LINE_BYTES {
                         return Err(InvalidChunk);
                     }
                     line.extend_from_slice(part);

@@ -54,7 +54,7 @@ pub(super) async fn join_service(
     let JoinRequest { token, csr_pem, private_address, host, replace_holder } = request;
     let token_hash = hash_text(&token);
     check_join(&call, &token_hash, replace_holder).await?;
-    // A request that cannot be signed must not take the vacancy.
+    // A request that cannot be signed must not commit a launch.
     let placeholder = Identity::Instance { service_id: ServiceId(0), instance_id: InstanceId(0) };
     call.node.certificates.sign_request(&csr_pem, &placeholder)?;
     let command = Command::Join { token_hash, private_address, host, replace_holder };

@@ -33,7 +33,7 @@ pub(super) struct InputLimits {
 /// The packets that unread frames refer to.
 struct RetainedPackets {
     packets: Vec<PacketHandle>,
-    memory_size: usize,
+    memory_bytes: usize,
     /// Checks since `packets` was last searched for released packets.
     check_count: usize,
     reservation: Reservation,
@@ -65,21 +65,21 @@ impl InputLimits {
     /// Counts `packet` for as long as quinn refers to it.
     pub(super) fn retain_packet(&mut self, packet: PacketHandle, pool: &Pool) {
         let retained = self.retained.get_or_insert_with(|| RetainedPackets::new(pool));
-        retained.memory_size += packet.memory_size;
+        retained.memory_bytes += packet.memory_bytes;
         retained.packets.push(packet);
     }
 
     /// Reserves what the unread input takes beyond the allowance of a receive window of
-    /// `window_size`, and sets [`Self::is_memory_full`] if that fails.
-    pub(super) fn reserve_memory(&mut self, window_size: usize, pool: &Pool) {
-        let allowance = BASE_ALLOWANCE + 2 * window_size;
-        let fragment_size = self.fragment_count as usize * FRAGMENT_OVERHEAD;
-        if self.retained.is_none() && fragment_size <= allowance {
+    /// `window_bytes`, and sets [`Self::is_memory_full`] if that fails.
+    pub(super) fn reserve_memory(&mut self, window_bytes: usize, pool: &Pool) {
+        let allowance = BASE_ALLOWANCE + 2 * window_bytes;
+        let fragment_bytes = self.fragment_count as usize * FRAGMENT_OVERHEAD;
+        if self.retained.is_none() && fragment_bytes <= allowance {
             return;
         }
         let retained = self.retained.get_or_insert_with(|| RetainedPackets::new(pool));
         let try_reserve = |retained: &mut RetainedPackets| {
-            let size = (retained.memory_size + fragment_size).saturating_sub(allowance);
+            let size = (retained.memory_bytes + fragment_bytes).saturating_sub(allowance);
             let reservation = &mut retained.reservation;
             reservation.shrink(reservation.size().saturating_sub(size));
             size == reservation.size()
@@ -93,19 +93,20 @@ impl InputLimits {
             retained.remove_released_packets();
             self.is_memory_full = !try_reserve(retained);
         }
-        self.retained.take_if(|retained| retained.packets.is_empty() && fragment_size <= allowance);
+        self.retained
+            .take_if(|retained| retained.packets.is_empty() && fragment_bytes <= allowance);
     }
 }
 
 impl RetainedPackets {
     fn new(pool: &Pool) -> Box<Self> {
         let reservation = pool.create_reservation();
-        Box::new(Self { packets: Vec::new(), memory_size: 0, check_count: 0, reservation })
+        Box::new(Self { packets: Vec::new(), memory_bytes: 0, check_count: 0, reservation })
     }
 
     fn remove_released_packets(&mut self) {
         self.packets.retain_mut(|packet| !packet.is_released());
-        self.memory_size = self.packets.iter().map(|packet| packet.memory_size).sum();
+        self.memory_bytes = self.packets.iter().map(|packet| packet.memory_bytes).sum();
         self.check_count = 0;
     }
 }

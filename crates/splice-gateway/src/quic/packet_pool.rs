@@ -12,13 +12,13 @@ const BUFFER_OVERHEAD: usize = 128;
 /// An empty handle to a packet's buffer. Each unread frame of the packet retains the whole buffer.
 pub(super) struct PacketHandle {
     buffer: BytesMut,
-    pub(super) memory_size: usize,
+    pub(super) memory_bytes: usize,
 }
 
 impl PacketHandle {
     /// Returns whether only this handle refers to the buffer.
     pub(super) fn is_released(&mut self) -> bool {
-        self.buffer.try_reclaim(self.memory_size - BUFFER_OVERHEAD)
+        self.buffer.try_reclaim(self.memory_bytes - BUFFER_OVERHEAD)
     }
 }
 
@@ -32,9 +32,9 @@ impl PacketPool {
             true => self.0.pop().unwrap_or_else(|| BytesMut::with_capacity(*POOLED_LENS.end())),
             false => BytesMut::with_capacity(packet.len()),
         };
-        let memory_size = buffer.capacity() + BUFFER_OVERHEAD;
+        let memory_bytes = buffer.capacity() + BUFFER_OVERHEAD;
         buffer.extend_from_slice(packet);
-        (buffer.split(), PacketHandle { buffer, memory_size })
+        (buffer.split(), PacketHandle { buffer, memory_bytes })
     }
 
     /// Reuses or frees the buffer of a released packet. Returns any other `packet`.

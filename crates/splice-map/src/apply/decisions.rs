@@ -54,7 +54,7 @@ impl RouteMap {
                 self.update_by_instance(instance_id, |service, _| {
                     if service
                         .get_instance(instance_id)
-                        .is_some_and(|found| service.is_forgettable(found))
+                        .is_some_and(|found| service.can_remove_instance(found))
                     {
                         service.instances.retain(|instance| instance.id() != instance_id);
                     }

@@ -25,7 +25,9 @@ impl Observation<'_> {
     /// Removes the silent, inactive instances whose exit no agent would report.
     pub fn check_unsupervised(&self, decisions: &mut Vec<Decision>) {
         for service in self.map.index.unsupervised.iter().map(|id| &self.map.services[id]) {
-            for instance in service.instances.iter().filter(|found| service.is_forgettable(found)) {
+            for instance in
+                service.instances.iter().filter(|found| service.can_remove_instance(found))
+            {
                 if self.is_instance_silent_for(instance, self.config.retire_timeout_ms) {
                     decisions.push(Decision::ForgetInstance { instance_id: instance.id() });
                 }

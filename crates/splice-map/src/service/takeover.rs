@@ -233,7 +233,7 @@ impl ServiceRecord {
     }
 
     /// Returns whether nothing depends on `instance`, and no agent will ever report its exit.
-    pub fn is_forgettable(&self, instance: &InstanceRecord) -> bool {
+    pub fn can_remove_instance(&self, instance: &InstanceRecord) -> bool {
         !self.has_agent()
             && instance.directive != Directive::Run
             && ((self.is_deleted && self.ownership.is_fenced()) || !instance.may_be_active)

@@ -27,7 +27,7 @@ use crate::{
     transport::tls::{SERVER_NAME, build_client_config},
 };
 
-const BUFFER_LEN: usize = 2_048;
+const BUFFER_BYTES: usize = 2_048;
 
 struct Relay {
     acceptor: TlsAcceptor,
@@ -89,7 +89,7 @@ impl Relay {
         let route = self.routes.get(server_name).context("unknown server name")?;
         let mut cutovers = route.cutovers.subscribe();
         let mut backend = self.dial_backend(route, id, 0).await?;
-        let (mut up_buffer, mut down_buffer) = ([0; BUFFER_LEN], [0; BUFFER_LEN]);
+        let (mut up_buffer, mut down_buffer) = ([0; BUFFER_BYTES], [0; BUFFER_BYTES]);
         let (mut forwarded_len, mut is_up_open, mut is_down_open) = (0, true, true);
         while is_up_open || is_down_open {
             tokio::select! {

@@ -5,11 +5,11 @@ use anyhow::{Context, Result, ensure};
 use super::room_schedule::RoomSchedule;
 use crate::{random::Random, telemetry::read_monotonic_clock, time::Micros};
 
-const HEADER_LEN: usize = 24;
-const MIN_LEN: usize = HEADER_LEN + 8;
+const HEADER_BYTES: usize = 24;
+const MIN_BYTES: usize = HEADER_BYTES + 8;
 /// A schedule follows the header, and the payload is a function of both.
-pub const SCHEDULE_MESSAGE_LEN: u32 = (MIN_LEN + 8 * RoomSchedule::WORD_COUNT) as u32;
-const MAX_LEN: usize = 1 << 20;
+pub const SCHEDULE_MESSAGE_BYTES: u32 = (MIN_BYTES + 8 * RoomSchedule::WORD_COUNT) as u32;
+const MAX_BYTES: usize = 1 << 20;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What the backend does with a message.
@@ -65,10 +65,10 @@ impl Header {
         tail.copy_from_slice(&derive_word(seed, words.len())[..tail.len()]);
     }
 
-    fn decode(bytes: &[u8; HEADER_LEN]) -> Result<Self> {
+    fn decode(bytes: &[u8; HEADER_BYTES]) -> Result<Self> {
         let words: [u64; 3] = decode_words(bytes);
         let (len, kind_index) = (words[0] as u32, (words[0] >> 48) as usize);
-        ensure!((MIN_LEN..=MAX_LEN).contains(&(len as usize)), "invalid message length {len}");
+        ensure!((MIN_BYTES..=MAX_BYTES).contains(&(len as usize)), "invalid message length {len}");
         let kinds = [Kind::Echo, Kind::Input, Kind::Tick, Kind::Broadcast, Kind::Schedule];
         Ok(Self {
             kind: *kinds
@@ -84,7 +84,7 @@ impl Header {
 
     fn verify_payload(&self, message: &[u8]) -> Result<()> {
         let word_count = if self.kind == Kind::Schedule { RoomSchedule::WORD_COUNT } else { 0 };
-        let (prefix, payload) = message.split_at(message.len().min(HEADER_LEN + 8 * word_count));
+        let (prefix, payload) = message.split_at(message.len().min(HEADER_BYTES + 8 * word_count));
         ensure!(payload.len() >= 8, "{self:?} is too short");
         let (seed, (words, tail)) = (derive_seed(prefix), payload.as_chunks());
         // Without an early exit the loop vectorizes.
@@ -118,7 +118,7 @@ impl Decoder {
         };
         while !self.partial.is_empty() && !data.is_empty() {
             let header = self.partial.first_chunk().map(Header::decode).transpose()?;
-            let target_len = header.map_or(HEADER_LEN, |header| header.len as usize);
+            let target_len = header.map_or(HEADER_BYTES, |header| header.len as usize);
             let (part, rest) = data.split_at(data.len().min(target_len - self.partial.len()));
             self.partial.extend_from_slice(part);
             data = rest;
@@ -161,7 +161,7 @@ pub fn take_sequence(next: &mut u32) -> u32 {
 
 /// Returns the schedule in a verified `message` of [`Kind::Schedule`].
 pub fn decode_schedule(message: &[u8]) -> RoomSchedule {
-    RoomSchedule::from_words(decode_words(&message[HEADER_LEN..]))
+    RoomSchedule::from_words(decode_words(&message[HEADER_BYTES..]))
 }
 
 fn decode_words<const N: usize>(bytes: &[u8]) -> [u64; N] {

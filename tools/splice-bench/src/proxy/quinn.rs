@@ -24,7 +24,7 @@ use super::{Certificates, PeerSettings};
 use crate::transport::tls::SERVER_NAME;
 
 /// As large as the gateway's, as quinn's documentation advises.
-const SOCKET_BUFFER_LEN: usize = 4 << 20;
+const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 
 #[derive(Serialize, Deserialize)]
 struct RelayConfig {
@@ -66,8 +66,8 @@ pub fn run_relay(config_file: &Path) -> Result<()> {
     let connector = TlsConnector::from(Arc::new(certificates.build_relay_config()?));
     for &(public_address, address) in &config.routes {
         let socket = std::net::UdpSocket::bind(public_address)?;
-        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_LEN)?;
-        socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_LEN)?;
+        socket2::SockRef::from(&socket).set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
+        socket2::SockRef::from(&socket).set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
         let endpoint = Endpoint::new(
             Default::default(),
             Some(server_config.clone()),

@@ -15,8 +15,8 @@ use super::{
 use crate::{
     random::{Domain, Random},
     session::{
-        Channel, ClientLabel, Environment, HELLO_LEN, Header, Hello, Kind, OwnStreamInput, Script,
-        Session, Side, Violation,
+        Channel, ClientLabel, Environment, HELLO_BYTES, Header, Hello, Kind, OwnStreamInput,
+        Script, Session, Side, Violation,
     },
     telemetry::{Counter, ResetCause},
     time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, from_seconds},
@@ -213,7 +213,7 @@ impl Server {
         }
     }
 
-    fn handle_hello(&mut self, host: &mut dyn Host, stream: StreamId, bytes: &[u8; HELLO_LEN]) {
+    fn handle_hello(&mut self, host: &mut dyn Host, stream: StreamId, bytes: &[u8; HELLO_BYTES]) {
         let hello = match Hello::decode(bytes, self.script.seed, self.index) {
             Ok(hello) => hello,
             Err(violation) => return self.reject_stream(host, stream, violation),
@@ -228,7 +228,7 @@ impl Server {
             || !self.members.attach_stream(key, hello.stream_index.into(), stream)
         {
             let violation =
-                Violation::WrongBytes { byte_count: HELLO_LEN, reason: "foreign hello" };
+                Violation::WrongBytes { byte_count: HELLO_BYTES, reason: "foreign hello" };
             self.reject_stream(host, stream, violation);
         } else if self.members[key].handles.has_all_streams() {
             self.admit_member(host, key);

@@ -13,7 +13,7 @@ use super::Host;
 
 const LISTENER_TOKEN: Token = Token(0);
 /// The client id and offset of the redial baseline's relay.
-const PREAMBLE_LEN: usize = 16;
+const PREAMBLE_BYTES: usize = 16;
 
 /// The service that a [`SocketServer`] runs.
 pub trait StreamHandler {
@@ -155,9 +155,9 @@ impl<H: StreamHandler> SocketServer<H> {
         }
         let (mut id, mut offset) = (StreamId(token.0 as u64), 0);
         if self.has_preamble {
-            match socket.stream.read(&mut self.read_buffer, PREAMBLE_LEN)? {
+            match socket.stream.read(&mut self.read_buffer, PREAMBLE_BYTES)? {
                 Read::Blocked => return Ok(None),
-                Read::Data(mut data) if data.len() == PREAMBLE_LEN => {
+                Read::Data(mut data) if data.len() == PREAMBLE_BYTES => {
                     (id, offset) = (StreamId(data.get_u64_le()), data.get_u64_le());
                 }
                 _ => return Err(io::ErrorKind::InvalidData.into()),

@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// The unit of rewriting and of copying ahead: a memory page.
-const PAGE_LEN: usize = 4_096;
+const PAGE_BYTES: usize = 4_096;
 /// A prime above any page count, so that consecutive rewrites hit distinct, scattered pages.
 const REWRITE_STRIDE: u64 = 2_654_435_761;
 
@@ -48,8 +48,8 @@ impl PagedState {
 
     /// Gives `owner` `len` bytes, and calls `mark_dirty` with each new page's key.
     pub fn allocate_pages(&mut self, owner: u32, len: usize, mut mark_dirty: impl FnMut(u64)) {
-        for (key, offset) in list_keys(owner).zip((0..len).step_by(PAGE_LEN)) {
-            let mut bytes = vec![0; PAGE_LEN.min(len - offset)];
+        for (key, offset) in list_keys(owner).zip((0..len).step_by(PAGE_BYTES)) {
+            let mut bytes = vec![0; PAGE_BYTES.min(len - offset)];
             fill_bytes(self.summary.random.draw_word(), 0, &mut bytes);
             self.set_page(key, Some(bytes.into()));
             mark_dirty(key);
@@ -147,7 +147,7 @@ mod tests {
     #[test]
     fn checksum_detects_a_stale_missing_or_leftover_page() {
         let (mut source, mut target) = (create_state(), create_state());
-        source.allocate_pages(0, 100 * PAGE_LEN, drop);
+        source.allocate_pages(0, 100 * PAGE_BYTES, drop);
         source.allocate_pages(1, 10, drop);
         assert!(copy_pages(&source, &mut target, &source.list_page_keys()));
         let mut dirty_keys = Vec::new();
@@ -161,7 +161,7 @@ mod tests {
     #[test]
     fn rewrites_cover_the_stated_share() {
         let mut state = create_state();
-        state.allocate_pages(0, 1_024 * PAGE_LEN, drop);
+        state.allocate_pages(0, 1_024 * PAGE_BYTES, drop);
         let mut dirty_keys = Vec::new();
         for step in 1..=8 {
             state.rewrite_pages(0.5, step * SECOND / 8, |key| dirty_keys.push(key));

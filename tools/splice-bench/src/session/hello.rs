@@ -9,8 +9,8 @@ use crate::{
     workload::{Ending, Protocol},
 };
 
-pub const HELLO_LEN: usize = 56;
-const CHECKSUM_OFFSET: usize = HELLO_LEN - 8;
+pub const HELLO_BYTES: usize = 56;
+const CHECKSUM_OFFSET: usize = HELLO_BYTES - 8;
 
 /// Identifies a connection in measurements.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -44,23 +44,23 @@ pub struct Hello {
 }
 
 impl Hello {
-    pub fn encode(&self, seed: u64) -> [u8; HELLO_LEN] {
-        let mut bytes = [0; HELLO_LEN];
+    pub fn encode(&self, seed: u64) -> [u8; HELLO_BYTES] {
+        let mut bytes = [0; HELLO_BYTES];
         let (body, checksum) = bytes.split_at_mut(CHECKSUM_OFFSET);
-        postcard::to_slice(self, body).expect("the largest hello fits HELLO_LEN");
+        postcard::to_slice(self, body).expect("the largest hello fits HELLO_BYTES");
         checksum.copy_from_slice(&xxh3_64_with_seed(body, seed).to_le_bytes());
         bytes
     }
 
     /// Decodes a hello that arrived at `service`.
-    pub fn decode(bytes: &[u8; HELLO_LEN], seed: u64, service: u16) -> Result<Self, Violation> {
+    pub fn decode(bytes: &[u8; HELLO_BYTES], seed: u64, service: u16) -> Result<Self, Violation> {
         let (body, checksum) = bytes.split_at(CHECKSUM_OFFSET);
         let hello = (postcard::from_bytes::<Self>(body).ok())
             .filter(|_| checksum == xxh3_64_with_seed(body, seed).to_le_bytes())
-            .ok_or(Violation::WrongBytes { byte_count: HELLO_LEN, reason: "malformed hello" })?;
+            .ok_or(Violation::WrongBytes { byte_count: HELLO_BYTES, reason: "malformed hello" })?;
         match hello.client.label.service {
             addressee if addressee == service => Ok(hello),
-            service => Err(Violation::Misdelivered { byte_count: HELLO_LEN, service }),
+            service => Err(Violation::Misdelivered { byte_count: HELLO_BYTES, service }),
         }
     }
 }

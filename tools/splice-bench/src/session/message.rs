@@ -14,7 +14,7 @@ use crate::{
     time::Micros,
 };
 
-pub const HEADER_LEN: usize = 32;
+pub const HEADER_BYTES: usize = 32;
 
 /// The meaning of a message.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,12 +75,12 @@ pub struct Header {
 impl Header {
     /// Returns the header of an untimed message without payload.
     pub fn new(kind: Kind, service: u16, due: Micros) -> Self {
-        let len = HEADER_LEN as u32;
+        let len = HEADER_BYTES as u32;
         Self { len, kind, is_timed: false, service, origin_gateway: None, sequence: 0, due }
     }
 
     pub fn with_len(self, len: f64) -> Self {
-        Self { len: (len.round() as u32).max(HEADER_LEN as u32), ..self }
+        Self { len: (len.round() as u32).max(HEADER_BYTES as u32), ..self }
     }
 
     pub fn compute_tag(&self, key: u64) -> u64 {
@@ -92,7 +92,7 @@ impl Header {
         output.clear();
         self.to_words().into_iter().chain([tag]).for_each(|word| output.put_u64_le(word));
         output.resize(self.len as usize, 0);
-        fill_bytes(tag, 0, &mut output[HEADER_LEN..]);
+        fill_bytes(tag, 0, &mut output[HEADER_BYTES..]);
     }
 
     fn to_words(self) -> [u64; 3] {
@@ -116,7 +116,7 @@ impl Header {
             service: (words[1] >> 32) as u16,
             due: words[2],
         };
-        (header.to_words() == words && header.len as usize >= HEADER_LEN).then_some(header)
+        (header.to_words() == words && header.len as usize >= HEADER_BYTES).then_some(header)
     }
 }
 
@@ -210,7 +210,7 @@ impl Verifier {
                 None => return Ok(None),
             },
         };
-        let missing_len = payload.header.len as usize - HEADER_LEN - payload.verified_len;
+        let missing_len = payload.header.len as usize - HEADER_BYTES - payload.verified_len;
         let (part, remainder) = input.split_at(missing_len.min(input.len()));
         *input = remainder;
         let byte_count = count_wrong_bytes(payload.tag, payload.verified_len, part);
@@ -225,13 +225,13 @@ impl Verifier {
         Ok(None)
     }
 
-    fn take_header_bytes(&mut self, input: &mut &[u8]) -> Option<[u8; HEADER_LEN]> {
+    fn take_header_bytes(&mut self, input: &mut &[u8]) -> Option<[u8; HEADER_BYTES]> {
         let prefix_len = self.header_prefix.len();
-        let Some(suffix) = input.split_off(..HEADER_LEN - prefix_len) else {
+        let Some(suffix) = input.split_off(..HEADER_BYTES - prefix_len) else {
             self.header_prefix.extend_from_slice(std::mem::take(input));
             return None;
         };
-        let mut bytes = [0; HEADER_LEN];
+        let mut bytes = [0; HEADER_BYTES];
         bytes[..prefix_len].copy_from_slice(&std::mem::take(&mut self.header_prefix));
         bytes[prefix_len..].copy_from_slice(suffix);
         Some(bytes)
@@ -242,7 +242,7 @@ impl Verifier {
         mut bytes: &[u8],
         expectation: Expectation,
     ) -> Result<PartialPayload, Violation> {
-        let create_violation = |reason| Violation::WrongBytes { byte_count: HEADER_LEN, reason };
+        let create_violation = |reason| Violation::WrongBytes { byte_count: HEADER_BYTES, reason };
         let header = Header::from_words(std::array::from_fn(|_| bytes.get_u64_le()))
             .ok_or(create_violation("malformed header"))?;
         if header.service != expectation.service {
@@ -277,10 +277,10 @@ impl Verifier {
 
 /// Compares `data` with the payload of `tag` from `offset`.
 fn count_wrong_bytes(tag: u64, mut offset: usize, data: &[u8]) -> usize {
-    const BLOCK_LEN: usize = 256;
-    let mut block = [0; BLOCK_LEN + 8];
+    const BLOCK_BYTES: usize = 256;
+    let mut block = [0; BLOCK_BYTES + 8];
     let mut wrong_count = 0;
-    for actual in data.chunks(BLOCK_LEN) {
+    for actual in data.chunks(BLOCK_BYTES) {
         let block = &mut block[..offset % 8 + actual.len()];
         fill_bytes(tag, offset as u64 / 8, block);
         let expected = &block[offset % 8..];

@@ -13,7 +13,7 @@ mod script;
 mod tests;
 mod transmitter;
 
-pub use hello::{ClientLabel, ClientTraits, HELLO_LEN, Hello};
+pub use hello::{ClientLabel, ClientTraits, HELLO_BYTES, Hello};
 use message::Chain;
 pub use message::{Header, Kind, Violation};
 pub use receiver::OwnStreamInput;

@@ -255,7 +255,7 @@ proptest! {
     }
 
     #[test]
-    fn arbitrary_bytes_are_rejected(bytes: [u8; HELLO_LEN]) {
+    fn arbitrary_bytes_are_rejected(bytes: [u8; HELLO_BYTES]) {
         let [_, mut client] = create_quiet_pair();
         prop_assert!(Hello::decode(&bytes, 1, 0).is_err());
         prop_assert!(client.receive(Write::Stream(0, bytes.into())).is_err());

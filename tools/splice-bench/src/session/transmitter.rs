@@ -8,7 +8,7 @@ use smallvec::SmallVec;
 use super::{
     Channel, ClientLabel, Environment, Header, Hello, Kind, Output, Schedule, Script, Sender,
     Session, Side,
-    message::{Chain, HEADER_LEN},
+    message::{Chain, HEADER_BYTES},
 };
 use crate::{
     random::{Domain, Random},
@@ -18,7 +18,7 @@ use crate::{
 };
 
 /// Fits a QUIC packet on any path. A longer datagram message is sent as several.
-const MAX_DATAGRAM_LEN: u32 = 1_100;
+const MAX_DATAGRAM_BYTES: u32 = 1_100;
 const MAX_TAIL_MESSAGE_COUNT: u32 = 8;
 /// No message is split while this many gaps lie ahead of it, or the delay would grow without bound.
 const MAX_QUEUED_GAP_COUNT: u64 = 4;
@@ -197,7 +197,7 @@ impl Session {
                 output.send_own_stream(&environment.scratch);
             }
             Channel::Datagram => {
-                let count = header.len.div_ceil(MAX_DATAGRAM_LEN);
+                let count = header.len.div_ceil(MAX_DATAGRAM_BYTES);
                 for _ in 0..count {
                     let part = Header { len: header.len / count, ..header };
                     self.encode_standalone(part, channel, script, &mut environment.scratch);
@@ -273,7 +273,7 @@ impl Session {
         let duration = from_seconds(random.draw_value(half_close.tail_s))
             .min(script.phases.get_closing_interval().end.saturating_sub(now));
         let message_count =
-            (len / HEADER_LEN as u32).clamp(has_tail.into(), MAX_TAIL_MESSAGE_COUNT);
+            (len / HEADER_BYTES as u32).clamp(has_tail.into(), MAX_TAIL_MESSAGE_COUNT);
         let interval = duration.checked_div(message_count.into()).unwrap_or(0);
         let message_len = len.checked_div(message_count).unwrap_or(0);
         schedule.stop();

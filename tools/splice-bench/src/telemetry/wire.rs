@@ -13,7 +13,7 @@ use crate::{
 };
 
 pub const PROTOCOL_VERSION: u32 = 1;
-const MAX_FRAME_LEN: usize = 256 << 20;
+const MAX_FRAME_BYTES: usize = 256 << 20;
 
 /// What a peer of the coordinator is.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -159,7 +159,7 @@ pub fn encode_frame(message: &impl Serialize) -> Vec<u8> {
 /// Returns a buffer for the body of the frame that starts with `prefix`.
 pub fn allocate_frame_body(prefix: [u8; 4]) -> Result<Vec<u8>> {
     let len = u32::from_le_bytes(prefix) as usize;
-    ensure!(len <= MAX_FRAME_LEN, "frame length {len} exceeds {MAX_FRAME_LEN}");
+    ensure!(len <= MAX_FRAME_BYTES, "frame length {len} exceeds {MAX_FRAME_BYTES}");
     Ok(vec![0; len])
 }
 

@@ -19,7 +19,7 @@ use crate::{
     time::{Micros, NEVER},
 };
 
-const READ_LEN: usize = 64 * 1024;
+const READ_BYTES: usize = 64 * 1024;
 /// The classic BPF instruction `ret #0`.
 const DROP_ALL_PACKETS: SockFilter = SockFilter::new(0x06, 0, 0, 0);
 
@@ -180,7 +180,7 @@ impl Transport for TcpTransport {
 
     fn receive(&mut self, input: &mut dyn Input, now: Micros) -> Result<(), Closure> {
         thread_local! {
-            static READ_BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; READ_LEN].into();
+            static READ_BUFFER: std::cell::RefCell<Vec<u8>> = vec![0; READ_BYTES].into();
         }
         if self.phase == Phase::Handshaking {
             if !self.stream.handshake()? {

@@ -6,9 +6,9 @@ use bytes::BufMut;
 /// The sample key of RFC 6455 section 1.3, and the server's answer to it.
 const KEY: &str = "dGhlIHNhbXBsZSBub25jZQ==";
 const ACCEPT: &str = "s3pPLMBiTxaQ9kYGzzhZRbK+xOo=";
-const MAX_RESPONSE_LEN: usize = 4_096;
+const MAX_RESPONSE_BYTES: usize = 4_096;
 /// Below the SDK's message limit. A longer payload is sent as several messages.
-const MAX_MESSAGE_LEN: usize = 512 * 1024;
+const MAX_MESSAGE_BYTES: usize = 512 * 1024;
 const NORMAL_CLOSURE: [u8; 2] = 1_000u16.to_be_bytes();
 
 const FINAL_FRAGMENT: u8 = 0x80;
@@ -28,7 +28,9 @@ pub fn encode_upgrade_request(host: &str) -> String {
 
 pub fn encode_binary(payload: &[u8], mask: [u8; 4]) -> Vec<u8> {
     let mut frames = Vec::with_capacity(payload.len() + 14);
-    payload.chunks(MAX_MESSAGE_LEN).for_each(|part| append_frame(BINARY, part, mask, &mut frames));
+    payload
+        .chunks(MAX_MESSAGE_BYTES)
+        .for_each(|part| append_frame(BINARY, part, mask, &mut frames));
     frames
 }
 
@@ -97,7 +99,7 @@ impl Decoder {
     }
 
     fn parse_response(&mut self) -> Result<Option<Item<'static>>, String> {
-        if !self.prefix.ends_with(b"\r\n\r\n") && self.prefix.len() < MAX_RESPONSE_LEN {
+        if !self.prefix.ends_with(b"\r\n\r\n") && self.prefix.len() < MAX_RESPONSE_BYTES {
             return Ok(None);
         }
         let response = String::from_utf8_lossy(&self.prefix);

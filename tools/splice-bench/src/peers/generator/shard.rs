@@ -14,7 +14,7 @@ use quinn_proto::TransportConfig;
 use super::{Endpoint, Load, Statistics, Step, client::Client};
 use crate::{
     peers::{
-        message::{Kind, SCHEDULE_MESSAGE_LEN, draw_message_len, read_clock},
+        message::{Kind, SCHEDULE_MESSAGE_BYTES, draw_message_len, read_clock},
         population::Membership,
     },
     random::{Domain, Random},
@@ -22,7 +22,7 @@ use crate::{
     transport::{BATCH_LEN, ConnectionTimers, Network, QuicLimits},
 };
 
-const BULK_MESSAGE_LEN: u32 = 32 << 10;
+const BULK_MESSAGE_BYTES: u32 = 32 << 10;
 const BULK_WINDOW_COUNT: usize = 32;
 /// Clients of one shard that connect or verify at the same time.
 const VERIFY_CONCURRENCY: usize = 16;
@@ -134,7 +134,7 @@ impl Shard {
             Some(schedule) if !schedule.is_active(room) => return Ok(()),
             Some(schedule) if is_first_client => {
                 let header =
-                    self.clients[index].create_header(Kind::Schedule, SCHEDULE_MESSAGE_LEN, 0);
+                    self.clients[index].create_header(Kind::Schedule, SCHEDULE_MESSAGE_BYTES, 0);
                 header.encode_with_arguments(&schedule.to_words(), &mut self.buffer);
                 self.statistics.message_count += 1;
                 self.flush_client(index)?;
@@ -271,7 +271,7 @@ impl Shard {
                 self.outstanding_delta += response_count as i64;
                 for _ in 0..response_count {
                     let header =
-                        self.clients[index].create_header(Kind::Echo, BULK_MESSAGE_LEN, now);
+                        self.clients[index].create_header(Kind::Echo, BULK_MESSAGE_BYTES, now);
                     header.encode_message(&mut self.buffer);
                 }
                 self.flush_client(index)
