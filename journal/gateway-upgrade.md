@@ -62,3 +62,22 @@ upgrade, and the gateway logged `handshake_limit`: my shortened ramp was too ste
 
 I kept the second variant. The third shortens the freeze but not clearly the stall, since it only moves the
 work, and a registration that fails after the commit would cost a client.
+
+## Result
+
+These runs use the full workload, four workers, epoll and a release build without LTO, at a load average of 99
+to 115. Each has three upgrades, one of them during a storm. All gates passed, with no reset.
+
+| seed | freezes, ms | stall p99, ms | p99.9, ms |
+|---|---|---|---|
+| 1 | 60, 72, 62 | 107 | 140 |
+| 2 | 62, 58, 52 | 96 | 117 |
+| 3 | 41, 51, 46 | 80 | 96 |
+
+The median run meets the target narrowly, and the worst misses it. The freeze grows with the connections of the
+busiest worker: one worker with all 15,000 froze for 119 to 149 ms. That worker could not carry the load on this
+machine, and lost handshakes before the first upgrade, so its run gives no stall figure. A quiet machine and
+the cost of forwarding QUIC packets are not measured.
+
+Three runs with 3,000 clients of all five protocols, 5 s sessions, repeated moves of every service and an
+upgrade every 0.3 s passed all gates.
