@@ -1,0 +1,65 @@
+# Coverage-guided fuzzing
+
+## Problem
+
+The parsers had only property tests, which get no coverage feedback and mostly change one byte.
+One of them, `damaged_checkpoint_never_panics_or_activates`, accepted an activation whenever the damaged
+bytes decoded, because it ran below the layer that has the checksum.
+
+## Reaching private parsers
+
+These options were compared by reasoning.
+
+| option | result |
+|---|---|
+| Export each parser behind a feature | About ten modules would need new visibility only for tests. |
+| Make the targets workspace members | Every test build would compile libFuzzer's C++. |
+| A workspace of its own that includes private modules by path | Chosen. The product gained one hidden function, `replay_transfer`. A moved module breaks a target, so CI compiles them. |
+
+Targets recompute checksums, or no mutation would reach a decoder. Most also check a property: the same
+result for any split of the input, a stable round trip, a balanced budget, or equal output with and
+without moves. `transfer` checks only for panics, hangs and excessive allocation.
+
+## Results
+
+Each target's last run took 600 s and failed on no input. Each had one low-priority process on a 32-core
+machine at a load average of 50 to 150, and so less than a core. Debug assertions and overflow checks were
+on. Sanitizers were off, since they need a nightly toolchain.
+
+| target | executions | covered edges | corpus |
+|---|---|---|---|
+| `backup` | 5,151,137 | 6,839 | 3,155 |
+| `client_packet` | 28,042,331 | 419 | 466 |
+| `http_exchange` | 5,031,358 | 795 | 1,188 |
+| `link` | 4,345,942 | 2,030 | 1,423 |
+| `service_input` | 517,328 | 4,170 | 1,228 |
+| `sidecar` | 671,141 | 4,928 | 1,129 |
+| `text` | 11,833,188 | 773 | 703 |
+| `transfer` | 3,011,945 | 5,095 | 1,535 |
+| `webtransport` | 13,902,636 | 723 | 1,198 |
+
+Earlier runs found one fault in the product. A checkpoint with a valid checksum said that a broadcast was
+partly delivered, and the gateway's next frame was not a broadcast. The received position advances only when
+no broadcast is in progress, so the instance applied that frame forever. It is now a protocol error.
+`qpack`, which gets the input directly and inside HTTP/3 frames, did not fail.
+
+Four other results were faults of the targets:
+
+- `link` hung, because the fixture waited for a pipe with an incomplete message to empty.
+- `link` panicked when a redirect named an instance that the fixture does not have.
+- `transfer` ran under 100 inputs a second, because a mutated size hint made it touch 256 MiB. With the hint
+  bounded, it ran about 8,000.
+- `transfer` ran timers in a target that was not active, which an instance never does.
+
+## Not covered
+
+There is no target for the headers of WebTransport streams and datagrams, QUIC connection ids and the
+forwarding envelope, the decryption of Initial packets, the gateway's upgrade channel, Raft records, the
+sidecar's hello, command-line values, or the frame parsers of the Python, TypeScript and Go libraries.
+`service_input` stops at 512 bytes and most other targets at 4 KiB, so the size limits are left to unit tests.
+No bugs were seeded to show that each target's properties can fail.
+
+## The damaged checkpoint
+
+The test now flips every bit of a real transfer, and truncates it at every byte. The target must neither
+stage nor run, and the undamaged transfer must run. It fails when the checksum comparison is removed.
