@@ -31,7 +31,7 @@ pub(super) struct RecordLayer {
     sealer: Cipher,
     opener: Cipher,
     protocol: ProtocolState,
-    /// Freed at the first application data, which servers send after their tickets.
+    /// `None` on a server, and on an imported stream.
     ticket_receiver: Option<TicketReceiver>,
 }
 
