@@ -35,6 +35,31 @@ It took the model from 1.84 to 1.24 with 12 moves. The expectation that it would
 drift by 10%, which is as wide as the hysteresis. It made 16 more moves in the next two cycles of the drift, reached 1.19,
 and made none in two further cycles.
 
+Those 16 moves gained almost nothing, and with other phases of the drift they had not ended after four cycles. There were
+two causes. One timer served all hosts, and any host above 1.125 gave up services once it expired: peaks of 10 s that
+rotated over six equal hosts moved 11 of 36 services. And a move had to gain only 0.05, which is less than the drift.
+
+| design | moves in four cycles, for four phases of the drift | final imbalance |
+|---|---|---|
+| One timer, gain 0.05 | 28, 28, 34, 27 | 1.19 to 1.25 |
+| A timer for each host, gain 0.05 | 25 (one phase) | 1.22 |
+| A timer for each host, gain 0.125 | 14, 15, 17, 12 | 1.19 to 1.24 |
+| A timer for each host, gain 0.2 | 11, 13, 13, 11 | 1.20 to 1.24 |
+| A timer for each host, gain 0.25 | 11, 11, 12, 11 | 1.20 to 1.25, and 1.27 with constant loads |
+| Gain 0.2, and targets may give up services in the same plan (chosen) | 11, 13, 13, 12 | 1.20 to 1.24 |
+
+Without the last change, a heavy service could take its target to 1.27, and that needed a second operation. The first guess was
+that a source without a useful move had to be tried again after other moves; that changed nothing.
+Continuing down to the mean, for a wider hysteresis, changed the count by at most one move. Up to three moves still follow
+the first operation, off hosts that the drift later keeps beyond the tolerance for the whole delay. With constant loads none does.
+
+## Losses
+
+An operation halts at its third lost service, but rebalancing started another one a minute later, and one with a single move
+never halted. A program that crashes after it restores its state would have lost one service after another, on nobody's
+request. The first loss now halts rebalancing, in the replicated state. A pause of fixed length would only repeat the loss,
+so the halt lasts until a reshuffle or rollout shows that moves work. The cost is that an unrelated crash halts it too.
+
 ## Departures
 
 An operation's moves were in random order, so some machines sent several checkpoints at once while others sent none. The

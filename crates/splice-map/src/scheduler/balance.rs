@@ -92,12 +92,6 @@ pub(super) struct Limits {
     pub max_change_count: usize,
 }
 
-/// Returns whether some node is outside the range that `tolerance` allows.
-pub(super) fn is_imbalanced(loads: &[Load], tolerance: f64) -> bool {
-    let limit = compute_source_limit(loads, tolerance);
-    loads.iter().any(|load| load.get_peak() > limit)
-}
-
 /// Reassigns `items` from the busiest nodes, and updates `loads`, which include them. Each step
 /// lowers the sum of the squared loads as much as it can, so no sequence of steps is a cycle.
 ///
@@ -108,7 +102,8 @@ pub(super) fn balance_items<Key>(
     limits: Limits,
     is_preferred: impl Fn(&[usize], usize, usize) -> bool,
 ) {
-    if !is_imbalanced(loads, limits.tolerance) {
+    let start_limit = compute_source_limit(loads, limits.tolerance);
+    if loads.iter().all(|load| load.get_peak() <= start_limit) {
         return;
     }
     items.sort_by(|first, second| second.load.get_peak().total_cmp(&first.load.get_peak()));
@@ -143,7 +138,7 @@ pub(super) fn balance_items<Key>(
 }
 
 /// Returns the load above which a node gives up items. An underused node lowers it to the mean.
-fn compute_source_limit(loads: &[Load], tolerance: f64) -> f64 {
+pub(super) fn compute_source_limit(loads: &[Load], tolerance: f64) -> f64 {
     let is_underused = |load: &Load| load.get_peak() * (1.0 + 3.0 * tolerance) < 1.0;
     if loads.iter().any(is_underused) { 1.0 } else { 1.0 + tolerance }
 }

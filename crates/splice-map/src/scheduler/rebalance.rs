@@ -3,17 +3,20 @@
 //! A move can lose a service if its target dies, so this moves few services, rarely, and only in a
 //! cluster that is otherwise quiet. See `journal/host-balance.md`.
 
-use rustc_hash::FxHashSet;
+use std::mem;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 use splice_api::{Move, MoveMode, OperationKind};
 use splice_proto::id::ServiceId;
 
 use super::{
     Observation,
-    balance::{Item, Limits, Load, balance_items, is_imbalanced},
+    balance::{Item, Limits, Load, balance_items, compute_source_limit},
 };
 use crate::{Decision, Relocation, service::ServiceRecord};
 
-const LIMITS: Limits = Limits { tolerance: 0.25, min_improvement: 0.05, max_change_count: 64 };
+/// `min_improvement` is the difference that a drift of 10% causes between two equal hosts.
+const LIMITS: Limits = Limits { tolerance: 0.25, min_improvement: 0.2, max_change_count: 64 };
 /// A service below this share of a host's mean load is not moved.
 const MIN_SERVICE_SHARE: f64 = 0.01;
 /// A service stays for this long after a single move or a rebalancing move, even one that failed.
@@ -21,15 +24,16 @@ const COOLDOWN_MS: u64 = 1_800_000;
 
 #[derive(Default)]
 pub(super) struct Rebalancer {
-    imbalanced_since_ms: Option<u64>,
+    /// Has an entry for each host whose load is above the limit.
+    overloaded_since_ms: FxHashMap<String, u64>,
 }
 
 impl Rebalancer {
-    /// Starts an operation once the hosts have been imbalanced for `rebalance_delay_ms`.
+    /// Starts an operation for the hosts that have each been overloaded for `rebalance_delay_ms`.
     pub fn plan_moves(&mut self, observation: Observation) -> Option<Decision> {
         let Observation { map, config, now_ms, .. } = observation;
-        let since_ms = self.imbalanced_since_ms.take().unwrap_or(now_ms);
-        if config.rebalance_delay_ms == 0 {
+        let previous_since_ms = mem::take(&mut self.overloaded_since_ms);
+        if config.rebalance_delay_ms == 0 || map.cluster.is_rebalancing_halted {
             return None;
         }
         let hosts = observation.list_balanced_hosts();
@@ -44,15 +48,24 @@ impl Rebalancer {
         let total: Load = loads.iter().copied().sum();
         let mean = (total * (1.0 / hosts.len().max(1) as f64)).raise_to(min_mean);
         loads.iter_mut().for_each(|load| *load = load.normalize(mean));
-        if !is_imbalanced(&loads, LIMITS.tolerance) {
+        let limit = compute_source_limit(&loads, LIMITS.tolerance);
+        let (is_quiet, mut sources) = (observation.is_quiet(), Vec::new());
+        for (index, &host) in hosts.iter().enumerate().filter(|it| loads[it.0].get_peak() > limit) {
+            let since_ms = previous_since_ms.get(host).copied().unwrap_or(now_ms);
+            if is_quiet && !observation.is_recent(since_ms, config.rebalance_delay_ms) {
+                sources.push((index, host));
+            } else {
+                self.overloaded_since_ms.insert(host.to_owned(), since_ms);
+            }
+        }
+        if sources.is_empty() {
             return None;
         }
-        if observation.is_recent(since_ms, config.rebalance_delay_ms) || !observation.is_quiet() {
-            self.imbalanced_since_ms = Some(since_ms);
-            return None;
-        }
+        // These give up services only if this plan overloads them with a heavy one.
+        sources
+            .extend(hosts.iter().copied().enumerate().filter(|it| loads[it.0].get_peak() <= 1.0));
         let recently_moved = observation.list_recently_moved();
-        let mut items: Vec<_> = (hosts.iter().enumerate())
+        let mut items: Vec<_> = (sources.into_iter())
             .flat_map(|(index, host)| {
                 list_services(host).map(move |id| (index, &*map.services[id]))
             })

@@ -67,6 +67,9 @@ pub(crate) struct Cluster {
     pub expired_gateways: BTreeSet<String>,
     #[serde(with = "As::<Since2<BTreeMap<Same, Stored>>>")]
     pub templates: BTreeMap<String, ServiceTemplate>,
+    /// Moves have lost services, and no reshuffle or rollout has succeeded since.
+    #[serde(with = "As::<Since2>")]
+    pub is_rebalancing_halted: bool,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

@@ -1,6 +1,6 @@
 //! What an operation learns from its targets: how many may follow, and when it must halt.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem};
 
 use serde::{Deserialize, Serialize};
 use splice_api::{Move, MoveFailure, Operation, OperationId, OperationKind, strip_process_output};
@@ -12,7 +12,8 @@ const MAX_LISTED_FAILURES: usize = 100;
 /// Each target that has passed its trial allows this many further ones at a time.
 const BATCH_GROWTH_FACTOR: u32 = 4;
 /// Tried builds halt an operation at this many losses, if that is also one in
-/// [`COMPLETED_MOVES_PER_LOSS`]. A large fleet has unrelated crashes all the time.
+/// [`COMPLETED_MOVES_PER_LOSS`]. A large fleet has unrelated crashes all the time. No operator has
+/// requested rebalancing, so its first loss halts it.
 const MIN_TRIED_LOSS_COUNT: u32 = 3;
 const COMPLETED_MOVES_PER_LOSS: u32 = 50;
 /// The policy adds up this many rounds, because each may move only one service.
@@ -84,8 +85,8 @@ impl Cluster {
         service: &str,
         reason: &str,
     ) -> Option<()> {
-        let is_policy = self.count_loss(id, service, reason)? == OperationKind::PolicyRound
-            && id > self.policy.version;
+        let kind = self.count_loss(id, service, reason)?;
+        let is_policy = kind == OperationKind::PolicyRound && id > self.policy.version;
         let counted: Vec<_> = match is_policy {
             true => (self.operations.range(self.policy.version..).rev().map(|(_, round)| round))
                 .filter(|round| round.kind == OperationKind::PolicyRound)
@@ -95,12 +96,19 @@ impl Cluster {
         };
         let lost_count: u32 = counted.iter().map(|operation| operation.lost_count).sum();
         let completed_count = counted.iter().map(|operation| operation.completed_count).max()?;
-        if lost_count < MIN_TRIED_LOSS_COUNT.max(completed_count / COMPLETED_MOVES_PER_LOSS) {
+        let min_loss_count = MIN_TRIED_LOSS_COUNT.max(completed_count / COMPLETED_MOVES_PER_LOSS);
+        let reason = if kind == OperationKind::Rebalance {
+            format!("the target of service {service} exited soon after its activation")
+        } else if lost_count >= min_loss_count {
+            format!("{lost_count} targets exited soon after their activation")
+        } else {
             return None;
-        }
-        let reason = format!("{lost_count} targets exited soon after their activation");
+        };
         for id in counted.iter().map(|operation| operation.operation_id).collect::<Vec<_>>() {
             self.halt_operation(id, reason.clone());
+        }
+        if !mem::replace(&mut self.is_rebalancing_halted, true) {
+            self.record_audit("scheduler", format!("halt rebalancing: {reason}"));
         }
         if is_policy {
             self.policy.halt_reason.get_or_insert(reason);
@@ -122,6 +130,13 @@ impl Cluster {
         if let Some(operation) = self.operations.get_mut(&id)
             && operation.finished_count() == operation.total_count
         {
+            if matches!(operation.kind, OperationKind::Reshuffle | OperationKind::Rollout)
+                && operation.finished_at_ms.is_none()
+                && operation.completed_count > 0
+                && operation.has_succeeded()
+            {
+                self.is_rebalancing_halted = false;
+            }
             operation.finished_at_ms.get_or_insert(self.time_ms);
             self.watches.remove(&id);
             self.topics.push(Topic::Operation(id));
@@ -129,7 +144,7 @@ impl Cluster {
     }
 
     /// Returns the operation's kind, or `None` if its result is final. No command waits for the
-    /// result of a policy round, so that may still change.
+    /// result of a policy round or of rebalancing, so that may still change.
     fn count_loss(
         &mut self,
         id: OperationId,
@@ -138,8 +153,10 @@ impl Cluster {
     ) -> Option<OperationKind> {
         let is_watching = self.is_watching(id);
         let is_version_1 = self.is_version_1();
+        let is_automatic =
+            |kind| matches!(kind, OperationKind::PolicyRound | OperationKind::Rebalance);
         let operation = (self.operations.get_mut(&id))
-            .filter(|it| is_watching || (it.kind == OperationKind::PolicyRound && !is_version_1))?;
+            .filter(|it| is_watching || (is_automatic(it.kind) && !is_version_1))?;
         operation.lost_count += 1;
         list_failure(operation, service, strip_process_output(reason));
         self.topics.push(Topic::Operation(id));

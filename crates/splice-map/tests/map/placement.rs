@@ -33,12 +33,24 @@ fn create_loaded_fleet(rebalance_delay_ms: u64) -> Fleet {
 
 /// Runs for `duration_s` with each load divided by `divisor`, and up to 10% of noise.
 fn run_loaded(fleet: &mut Fleet, duration_s: u64, divisor: u64) {
+    run_with_loads(fleet, duration_s, |service, now_ms| {
+        let percent = 90 + (service.service_id.0 as u64 % 21 + now_ms / 7_000) % 21;
+        get_load(&service.name).map(|load| load * percent / 100 / divisor)
+    });
+}
+
+/// Reports the packets and the milliseconds of CPU that `measure_load` returns for each second.
+fn run_with_loads(
+    fleet: &mut Fleet,
+    duration_s: u64,
+    measure_load: impl Fn(&Service, u64) -> [u64; 2],
+) {
     for _ in 0..duration_s {
         let mut services = Vec::new();
-        for Service { name, service_id, holder, .. } in fleet.map.list_services() {
+        for service in fleet.map.list_services() {
+            let [packet_count, cpu_ms] = measure_load(&service, fleet.now_ms);
+            let Service { service_id, holder, .. } = service;
             let Some(Instance { instance_id, host, .. }) = holder else { continue };
-            let percent = 90 + (service_id.0 as u64 % 21 + fleet.now_ms / 7_000) % 21;
-            let [packet_count, cpu_ms] = get_load(&name).map(|load| load * percent / 100 / divisor);
             services.push(ServiceTraffic {
                 service_id,
                 connection_count: 1,
@@ -116,15 +128,76 @@ fn rebalancing_keeps_the_running_revision_and_then_stops() {
     assert!(measure_imbalance(&fleet) <= MAX_IMBALANCE);
     assert_eq!((fleet.count_holders("untried"), fleet.count_takeovers()), (0, 0));
 
-    // Each period has a whole cycle of the noise, and starts after every cooldown has ended.
-    let move_counts = [(); 4].map(|()| {
+    // The noise has a period of 147 s, so some hosts reach their peak only now.
+    run_loaded(&mut fleet, 150, 1);
+    assert!(measure_imbalance(&fleet) <= 1.25 && count_moves(&fleet) <= SERVICE_COUNT as u64 / 10);
+    assert_no_further_move(&mut fleet, |fleet| run_loaded(fleet, 150, 1));
+}
+
+#[test]
+fn constant_loads_need_one_rebalancing_operation() {
+    let mut fleet = create_loaded_fleet(20_000);
+    let run_round =
+        |fleet: &mut Fleet| run_with_loads(fleet, 35, |service, _| get_load(&service.name));
+    fleet.replace_leader();
+    run_round(&mut fleet);
+    assert!(measure_imbalance(&fleet) <= 1.25);
+    assert_no_further_move(&mut fleet, run_round);
+}
+
+/// Calls `run_period` several times, each after every cooldown has ended.
+fn assert_no_further_move(fleet: &mut Fleet, run_period: impl Fn(&mut Fleet)) {
+    let move_count = count_moves(fleet);
+    for _ in 0..3 {
         fleet.now_ms += 3_600_000;
         fleet.replace_leader();
-        run_loaded(&mut fleet, 150, 1);
-        assert!(measure_imbalance(&fleet) <= MAX_IMBALANCE);
-        count_moves(&fleet)
+        run_period(fleet);
+        assert_eq!(count_moves(fleet), move_count);
+    }
+}
+
+#[test]
+fn short_peaks_on_different_hosts_cause_no_rebalancing() {
+    let config = SchedulerConfig { rebalance_delay_ms: 30_000, ..SchedulerConfig::default() };
+    let mut fleet = Fleet::with_hosts(6, config);
+    fleet.create_services(36, None);
+    run_with_loads(&mut fleet, 120, |service, now_ms| {
+        let busy_host = format!("h{}", now_ms / 10_000 % 6);
+        let is_busy = service.holder.as_ref().is_some_and(|holder| holder.host == busy_host);
+        [if is_busy { 10_000 } else { 4_000 }, 0]
     });
-    assert!(move_counts[2] == move_counts[3] && move_counts[3] <= SERVICE_COUNT as u64 / 3);
+    assert_eq!(count_moves(&fleet), 0);
+}
+
+#[test]
+fn rebalancing_that_loses_a_service_halts_until_a_reshuffle_succeeds() {
+    // The later exit follows the end of the operation.
+    for exit_delay_s in [0, 15] {
+        let mut fleet = create_loaded_fleet(20_000);
+        while count_moves(&fleet) == 0 {
+            assert!(fleet.now_ms < 120_000, "rebalancing did not start");
+            run_loaded(&mut fleet, 1, 1);
+        }
+        run_loaded(&mut fleet, exit_delay_s, 1);
+        let moved = fleet.map.list_services().into_iter().find(|service| service.epoch.0 > 1);
+        fleet.report_exit(moved.unwrap().holder.unwrap().instance_id);
+        fleet.run_until_idle();
+
+        assert_eq!(count_moves_during_overload(&mut fleet), 0, "exit after {exit_delay_s} s");
+        fleet.run_operation(Command::Reshuffle(ReshuffleRequest::default()), |_| false);
+        assert!(count_moves_during_overload(&mut fleet) > 0);
+    }
+}
+
+/// Lets a new leader see that only the services on one host have traffic.
+fn count_moves_during_overload(fleet: &mut Fleet) -> u64 {
+    let previous_count = count_moves(fleet);
+    fleet.replace_leader();
+    run_with_loads(fleet, 30, |service, _| {
+        let is_busy = service.holder.as_ref().is_some_and(|holder| holder.host == "h0");
+        [if is_busy { 10_000 } else { 0 }, 0]
+    });
+    count_moves(fleet) - previous_count
 }
 
 #[test]

@@ -70,7 +70,7 @@ fn sets_settle_under_steady_traffic_and_across_elections() {
         let imbalance = model.run_for(300);
         check_balance("steady", &model, imbalance, 6.0);
     }
-    assert!(model.change_count <= 10);
+    assert!(model.change_count <= 3);
 }
 
 #[test]
