@@ -64,3 +64,34 @@ such processes leave no core of 32 to the instances. A game of 2,000 players the
 its neighbour, and the games had the worse stall in all but the last two rows. The generator now uses three
 eighths of the cores, or more processes if one would pass 40,000 messages a second. That also took the
 probes' median lateness from 6 ms to 4.4. **It is a gain of the generator, not of the product.**
+
+## Against release 0.1.0
+
+Commit `6c5f68b`, which also has the gateway's io_uring and QUIC changes, alternated with 0.1.0 under one generator
+on the same kind of machine. The files were shortened to one round of moves. The shorter ramp made the generator
+start 18 client processes for `production`, so **these runs do not test the 12 that the whole file gets**. Every
+run was valid and passed every gate. In the first round the host withheld the most CPU time, mostly from 0.1.0's
+runs and the leader's crash.
+
+| case | stall p99, ms | target | median gateway, instance µs | link packets |
+|---|---|---|---|---|
+| `storm`, 0.1.0 | 29, 23, 24 | | 26.6, 16.9 | 0.74 |
+| `storm` | 31, 17, 20 | Met: no slower | 24.8, 16.4 | 0.82 |
+| `production`, 0.1.0 | 90, 49, 39 | | 26.7, 15.9 | 0.88 |
+| `production`, spread | 69, 82, 59 | Missed: 50 | 26.6, 16.3 | 0.93 |
+| `production`, affinity | 31, 32, 43 | Missed: 25 | 23.5, 13.4 | 0.61 |
+| That, with a gateway killed | 27, 33, 28 | Met: 0.9x | 23.8, 13.7 | 0.61 |
+| That, with the leader killed | 60, 33, 41 | Met: 1.3x | 22.9, 13.4 | 0.61 |
+
+- **Spread is worse than 0.1.0 by the median.** Between moves its probes were no later. Its worst second, 49 to 68 ms
+  against 26 to 29 in the two quiet runs of 0.1.0, came within 2 s of the move requests. The cause was not traced.
+  Process starts, the new copy pauses and the link handshakes all fall there.
+- **Instances cost what they did in 0.1.0** at 16 links each, although they wake 40,000 times a second instead of
+  56,000 and wait about half as long. By the 52 µs above they should have saved 0.8 cores. Either that estimate is
+  too high, or other changes since 0.1.0 have used the saving.
+- **Link packets rose**, from about 0.5 in the sweep to 0.61. Less contention means smaller batches, and the sweep's
+  run with 12 client processes had 0.58. With io_uring the kernel also reads a link before the gateway sets the ACK
+  mode. The two causes were not separated.
+- **A gateway's crash** leaves the profiles flat. Its worst second, 34 to 41 ms, comes about 5 s after the requests,
+  soon after the restart. Two instances then waited 53 ms for a CPU while running for 1 ms. The leader's crash was
+  profiled only at a fifth of the size, where the control nodes used 0.2 cores.

@@ -56,3 +56,6 @@ the tails were equal, and so were the gateways' counts of needless loss probes.
 
 Spread chat alone cannot reach 1.25. At 6,255/s its links carry a segment every 90 ms, and TCP must acknowledge each well
 within the 50 ms retransmission timeout.
+
+The table above predates the gateway's io_uring path. With it, [`production.toml`](instance-cost.md#against-release-010)
+has 0.93 packets a message with spread, which meets the target of 1.25, and 0.61 with affinity, which misses 0.5.
