@@ -87,6 +87,8 @@ def count_xdp_packets(lab: Lab, action: Callable[[], None]) -> tuple[float, floa
 
 def check_xdp_use(lab: Lab, stream: LedgerStream) -> None:
     """Exchange over 80 packets each way, most of which must take AF_XDP."""
+    # A whole burst could reach the UDP socket before the worker reads it and adds the flow.
+    stream.exchange_requests()
     assert min(count_xdp_packets(lab, lambda: stream.exchange_requests(2, 60_000))) > 60
 
 
