@@ -34,5 +34,5 @@ Nothing waits unless about 300 distinct streams of the worker received data in t
 the message rate was rejected on paper: one client that waits for each reply would reach it, and then be slowed.
 Handover messages, 4 KiB of output, and credit that a bulk or window-limited sender needs never wait.
 
-On a loaded machine, echo at 3,000 messages a second had a median of 1.12 and 1.02 ms, against 0.97, 1.16 and
+On a loaded machine, echo at 3,000 messages a second had a median of 1.12, 1.02 and 4.61 ms, against 0.97, 1.16 and
 2.75 without merging.

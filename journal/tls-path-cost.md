@@ -51,7 +51,17 @@ machine's stalls set the p99. In the third they waited 28 s.
 | All but merged link writes | 2, 9, 76 | 9, 19, 76 |
 | All | 6, 8, 95 | 7, 11, 134 |
 
-The one usable run has 2.5 and 3.8 times nginx. That does not establish the target.
+The one usable run has 2.5 and 3.8 times nginx. That does not establish the target. The capacity with
+spread services, and for chat, was not measured.
+
+One run at 20,000 messages a second, at a load average of 80, gave these µs of the process per message. A worker
+with spare time has short turns, so they overstate its cost at capacity.
+
+| with affinity | Splice | nginx | HAProxy |
+|---|---|---|---|
+| echo | 29.9 | 34.1 | 31.2 |
+| game | 10.5 | 32.9 | 34.7 |
+| chat | 18.9 | 41.5 | not run |
 
 ## Other cases
 
