@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from cluster import Cluster, run_dev_cluster
-from test_sdk import StoreClient, run_store
+from store_client import StoreClient, run_store
 
 PROBE_INTERVAL_S = 0.0005
 

@@ -9,7 +9,7 @@ import tempfile
 import time
 from pathlib import Path
 
-from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
 
 SERVICE_COUNT = 500
 
@@ -47,7 +47,7 @@ def main() -> None:
     ):
         for index in range(SERVICE_COUNT):
             options = [f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}", "--host=host-1"]
-            command = ["--no-wait", "--", SPLICE_BINARY, "example", "ledger"]
+            command = ["--no-wait", "--", *LEDGER_COMMAND]
             cluster.run_command("service", "create", f"service-{index}", *options, *command)
         wait_until(
             lambda: all(service["holder"] for service in cluster.run_json("service", "list")),

@@ -12,14 +12,14 @@ import sys
 import tempfile
 from pathlib import Path
 
-from cluster import REPOSITORY_ROOT, SPLICE_BINARY, Cluster, run_dev_cluster
+from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, SPLICE_BINARY, Cluster, run_dev_cluster
 
 ROUND_COUNT = 3
 SDK = REPOSITORY_ROOT / "sdk"
 SIDECAR = [SPLICE_BINARY, "sidecar", "--"]
 PYTHON = [*SIDECAR, "env", f"PYTHONPATH={SDK}/python/src:{SDK}/python/examples", sys.executable]
 COMMANDS = {
-    "rust": [SPLICE_BINARY, "example", "ledger"],
+    "rust": LEDGER_COMMAND,
     "python": [*PYTHON, f"{SDK}/python/examples/ledger.py"],
     "python-whole": [*PYTHON, f"{REPOSITORY_ROOT}/experiments/sidecar_whole_snapshot.py"],
     "typescript": [*SIDECAR, "node", f"{SDK}/typescript/dist/examples/ledger.js"],

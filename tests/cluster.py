@@ -14,6 +14,7 @@ import tempfile
 import time
 import urllib.request
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, fields
 from pathlib import Path
 from typing import Any, TypeVar
@@ -22,6 +23,7 @@ REPOSITORY_ROOT = Path(__file__).resolve().parent.parent
 SPLICE_BINARY = str(
     Path(os.environ.get("SPLICE_BINARY", REPOSITORY_ROOT / "target/debug/splice")).resolve()
 )
+LEDGER_COMMAND = [SPLICE_BINARY, "example", "ledger"]
 COMMAND_TIMEOUT_S = 90
 FIRST_PUBLIC_PORT = 10_000
 
@@ -107,6 +109,9 @@ class Node:
         samples = (line.rpartition(" ") for line in lines if line and not line.startswith("#"))
         return {name: float(value) for name, _, value in samples}
 
+    def read_gateway_metric(self, name: str) -> float:
+        return self.read_metrics().get(f"splice_gateway_{name}", 0)
+
 
 class Cluster:
     """A running cluster, as described by `directory`/cluster.json."""
@@ -136,6 +141,18 @@ class Cluster:
         """Run an operator command with `--json` and return the parsed document."""
         return json.loads(self.run_command(*arguments, "--json").stdout)
 
+    def repeat_during_command(self, action: Callable[[], None], *arguments: str) -> None:
+        """Repeat `action` while an operator command runs, and once more after it."""
+        with ThreadPoolExecutor() as executor:
+            command = executor.submit(self.run_command, *arguments)
+            while not command.done():
+                action()
+            command.result()
+        action()
+
+    def sum_gateway_metric(self, name: str) -> float:
+        return sum(gateway.read_gateway_metric(name) for gateway in self.gateways)
+
     def call_api(self, path: str) -> str:
         """Return the body of a GET request to a control node, made with the operator's key."""
         directory = Path(self.operator_config).parent
@@ -156,9 +173,13 @@ class Cluster:
         """Create a service (by default the ledger) and return its public port for each scheme."""
         ports = {scheme: self.allocate_port() for scheme in schemes}
         listen = [f"--listen={scheme}://0.0.0.0:{port}" for scheme, port in ports.items()]
-        command = command or [SPLICE_BINARY, "example", "ledger"]
+        command = command or LEDGER_COMMAND
         self.run_command("service", "create", name, *listen, "--", *command)
         return ports
+
+    def create_ledger(self, name: str, *urls: str) -> None:
+        listen = [f"--listen={url}" for url in urls]
+        self.run_command("service", "create", name, *listen, "--", *LEDGER_COMMAND)
 
     def create_tls_context(self) -> ssl.SSLContext:
         """Return a client context that verifies the gateways' certificate for `localhost`."""

@@ -1,7 +1,9 @@
 """Cluster fixtures shared by the end-to-end tests."""
 
+import asyncio
 import os
 import shutil
+import threading
 from collections.abc import Generator, Iterator
 from pathlib import Path
 
@@ -92,3 +94,16 @@ def pytest_runtest_makereport(
     if report.skipped and os.environ.get("CI"):
         report.outcome, report.longrepr = "failed", f"skipped although CI is set: {report.longrepr}"
     return report
+
+
+@pytest.fixture
+def background_loop() -> Iterator[asyncio.AbstractEventLoop]:
+    """An event loop that runs on another thread."""
+    with asyncio.Runner() as runner:
+        stop = asyncio.Event()
+        running_loop = runner.get_loop()
+        thread = threading.Thread(target=runner.run, args=[stop.wait()])
+        thread.start()
+        yield running_loop
+        running_loop.call_soon_threadsafe(stop.set)
+        thread.join()

@@ -10,6 +10,9 @@ from typing import Any
 
 from cluster import COMMAND_TIMEOUT_S, Node
 
+# The successor's third message is its commit.
+COMMIT_NUMBER = 3
+
 
 class Upgrader:
     """Starts successors of `gateway`, whose `pid` always names the newest process."""
@@ -78,3 +81,9 @@ def flatten_table(table: dict[str, Any], prefix: str = "") -> Iterator[tuple[str
 def format_value(value: Any) -> str:
     """Return `value` in TOML's inline syntax."""
     return json.dumps(value, separators=(", ", " = "))
+
+
+def inject_fault(system_call: str, number: int, effect: str) -> list[str]:
+    """Return a wrapper that replaces the main thread's call `number` of `system_call`."""
+    rule = f"--inject={system_call}:{effect}:when={number}"
+    return ["strace", "--output=/dev/null", f"--trace={system_call}", rule]

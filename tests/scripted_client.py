@@ -1,17 +1,24 @@
 """Blocking TCP and TLS clients of scripted_service.py."""
 
+import contextlib
 import json
 import socket
 import ssl
 import sys
 import uuid
-from typing import Any
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pytest
 
 import scripted_service
-from cluster import SPLICE_BINARY, Cluster
+from cluster import SPLICE_BINARY, Cluster, run_dev_cluster
 
 SOCKET_TIMEOUT_S = 30
 SMALL_CLUSTER_OPTIONS = ("--gateways=1", "--hosts=2", "--control-nodes=1")
+T = TypeVar("T")
+for_each_scheme = pytest.mark.parametrize("scheme", ["tcp", "tls"])
 
 
 class ScriptedEndpoint:
@@ -57,7 +64,7 @@ class ScriptedEndpoint:
             return json.loads(read_to_end(client))
 
     def read_metric(self, name: str) -> float:
-        return self.gateway.read_metrics().get(f"splice_gateway_{name}", 0)
+        return self.gateway.read_gateway_metric(name)
 
     def count_closes(self, reason: str) -> float:
         return self.read_metric(f'closes_total{{reason="{reason}"}}')
@@ -93,3 +100,40 @@ def check_echo(*clients: socket.socket) -> None:
         message = uuid.uuid4().bytes
         client.sendall(message)
         assert read_exactly(client, len(message)) == message
+
+
+class SegmentedTlsClient:
+    """A TLS client that can half-close, and chooses how its output is split into writes."""
+
+    def __init__(self, endpoint: ScriptedEndpoint, write_size: int) -> None:
+        self.socket, self.write_size = endpoint.open_socket("tls"), write_size
+        self.input, self.output = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = endpoint.tls_context.wrap_bio(self.input, self.output, False, "localhost")
+        # The last handshake message stays in the output, and so shares a write with the first data.
+        self.run_operation(self.tls.do_handshake)
+
+    def flush_output(self) -> None:
+        while segment := self.output.read(self.write_size):
+            self.socket.sendall(segment)
+
+    def run_operation(self, operation: Callable[[], T]) -> T:
+        while True:
+            with contextlib.suppress(ssl.SSLWantReadError):
+                return operation()
+            self.flush_output()
+            assert self.input.write(self.socket.recv(1 << 16)), "FIN without close_notify"
+
+    def read_exactly(self, size: int) -> bytes:
+        data = b""
+        while len(data) < size:
+            data += self.run_operation(lambda: self.tls.read(1 << 16))
+        return data
+
+
+@contextlib.contextmanager
+def run_endpoint(
+    directory: Path, *settings: str, sidecar_options: Sequence[str] = ()
+) -> Iterator[ScriptedEndpoint]:
+    options = [f"--set=gateway.{setting}" for setting in ("worker_count=2", *settings)]
+    with run_dev_cluster(directory / "cluster", *SMALL_CLUSTER_OPTIONS, *options) as cluster:
+        yield ScriptedEndpoint(cluster, *sidecar_options)

@@ -31,7 +31,7 @@ from splice_sdk import CloseReason, Context, Service, run
 FLOOD_CHUNK = bytes(64 << 10)
 
 
-def generate_payload(size: int) -> bytes:
+def generate_seeded_payload(size: int) -> bytes:
     return random.Random(size).randbytes(size)
 
 
@@ -77,7 +77,7 @@ class ScriptedService(Service):
 
     def start_command(self, stream: int, command: str, size: str = "0") -> None:
         self.state.commands[stream] = command
-        self.context.send(stream, generate_payload(int(size)))
+        self.context.send(stream, generate_seeded_payload(int(size)))
         if command == "finish":
             self.context.finish(stream)
         elif command == "close":

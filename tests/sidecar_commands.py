@@ -1,5 +1,6 @@
 """Command lines of services that run behind the sidecar."""
 
+import subprocess
 import sys
 from pathlib import Path
 
@@ -30,3 +31,8 @@ def build_example_command(language: str, name: str) -> list[str]:
 
 def wrap_in_sidecar(command: list[str], *options: str) -> list[str]:
     return [SPLICE_BINARY, "sidecar", *options, "--", *command]
+
+
+def run_conformance_suite(*arguments: str) -> subprocess.CompletedProcess[str]:
+    suite = SDK_DIRECTORY / "conformance/conformance.py"
+    return subprocess.run([sys.executable, suite, *arguments], capture_output=True, text=True)

@@ -1,8 +1,6 @@
 """Chat servers on Socket.IO, ws, FastAPI and Go, with the libraries installed from packages."""
 
 import difflib
-import subprocess
-import sys
 from pathlib import Path
 
 import pytest
@@ -16,7 +14,7 @@ from chat_servers import (
     run_chat_clients,
 )
 from cluster import Cluster, wait_until
-from sidecar_commands import SDK_DIRECTORY
+from sidecar_commands import SDK_DIRECTORY, run_conformance_suite
 
 MOVE_COUNT = 100
 MAX_CHANGED_LINE_COUNT = 15
@@ -28,11 +26,6 @@ for_each_framework = pytest.mark.parametrize("framework", FRAMEWORKS, ids=lambda
 @pytest.fixture(scope="module")
 def project(tmp_path_factory: pytest.TempPathFactory) -> Project:
     return Project(tmp_path_factory.mktemp("project"))
-
-
-def run_conformance_suite(*arguments: str) -> subprocess.CompletedProcess[str]:
-    suite = SDK_DIRECTORY / "conformance/conformance.py"
-    return subprocess.run([sys.executable, suite, *arguments], capture_output=True, text=True)
 
 
 def install_server_without_state(project: Project) -> list[str]:

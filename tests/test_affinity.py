@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, run_dev_cluster, run_splice, wait_until
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, run_splice, wait_until
 
 GATEWAY_COUNT = 8
 WORKLOAD = """
@@ -65,7 +65,7 @@ def test_created_match_is_reachable_at_each_returned_url(wide_cluster: Cluster) 
     for name in ["match-1", "match-2"]:
         listen = f"--listen=ws://0.0.0.0:{port}/{name}?server_name=play.test"
         arguments = ["service", "create", name, listen, "--json", "--"]
-        created = wide_cluster.run_command(*arguments, SPLICE_BINARY, "example", "ledger")
+        created = wide_cluster.run_command(*arguments, *LEDGER_COMMAND)
         endpoints = json.loads(created.stdout)["endpoints"]
         assert endpoints == wide_cluster.run_json("service", "endpoints", name)
         assert len({gateway["name"] for gateway in endpoints["gateways"]}) == 4

@@ -14,6 +14,7 @@ from typing import Any
 import pytest
 
 from cluster import (
+    LEDGER_COMMAND,
     REPOSITORY_ROOT,
     SPLICE_BINARY,
     Cluster,
@@ -22,7 +23,7 @@ from cluster import (
     wait_until,
 )
 
-LEDGER = ["--", SPLICE_BINARY, "example", "ledger"]
+LEDGER = ["--", *LEDGER_COMMAND]
 
 
 @pytest.fixture

@@ -11,6 +11,7 @@ from pathlib import Path
 from urllib.parse import urlsplit
 
 from cluster import (
+    LEDGER_COMMAND,
     SPLICE_BINARY,
     Cluster,
     is_process_running,
@@ -97,7 +98,7 @@ def test_init_writes_relocatable_nodes_and_adds_one_later(tmp_path: Path) -> Non
         assert "original order" in run_splice(*init, "--host=127.8.0.3", check=False).stderr
         start_node("host-1", "agent")
 
-        service = ["a", "--listen=tcp://127.8.0.1:10000", "--", SPLICE_BINARY, "example", "ledger"]
+        service = ["a", "--listen=tcp://127.8.0.1:10000", "--", *LEDGER_COMMAND]
         created = json.loads(run_splice("service", "create", *operator_options, *service).stdout)
         run_splice("service", "delete", *operator_options, "a")
         wait_until(lambda: not is_process_running(created["holder"]["pid"]), "the instance to exit")

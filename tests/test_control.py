@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import Browser, expect
 
-from cluster import REPOSITORY_ROOT, SPLICE_BINARY, Cluster, run_splice, wait_until
+from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, Cluster, run_splice, wait_until
 from lab import Lab
 
 MARKUP = '<img src=x onerror="document.title=1">'
@@ -21,8 +21,7 @@ def test_dashboard_needs_a_session_and_shows_markup_as_text(
 ) -> None:
     cluster = isolated_cluster
     options = [f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}", f"--label=note={MARKUP}"]
-    command = [SPLICE_BINARY, "example", "ledger"]
-    cluster.run_command("service", "create", "shown", *options, "--", *command)
+    cluster.run_command("service", "create", "shown", *options, "--", *LEDGER_COMMAND)
     cluster.run_command("move", "shown")
     url = cluster.run_json("dashboard")["url"]
 

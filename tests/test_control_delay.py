@@ -1,19 +1,17 @@
 """Gateways whose control traffic is late."""
 
 import asyncio
-import contextlib
 import os
 import re
 import signal
 import socket
 import sys
-import threading
-from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, Cluster, Node, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, Node, run_dev_cluster, wait_until
+from delay_relay import DelayRelay
 from quic_client import LedgerStream, QuicClient
 from sidecar_commands import wrap_in_sidecar
 
@@ -29,57 +27,11 @@ client.recv(100)
 """
 
 
-class DelayRelay:
-    """Relays TCP connections, and delivers each chunk `delay_s` late."""
-
-    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
-        self.delay_s = 0.0
-        self._loop = loop
-        self._writers: list[asyncio.StreamWriter] = []
-
-    def add_destination(self, host: str, port: int) -> str:
-        """Return an address that leads to `host` and `port`."""
-
-        async def relay_client(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            server_reader, server_writer = await asyncio.open_connection(host, port)
-            self._writers.append(writer)
-            await asyncio.gather(
-                self._copy_stream(reader, server_writer), self._copy_stream(server_reader, writer)
-            )
-
-        listening = asyncio.start_server(relay_client, "127.0.0.1", 0)
-        server = asyncio.run_coroutine_threadsafe(listening, self._loop).result()
-        return f"127.0.0.1:{server.sockets[0].getsockname()[1]}"
-
-    def close_connections(self) -> None:
-        for writer in list(self._writers):
-            self._loop.call_soon_threadsafe(writer.close)
-
-    async def _copy_stream(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        with contextlib.suppress(OSError):
-            while data := await reader.read(1 << 16):
-                self._loop.call_later(self.delay_s, writer.write, data)
-        self._loop.call_later(self.delay_s, writer.close)
-
-
-@pytest.fixture
-def loop() -> Iterator[asyncio.AbstractEventLoop]:
-    """An event loop that runs on another thread."""
-    with asyncio.Runner() as runner:
-        stop = asyncio.Event()
-        running_loop = runner.get_loop()
-        thread = threading.Thread(target=runner.run, args=[stop.wait()])
-        thread.start()
-        yield running_loop
-        running_loop.call_soon_threadsafe(stop.set)
-        thread.join()
-
-
-def insert_relay(cluster: Cluster, gateway: Node, loop: asyncio.AbstractEventLoop) -> DelayRelay:
+def insert_relay(
+    cluster: Cluster, gateway: Node, background_loop: asyncio.AbstractEventLoop
+) -> DelayRelay:
     """Restart `gateway` behind a relay to the control nodes."""
-    relay, config_file = DelayRelay(loop), Path(gateway.config_file)
+    relay, config_file = DelayRelay(background_loop), Path(gateway.config_file)
     control_ips = "|".join(re.escape(node.ip) for node in cluster.control_nodes)
     config_file.write_text(
         re.sub(
@@ -102,11 +54,13 @@ def wait_for_version(gateway: Node, version: int) -> None:
     )
 
 
-def test_delayed_gateways_follow_the_map(tmp_path: Path, loop: asyncio.AbstractEventLoop) -> None:
+def test_delayed_gateways_follow_the_map(
+    tmp_path: Path, background_loop: asyncio.AbstractEventLoop
+) -> None:
     """The first gateway has a watch stream when the delay starts. The second must open one."""
     with run_dev_cluster(tmp_path, "--gateways=3") as cluster:
         gateways = cluster.gateways[:2]
-        relays = [insert_relay(cluster, gateway, loop) for gateway in gateways]
+        relays = [insert_relay(cluster, gateway, background_loop) for gateway in gateways]
         for relay in relays:
             relay.delay_s = DELAY_S
         relays[1].close_connections()
@@ -130,15 +84,15 @@ def test_delayed_gateways_follow_the_map(tmp_path: Path, loop: asyncio.AbstractE
 
 @pytest.mark.parametrize("runtime", ["sdk", "forward"])
 def test_deletion_is_logged_although_the_instance_stops_first(
-    tmp_path: Path, loop: asyncio.AbstractEventLoop, runtime: str
+    tmp_path: Path, background_loop: asyncio.AbstractEventLoop, runtime: str
 ) -> None:
     """A forwarding sidecar cannot move, so it stops at its agent's SIGTERM."""
-    command = [SPLICE_BINARY, "example", "ledger"]
+    command = LEDGER_COMMAND
     if runtime == "forward":
         command = wrap_in_sidecar([sys.executable, "-c", ECHO_SERVER], "--forward=localhost:0")
     with run_dev_cluster(tmp_path) as cluster:
         gateway = cluster.gateways[0]
-        relay = insert_relay(cluster, gateway, loop)
+        relay = insert_relay(cluster, gateway, background_loop)
         port = cluster.create_service("deleted", "tcp", command=command)["tcp"]
         with socket.create_connection((gateway.public_ip, port), 30) as client:
             client.sendall(b"request\n")
@@ -165,7 +119,7 @@ def wait_for_link_failure(gateway: Node) -> None:
 
 @pytest.mark.parametrize("holder_signal", [signal.SIGKILL, signal.SIGSTOP], ids=["lost", "paused"])
 def test_new_clients_wait_while_the_holder_has_no_link(
-    tmp_path: Path, loop: asyncio.AbstractEventLoop, holder_signal: signal.Signals
+    tmp_path: Path, background_loop: asyncio.AbstractEventLoop, holder_signal: signal.Signals
 ) -> None:
     """They reach a lost holder's successor, and outlast `connect_ms` for a paused holder."""
     is_lost = holder_signal == signal.SIGKILL
@@ -173,7 +127,7 @@ def test_new_clients_wait_while_the_holder_has_no_link(
     options = [f"--set=gateway.timeouts.{timeout}" for timeout in timeouts]
     with run_dev_cluster(tmp_path, *options) as cluster:
         gateway = cluster.gateways[0]
-        relay = insert_relay(cluster, gateway, loop)
+        relay = insert_relay(cluster, gateway, background_loop)
         ports = cluster.create_service("ledger", "tcp", "quic")
         with socket.create_connection((gateway.public_ip, ports["tcp"]), 30) as old_client:
             old_client.sendall(b"request\n")

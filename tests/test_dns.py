@@ -10,7 +10,7 @@ from urllib.parse import urlsplit
 import pytest
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, Node, is_process_running, run_dev_cluster, wait_until
 from gateway_upgrade import create_upgrader
 
 DNS_PORT = 5300
@@ -49,7 +49,7 @@ def test_names_resolve_to_the_endpoints_once_the_service_is_created(dns_cluster:
     for name in ["match-1", "match-2"]:
         listen = f"--listen=ws://0.0.0.0:{port}/{name}?server_name=play.test"
         arguments = ["service", "create", name, listen, "--json", "--"]
-        created = dns_cluster.run_command(*arguments, SPLICE_BINARY, "example", "ledger")
+        created = dns_cluster.run_command(*arguments, *LEDGER_COMMAND)
         for transport in ["+notcp", "+tcp", "+noedns"]:
             ips = resolve_name(server, f"{name}.play.test", transport)
             assert (len(ips), ips) == (4, list_endpoint_ips(dns_cluster, name))

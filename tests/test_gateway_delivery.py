@@ -9,8 +9,13 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
-from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo
-from test_gateway_streams import SegmentedTlsClient
+from scripted_client import (
+    SMALL_CLUSTER_OPTIONS,
+    SOCKET_TIMEOUT_S,
+    ScriptedEndpoint,
+    SegmentedTlsClient,
+    check_echo,
+)
 
 # More than a stream's initial credit, and less than a client's initial congestion window.
 REQUEST_COUNT = 4000

@@ -18,13 +18,12 @@ from scripted_client import (
     SOCKET_TIMEOUT_S,
     ScriptedEndpoint,
     check_echo,
+    for_each_scheme,
     read_exactly,
     read_to_end,
     read_until_reset,
 )
-from scripted_service import generate_payload
-
-for_each_scheme = pytest.mark.parametrize("scheme", ["tcp", "tls"])
+from scripted_service import generate_seeded_payload
 
 
 @pytest.fixture(scope="module", params=["io_uring", "epoll"])
@@ -76,7 +75,7 @@ def test_reply_follows_a_half_close(endpoint: ScriptedEndpoint) -> None:
 def test_client_that_does_not_read_is_paused_and_loses_nothing_in_a_move(
     endpoint: ScriptedEndpoint,
 ) -> None:
-    payload, sent_len = generate_payload(64_000_000), 0
+    payload, sent_len = generate_seeded_payload(64_000_000), 0
     with connect_active_client(endpoint) as client, connect_active_client(endpoint, "tls") as other:
         client.settimeout(0.5)
         with contextlib.suppress(TimeoutError):

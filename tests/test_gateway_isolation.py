@@ -11,9 +11,14 @@ import pytest
 
 from cluster import wait_until
 from pressure import raise_descriptor_limit
-from scripted_client import SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo, read_until_reset
-from test_gateway_operations import run_endpoint
-from test_gateway_streams import SegmentedTlsClient
+from scripted_client import (
+    SOCKET_TIMEOUT_S,
+    ScriptedEndpoint,
+    SegmentedTlsClient,
+    check_echo,
+    read_until_reset,
+    run_endpoint,
+)
 
 DESCRIPTOR_LIMIT = 512
 

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 
 import pytest
 
-from cluster import SPLICE_BINARY, wait_until
+from cluster import LEDGER_COMMAND, wait_until
 from lab import Lab, run_lab
 from pressure import raise_descriptor_limit
 from scripted_client import SMALL_CLUSTER_OPTIONS, SOCKET_TIMEOUT_S, ScriptedEndpoint, check_echo
@@ -51,7 +51,7 @@ def test_thousands_of_public_addresses_share_one_socket(network: Lab) -> None:
     initial_count, group_size = len(os.listdir(descriptors)), 50
     for first in range(0, len(ips), group_size):
         urls = [f"--listen=tcp://{ip}:{port}" for ip in ips[first : first + group_size]]
-        command = ["--", SPLICE_BINARY, "example", "ledger"]
+        command = ["--", *LEDGER_COMMAND]
         network.run_command("service", "create", f"anyip-{first // group_size}", *urls, *command)
     assert len(os.listdir(descriptors)) < initial_count + 10
     with network.enter_namespace("clients-1"):

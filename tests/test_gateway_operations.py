@@ -8,39 +8,28 @@ import ssl
 import subprocess
 import time
 import zlib
-from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
 from cluster import (
-    SPLICE_BINARY,
+    LEDGER_COMMAND,
     Cluster,
     is_process_running,
     read_process_state,
-    run_dev_cluster,
     run_splice,
     wait_until,
 )
 from quic_client import LedgerStream, QuicClient
 from scripted_client import (
-    SMALL_CLUSTER_OPTIONS,
     ScriptedEndpoint,
     check_echo,
     read_to_end,
     read_until_reset,
+    run_endpoint,
 )
-from scripted_service import generate_payload
-
-
-@contextlib.contextmanager
-def run_endpoint(
-    directory: Path, *settings: str, sidecar_options: Sequence[str] = ()
-) -> Iterator[ScriptedEndpoint]:
-    options = [f"--set=gateway.{setting}" for setting in ("worker_count=2", *settings)]
-    with run_dev_cluster(directory / "cluster", *SMALL_CLUSTER_OPTIONS, *options) as cluster:
-        yield ScriptedEndpoint(cluster, *sidecar_options)
+from scripted_service import generate_seeded_payload
 
 
 def open_sockets(endpoint: ScriptedEndpoint, scheme: str, count: int) -> list[socket.socket]:
@@ -222,9 +211,9 @@ def test_tail_waits_for_a_paused_reader_until_the_linger_timeout(tmp_path: Path)
             client.shutdown(socket.SHUT_WR)
         # With this keepalive, the kernel abandons a closed socket after about 3 s.
         time.sleep(4)
-        assert read_to_end(paused) == generate_payload(40_000)
+        assert read_to_end(paused) == generate_seeded_payload(40_000)
         wait_until(lambda: endpoint.count_closes("linger_timeout") == 1, "the linger timeout")
-        assert generate_payload(40_000).startswith(read_until_reset(stuck))
+        assert generate_seeded_payload(40_000).startswith(read_until_reset(stuck))
         assert endpoint.count_closes("finished") == 1
 
 
@@ -234,9 +223,7 @@ def test_server_name_and_alpn_select_a_tls_service_over_ipv6(cluster: Cluster) -
     queries = {"by-name": "server_name=a.test", "by-alpn": "server_name=a.test&alpn=game"}
     for name, query in queries.items():
         url = f"--listen=tls://[::1]:{port}?{query}"
-        cluster.run_command(
-            "service", "create", name, url, "--", SPLICE_BINARY, "example", "ledger"
-        )
+        cluster.run_command("service", "create", name, url, "--", *LEDGER_COMMAND)
 
     def fetch_service_name(server_name: str, alpn: str) -> str:
         context = cluster.create_tls_context()

@@ -1,6 +1,5 @@
 """How TCP and TLS connections start and end at the gateway."""
 
-import contextlib
 import os
 import re
 import signal
@@ -9,60 +8,30 @@ import ssl
 import struct
 import time
 import zlib
-from collections.abc import Callable
 from pathlib import Path
-from typing import TypeVar
 
 import pytest
 from websockets.exceptions import WebSocketException
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, wait_until
 from scripted_client import (
     ScriptedEndpoint,
+    SegmentedTlsClient,
     check_echo,
+    for_each_scheme,
     read_exactly,
     read_to_end,
     read_until_reset,
 )
-from scripted_service import generate_payload
+from scripted_service import generate_seeded_payload
 
-T = TypeVar("T")
 MEGABYTE = 1_000_000
-for_each_scheme = pytest.mark.parametrize("scheme", ["tcp", "tls"])
 
 
 @pytest.fixture(scope="module")
 def endpoint(cluster: Cluster) -> ScriptedEndpoint:
     return ScriptedEndpoint(cluster)
-
-
-class SegmentedTlsClient:
-    """A TLS client that can half-close, and chooses how its output is split into writes."""
-
-    def __init__(self, endpoint: ScriptedEndpoint, write_size: int) -> None:
-        self.socket, self.write_size = endpoint.open_socket("tls"), write_size
-        self.input, self.output = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self.tls = endpoint.tls_context.wrap_bio(self.input, self.output, False, "localhost")
-        # The last handshake message stays in the output, and so shares a write with the first data.
-        self.run_operation(self.tls.do_handshake)
-
-    def flush_output(self) -> None:
-        while segment := self.output.read(self.write_size):
-            self.socket.sendall(segment)
-
-    def run_operation(self, operation: Callable[[], T]) -> T:
-        while True:
-            with contextlib.suppress(ssl.SSLWantReadError):
-                return operation()
-            self.flush_output()
-            assert self.input.write(self.socket.recv(1 << 16)), "FIN without close_notify"
-
-    def read_exactly(self, size: int) -> bytes:
-        data = b""
-        while len(data) < size:
-            data += self.run_operation(lambda: self.tls.read(1 << 16))
-        return data
 
 
 def answer_after_move(endpoint: ScriptedEndpoint, payload: bytes) -> None:
@@ -103,7 +72,7 @@ def test_service_half_close_survives_a_move(endpoint: ScriptedEndpoint, scheme: 
     with endpoint.connect(f"finish {MEGABYTE}", scheme) as client:
         first_byte = read_exactly(client, 1)
         endpoint.move_service()
-        assert first_byte + read_to_end(client) == generate_payload(MEGABYTE)
+        assert first_byte + read_to_end(client) == generate_seeded_payload(MEGABYTE)
         client.sendall(payload)
         if isinstance(client, ssl.SSLSocket):
             client.unwrap()
@@ -120,7 +89,7 @@ def test_clean_close_delivers_the_tail_to_a_client_that_keeps_sending(
         while chunk := client.recv(4096):
             received += chunk
             client.sendall(b"ping")
-        assert received == generate_payload(4 * MEGABYTE)
+        assert received == generate_seeded_payload(4 * MEGABYTE)
 
 
 @for_each_scheme
@@ -128,7 +97,7 @@ def test_service_abort_is_a_prefix_and_a_reset(endpoint: ScriptedEndpoint, schem
     with endpoint.connect(f"reset {MEGABYTE}", scheme) as client:
         prefix = read_exactly(client, 1000)
         client.sendall(b"x")
-        assert generate_payload(MEGABYTE).startswith(prefix + read_until_reset(client))
+        assert generate_seeded_payload(MEGABYTE).startswith(prefix + read_until_reset(client))
 
 
 def test_reset_check_rejects_a_clean_close(endpoint: ScriptedEndpoint) -> None:
@@ -195,7 +164,7 @@ def test_plain_websockets_share_a_port_by_host_header(cluster: Cluster) -> None:
 
     def create_ledger(name: str, query: str) -> str:
         listen = f"--listen=ws://0.0.0.0:{address[1]}{query}"
-        command = ["service", "create", name, listen, "--", SPLICE_BINARY, "example", "ledger"]
+        command = ["service", "create", name, listen, "--", *LEDGER_COMMAND]
         return cluster.run_command(*command).stderr
 
     def find_service_name(host: str) -> str:

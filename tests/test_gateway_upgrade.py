@@ -17,16 +17,17 @@ import pytest
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from gateway_upgrade import Upgrader, create_upgrader
 from ledger_clients import SCHEMES, Ledger, ReplyChecker, open_channel
+from named_http_client import create_http_server, open_socket, read_response
 from scripted_client import (
     SMALL_CLUSTER_OPTIONS,
     ScriptedEndpoint,
+    SegmentedTlsClient,
     check_echo,
+    for_each_scheme,
     read_exactly,
     read_to_end,
 )
-from scripted_service import generate_payload
-from test_gateway_streams import SegmentedTlsClient, for_each_scheme
-from test_routing import create_http_server, open_socket, read_response
+from scripted_service import generate_seeded_payload
 
 PAYLOAD_BYTES = 3_000_000
 
@@ -131,7 +132,7 @@ def test_tunnels_of_one_service_share_a_worker_after_worker_count_falls(
 def test_backlogs_in_both_directions_arrive_exactly(
     endpoint: ScriptedEndpoint, upgrader: Upgrader, scheme: str
 ) -> None:
-    payload = generate_payload(20 * PAYLOAD_BYTES)
+    payload = generate_seeded_payload(20 * PAYLOAD_BYTES)
     with endpoint.connect("echo", scheme, buffer_bytes=1 << 16) as client:
         client.settimeout(0.5)
         sent_bytes = 0
@@ -150,7 +151,7 @@ def test_backlogs_in_both_directions_arrive_exactly(
 def test_bulk_echo_is_exact_through_consecutive_upgrades(
     endpoint: ScriptedEndpoint, upgrader: Upgrader
 ) -> None:
-    payload = generate_payload(60_000)
+    payload = generate_seeded_payload(60_000)
     with endpoint.connect("echo", "tls") as client, ThreadPoolExecutor() as executor:
         upgrades = executor.submit(lambda: [upgrader.upgrade_gateway() for _ in range(10)])
         while not upgrades.done():
@@ -169,11 +170,11 @@ def test_tail_of_an_ended_stream_is_delivered(
     with endpoint.connect(f"{command} {size}", scheme, buffer_bytes=4096) as client:
         first_byte = read_exactly(client, 1)
         replace_process(upgrader)
-        assert first_byte + read_to_end(client) == generate_payload(size)
+        assert first_byte + read_to_end(client) == generate_seeded_payload(size)
 
 
 def test_half_closed_client_gets_its_answer(endpoint: ScriptedEndpoint, upgrader: Upgrader) -> None:
-    payload = generate_payload(1000)
+    payload = generate_seeded_payload(1000)
     with endpoint.connect("store") as client:
         client.sendall(payload)
         client.shutdown(socket.SHUT_WR)

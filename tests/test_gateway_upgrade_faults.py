@@ -11,15 +11,12 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
-from gateway_upgrade import Upgrader, create_upgrader
+from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
 from ledger_clients import Ledger, ReplyChecker, open_channel
-from scripted_client import ScriptedEndpoint, check_echo
-from test_gateway_streams import SegmentedTlsClient
+from scripted_client import ScriptedEndpoint, SegmentedTlsClient, check_echo
 
 CLUSTER_OPTIONS = ("--gateways=2", "--hosts=2", "--control-nodes=1")
 SILENCE_TIMEOUT_MS = 1500
-# The successor's third message is its commit.
-COMMIT_NUMBER = 3
 
 
 @pytest.fixture
@@ -55,12 +52,6 @@ async def open_client(
 
         await check_request()
         yield check_request
-
-
-def inject_fault(system_call: str, number: int, effect: str) -> list[str]:
-    """Return a wrapper that replaces the main thread's call `number` of `system_call`."""
-    rule = f"--inject={system_call}:{effect}:when={number}"
-    return ["strace", "--output=/dev/null", f"--trace={system_call}", rule]
 
 
 def test_successor_that_fails_at_any_step_costs_no_connection(

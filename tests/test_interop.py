@@ -15,7 +15,7 @@ from websockets.http11 import Response
 from websockets.protocol import Event
 from websockets.uri import parse_uri
 
-from cluster import SPLICE_BINARY, Cluster, is_process_running, wait_until
+from cluster import LEDGER_COMMAND, Cluster, is_process_running, wait_until
 from ledger_clients import (
     QUIC_ALPN,
     SCHEMES,
@@ -175,9 +175,7 @@ def test_clients_stay_exact_through_moves_and_readdresses(cluster: Cluster) -> N
     urls = {scheme: f"{scheme}://0.0.0.0:{port}" for scheme, port in ports.items()}
     urls["quic"] += f"?alpn={QUIC_ALPN}"
     listen = [f"--listen={url}" for url in urls.values()]
-    cluster.run_command(
-        "service", "create", "interop", *listen, "--", SPLICE_BINARY, "example", "ledger"
-    )
+    cluster.run_command("service", "create", "interop", *listen, "--", *LEDGER_COMMAND)
     ledger = Ledger("interop", ports, cluster.ca_file)
     route_before = cluster.run_json("service", "get", ledger.name)
 

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, is_process_running, wait_until
+from cluster import LEDGER_COMMAND, is_process_running, wait_until
 from lab import Lab, run_lab
 
 ANYCAST_ADDRESS = ("198.19.7.7", 4000)
@@ -30,7 +30,7 @@ def count_delivered_datagrams(lab: Lab, sender: str, receiver: str, sent_count: 
 
 def test_anycast_clients_use_every_gateway_and_survive_a_move(lab: Lab) -> None:
     listen = "--listen=tcp://{}:{}".format(*ANYCAST_ADDRESS)
-    lab.run_command("service", "create", "a", listen, "--", SPLICE_BINARY, "example", "ledger")
+    lab.run_command("service", "create", "a", listen, "--", *LEDGER_COMMAND)
     with lab.enter_namespace("clients-1"):
         clients = [socket.create_connection(ANYCAST_ADDRESS, 30) for _ in range(CLIENT_COUNT)]
 

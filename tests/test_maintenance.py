@@ -4,13 +4,12 @@ import asyncio
 import contextlib
 from pathlib import Path
 
+from build_clients import SERVICE_COUNT, Rooms
 from gateway_upgrade import create_upgrader
 from lab import run_lab
 from ledger_clients import SCHEMES, Ledger
 from ledger_load import run_clients
-from test_reload import rotate_authority
-from test_rollouts import SERVICE_COUNT, Rooms
-from test_upgrade import restart_node
+from node_maintenance import restart_node, rotate_authority
 
 
 def test_upgrades_rotation_and_rollouts_lose_only_the_bad_canary(tmp_path: Path) -> None:

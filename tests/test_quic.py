@@ -6,14 +6,13 @@ import socket
 import ssl
 import statistics
 import time
-from collections.abc import Callable, Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from aioquic.quic.packet import QuicErrorCode
 
-from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
+from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from lab import Lab
 from quic_client import GATEWAY_ERROR_CODE, Address, LedgerStream, QuicClient, run_clients_until
 
@@ -37,31 +36,11 @@ def address(cluster: Cluster) -> Address:
     return cluster.gateways[0].public_ip, cluster.create_service("ledger", "quic")["quic"]
 
 
-def create_ledger(cluster: Cluster, name: str, *urls: str) -> None:
-    listen = [f"--listen={url}" for url in urls]
-    cluster.run_command(
-        "service", "create", name, *listen, "--", SPLICE_BINARY, "example", "ledger"
-    )
-
-
 def create_shared_ledger(cluster: Cluster) -> Address:
     """Create the service `shared` on an address that the kernel spreads over both gateways."""
     ip, port = cluster.gateways[0].public_ip, cluster.allocate_port()
-    create_ledger(cluster, "shared", f"quic://{ip}:{port}")
+    cluster.create_ledger("shared", f"quic://{ip}:{port}")
     return ip, port
-
-
-def sum_metric(cluster: Cluster, name: str) -> float:
-    return sum(node.read_metrics().get(f"splice_gateway_{name}", 0) for node in cluster.gateways)
-
-
-def repeat_during_command(cluster: Cluster, action: Callable[[], None], *arguments: str) -> None:
-    with ThreadPoolExecutor() as executor:
-        command = executor.submit(cluster.run_command, *arguments)
-        while not command.done():
-            action()
-        command.result()
-    action()
 
 
 def test_impaired_packets_stay_exact_across_cutovers(cluster: Cluster, address: Address) -> None:
@@ -77,7 +56,7 @@ def test_impaired_packets_stay_exact_across_cutovers(cluster: Cluster, address: 
 
     exchange_traffic()
     for command in ["move", "readdress", "move", "move"]:
-        repeat_during_command(cluster, exchange_traffic, command, "ledger")
+        cluster.repeat_during_command(exchange_traffic, command, "ledger")
     assert all(len(stream.pids) == 4 for stream in streams)
     # A datagram that both instances handled would repeat a sequence number or a payload.
     replies = [datagram.split() for datagram in client.datagrams]
@@ -99,7 +78,7 @@ def test_rebinding_keeps_the_connection(
     client = QuicClient(cluster, create_shared_ledger(cluster) if is_address_shared else address)
     stream = LedgerStream(client)
     stream.exchange_requests()
-    forwarded_count = sum_metric(cluster, "quic_forwarded_packets_total")
+    forwarded_count = cluster.sum_gateway_metric("quic_forwarded_packets_total")
 
     def rebind_and_exchange(source_ip: str = "") -> None:
         client.rebind_socket(source_ip)
@@ -110,9 +89,9 @@ def test_rebinding_keeps_the_connection(
     client.quic.change_connection_id()
     rebind_and_exchange("127.0.0.77")
     name = "shared" if is_address_shared else "ledger"
-    repeat_during_command(cluster, rebind_and_exchange, "move", name)
+    cluster.repeat_during_command(rebind_and_exchange, "move", name)
     assert len(stream.pids) == 2
-    has_forwarded = sum_metric(cluster, "quic_forwarded_packets_total") > forwarded_count
+    has_forwarded = cluster.sum_gateway_metric("quic_forwarded_packets_total") > forwarded_count
     assert has_forwarded == is_address_shared
 
 
@@ -148,8 +127,8 @@ def test_failed_path_validation_keeps_the_connection(cluster: Cluster, address: 
 
 def test_server_name_and_alpn_select_the_service(cluster: Cluster) -> None:
     ip, port = cluster.gateways[0].public_ip, cluster.allocate_port()
-    create_ledger(cluster, "by-name", f"quic://0.0.0.0:{port}?server_name=named.localhost")
-    create_ledger(cluster, "by-alpn", f"quic://0.0.0.0:{port}?alpn=game")
+    cluster.create_ledger("by-name", f"quic://0.0.0.0:{port}?server_name=named.localhost")
+    cluster.create_ledger("by-alpn", f"quic://0.0.0.0:{port}?alpn=game")
     # The list makes the ClientHello span three packets.
     long_list = [f"{index:0200}" for index in range(12)]
     for server_name, protocols, expected in [
@@ -184,8 +163,8 @@ def test_unfinished_handshakes_trigger_retry(cluster: Cluster, address: Address)
         QuicClient(cluster, address).send_packets()
     established.exchange_requests()
     LedgerStream(QuicClient(cluster, address)).exchange_requests()
-    assert sum_metric(cluster, "quic_retries_total") > MAX_HANDSHAKES
-    assert sum_metric(cluster, "quic_handshakes") < MAX_HANDSHAKES / 2
+    assert cluster.sum_gateway_metric("quic_retries_total") > MAX_HANDSHAKES
+    assert cluster.sum_gateway_metric("quic_handshakes") < MAX_HANDSHAKES / 2
 
 
 def test_malformed_packets_leave_clients_alone(cluster: Cluster, address: Address) -> None:
@@ -235,17 +214,17 @@ def test_wildcard_socket_keepalive_and_drain(tmp_path: Path) -> None:
             probe.bind(("::", 0))
             port = probe.getsockname()[1]
         hosts = ["127.0.0.21", "127.0.0.22", "127.0.0.23", "[::1]"]
-        create_ledger(cluster, "wildcard", *(f"quic://{host}:{port}" for host in hosts))
+        cluster.create_ledger("wildcard", *(f"quic://{host}:{port}" for host in hosts))
         streams = [LedgerStream(QuicClient(cluster, (host.strip("[]"), port))) for host in hosts]
         streams.pop(0).exchange_requests()
 
         # The first client has vanished. The others are idle and only answer keepalives.
         clients = [stream.client for stream in streams]
         metric = 'closes_total{reason="client_timeout"}'
-        run_clients_until(clients, lambda: sum_metric(cluster, metric) == 1)
+        run_clients_until(clients, lambda: cluster.sum_gateway_metric(metric) == 1)
 
         os.kill(cluster.gateways[0].pid, signal.SIGTERM)
-        run_clients_until(clients, lambda: sum_metric(cluster, "draining"))
+        run_clients_until(clients, lambda: cluster.sum_gateway_metric("draining"))
         late_client = QuicClient(cluster, clients[0].address)
         run_clients_until([*clients, late_client], lambda: late_client.close_event)
         assert late_client.wait_for_close().error_code == QuicErrorCode.CONNECTION_REFUSED
@@ -256,13 +235,13 @@ def test_wildcard_socket_keepalive_and_drain(tmp_path: Path) -> None:
 
 
 def test_anycast_client_rebinds_across_gateways(lab: Lab) -> None:
-    create_ledger(lab, "anycast", "quic://198.19.7.9:443")
+    lab.create_ledger("anycast", "quic://198.19.7.9:443")
     with lab.enter_namespace("clients-1"):
         stream = LedgerStream(QuicClient(lab, ("198.19.7.9", 443)))
         for _ in range(30):
             stream.exchange_requests(2, 5000)
             stream.client.rebind_socket()
-    assert sum_metric(lab, "quic_forwarded_packets_total") > 0
+    assert lab.sum_gateway_metric("quic_forwarded_packets_total") > 0
 
 
 def test_client_in_backoff_recovers_soon_after_a_gateway_pause(isolated_cluster: Cluster) -> None:

@@ -11,7 +11,7 @@ from aioquic.quic.packet import QuicErrorCode
 from cluster import Cluster, run_dev_cluster
 from pressure import read_heap_bytes
 from quic_client import Address, LedgerStream, QuicClient
-from test_quic_streams import create_scripted_service, send_commands, wait_for_event
+from scripted_quic_client import create_scripted_service, send_commands, wait_for_event
 
 MAX_HANDSHAKES = 32
 OPTIONS = [

@@ -11,19 +11,17 @@ import pytest
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from payload import generate_payload
 from quic_client import QuicClient, WebTransportClient
-from sidecar_commands import build_python_command, wrap_in_sidecar
+from scripted_quic_client import (
+    SERVICE_NAME,
+    create_scripted_service,
+    send_commands,
+    wait_for_event,
+)
 
-SERVICE = "scripted"
 H3_NO_ERROR, H3_INTERNAL_ERROR, H3_REQUEST_CANCELLED = 0x100, 0x102, 0x10C
 FIRST_WEBTRANSPORT_ERROR = 0x52E4A40FA8DB
 
 Connect = Callable[[], QuicClient]
-
-
-def create_scripted_service(cluster: Cluster, *sidecar_options: str) -> dict[str, int]:
-    script = Path(__file__).with_name("quic_service.py")
-    command = wrap_in_sidecar(build_python_command(script), *sidecar_options)
-    return cluster.create_service(SERVICE, "quic", "webtransport", command=command)
 
 
 @pytest.fixture(scope="module")
@@ -35,19 +33,6 @@ def ports(cluster: Cluster) -> dict[str, int]:
 def connect(request: pytest.FixtureRequest, cluster: Cluster, ports: dict[str, int]) -> Connect:
     client_class = QuicClient if request.param == "quic" else WebTransportClient
     return lambda: client_class(cluster, (cluster.gateways[0].public_ip, ports[request.param]))
-
-
-def send_commands(client: QuicClient, *commands: str) -> int:
-    """Send `commands` on a new stream, and return its id."""
-    stream_id = client.open_stream()
-    client.quic.send_stream_data(stream_id, "\n".join([*commands, ""]).encode())
-    client.send_packets()
-    return stream_id
-
-
-def wait_for_event(client: QuicClient, observer_id: int, expected: str) -> None:
-    while client.read_line(observer_id).decode() != expected:
-        pass
 
 
 def exchange_datagram(client: QuicClient) -> None:
@@ -95,7 +80,7 @@ def test_half_closed_service_stream_survives_a_move(cluster: Cluster, connect: C
     observer_id = send_commands(client, "observe", "open_bidirectional 10")
     client.run_until(lambda: client.streams[service_stream_id].is_finished)
     assert client.streams[service_stream_id].data == generate_payload(10)
-    cluster.run_command("move", SERVICE)
+    cluster.run_command("move", SERVICE_NAME)
     client.quic.send_stream_data(service_stream_id, bytes(70_000), end_stream=True)
     client.send_datagram(b"datagram")
     wait_for_event(client, observer_id, "input 70000")
@@ -135,7 +120,7 @@ def test_clean_close_by_service_delivers_every_byte(cluster: Cluster, connect: C
     client.run_until(lambda: stream.data)
     client.send_datagram(b"ping")
     client.send_packets()
-    cluster.run_command("move", SERVICE)
+    cluster.run_command("move", SERVICE_NAME)
     close = client.wait_for_close()
     assert stream.is_finished
     assert stream.data == generate_payload(4_000_000)
@@ -175,7 +160,7 @@ def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
     client.quic.send_stream_data(upload_id, b"x")
     client.run_for(0.2)
     client.upload_and_close(upload_id, bytes(99), has_fin=False)
-    cluster.run_command("move", SERVICE)
+    cluster.run_command("move", SERVICE_NAME)
     send_commands(observer, "resume")
     wait_for_event(observer, observer_id, "unfinished input 100")
     wait_for_event(observer, observer_id, "connection finished 0")
@@ -320,7 +305,7 @@ def test_upload_to_a_frozen_service_outlives_a_gateway_shutdown(tmp_path: Path) 
         client.quic.send_stream_data(upload_id, b"x")
         client.run_for(0.1)
         with ThreadPoolExecutor(1) as executor:
-            move = executor.submit(cluster.run_command, "move", SERVICE)
+            move = executor.submit(cluster.run_command, "move", SERVICE_NAME)
             client.run_for(1.5)
             client.upload_and_close(upload_id, bytes(99))
             os.kill(cluster.gateways[0].pid, signal.SIGTERM)

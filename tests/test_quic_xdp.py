@@ -10,13 +10,12 @@ from pathlib import Path
 import pytest
 from playwright.sync_api import expect, sync_playwright
 
-import test_browser
+from browser_chat import check_chat_through_moves
 from cluster import is_process_running, wait_until
 from conftest import CHROMIUM_ARGUMENTS
 from gateway_upgrade import create_upgrader
 from lab import Lab, run_lab
 from quic_client import LedgerStream, QuicClient, WebTransportClient
-from test_quic import create_ledger, repeat_during_command, sum_metric
 
 ANYCAST_ADDRESS = ("198.19.7.9", 443)
 IPV6_ADDRESS = ("fd00::1", 443)
@@ -43,8 +42,8 @@ def direct_lab(tmp_path: Path) -> Iterator[Lab]:
             run_ip(lab, member, f"address add fd00::{number}/64 dev direct nodad")
             run_ip(lab, member, "link set dev direct up")
         run_ip(lab, "operator", "route add 198.19.0.0/16 via 192.0.2.1")
-        create_ledger(lab, "ledger", "quic://198.19.7.9:443", "quic://[fd00::1]:443")
-        wait_until(lambda: sum_metric(lab, "quic_xdp_attached"), "the XDP program")
+        lab.create_ledger("ledger", "quic://198.19.7.9:443", "quic://[fd00::1]:443")
+        wait_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"), "the XDP program")
         yield lab
 
 
@@ -52,7 +51,7 @@ def direct_lab(tmp_path: Path) -> Iterator[Lab]:
 def routed_lab(tmp_path: Path) -> Iterator[Lab]:
     """A lab whose two gateways use AF_XDP behind its router."""
     with run_lab(tmp_path / "lab", *LAB_OPTIONS, "--set=gateway.quic.xdp_interface=public") as lab:
-        wait_until(lambda: sum_metric(lab, "quic_xdp_attached") == 2, "the XDP programs")
+        wait_until(lambda: lab.sum_gateway_metric("quic_xdp_attached") == 2, "the XDP programs")
         yield lab
 
 
@@ -80,9 +79,11 @@ def restart_gateway(lab: Lab, capabilities: str) -> None:
 def count_xdp_packets(lab: Lab, action: Callable[[], None]) -> tuple[float, float]:
     """Return the packets that the gateways received and sent through AF_XDP during `action`."""
     names = ["quic_xdp_received_packets_total", "quic_xdp_sent_packets_total"]
-    received_count, sent_count = (sum_metric(lab, name) for name in names)
+    received_count, sent_count = (lab.sum_gateway_metric(name) for name in names)
     action()
-    return sum_metric(lab, names[0]) - received_count, sum_metric(lab, names[1]) - sent_count
+    return lab.sum_gateway_metric(names[0]) - received_count, lab.sum_gateway_metric(
+        names[1]
+    ) - sent_count
 
 
 def check_xdp_use(lab: Lab, stream: LedgerStream) -> None:
@@ -106,7 +107,7 @@ def test_connections_use_xdp_through_moves_and_rebinding(direct_lab: Lab) -> Non
     streams = [LedgerStream(client) for client in clients]
     # Each service gets a worker of its own.
     for index in range(2):
-        create_ledger(lab, f"web-{index}", f"webtransport://198.19.8.{index + 1}:443")
+        lab.create_ledger(f"web-{index}", f"webtransport://198.19.8.{index + 1}:443")
         streams.append(LedgerStream(WebTransportClient(lab, (f"198.19.8.{index + 1}", 443))))
 
     def rebind_and_exchange() -> None:
@@ -117,7 +118,7 @@ def test_connections_use_xdp_through_moves_and_rebinding(direct_lab: Lab) -> Non
 
     for _ in range(3):
         rebind_and_exchange()
-    repeat_during_command(lab, rebind_and_exchange, "move", "ledger")
+    lab.repeat_during_command(rebind_and_exchange, "move", "ledger")
     for stream in streams[:2]:
         assert len(stream.pids) == 2
         stream.client.quic.change_connection_id()
@@ -172,7 +173,7 @@ def test_crash_and_exit_detach_the_program(direct_lab: Lab) -> None:
     gateway.kill()
     wait_until(lambda: not is_program_attached(lab), "the kernel to detach the program")
     restart_gateway(lab, ",+bpf,+net_admin,+net_raw,+ipc_lock")
-    wait_until(lambda: sum_metric(lab, "quic_xdp_attached"), "the XDP program")
+    wait_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"), "the XDP program")
     stream = LedgerStream(QuicClient(lab, ANYCAST_ADDRESS))
     check_xdp_use(lab, stream)
     os.kill(gateway.pid, signal.SIGTERM)
@@ -193,9 +194,9 @@ def test_successor_attaches_once_its_predecessor_has_exited(direct_lab: Lab) -> 
             stream.exchange_requests(2, 60_000)
             stream.client.rebind_socket()
             stream.exchange_requests(2, 60_000)
-        assert sum_metric(lab, "quic_xdp_attached") == 0
+        assert lab.sum_gateway_metric("quic_xdp_attached") == 0
         old_stream.client.close()
-        new_stream.client.run_until(lambda: sum_metric(lab, "quic_xdp_attached"))
+        new_stream.client.run_until(lambda: lab.sum_gateway_metric("quic_xdp_attached"))
         check_xdp_use(lab, new_stream)
 
 
@@ -207,17 +208,17 @@ def test_gateway_without_the_capability_uses_sockets(direct_lab: Lab) -> None:
     wait_until(lambda: "Operation not permitted" in log_path.read_text(), "the warning")
     LedgerStream(QuicClient(lab, ANYCAST_ADDRESS)).exchange_requests(2, 60_000)
     assert not is_program_attached(lab)
-    assert sum_metric(lab, "quic_xdp_attached") == 0
+    assert lab.sum_gateway_metric("quic_xdp_attached") == 0
 
 
 def test_routed_client_rebinds_across_gateways(routed_lab: Lab) -> None:
-    create_ledger(routed_lab, "ledger", "quic://198.19.7.9:443")
+    routed_lab.create_ledger("ledger", "quic://198.19.7.9:443")
     stream = LedgerStream(QuicClient(routed_lab, ANYCAST_ADDRESS))
     check_xdp_use(routed_lab, stream)
     for _ in range(30):
         stream.client.rebind_socket()
         stream.exchange_requests(2, 5000)
-    assert sum_metric(routed_lab, "quic_forwarded_packets_total") > 0
+    assert routed_lab.sum_gateway_metric("quic_forwarded_packets_total") > 0
 
 
 def test_browser_uses_xdp_beside_a_websocket(routed_lab: Lab) -> None:
@@ -228,5 +229,5 @@ def test_browser_uses_xdp_beside_a_websocket(routed_lab: Lab) -> None:
         browser = playwright.chromium.launch(
             executable_path=shutil.which("chromium"), args=arguments
         )
-        test_browser.test_chat_pages_stay_connected_through_moves(routed_lab, browser)
-    assert sum_metric(routed_lab, "quic_xdp_sent_packets_total") >= 6
+        check_chat_through_moves(routed_lab, browser)
+    assert routed_lab.sum_gateway_metric("quic_xdp_sent_packets_total") >= 6

@@ -9,10 +9,10 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, Cluster, run_splice, wait_until
-from test_reload import rotate_authority
+from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_splice, wait_until
+from node_maintenance import rotate_authority
 
-LEDGER = ["--", SPLICE_BINARY, "example", "ledger"]
+LEDGER = ["--", *LEDGER_COMMAND]
 
 
 def issue_key(cluster: Cluster, subject: str) -> Cluster:

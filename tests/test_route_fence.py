@@ -3,13 +3,13 @@
 import contextlib
 import socket
 
-from cluster import SPLICE_BINARY, is_process_running, wait_until
+from cluster import LEDGER_COMMAND, is_process_running, wait_until
 from lab import Lab
 
 
 def create_ledger(lab: Lab, name: str, host: str, *ports: int) -> None:
     options = [f"--host={host}", *(f"--listen=tcp://0.0.0.0:{port}" for port in ports)]
-    lab.run_command("service", "create", name, *options, "--", SPLICE_BINARY, "example", "ledger")
+    lab.run_command("service", "create", name, *options, "--", *LEDGER_COMMAND)
 
 
 def set_ports(lab: Lab, name: str, *ports: int) -> None:

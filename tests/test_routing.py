@@ -1,60 +1,16 @@
 """A client reaches the service that owns the address, name and path that it dialled."""
 
-import http.client
-import io
-import select
 import socket
-import ssl
-import sys
 import zlib
 from pathlib import Path
 
 import pytest
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, run_dev_cluster
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster
 from lab import run_lab
+from named_http_client import TIMEOUT_S, create_http_server, open_socket, read_response
 from payload import generate_payload
-from sidecar_commands import wrap_in_sidecar
-
-TIMEOUT_S = 30
-LEDGER_COMMAND = [SPLICE_BINARY, "example", "ledger"]
-SERVER_FILE = str(Path(__file__).with_name("named_http_server.py"))
-
-
-def create_ledger(cluster: Cluster, name: str, url: str) -> None:
-    cluster.run_command("service", "create", name, f"--listen={url}", "--", *LEDGER_COMMAND)
-
-
-def create_http_server(cluster: Cluster, name: str, url: str) -> None:
-    command = wrap_in_sidecar([sys.executable, SERVER_FILE, name], "--forward=127.0.0.1:0")
-    cluster.run_command("service", "create", name, f"--listen={url}", "--", *command)
-
-
-def open_socket(cluster: Cluster, scheme: str, port: int, server_name: str) -> socket.socket:
-    connection = socket.create_connection((cluster.gateways[0].public_ip, port), TIMEOUT_S)
-    if scheme == "ws":
-        return connection
-    context = cluster.create_tls_context()
-    context.check_hostname = False
-    client = context.wrap_socket(connection, server_hostname=server_name)
-    read_session_ticket(client)
-    return client
-
-
-def read_session_ticket(client: ssl.SSLSocket) -> None:
-    """`connect` reads in a second thread, and OpenSSL cannot process a ticket during a write."""
-    client.setblocking(False)
-    while not (client.session and client.session.has_ticket):
-        assert select.select([client], [], [], TIMEOUT_S)[0], "no session ticket arrived"
-        with pytest.raises(ssl.SSLWantReadError):
-            client.recv(1)
-    client.settimeout(TIMEOUT_S)
-
-
-def read_response(reader: io.BufferedIOBase) -> tuple[int, str]:
-    status = int(reader.readline().split()[1])
-    return status, reader.read(int(http.client.parse_headers(reader)["Content-Length"])).decode()
 
 
 @pytest.mark.parametrize("scheme", ["ws", "wss"])
@@ -65,7 +21,7 @@ def test_most_specific_name_and_longest_path_win(cluster: Cluster, scheme: str) 
         "match": "/match/1/?server_name=play.test",
         "tenants": "?server_name=*.play.test",
     }.items():
-        create_ledger(cluster, f"{scheme}-{name}", f"{scheme}://0.0.0.0:{port}{suffix}")
+        cluster.create_ledger(f"{scheme}-{name}", f"{scheme}://0.0.0.0:{port}{suffix}")
 
     for host, path, expected in [
         ("play.test", "/", "lobby"),
@@ -84,7 +40,7 @@ def test_most_specific_name_and_longest_path_win(cluster: Cluster, scheme: str) 
 @pytest.mark.parametrize("ip_format", ["{}", "[::ffff:{}]"])
 def test_specific_ip_wins_over_the_wildcard(cluster: Cluster, ip_format: str) -> None:
     port, ip = cluster.allocate_port(), ip_format.format(cluster.gateways[0].public_ip)
-    create_ledger(cluster, f"any-{port}", f"tcp://0.0.0.0:{port}")
+    cluster.create_ledger(f"any-{port}", f"tcp://0.0.0.0:{port}")
     # It fails in the end, because the second gateway cannot bind the first one's address.
     arguments = [f"one-{port}", f"--listen=tcp://{ip}:{port}", "--", *LEDGER_COMMAND]
     cluster.run_command("service", "create", *arguments, check=False)
@@ -102,7 +58,7 @@ def test_each_request_of_a_pooled_connection_reaches_its_own_service(
     for name, path, host in [("a", "", "a.test"), ("b", "", "b.test"), ("c", "/c", "a.test")]:
         url = f"{scheme}://0.0.0.0:{port}{path}?server_name={host}"
         create_http_server(cluster, f"{scheme}-{name}", url)
-    create_ledger(cluster, f"{scheme}-d", f"{scheme}://0.0.0.0:{port}?server_name=d.test")
+    cluster.create_ledger(f"{scheme}-d", f"{scheme}://0.0.0.0:{port}?server_name=d.test")
     exchanges = []
     for name, host, path, headers, body in [
         ("a", "a.test", "/", "", b""),
@@ -192,9 +148,9 @@ def test_gateway_without_public_ips_serves_a_specific_ip_beside_the_wildcard(
                 client.sendall(b"request\n")
                 return client.makefile().readline().split()[3]
 
-        create_ledger(lab, "earlier", "tcp://127.0.0.2:1000")
-        create_ledger(lab, "wildcard", "tcp://0.0.0.0:1000")
-        create_ledger(lab, "later", "tcp://127.0.0.3:1000")
+        lab.create_ledger("earlier", "tcp://127.0.0.2:1000")
+        lab.create_ledger("wildcard", "tcp://0.0.0.0:1000")
+        lab.create_ledger("later", "tcp://127.0.0.3:1000")
         names = [fetch_service_name(f"127.0.0.{number}") for number in (1, 2, 3)]
         assert names == ["wildcard", "earlier", "later"]
         lab.run_command("service", "update", "wildcard", "--listen=tcp://0.0.0.0:1001")

@@ -5,8 +5,6 @@ import itertools
 import json
 import os
 import signal
-import subprocess
-import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -22,6 +20,7 @@ from sidecar_commands import (
     SDK_DIRECTORY,
     build_example_command,
     build_python_command,
+    run_conformance_suite,
     wrap_in_sidecar,
 )
 
@@ -49,14 +48,9 @@ def send_instruction(client: ClientConnection, instruction: str) -> int:
     return int(reply)
 
 
-def run_conformance_suite(command: list[str]) -> subprocess.CompletedProcess[str]:
-    suite = SDK_DIRECTORY / "conformance/conformance.py"
-    return subprocess.run([sys.executable, suite, *command], capture_output=True, text=True)
-
-
 @pytest.mark.parametrize("language", LANGUAGES)
 def test_library_conforms(language: str) -> None:
-    result = run_conformance_suite(build_example_command(language, "conformance"))
+    result = run_conformance_suite(*build_example_command(language, "conformance"))
     assert result.returncode == 0, result.stdout
 
 
@@ -64,7 +58,7 @@ def test_conformance_suite_finds_a_library_that_ignores_dirty_parts(tmp_path: Pa
     service = (SDK_DIRECTORY / "python/examples/conformance.py").read_text()
     script = tmp_path / "broken.py"
     script.write_text(service.replace("self.context.mark_dirty(key)", "pass"))
-    result = run_conformance_suite(build_python_command(script))
+    result = run_conformance_suite(*build_python_command(script))
     assert result.returncode == 1
     assert "FAILED check_only_dirty_parts" in result.stdout
 

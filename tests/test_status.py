@@ -14,7 +14,7 @@ from pathlib import Path
 from playwright.sync_api import Browser, Page, expect
 from websockets.sync.client import connect
 
-from cluster import SPLICE_BINARY, Cluster, wait_until
+from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, wait_until
 from lab import Lab
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
@@ -60,9 +60,7 @@ def test_status_and_dashboard_list_the_same_faults(
         for path in ["/dashboard/overview", "v1/backup", "dashboard/..%2fv1%2fbackup"]:
             assert not page.evaluate("(path) => fetch(path).then((reply) => reply.ok)", path)
         definition = [f"--listen=tcp://0.0.0.0:{port}", "--host=host-1", "--no-wait"]
-        cluster.run_command(
-            "service", "create", "unbound", *definition, "--", SPLICE_BINARY, "example", "ledger"
-        )
+        cluster.run_command("service", "create", "unbound", *definition, "--", *LEDGER_COMMAND)
         wait_until(lambda: cluster.get_holder("unbound"), "a holder")
         cluster.gateways[1].kill()
         cluster.agents[2].kill()

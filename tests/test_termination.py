@@ -11,11 +11,9 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from delay_relay import DelayRelay
 from sidecar_commands import build_example_command, wrap_in_sidecar
-from test_control_delay import DelayRelay, loop
-from test_sdk import connect_store, run_joined_store
-
-__all__ = ["loop"]
+from store_client import connect_store, run_joined_store
 
 TIMEOUT_S = 30
 # After SIGTERM, it needs longer to save than the sidecar's default for a deleted service.
@@ -68,12 +66,12 @@ def test_child_gets_the_stop_timeout_of_the_agent(tmp_path: Path) -> None:
 
 
 def test_standby_that_is_terminated_during_its_join_frees_the_move(
-    cluster: Cluster, loop: asyncio.AbstractEventLoop
+    cluster: Cluster, background_loop: asyncio.AbstractEventLoop
 ) -> None:
     name, port = "terminated-standby", cluster.allocate_port()
     cluster.run_command("service", "create", name, "--external", f"--listen=ws://0.0.0.0:{port}")
     token = cluster.run_json("service", "token", name)["token"]
-    relay = DelayRelay(loop)
+    relay = DelayRelay(background_loop)
     relay.delay_s = 0.3
 
     def add_relay(address: str) -> str:

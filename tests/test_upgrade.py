@@ -2,9 +2,7 @@
 
 import asyncio
 import json
-import os
 import shutil
-import signal
 import tarfile
 from pathlib import Path
 from typing import Any
@@ -16,13 +14,13 @@ from cluster import (
     SPLICE_BINARY,
     Cluster,
     Node,
-    is_process_running,
     run_dev_cluster,
     run_splice,
     wait_until,
 )
 from ledger_clients import SCHEMES, Ledger
 from ledger_load import run_clients
+from node_maintenance import restart_node
 from sidecar_commands import build_example_command
 
 GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
@@ -54,15 +52,6 @@ def test_released_control_disk_opens_whole(tmp_path: Path) -> None:
 
 def list_definitions(services: list[dict[str, Any]]) -> list[list[Any]]:
     return [[service[key] for key in DEFINITION_KEYS] for service in services]
-
-
-def restart_node(cluster: Cluster, node: Node, should_erase_disk: bool = False) -> None:
-    os.kill(node.pid, signal.SIGTERM)
-    wait_until(lambda: not is_process_running(node.pid), f"{node.name} to exit")
-    if should_erase_disk:
-        shutil.rmtree(node.data_directory)
-    cluster.restart_node(node)
-    wait_until(node.is_ready, f"{node.name} to be ready")
 
 
 def upgrade_node(cluster: Cluster, node: Node) -> None:

@@ -4,7 +4,7 @@ import ssl
 
 import pytest
 
-from cluster import SPLICE_BINARY, Cluster
+from cluster import LEDGER_COMMAND, Cluster
 from quic_client import Address, Headers, LedgerStream, WebTransportClient, build_request
 
 H3_REQUEST_REJECTED = 0x10B
@@ -20,9 +20,7 @@ def address(cluster: Cluster) -> Address:
     port = cluster.allocate_port()
     for name, suffix in URL_SUFFIXES.items():
         listen = f"--listen=webtransport://0.0.0.0:{port}{suffix}"
-        cluster.run_command(
-            "service", "create", name, listen, "--", SPLICE_BINARY, "example", "ledger"
-        )
+        cluster.run_command("service", "create", name, listen, "--", *LEDGER_COMMAND)
     return cluster.gateways[0].public_ip, port
 
 

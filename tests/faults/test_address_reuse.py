@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 
-from cluster import Node, wait_until
+from cluster import wait_until
 from faults.capture import capture_packets
 from faults.handover import signal_group
 from faults.load import run_checked_load, run_load
@@ -23,10 +23,6 @@ PAYLOAD_MARKER = "a/gateway-"
 def lab(tmp_path: Path) -> Iterator[Lab]:
     with run_lab(tmp_path, "--pool-size=3") as running_lab:
         yield running_lab
-
-
-def read_metric(gateway: Node, name: str) -> float:
-    return gateway.read_metrics().get(f"splice_gateway_{name}", 0)
 
 
 def select_next_host(lab: Lab, *services: RecordedService) -> str:
@@ -55,8 +51,8 @@ def test_stale_gateway_sends_nothing_readable_to_the_next_owner(lab: Lab) -> Non
         move_to_address(service_b, next_host, old_holder)
         with run_load(service_a):
             metric = 'link_failures_total{reason="identity"}'
-            wait_until(lambda: read_metric(gateway, metric), "a dial that reaches service b")
-            wait_until(lambda: read_metric(gateway, "map_stale"), "a stale map")
+            wait_until(lambda: gateway.read_gateway_metric(metric), "a dial that reaches service b")
+            wait_until(lambda: gateway.read_gateway_metric("map_stale"), "a stale map")
             load.wait_for_progress(service_b)
             lab.heal_partitions()
     assert private_capture.count_packets(f"src {gateway.ip} and dst {old_ip}") > 0

@@ -11,7 +11,7 @@ from cluster import wait_until
 from faults.checks import check_stall
 from faults.scenario import PARTITIONS, Scenario, run_scenario
 from floods import FLOOD_KINDS, run_flood
-from test_reload import reload_node, rotate_authority, set_key
+from node_maintenance import reload_node, rotate_authority, set_key
 
 pytestmark = pytest.mark.full_matrix
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, Cluster, Node, is_process_running, run_dev_cluster
+from cluster import LEDGER_COMMAND, Cluster, Node, is_process_running, run_dev_cluster
 from quic_client import TIMEOUT_S, Address, LedgerStream, QuicClient
 
 HELD_CONNECTION_COUNT = 200
@@ -53,9 +53,7 @@ def test_every_handshake_completes_through_five_upgrades(tmp_path: Path) -> None
         old, new = cluster.gateways
         address = old.public_ip, cluster.allocate_port()
         listen = "--listen=quic://{}:{}".format(*address)
-        cluster.run_command(
-            "service", "create", "a", listen, "--", SPLICE_BINARY, "example", "ledger"
-        )
+        cluster.run_command("service", "create", "a", listen, "--", *LEDGER_COMMAND)
         new.kill()
         streams: list[LedgerStream] = []
         for _ in range(UPGRADE_COUNT):

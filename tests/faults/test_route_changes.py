@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, Node, wait_until
+from cluster import LEDGER_COMMAND, Node, wait_until
 from faults.ownership import Endpoint, run_probes
 from faults.scenario import run_scenario
 from faults.transports import WEBSOCKET_PATH
@@ -36,8 +36,9 @@ class Routes:
         for endpoint in self.endpoints:
             for url in endpoint.list_urls():
                 self.generator.choice([*urls.values(), []]).append(url)
-        command = [SPLICE_BINARY, "example", "ledger"]
-        services = [{"name": name, "listen": urls[name], "command": command} for name in urls]
+        services = [
+            {"name": name, "listen": urls[name], "command": LEDGER_COMMAND} for name in urls
+        ]
         path = self.lab.directory / "services.json"
         path.write_text(json.dumps({"services": services}))
         self.run_change("apply", "-f", str(path))

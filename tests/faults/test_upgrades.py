@@ -13,7 +13,7 @@ from cluster import wait_until
 from faults.handover import STEP_BREAKPOINTS, hold_handover
 from faults.history import QUIC_KINDS, Outage
 from faults.scenario import Scenario, run_scenario
-from test_gateway_upgrade_faults import COMMIT_NUMBER, inject_fault
+from gateway_upgrade import COMMIT_NUMBER, inject_fault
 
 
 def upgrade_twice(scenario: Scenario, stack: contextlib.ExitStack) -> None:
