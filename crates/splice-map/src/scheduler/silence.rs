@@ -74,8 +74,9 @@ impl SilenceTracker {
             .collect();
         let mut counted_machine_ids = BTreeSet::new();
         let mut is_separate_failure = |node: &Node| match node {
-            Node::Host(name) if !live_machine_ids.is_empty() => get_machine_id(name)
-                .is_none_or(|id| live_machine_ids.contains(&id) || counted_machine_ids.insert(id)),
+            Node::Host(name) => get_machine_id(name).is_none_or(|id| {
+                live_machine_ids.iter().all(|&other| other == id) || counted_machine_ids.insert(id)
+            }),
             _ => true,
         };
         let roles: Vec<_> = (self.silent_nodes.iter())

@@ -169,14 +169,17 @@ fn start_that_fails_on_a_silent_host_causes_no_quarantine() {
 
 #[test]
 fn agents_of_one_dead_machine_are_not_an_outage() {
-    let mut fleet = create_fleet(3);
-    for (index, machine_id) in [7, 7, 8].into_iter().enumerate() {
+    let mut fleet = create_fleet(4);
+    for (index, machine_id) in [7, 7, 7, 8].into_iter().enumerate() {
         let origin = Some(AgentOrigin { machine_id, lock_id: index as u64 });
         let registration =
             HostRegistration { origin, ..build_registration(&format!("10.{index}.0.0/16:7000")) };
         fleet.apply(Command::RegisterHost { name: format!("h{index}"), registration }).unwrap();
     }
     fleet.silence_nodes(&["h0", "h1"]);
-    fleet.run_for(7_000);
-    assert_eq!(fleet.count_takeovers(), 2);
+    // The agents' last heartbeats are spread over one interval.
+    fleet.run_for(400);
+    fleet.silence_nodes(&["h0", "h1", "h2"]);
+    fleet.run_for(6_600);
+    assert_eq!(fleet.count_takeovers(), 3);
 }
