@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import threading
 import time
 from collections.abc import Iterator
@@ -15,7 +16,7 @@ from cluster import Cluster, Node
 from faults.transports import TRANSPORT_OPENERS
 from ledger_clients import Ledger
 
-PROBE_INTERVAL_S = 0.1
+PROBE_INTERVAL_S = 0.4
 PROBE_TIMEOUT_S = 10
 
 
@@ -94,19 +95,20 @@ async def fetch_service_name(ledger: Ledger, gateway: Node, scheme: str) -> str 
 def run_probes(cluster: Cluster, endpoints: list[Endpoint]) -> Iterator[None]:
     """Dial each endpoint on each gateway continually, and check the record after the context."""
     is_stopping = threading.Event()
+    ledger = Ledger("", {it.scheme: it.port for it in endpoints}, cluster.ca_file)
 
     async def probe_endpoint(endpoint: Endpoint, gateway: Node) -> None:
-        ledger = Ledger("", {endpoint.scheme: endpoint.port}, cluster.ca_file)
-        while not is_stopping.is_set():
-            start_time = time.monotonic()
-            name = await fetch_service_name(ledger, gateway, endpoint.scheme)
-            endpoint.probes.append(Probe(gateway.name, start_time, time.monotonic(), name))
-            await asyncio.sleep(PROBE_INTERVAL_S)
+        start_time = time.monotonic()
+        name = await fetch_service_name(ledger, gateway, endpoint.scheme)
+        endpoint.probes.append(Probe(gateway.name, start_time, time.monotonic(), name))
 
     async def probe_endpoints() -> None:
-        await asyncio.gather(
-            *(probe_endpoint(it, gateway) for it in endpoints for gateway in cluster.gateways)
-        )
+        # Open loop, because a probe of an unreachable owner can block for a whole fault.
+        async with asyncio.TaskGroup() as tasks:
+            while not is_stopping.is_set():
+                for endpoint, gateway in itertools.product(endpoints, cluster.gateways):
+                    tasks.create_task(probe_endpoint(endpoint, gateway))
+                await asyncio.sleep(PROBE_INTERVAL_S)
 
     with ThreadPoolExecutor(1) as executor:
         result = executor.submit(asyncio.run, probe_endpoints())

@@ -23,7 +23,10 @@ LAB_OPTIONS = ["--pool-size=8", "--set=gateway.worker_count=2"]
 PARTITIONS = {
     "stale_gateway": "--from=gateway-1 --to=control",
     "stale_gateway_and_host": "--from=gateway-1,{host} --to=control",
-    "isolated_gateway_and_host": "--from=gateway-1,{host} --to=control,gateway-2,{other_hosts}",
+    "isolated_gateway_and_host": (
+        "--from=gateway-1,{host} --to=control,gateway-2,{others[0]},{others[1]}"
+    ),
+    "two_isolated_hosts": "--from={host},{others[0]} --to=control,gateway",
     "isolated_hosts": "--from=agent --to=control,gateway",
     "isolated_gateways": "--from=gateway --to=control,agent",
 }
@@ -51,7 +54,7 @@ class Scenario:
         with contextlib.ExitStack() as stack:
             if name in PARTITIONS:
                 hosts = [node.name for node in self.lab.agents if node.name != holder["host"]]
-                options = PARTITIONS[name].format(host=holder["host"], other_hosts=",".join(hosts))
+                options = PARTITIONS[name].format(host=holder["host"], others=hosts)
                 stack.callback(self.lab.heal_partitions)
                 self.lab.add_partition(*options.split())
             elif name != "none":

@@ -4,6 +4,7 @@ import contextlib
 import json
 import random
 import time
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -17,6 +18,7 @@ from lab import Lab
 SEED_COUNT = 24
 SERVICE_NAMES = ["red", "green", "blue"]
 FAULTS = ["stale_gateway", "stale_gateway_and_host", "isolated_gateway_and_host", "gateway-pause"]
+CHANGES = ["upgrade", "delete", "restore"]
 EFFECT_TIMEOUT_S = 4
 
 
@@ -79,11 +81,18 @@ def test_promises_hold_during_route_changes(seed: int, io_path: str, tmp_path: P
             routes.swap_urls()
             routes.wait_for_owners(lab.gateways)
             backup_file = scenario.save_backup()
-            for change in generator.sample(["upgrade", "delete", "restore"], 3):
-                fault, name = generator.choice(FAULTS), generator.choice(SERVICE_NAMES)
+            changes = generator.sample(CHANGES, len(CHANGES))
+            for change, fault in zip(changes, generator.sample(FAULTS, len(changes)), strict=True):
                 print(fault, change)
+                name, moving_name = generator.sample(SERVICE_NAMES, 2)
+                routes.swap_urls()
+                routes.wait_for_owners(lab.gateways)
+                # The faults cut off the host of the recording service.
+                host = lab.get_holder(scenario.service.name)["host"]
+                if wait_until(partial(lab.get_holder, name), "a holder")["host"] != host:
+                    lab.run_command("move", name, f"--to={host}")
                 with scenario.inject_fault(fault):
-                    lab.run_command("move", name, "--no-wait")
+                    lab.run_command("move", moving_name, "--no-wait")
                     if change == "delete":
                         routes.run_change("service", "delete", name)
                     if change == "restore":
