@@ -237,11 +237,25 @@ impl<L: Copy> WorkerCore<L> {
             }
             Some(Err(OpenError::TextTooLong)) => CloseReason::HandshakeFailed,
             _ if !is_overdue => return false,
+            None if self.can_wait_with_other_tunnel(key, service) => {
+                self.set_client_timer(key, Some(self.settings.connect_timeout));
+                return false;
+            }
             Some(Err(OpenError::BudgetExhausted)) => AbortReason::BudgetExhausted.into(),
             _ => CloseReason::ConnectTimeout,
         };
         self.fail_client(key, reason);
         true
+    }
+
+    /// Returns whether an overdue client stalls with the established clients of its service's other
+    /// tunnels, as it would with those of its own.
+    fn can_wait_with_other_tunnel(&self, key: ClientKey, service: ServiceKey) -> bool {
+        let has_streams = |&other: &ServiceKey| {
+            self.backends[other].upstream.tunnel().is_some_and(|tunnel| tunnel.stream_count() > 0)
+        };
+        self.now < self.clients[key].start_time + self.settings.tunnel.tunnel_timeout
+            && self.list_backend_keys(self.backends[service].service.id).iter().any(has_streams)
     }
 
     fn enter_open_phase(&mut self, key: ClientKey, stream: StreamKey) {

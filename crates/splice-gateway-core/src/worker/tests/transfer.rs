@@ -1,12 +1,12 @@
 //! Backends that move to another core.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use splice_api::Scheme;
 use splice_proto::{frame::AbortReason, id::InstanceId};
 
 use super::fixture::*;
-use crate::{ClientEvent::*, CloseReason, Destination};
+use crate::{ClientEvent::*, ClientKey, CloseReason, Destination, Service};
 
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -67,14 +67,34 @@ fn timeouts_of_a_waiting_client_and_of_a_detached_tunnel_continue() {
 fn quic_client_keeps_a_tunnel_of_its_own_in_the_predecessor() {
     let mut fixture = Fixture::new();
     let service = fixture.create_service(1, 1);
-    let destination = Destination::from_address(Scheme::Quic, ([192, 0, 2, 1], 1).into());
-    let quic_key = fixture.core.add_client(Scheme::Quic, destination.address, None, |key| key);
-    let info = destination.describe_connection(destination.address).into();
-    fixture.core.open_client(quic_key, &service, info, destination.create_stamp(service.id));
+    let quic_key = connect_quic_client(&mut fixture, &service);
     let tcp_key = fixture.connect_client(&service);
     let [quic_stream, tcp_stream] = [quic_key, tcp_key].map(|key| fixture.expect_stream(key));
     let (clients, mut predecessor) = fixture.upgrade_core(&service, TUNNEL_TIMEOUT);
     assert_eq!(clients.len(), 1);
     assert_eq!(predecessor.get_tunnel(quic_stream.tunnel).unwrap().stream_count(), 1);
     assert!(predecessor.get_tunnel(tcp_stream.tunnel).is_none());
+}
+
+#[test]
+fn first_quic_client_stalls_with_the_established_tcp_clients() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let tcp_key = fixture.connect_client(&service);
+    fixture.expect_stream(tcp_key);
+    fixture.is_reachable = false;
+    let quic_key = connect_quic_client(&mut fixture, &service);
+    fixture.advance_time(3 * CONNECT_TIMEOUT_S);
+    assert_eq!(fixture.take_events(quic_key), []);
+    fixture.is_reachable = true;
+    fixture.advance_time(3);
+    fixture.expect_stream(quic_key);
+}
+
+fn connect_quic_client(fixture: &mut Fixture, service: &Arc<Service>) -> ClientKey {
+    let destination = Destination::from_address(Scheme::Quic, ([192, 0, 2, 1], 1).into());
+    let quic_key = fixture.core.add_client(Scheme::Quic, destination.address, None, |key| key);
+    let info = destination.describe_connection(destination.address).into();
+    fixture.core.open_client(quic_key, &service, info, destination.create_stamp(service.id));
+    quic_key
 }
