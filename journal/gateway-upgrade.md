@@ -32,6 +32,8 @@ The alternatives in this table were rejected by reasoning, and not built.
   now installed just before the commit.
 - A link's `Hello` gives the instance two timeouts, so an inherited link kept the old values. Such links are
   dialled again, a few each second.
+- Starting the workers before the listeners shortened the stall, but the successor then read its UDP sockets
+  before it counted as accepting. One run with 34 upgrades showed four refused QUIC clients.
 - Closing a shared socket does not remove it from epoll, and `shutdown` on a shared listener stops it for both.
 
 ## The stall

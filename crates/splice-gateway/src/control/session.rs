@@ -294,6 +294,14 @@ impl Session {
     }
 
     fn update_admission(&self) {
+        self.update_accepting();
+        let error_count = self.listeners.borrow_mut().reconcile_sockets();
+        self.data_path.recorder.metrics.listen_errors.set(error_count as i64);
+        self.update_readiness();
+    }
+
+    /// Tells the workers whether to take new clients. They must know before they read a listener.
+    pub(super) fn update_accepting(&self) {
         let (lifecycle, has_map) = (self.lifecycle.get(), self.incarnation.get().is_some());
         let is_accepting = has_map
             && !self.is_drain_requested.get()
@@ -302,8 +310,6 @@ impl Session {
             (&mut self.listeners.borrow_mut(), &self.data_path.recorder.metrics);
         listeners.set_accepting(is_accepting);
         metrics.draining.set((!is_accepting).into());
-        metrics.listen_errors.set(listeners.reconcile_sockets() as i64);
-        self.update_readiness();
     }
 
     pub(super) fn update_readiness(&self) {

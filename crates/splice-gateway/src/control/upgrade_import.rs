@@ -143,6 +143,7 @@ impl PendingUpgrade {
 
         let connection_count = data_path.balancer.count_connections();
         session.predecessors.inherit_processes(self.predecessors);
+        session.update_accepting();
         for worker in self.workers {
             worker.send(Import::Commit).expect("a worker that fails ends the process");
         }
