@@ -95,6 +95,6 @@ fn connect_quic_client(fixture: &mut Fixture, service: &Arc<Service>) -> ClientK
     let destination = Destination::from_address(Scheme::Quic, ([192, 0, 2, 1], 1).into());
     let quic_key = fixture.core.add_client(Scheme::Quic, destination.address, None, |key| key);
     let info = destination.describe_connection(destination.address).into();
-    fixture.core.open_client(quic_key, &service, info, destination.create_stamp(service.id));
+    fixture.core.open_client(quic_key, service, info, destination.create_stamp(service.id));
     quic_key
 }
