@@ -64,12 +64,7 @@ impl RouteMap {
                 }
                 Err(_) => {
                     let service_id = ServiceId(self.cluster.random.draw_id());
-                    self.insert_service(Box::new(ServiceRecord::new(
-                        service_id,
-                        spec,
-                        self.version(),
-                    )));
-                    self.assign_initial_gateways(service_id);
+                    self.add_service(service_id, spec);
                 }
             }
         }

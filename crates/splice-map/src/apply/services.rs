@@ -22,9 +22,14 @@ impl RouteMap {
         let service_id = ServiceId(self.cluster.random.draw_id());
         self.check_spec(service_id, &spec)?;
         self.check_change(None, &spec)?;
+        self.add_service(service_id, spec);
+        Ok(self.build_service_reply(service_id))
+    }
+
+    /// Adds a service whose `spec` has been checked.
+    pub(super) fn add_service(&mut self, service_id: ServiceId, spec: ServiceSpec) {
         self.insert_service(Box::new(ServiceRecord::new(service_id, spec, self.version())));
         self.assign_initial_gateways(service_id);
-        Ok(self.build_service_reply(service_id))
     }
 
     pub(super) fn redefine_service(
