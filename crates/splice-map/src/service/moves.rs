@@ -312,8 +312,12 @@ impl ServiceRecord {
     }
 
     pub fn cancel_move(&mut self, move_id: MoveId, cluster: &mut Cluster) -> Option<()> {
-        let reason = "cancelled by an operator".to_owned();
         let record = self.get_move_mut(move_id)?;
+        let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
+        let reason = match operation.and_then(|operation| operation.halt_reason.as_ref()) {
+            Some(halt_reason) => format!("its operation has halted: {halt_reason}"),
+            None => "cancelled by an operator".to_owned(),
+        };
         record.is_cancelled = true;
         match record.target() {
             Some(target) => self.abandon_attempt(target.epoch, reason, cluster),

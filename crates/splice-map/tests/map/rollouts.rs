@@ -106,15 +106,17 @@ fn service_that_dies_during_its_rollback_restarts_with_the_previous_revision() {
 fn canary_that_cannot_start_halts_the_rollout_without_loss() {
     let mut fleet = Fleet::with_programs(10, None);
     fleet.set_command(0..10, "bad");
-    let id = fleet.start_operation(build_rollout()).operation_id.unwrap();
+    let plan = fleet.start_operation(build_rollout());
     for _ in 0..100 {
         fleet.tick();
         for (_, target) in fleet.list_instances().into_iter().filter(|(_, it)| is_bad_build(it)) {
             fleet.report_exit(target.instance_id);
         }
     }
-    let operation = fleet.finish_operation(id, is_bad_build);
+    let operation = fleet.finish_operation(plan.operation_id.unwrap(), is_bad_build);
     assert_eq!((operation.failed_count, operation.cancelled_count), (1, 9));
+    let reasons = plan.moves.iter().filter_map(|it| fleet.get_move(it.move_id.unwrap()).reason);
+    assert_eq!(reasons.filter(|it| it.starts_with("its operation has halted")).count(), 9);
     assert_eq!(fleet.count_takeovers(), 0);
 }
 
