@@ -106,3 +106,17 @@ def test_replacing_every_control_node_costs_no_connection(tmp_path: Path) -> Non
             cluster.run_command("move", "ledger")
 
         run_under_load(cluster, replace_and_move)
+
+
+def test_node_that_is_added_during_a_rotation_trusts_both_roots(tmp_path: Path) -> None:
+    directory = f"--directory={tmp_path}"
+    init = ["init", directory, "--control=127.8.0.1", "--gateway=127.8.0.1", "--host=127.8.0.1"]
+    run_splice(*init)
+    for index, (step, root_count) in enumerate([("trust", 2), ("switch", 2), ("finish", 1)], 2):
+        run_splice("rotate-ca", step, directory)
+        expected = (tmp_path / "nodes/control-1/ca.pem").read_text()
+        assert expected.count("BEGIN CERTIFICATE") == root_count
+        init.append(f"--control=127.8.0.{index}")
+        run_splice(*init)
+        for member in [f"nodes/control-{index}", "operator"]:
+            assert (tmp_path / member / "ca.pem").read_text() == expected, f"after {step}"

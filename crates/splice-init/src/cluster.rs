@@ -18,6 +18,7 @@ use crate::{
     layout,
     layout::DATA_DIRECTORY,
     node_config::{PUBLIC_CERTIFICATE_FILE, PUBLIC_KEY_FILE, generate_config},
+    rotation::read_trusted_roots,
     topology::{NodeSpec, Role, Topology},
 };
 
@@ -36,7 +37,7 @@ struct NodeWriter<'a> {
     cluster_directory: &'a Path,
     purpose: Purpose,
     control_addresses: Vec<SocketAddr>,
-    root: Authority,
+    ca_pem: String,
     intermediate: Authority,
     public_certificate: CertificatePem,
 }
@@ -102,7 +103,7 @@ impl<'a> NodeWriter<'a> {
             cluster_directory,
             purpose,
             control_addresses: topology.list_control_addresses(),
-            root,
+            ca_pem: read_trusted_roots(&authority_directory)?,
             intermediate,
             public_certificate,
         })
@@ -172,7 +173,7 @@ impl<'a> NodeWriter<'a> {
         let certificate =
             self.intermediate.issue_certificate(identity, ip.as_slice(), DEFAULT_LIFETIME)?;
         let files = CredentialFiles::default().resolve_paths(directory);
-        Ok(files.write(self.root.certificate_pem(), &certificate)?)
+        Ok(files.write(&self.ca_pem, &certificate)?)
     }
 }
 

@@ -42,9 +42,7 @@ enum Step {
 /// Runs one step, which may be repeated, and prints what the operator must do next.
 pub fn run_rotation(RotationArguments { step, directory }: RotationArguments) -> Result<()> {
     let authority_directory = directory.join(layout::AUTHORITY_DIRECTORY);
-    let root_file = authority_directory.join("root.pem");
-    let root_pem = fs::read_to_string(&root_file)
-        .with_context(|| format!("cannot read {}", root_file.display()))?;
+    let root_pem = read_root(&authority_directory.join("root.pem"))?;
     let next_directory = authority_directory.join(NEXT_DIRECTORY);
     let previous_root_file = authority_directory.join(PREVIOUS_ROOT_FILE);
     match step {
@@ -53,8 +51,8 @@ pub fn run_rotation(RotationArguments { step, directory }: RotationArguments) ->
                 !previous_root_file.exists(),
                 "the last rotation has not ended: run the step `finish`"
             );
-            let (root, _) = open_next_authority(&next_directory)?;
-            write_bundles(&directory, &format!("{root_pem}\n{}", root.certificate_pem()))?;
+            open_next_intermediate(&next_directory)?;
+            write_bundles(&directory, &read_trusted_roots(&authority_directory)?)?;
             println!(
                 "Copy ca.pem to every node and operator, send each node SIGHUP, then run `switch`."
             );
@@ -84,17 +82,30 @@ pub fn run_rotation(RotationArguments { step, directory }: RotationArguments) ->
     Ok(())
 }
 
-fn open_next_authority(directory: &Path) -> Result<(Authority, Authority)> {
+/// Returns the content of every `ca.pem`. During a rotation it has the old and the new root.
+pub(crate) fn read_trusted_roots(authority_directory: &Path) -> Result<String> {
+    let files = [
+        authority_directory.join(PREVIOUS_ROOT_FILE),
+        authority_directory.join("root.pem"),
+        authority_directory.join(NEXT_DIRECTORY).join("root.pem"),
+    ];
+    let roots = files.iter().filter(|file| file.exists()).map(|file| read_root(file));
+    Ok(roots.collect::<Result<Vec<_>>>()?.join("\n"))
+}
+
+fn read_root(file: &Path) -> Result<String> {
+    fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))
+}
+
+fn open_next_intermediate(directory: &Path) -> Result<Authority> {
     // OpenSSL selects a root by its name.
     let name = format!("Splice cluster CA {}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
     let root = open_authority(&directory.join("root.pem"), || Authority::create_root(&name))?;
-    let intermediate =
-        open_authority(&directory.join("intermediate.pem"), || root.create_intermediate())?;
-    Ok((root, intermediate))
+    open_authority(&directory.join("intermediate.pem"), || root.create_intermediate())
 }
 
 fn install_next_authority(directory: &Path, next_directory: &Path) -> Result<()> {
-    let (_, intermediate) = open_next_authority(next_directory)?;
+    let intermediate = open_next_intermediate(next_directory)?;
     for member_directory in list_member_directories(directory)? {
         if member_directory.join("control.toml").exists() {
             write_intermediate(&intermediate, &member_directory)?;
