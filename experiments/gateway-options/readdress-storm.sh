@@ -3,7 +3,7 @@
 # See journal/gateway-event-loop.md. For the variant without a time slice, build with
 # MIN_HANDSHAKE_SLICE and MAX_HANDSHAKE_SLICE of worker.rs at 10 s.
 #
-# usage: run.sh SPLICE_BINARY
+# usage: readdress-storm.sh SPLICE_BINARY
 set -euo pipefail
 binary=$1
 directory=$(mktemp -d)

@@ -1,0 +1,130 @@
+# Design journal
+
+Each entry records one decision: the problem, the options with their measurements, what failed, and the
+reason for the choice. An entry describes the code as it was then. The [manual](../docs/README.md) describes
+the current product, and [experiments/](../experiments/README.md) keeps the code of options that lost.
+
+## Moves and their stall
+
+- [One symmetric `Attach` for moves, readdresses and broken links](tunnel-resume.md)
+- [Credit that is backed by memory, and can be taken back](stream-credit.md)
+- [One handover state machine, and an instance without I/O](instance-core.md)
+- [Moving large state](large-state.md)
+- [The stall of a move](stall.md)
+- [Stall baselines](stall-baselines.md)
+- [Batching only while a loop competes for a CPU](batching-under-load.md)
+- [Clients that stayed stalled after a pause](pause-recovery.md)
+- [State copies when addresses are scarce](scarce-addresses.md)
+- [Extending the link and checkpoint formats](wire-versions.md)
+
+## Gateways
+
+- [The gateway's core](gateway-core.md)
+- [The gateway's event loop](gateway-event-loop.md)
+- [Sharing a gateway's capacity](gateway-admission.md)
+- [Upgrading a gateway with its connections](gateway-upgrade.md)
+- [Choosing a service's gateways](gateway-affinity.md)
+- [Authoritative DNS](dns.md)
+- [Cheaper handshakes after a gateway crash](client-handshakes.md)
+- [Client socket buffers and the clean close](client-socket-buffers.md)
+- [TLS streams without idle buffers](tls-streams.md)
+- [A TLS record layer whose state can be exported](tls-record-layer.md)
+- [One matcher for listen URLs](listen-matcher.md)
+- [Routing each HTTP request](http-request-routing.md)
+- [Fencing a change of a URL's owner](route-fence.md)
+- [New clients while a holder has no link](new-clients-without-a-link.md)
+- [A gateway that loses its links and its map at once](cut-without-a-map.md)
+- [The close reason of a deleted service](deletion-reason.md)
+
+## The cost of a message
+
+- [Measuring the cost of a message](cost-per-message.md)
+- [The gateway's cost beside HAProxy and nginx](gateway-cost.md)
+- [Which link redesign gains most at the fleet's shape](link-designs.md)
+- [One link per service, or one per host](host-links.md)
+- [Link packets that carry no message](link-overhead.md)
+- [Merging the small writes of a link](link-write-merging.md)
+- [io_uring for small messages, and epoll for everything else](io-uring.md)
+- [The cost of the TLS path](tls-path-cost.md)
+- [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
+
+## QUIC
+
+- [Which QUIC library](quic-libraries.md)
+- [Routing QUIC packets to workers and gateways](quic-routing.md)
+- [QUIC input: delivery before the end, and limits on its cost](quic-input.md)
+- [Bounding QUIC memory](quic-memory.md)
+- [Resets of QUIC clients on a lossy path](quic-resets.md)
+- [When a draining gateway may exit](quic-shutdown.md)
+- [WebTransport in the gateway](webtransport.md)
+- [The cost of QUIC in the gateway](quic-cost.md)
+- [The cost of QUIC at the fleet's shape](quic-fleet-cost.md)
+- [AF_XDP for QUIC clients](quic-xdp.md)
+
+## The control plane
+
+- [Scheduler: a planner on the leader, with budgets and pacing](scheduler.md)
+- [Placing services by load](host-balance.md)
+- [How a control node knows that its disk is current](control-disk-evidence.md)
+- [Hedged calls to control nodes](control-failover.md)
+- [Gateways with delayed control traffic](control-delay.md)
+- [Control nodes under a reconnection storm](control-overload.md)
+- [Control throughput and watch fan-out](control-throughput.md)
+- [A control node's memory in the soak](control-memory.md)
+- [The control node's imports](control-modules.md)
+- [Changing the control plane's formats after a release](stored-formats.md)
+
+## Failures and recovery
+
+- [Takeover and restore: what counts as evidence](takeover.md)
+- [One policy for deciding that a holder is lost](loss-policy.md)
+- [Finishing a move whose source is lost](lost-source.md)
+- [Recovering without an operator](unattended-recovery.md)
+- [Powering off a host that died with a gateway](fence-command.md)
+- [Adopting live holders after a restore](restore-adoption.md)
+- [A second process with a node's identity](duplicate-nodes.md)
+- [Steps of the wall clock](clock-steps.md)
+- [Hung holders](health-checks.md)
+
+## Operations and security
+
+- [Revisions, trials and rollouts](revisions.md)
+- [Applying thousands of definitions](apply.md)
+- [Reloading, and rotating the certificate authority](reload.md)
+- [One list of problems, and the stall that gateways measure](truthful-status.md)
+- [Logs across moves](service-logs.md)
+- [Instances that outlive their agent](agent-supervision.md)
+- [Keeping instances apart on a host](instance-confinement.md)
+- [Identity in certificates, and the cost of a handshake](certificates.md)
+- [Revoking keys](key-revocation.md)
+- [Viewers, matchmakers and templates](roles.md)
+
+## The SDK, the sidecar and the libraries
+
+- [The shape of the SDK](sdk-api.md)
+- [How a stream's end reaches the service](stream-endings.md)
+- [Isolating clients inside an instance](client-isolation.md)
+- [An instance's memory under pressure](instance-memory.md)
+- [HTTP requests in services](http-in-services.md)
+- [Finishing a service](match-lifecycle.md)
+- [A sidecar instead of language bindings](sidecar.md)
+- [Backpressure through the sidecar](sidecar-backpressure.md)
+- [The lifetime of the sidecar's child](sidecar-child.md)
+- [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
+- [Adapters for Socket.IO, ws and ASGI](adapters.md)
+- [The Go library](go-library.md)
+- [The test kit](test-kit.md)
+
+## Testing and measuring
+
+- [Baseline](baseline.md)
+- [What broke at full size](full-size.md)
+- [The benchmark harness](benchmark-harness.md)
+- [The load generator](load-generator.md)
+- [Network faults without netem](network-faults.md)
+- [Faults at exact handover steps, on real processes](fault-matrix.md)
+- [Simulating the production state machines](simulation.md)
+- [Coverage-guided fuzzing](fuzzing.md)
+- [Which packages the test build optimizes](test-build.md)
+- [Finding intermittent test failures](intermittent-failures.md)
+- [Two test failures that the clients caused](test-client-races.md)
