@@ -70,8 +70,25 @@ BUGS = [
     Bug(
         "use a stale service key",
         "splice-gateway-core/src/worker/mod.rs",
-        "self.service_keys.remove(&backend.service.id);",
-        "if !IS_ENABLED { self.service_keys.remove(&backend.service.id); }",
+        "keys.retain(|other| *other != key);",
+        "keys.retain(|other| *other != key || IS_ENABLED);",
+        "P2",
+    ),
+    Bug(
+        "use a stale service key",
+        "splice-gateway-core/src/worker/mod.rs",
+        "self.service_keys.get(&id).cloned().unwrap_or_default()",
+        """let keys = self.service_keys.get(&id).into_iter().flatten().copied();
+        keys.filter(|&key| self.backends.contains_key(key)).collect()""",
+        "P2",
+    ),
+    Bug(
+        "use a stale service key",
+        "splice-gateway-core/src/worker/mod.rs",
+        "keys.find(|&key| self.backends[key].is_multiplexed == is_multiplexed)",
+        """let stale_key = keys.clone().rfind(|&key| !self.backends.contains_key(key));
+        let is_match = |backend: &Backend<L>| backend.is_multiplexed == is_multiplexed;
+        keys.find(|&key| self.backends.get(key).is_some_and(is_match)).or(stale_key)""",
         "P2",
     ),
     Bug(
