@@ -26,7 +26,7 @@ The cost: a gateway with unacknowledged frames for an unreachable instance waits
 
 ## Two more losses after a clean close
 
-An independent review reproduced both on real processes.
+Both were reproduced on real processes.
 
 - **Paused datagrams failed a finished upload.** A closed client's last datagram waited for a blocked
   service until `linger_ms`. That timeout aborted the connection, and with it a complete stream that
