@@ -53,7 +53,7 @@ pub fn run_init(arguments: InitArguments) -> Result<()> {
     let operator_config = directory.join(layout::OPERATOR_CONFIG_FILE);
     println!("Operator commands need SPLICE_CONFIG={}", operator_config.display());
     let authority_directory = directory.join(layout::AUTHORITY_DIRECTORY);
-    println!("Keep {} offline. Only this command reads it.", authority_directory.display());
+    println!("Keep {} offline. No running node reads it.", authority_directory.display());
     Ok(())
 }
 
