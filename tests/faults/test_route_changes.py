@@ -4,7 +4,6 @@ import contextlib
 import json
 import random
 import time
-from functools import partial
 from pathlib import Path
 
 import pytest
@@ -18,7 +17,7 @@ from lab import Lab
 SEED_COUNT = 24
 SERVICE_NAMES = ["red", "green", "blue"]
 FAULTS = ["stale_gateway", "stale_gateway_and_host", "isolated_gateway_and_host", "gateway-pause"]
-CHANGES = ["upgrade", "delete", "restore"]
+CHANGES = ["upgrade", "delete", "restore", "shadow"]
 EFFECT_TIMEOUT_S = 4
 
 
@@ -34,10 +33,21 @@ class Routes:
 
     def swap_urls(self) -> None:
         """Give each URL to a random service or to none, and create the deleted services."""
-        urls = {name: [url] for name, url in self._fixed_urls.items()}
-        for endpoint in self.endpoints:
-            for url in endpoint.list_urls():
-                self.generator.choice([*urls.values(), []]).append(url)
+        urls = [url for endpoint in self.endpoints for url in endpoint.list_urls()]
+        self.assign_urls({url: self.generator.choice([*SERVICE_NAMES, None]) for url in urls})
+
+    def shadow_urls(self, wide_owner: str, specific_owner: str | None) -> None:
+        """Give each endpoint's widest URL to one service, and its more specific one to another."""
+        url_owners: dict[str, str | None] = {}
+        for *specific_urls, wide_url in map(Endpoint.list_urls, self.endpoints):
+            url_owners |= {wide_url: wide_owner} | dict.fromkeys(specific_urls, specific_owner)
+        self.assign_urls(url_owners)
+
+    def assign_urls(self, url_owners: dict[str, str | None]) -> None:
+        urls = {
+            name: [fixed_url, *(url for url, owner in url_owners.items() if owner == name)]
+            for name, fixed_url in self._fixed_urls.items()
+        }
         services = [
             {"name": name, "listen": urls[name], "command": LEDGER_COMMAND} for name in urls
         ]
@@ -71,6 +81,11 @@ class Routes:
             raise TimeoutError(f"{error} {list_outdated_endpoints()}") from None
 
 
+def move_to_host(lab: Lab, name: str, host: str) -> None:
+    if wait_until(lambda: lab.get_holder(name), "a holder")["host"] != host:
+        lab.run_command("move", name, f"--to={host}")
+
+
 @pytest.mark.full_matrix
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
 def test_promises_hold_during_route_changes(seed: int, io_path: str, tmp_path: Path) -> None:
@@ -81,22 +96,28 @@ def test_promises_hold_during_route_changes(seed: int, io_path: str, tmp_path: P
             routes.swap_urls()
             routes.wait_for_owners(lab.gateways)
             backup_file = scenario.save_backup()
-            changes = generator.sample(CHANGES, len(CHANGES))
-            for change, fault in zip(changes, generator.sample(FAULTS, len(changes)), strict=True):
+            for change in generator.sample(CHANGES, len(CHANGES)):
+                # Any four consecutive seeds pair each change with each fault.
+                fault = FAULTS[(CHANGES.index(change) + seed) % len(FAULTS)]
                 print(fault, change)
                 name, moving_name = generator.sample(SERVICE_NAMES, 2)
-                routes.swap_urls()
+                if change == "shadow":
+                    routes.shadow_urls(name, None)
+                else:
+                    routes.swap_urls()
                 routes.wait_for_owners(lab.gateways)
                 # The faults cut off the host of the recording service.
                 host = lab.get_holder(scenario.service.name)["host"]
-                if wait_until(partial(lab.get_holder, name), "a holder")["host"] != host:
-                    lab.run_command("move", name, f"--to={host}")
+                move_to_host(lab, name, host)
+                move_to_host(lab, moving_name, min({node.name for node in lab.agents} - {host}))
                 with scenario.inject_fault(fault):
                     lab.run_command("move", moving_name, "--no-wait")
                     if change == "delete":
                         routes.run_change("service", "delete", name)
                     if change == "restore":
                         routes.run_change("restore", backup_file)
+                    elif change == "shadow":
+                        routes.shadow_urls(name, moving_name)
                     else:
                         routes.swap_urls()
                     # A change may stay pending until the fault ends.
