@@ -26,3 +26,10 @@ def send_commands(client: QuicClient, *commands: str) -> int:
 def wait_for_event(client: QuicClient, observer_id: int, expected: str) -> None:
     while client.read_line(observer_id).decode() != expected:
         pass
+
+
+def start_observer(client: QuicClient, should_pause: bool = False) -> int:
+    """Return the id of a new stream on which the service reports its events."""
+    observer_id = send_commands(client, "observe 1" if should_pause else "observe")
+    wait_for_event(client, observer_id, "observing")
+    return observer_id

@@ -11,7 +11,12 @@ from aioquic.quic.packet import QuicErrorCode
 from cluster import Cluster, run_dev_cluster
 from pressure import read_heap_bytes
 from quic_client import Address, LedgerStream, QuicClient
-from scripted_quic_client import create_scripted_service, send_commands, wait_for_event
+from scripted_quic_client import (
+    create_scripted_service,
+    send_commands,
+    start_observer,
+    wait_for_event,
+)
 
 MAX_HANDSHAKES = 32
 OPTIONS = [
@@ -58,8 +63,7 @@ def test_fragments_behind_gaps_close_their_connection(cluster: Cluster, address:
 def test_small_packets_for_a_paused_stream_wait_at_the_memory_limit(cluster: Cluster) -> None:
     address = cluster.gateways[0].public_ip, create_scripted_service(cluster)["quic"]
     observer, client = QuicClient(cluster, address), QuicClient(cluster, address)
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer, should_pause=True)
     upload_id, byte_count = client.open_stream(is_unidirectional=True), 0
     initial_drop_count = count_dropped_packets(cluster)
     while count_dropped_packets(cluster) == initial_drop_count:

@@ -15,6 +15,7 @@ from scripted_quic_client import (
     SERVICE_NAME,
     create_scripted_service,
     send_commands,
+    start_observer,
     wait_for_event,
 )
 
@@ -63,8 +64,7 @@ def test_stalled_client_fails_before_its_queued_streams_exhaust_the_budget(tmp_p
     with run_dev_cluster(tmp_path, "--set=gateway.buffer_mib=1") as cluster:
         address = (cluster.gateways[0].public_ip, create_scripted_service(cluster)["quic"])
         observer, stalled_client = QuicClient(cluster, address), QuicClient(cluster, address)
-        observer_id = send_commands(observer, "observe")
-        wait_for_event(observer, observer_id, "observing")
+        observer_id = start_observer(observer)
         command_id = send_commands(stalled_client, "open_many 4000")
         sender = stalled_client.quic._streams[command_id].sender
         # After this acknowledgement the client handles no packet, so its stream limit stays.
@@ -104,8 +104,7 @@ def test_stream_error_codes_pass_both_ways(connect: Connect) -> None:
 
 def test_paused_stream_does_not_block_its_connection(connect: Connect) -> None:
     client = connect()
-    observer_id = send_commands(client, "observe 1")
-    wait_for_event(client, observer_id, "observing")
+    observer_id = start_observer(client, should_pause=True)
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, bytes(2_000_000), end_stream=True)
     client.run_for(0.5)
@@ -133,8 +132,7 @@ def send_paused_upload(connect: Connect, byte_count: int, delay_s: float) -> tup
     `delay_s` follows the first byte. Return the observer and the id of its event stream.
     """
     observer, client = connect(), connect()
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer, should_pause=True)
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, b"x")
     client.run_for(delay_s)
@@ -154,8 +152,7 @@ def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
     cluster: Cluster, connect: Connect
 ) -> None:
     observer, client = connect(), connect()
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer, should_pause=True)
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, b"x")
     client.run_for(0.2)
@@ -168,8 +165,7 @@ def test_clean_close_by_client_delivers_an_unfinished_stream_before_its_reset(
 
 def start_paused_upload(observer: QuicClient, client: QuicClient, has_fin: bool) -> tuple[int, int]:
     """Send 200,000 bytes that the service does not read. Return the event and upload streams."""
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer, should_pause=True)
     upload_id = client.open_stream(is_unidirectional=True)
     client.quic.send_stream_data(upload_id, bytes(200_000), end_stream=has_fin)
     client.flush_packets()
@@ -191,8 +187,7 @@ def test_input_precedes_the_code_and_reason_of_a_close(connect: Connect, code: i
 
 def test_datagrams_precede_the_close_of_their_connection(connect: Connect) -> None:
     observer, client = connect(), connect()
-    observer_id = send_commands(observer, "observe")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer)
     exchange_datagram(client)
     send_commands(observer, "sleep 500")
     for _ in range(199):
@@ -206,8 +201,7 @@ def test_paused_upload_outlives_its_gateway(isolated_cluster: Cluster) -> None:
     cluster = isolated_cluster
     port = create_scripted_service(cluster)["quic"]
     client, observer = (QuicClient(cluster, (node.public_ip, port)) for node in cluster.gateways)
-    observer_id = send_commands(observer, "observe 1")
-    wait_for_event(observer, observer_id, "observing")
+    observer_id = start_observer(observer, should_pause=True)
     upload_id = client.open_stream(is_unidirectional=True)
     for index in range(2):
         client.quic.send_stream_data(upload_id, bytes(100), end_stream=bool(index))
@@ -240,8 +234,7 @@ def test_reset_streams_with_gaps_return_their_credit(
     cluster: Cluster, ports: dict[str, int]
 ) -> None:
     client = QuicClient(cluster, (cluster.gateways[0].public_ip, ports["quic"]))
-    observer_id = send_commands(client, "observe")
-    wait_for_event(client, observer_id, "observing")
+    observer_id = start_observer(client)
     for _ in range(100):
         stream_id = client.open_stream(is_unidirectional=True)
         client.run_until(lambda: not client.quic._streams_blocked_uni)
@@ -254,8 +247,7 @@ def test_reset_after_a_fin_ends_a_stream_that_has_a_gap(
     cluster: Cluster, ports: dict[str, int]
 ) -> None:
     client = QuicClient(cluster, (cluster.gateways[0].public_ip, ports["quic"]))
-    observer_id = send_commands(client, "observe")
-    wait_for_event(client, observer_id, "observing")
+    observer_id = start_observer(client)
     stream_id, offset, code = client.open_stream(is_unidirectional=True), 9, 8
     client.send_frames(bytes([0x0F, stream_id, offset, 1]) + b"x")  # STREAM with FIN
     exchange_datagram(client)
@@ -277,9 +269,8 @@ def test_input_precedes_the_timeout_of_a_vanished_client(
 
 def test_connection_error_codes_pass_both_ways(connect: Connect) -> None:
     observer, client = connect(), connect()
-    wait_for_event(client, send_commands(client, "observe"), "observing")
-    observer_id = send_commands(observer, "observe")
-    wait_for_event(observer, observer_id, "observing")
+    start_observer(client)
+    observer_id = start_observer(observer)
     client.close(5)
     wait_for_event(observer, observer_id, "connection client_reset 5")
     send_commands(observer, "close_connection 6")
@@ -299,8 +290,7 @@ def test_upload_to_a_frozen_service_outlives_a_gateway_shutdown(tmp_path: Path) 
             QuicClient(cluster, (node.public_ip, port)) for node in cluster.gateways
         )
         wait_for_event(client, send_commands(client, "delay_snapshot 3000", "observe"), "observing")
-        observer_id = send_commands(observer, "observe")
-        wait_for_event(observer, observer_id, "observing")
+        observer_id = start_observer(observer)
         upload_id = client.open_stream(is_unidirectional=True)
         client.quic.send_stream_data(upload_id, b"x")
         client.run_for(0.1)
