@@ -137,7 +137,8 @@ def test_copy_of_a_live_node_is_refused(
     client = connect_to_new_service(cluster, role)
     agent = cluster.get_node(cluster.get_holder(role)["host"])
     node = next(node for node in (agent, *cluster.nodes) if node.role == role)
-    shutil.copytree(Path(node.config_file).parent, tmp_path / "copy")
+    ignore_sockets = shutil.ignore_patterns("*.sock")
+    shutil.copytree(Path(node.config_file).parent, tmp_path / "copy", ignore=ignore_sockets)
     config_file = tmp_path / "copy" / Path(node.config_file).name
     other_ip = node.ip.rpartition(".")[0] + ".250"
     config_file.write_text(re.sub(rf"{re.escape(node.ip)}\b", other_ip, config_file.read_text()))
