@@ -66,12 +66,15 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     // Without an agent the report frees the private address, so unbind it first.
     drop(acceptor);
     let reason = match &outcome {
-        // The agent reports the exit, and nothing else waits for this instance.
-        Ok(StopReason::Moved) if startup.has_agent => return Ok(()),
-        Ok(reason) => format!("{reason:?}").to_lowercase(),
-        Err(error) => error.to_string(),
+        // The agent reports the exit.
+        Ok(StopReason::Moved) if startup.has_agent => None,
+        Ok(reason) => Some(format!("{reason:?}").to_lowercase()),
+        Err(error) => Some(error.to_string()),
     };
-    control.queue_report(InstanceReport::Stopped { reason });
+    if let Some(reason) = reason {
+        control.queue_report(InstanceReport::Stopped { reason });
+    }
+    // The target's report can complete a move while the source's statistics are still unsent.
     control.flush_reports();
     outcome.map(drop)
 }
