@@ -35,5 +35,10 @@ cookies reach every port of a host. The HTTPS link still works, and its page fai
   columns: the source waits for the restore, so that test could not tell the two figures apart. The gap opens
   only after the release, so a second test cuts the gateway off from the target.
   There the freeze was 0.5 ms and the stall 2,006 ms, in one run of a debug build on a loaded machine.
+- The source's release, which carries the freeze, seemed certain to reach a gateway before the route from control.
+  At a load average of 74, a move with a freeze of 703 ms showed no stall: a gateway recorded none if the route came
+  first, so the slowest gateways were left out. Such a gateway now reports its wait alone, and the leader adds the freeze.
+- A moved source exited without waiting for its last report. At a load average of 145, a move finished without
+  statistics. The source now waits for that report's commit, for at most 2 s.
 - Problems were first sorted by severity. At 4,000 services, the screenshot showed nothing but unavailable
   services, which would have hidden a silent control node, a warning. They are now sorted by kind, causes first.

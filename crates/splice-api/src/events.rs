@@ -35,7 +35,13 @@ pub struct GatewayEvent {
 #[serde(rename_all = "snake_case")]
 pub enum EventDetail {
     /// The longest time from the source's freeze to the first answer of this target.
-    Stall { instance_id: InstanceId, epoch: Epoch, stall_us: u64 },
+    Stall {
+        instance_id: InstanceId,
+        epoch: Epoch,
+        stall_us: u64,
+        /// If false, `stall_us` starts at the gateway's switch, and the leader adds the freeze.
+        includes_freeze: bool,
+    },
     /// Connections that were refused, or did not end cleanly.
     Resets { service: Option<String>, reason: String, connection_count: u64 },
 }

@@ -54,6 +54,8 @@ pub struct Stall {
     pub instance_id: InstanceId,
     pub epoch: Epoch,
     pub duration: Duration,
+    /// False if the route from control overtook the source's release, which carries the freeze.
+    pub includes_freeze: bool,
 }
 
 /// Why a link ended before it was obsolete.

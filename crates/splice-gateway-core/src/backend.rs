@@ -49,8 +49,8 @@ pub(crate) struct Backend<L> {
     pub(crate) failure_count: u32,
     pub(crate) traffic: WorkerTraffic,
     move_time: Option<Instant>,
-    /// When the source froze, until the target's first input.
-    stall_start_time: Option<Instant>,
+    /// When the holder changed, and the source's freeze if known, until the target's first input.
+    pending_stall: Option<(Instant, Option<Duration>)>,
     input_report_time: Option<Instant>,
 }
 
@@ -98,7 +98,7 @@ impl<L: Copy> Backend<L> {
             failure_count: 0,
             traffic: WorkerTraffic::default(),
             move_time: None,
-            stall_start_time: None,
+            pending_stall: None,
             input_report_time: None,
         }
     }
@@ -144,17 +144,24 @@ impl<L: Copy> Backend<L> {
     pub(crate) fn record_move(&mut self, freeze_duration: Option<Duration>, now: Instant) {
         self.publish_holder();
         self.move_time = Some(now);
-        self.stall_start_time = freeze_duration.and_then(|duration| now.checked_sub(duration));
+        self.pending_stall = Some((now, freeze_duration));
     }
 
-    /// Returns the length of the stall, if this input ends one.
-    pub(crate) fn record_holder_input(&mut self, now: Instant) -> Option<Duration> {
+    /// Returns the stall that this input ends, if any.
+    pub(crate) fn record_holder_input(&mut self, now: Instant) -> Option<crate::Stall> {
         self.failure_count = 0;
         if self.input_report_time.is_none_or(|time| now >= time + INPUT_REPORT_INTERVAL) {
             self.report_input_time(Some(now));
             self.flush_traffic();
         }
-        self.stall_start_time.take().map(|start_time| now - start_time)
+        let ((switch_time, freeze), holder) =
+            self.pending_stall.take().zip(self.upstream.holder())?;
+        Some(crate::Stall {
+            instance_id: holder.instance_id,
+            epoch: holder.epoch,
+            duration: (now - switch_time).saturating_add(freeze.unwrap_or_default()),
+            includes_freeze: freeze.is_some(),
+        })
     }
 
     pub(crate) fn flush_traffic(&mut self) {

@@ -20,10 +20,16 @@ type Target = (InstanceId, Epoch);
 pub(super) struct EventHistory {
     /// The next sequence number and the time of the last report, by gateway and log id.
     cursors: HashMap<(String, u64), (u64, u64)>,
-    stalls_us: HashMap<Target, u64>,
+    stalls: HashMap<Target, LongestStalls>,
     stall_order: VecDeque<Target>,
     /// By minute, service and reason.
     reset_counts: BTreeMap<(u64, Option<String>, String), u64>,
+}
+
+#[derive(Default)]
+struct LongestStalls {
+    with_freeze_us: Option<u64>,
+    without_freeze_us: Option<u64>,
 }
 
 /// The connections that ended for one reason.
@@ -64,9 +70,10 @@ impl EventHistory {
         sequence
     }
 
-    /// Returns the longest stall that any gateway measured.
-    pub fn get_stall_us(&self, target: Target) -> Option<u64> {
-        self.stalls_us.get(&target).copied()
+    /// Returns the longest stall that any gateway measured. `freeze_us` is the source's figure.
+    pub fn get_stall_us(&self, target: Target, freeze_us: u64) -> Option<u64> {
+        let LongestStalls { with_freeze_us, without_freeze_us } = *self.stalls.get(&target)?;
+        with_freeze_us.max(without_freeze_us.map(|wait_us| wait_us.saturating_add(freeze_us)))
     }
 
     /// Counts the resets of `service`, or of all services.
@@ -93,15 +100,19 @@ impl EventHistory {
 
     fn record_event(&mut self, detail: EventDetail, time_ms: u64) {
         match detail {
-            EventDetail::Stall { instance_id, epoch, stall_us } => {
-                let longest_us = self.stalls_us.entry((instance_id, epoch)).or_insert_with(|| {
+            EventDetail::Stall { instance_id, epoch, stall_us, includes_freeze } => {
+                let longest = self.stalls.entry((instance_id, epoch)).or_insert_with(|| {
                     self.stall_order.push_back((instance_id, epoch));
-                    0
+                    LongestStalls::default()
                 });
-                *longest_us = stall_us.max(*longest_us);
+                let longest_us = match includes_freeze {
+                    true => &mut longest.with_freeze_us,
+                    false => &mut longest.without_freeze_us,
+                };
+                *longest_us = Some(stall_us).max(*longest_us);
                 let excess_count = self.stall_order.len().saturating_sub(MAX_STALLS);
                 for target in self.stall_order.drain(..excess_count) {
-                    self.stalls_us.remove(&target);
+                    self.stalls.remove(&target);
                 }
             }
             EventDetail::Resets { service, reason, connection_count } => {
@@ -122,6 +133,19 @@ mod tests {
     use splice_api::GatewayEvent;
 
     use super::*;
+
+    #[test]
+    fn freeze_is_added_only_to_stalls_that_lack_it() {
+        let mut history = EventHistory::default();
+        let (instance_id, epoch) = (InstanceId(1), Epoch(2));
+        for (stall_us, includes_freeze, expected_us) in
+            [(5, false, 705), (703, true, 705), (710, true, 710), (20, false, 720)]
+        {
+            let detail = EventDetail::Stall { instance_id, epoch, stall_us, includes_freeze };
+            history.record_event(detail, 0);
+            assert_eq!(history.get_stall_us((instance_id, epoch), 700), Some(expected_us));
+        }
+    }
 
     #[test]
     fn each_event_counts_once_and_a_gap_is_requested_again() {

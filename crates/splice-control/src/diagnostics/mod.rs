@@ -28,8 +28,8 @@ pub(crate) struct MeasurementQuery {
     pub service: Option<String>,
     /// The services whose load is needed, in order.
     pub listed_services: Vec<String>,
-    /// The targets of the moves whose stall is needed.
-    pub targets: Vec<Option<(InstanceId, Epoch)>>,
+    /// The targets of the moves whose stall is needed, each with its source's freeze in µs.
+    pub targets: Vec<(Option<(InstanceId, Epoch)>, u64)>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -97,7 +97,7 @@ impl Consensus {
                 gateway_stalls_us: query
                     .targets
                     .iter()
-                    .map(|&target| events.get_stall_us(target?))
+                    .map(|&(target, freeze_us)| events.get_stall_us(target?, freeze_us))
                     .collect(),
             }
         })

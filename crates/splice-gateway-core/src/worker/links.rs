@@ -59,11 +59,9 @@ impl<L: Copy> WorkerCore<L> {
             backend.dispatch_event(event, &mut handle_event);
         }
         backend.traffic.record_link_transfer(input_bytes - input.len());
-        if let Some(holder) = backend.upstream.holder().filter(|it| it.epoch == link.epoch)
-            && let instance_id = holder.instance_id
-            && let Some(duration) = backend.record_holder_input(now)
+        if backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
+            && let Some(stall) = backend.record_holder_input(now)
         {
-            let stall = crate::Stall { instance_id, epoch: link.epoch, duration };
             self.actions.push_back(Action::Record(Observation::Stalled(stall.into())));
         }
         self.advance_backend(link.service, &mut handle_event);

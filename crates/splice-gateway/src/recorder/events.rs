@@ -21,7 +21,8 @@ const MAX_REPORTED_EVENTS: usize = 2_048;
 /// What workers have recorded since the last report.
 #[derive(Default)]
 pub(crate) struct PendingEvents {
-    stalls: Mutex<FxHashMap<(InstanceId, Epoch), Duration>>,
+    /// By target and [`Stall::includes_freeze`].
+    stalls: Mutex<FxHashMap<(InstanceId, Epoch, bool), Duration>>,
     /// By service name and reason.
     reset_counts: Mutex<FxHashMap<(Option<String>, &'static str), u64>>,
 }
@@ -31,7 +32,8 @@ impl PendingEvents {
         let mut stalls = self.stalls.lock();
         // A process that an upgrade has replaced sends no more reports.
         if stalls.len() < MAX_LOGGED_EVENTS {
-            let longest = stalls.entry((stall.instance_id, stall.epoch)).or_default();
+            let key = (stall.instance_id, stall.epoch, stall.includes_freeze);
+            let longest = stalls.entry(key).or_default();
             *longest = stall.duration.max(*longest);
         }
     }
@@ -77,11 +79,13 @@ impl PendingEvents {
     fn take_events(&self) -> impl Iterator<Item = EventDetail> {
         let stalls = mem::take(&mut *self.stalls.lock()).into_iter();
         let resets = mem::take(&mut *self.reset_counts.lock()).into_iter();
-        let stalls = stalls.map(|((instance_id, epoch), duration)| EventDetail::Stall {
-            instance_id,
-            epoch,
-            stall_us: duration.as_micros() as u64,
-        });
+        let stalls =
+            stalls.map(|((instance_id, epoch, includes_freeze), duration)| EventDetail::Stall {
+                instance_id,
+                epoch,
+                stall_us: duration.as_micros() as u64,
+                includes_freeze,
+            });
         stalls.chain(resets.map(|((service, reason), connection_count)| EventDetail::Resets {
             service,
             reason: reason.to_owned(),

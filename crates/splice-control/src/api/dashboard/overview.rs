@@ -78,7 +78,10 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
         service,
         listed_services: overview.services.iter().map(|service| service.name.clone()).collect(),
         targets: (overview.finished_moves.iter())
-            .map(|record| Some((record.target.as_ref()?.instance_id, record.epoch?)))
+            .map(|record| {
+                let instance_id = record.target.as_ref().map(|target| target.instance_id);
+                (instance_id.zip(record.epoch), record.statistics.unwrap_or_default().stall_us)
+            })
             .collect(),
     });
     let measurements = match consensus.call_diagnostics(&request).await {

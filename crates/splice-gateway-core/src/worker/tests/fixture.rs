@@ -34,6 +34,7 @@ pub(super) struct Fixture {
     /// The payload that each instance has received.
     pub(super) received: BTreeMap<InstanceId, Vec<u8>>,
     pub(super) close_records: Vec<CloseRecord>,
+    pub(super) stalls: Vec<Stall>,
     pub(super) now: Instant,
     holders: BTreeMap<InstanceId, Holder<()>>,
     events: BTreeMap<ClientKey, Vec<ClientEvent>>,
@@ -55,10 +56,20 @@ impl Fixture {
             link_write_delay: None,
         };
         let now = get_start_time();
-        let (links, received, close_records, holders, events) = Default::default();
+        let (links, received, close_records, stalls, holders, events) = Default::default();
         let mut core = WorkerCore::new(0, settings, now);
         core.handle_map_update(create_update(Vec::new()));
-        Self { core, is_reachable: true, links, received, close_records, now, holders, events }
+        Self {
+            core,
+            is_reachable: true,
+            links,
+            received,
+            close_records,
+            stalls,
+            now,
+            holders,
+            events,
+        }
     }
 
     /// Returns a service whose holder is the instance `epoch`.
@@ -192,6 +203,7 @@ impl Fixture {
                 Action::Record(Observation::ClientClosed(record)) => {
                     self.close_records.push(*record)
                 }
+                Action::Record(Observation::Stalled(stall)) => self.stalls.push(*stall),
                 Action::Record(_) => {}
             }
         }

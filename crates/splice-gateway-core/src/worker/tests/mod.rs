@@ -26,6 +26,19 @@ fn client_that_its_service_has_lost_since_routing_gets_no_stream() {
 }
 
 #[test]
+fn stall_is_recorded_when_the_route_overtakes_the_release() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let client = fixture.connect_client(&service);
+    fixture.expect_stream(client);
+    let route = fixture.start_holder(create_route(1, 1, 2));
+    fixture.publish_route(&service, Some(route));
+    fixture.advance_time(1);
+    let stalls = fixture.stalls.iter().map(|stall| (stall.instance_id, stall.includes_freeze));
+    assert_eq!(Vec::from_iter(stalls), [(InstanceId(2), false)]);
+}
+
+#[test]
 fn clients_wait_for_a_link_and_open_in_order() {
     let mut fixture = Fixture::new();
     let service = fixture.create_service(1, 1);
