@@ -115,6 +115,23 @@ def test_instance_cannot_reach_its_agent_or_another_instance(
     assert json.loads(result_file.read_text()) == expected
 
 
+@pytest.mark.parametrize(
+    ("host", "expected"), [("host-1", ["report"]), ("host-2", ["write", "create", "report"])]
+)
+def test_confined_instance_cannot_forge_its_process_record(
+    cluster: Cluster, host: str, expected: list[str]
+) -> None:
+    script = """
+        directory=$(dirname "$SPLICE_LAUNCH_FILE")
+        until [ -e "$directory/process.v1.json" ]; do sleep 0.01; done
+        true >> "$directory/process.v1.json" && echo write >> allowed
+        touch "$directory/replacement" && echo create >> allowed
+        touch "$directory/reports/probe" && echo report >> allowed
+    """
+    directory = create_service(cluster, f"forger-{host}", *wrap_ledger(script), host=host)
+    assert (directory / "allowed").read_text().split() == expected
+
+
 def test_no_descendant_outlives_its_instance(tmp_path: Path) -> None:
     # Each child keeps only one trace of its instance: the marker, the variable or the session.
     script = """

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, future::pending, sync::Arc, time::Duration};
 use anyhow::Result;
 use futures_util::future::try_join;
 use splice_api::{
-    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, FINISH_FILE_NAME,
+    AddressState, AgentInstance, AgentReport, AssignedAddress, Directive, FINISH_FILE_PATH,
     OUTPUT_SEPARATOR, strip_process_output,
 };
 use splice_proto::id::{Epoch, InstanceId};
@@ -102,7 +102,7 @@ impl Supervisor {
 
     /// The instance may have crashed before control took its own report of the finish.
     fn has_service_finished(&self) -> bool {
-        self.host.directory.instance_path(self.instance_id).join(FINISH_FILE_NAME).exists()
+        self.host.directory.instance_path(self.instance_id).join(FINISH_FILE_PATH).exists()
     }
 
     /// Returns `None` if the instance is told to stop first.

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchRequest,
-    LaunchResponse, path,
+    AgentInstance, FINISH_FILE_PATH, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile,
+    LaunchRequest, LaunchResponse, path,
 };
 use splice_client::ControlClient;
 use splice_identity::{CredentialFiles, Credentials, SigningRequest};
@@ -125,8 +125,15 @@ fn spawn_command(
     let mut command = Command::new(program);
     // This precedes the marker, which may take the number of the ruleset's descriptor.
     if let Some(sandbox) = sandbox {
-        let ruleset = sandbox.build_ruleset(&[directory, service_directory, log.path()])?;
-        enforce_ruleset(&mut command, ruleset);
+        // Not `directory` itself: a forged process record would make the agent kill that process.
+        let own_paths = [
+            &directory.join(LAUNCH_FILE_NAME),
+            &directory.join(MARKER_FILE_NAME),
+            &get_report_directory(directory),
+            service_directory,
+            log.path(),
+        ];
+        enforce_ruleset(&mut command, sandbox.build_ruleset(&own_paths)?);
         command.env("HOME", service_directory);
         command.envs(sandbox.find_temporary_directory().map(|path| ("TMPDIR", path)));
     }
@@ -147,9 +154,16 @@ fn spawn_command(
     Ok(process)
 }
 
+/// Returns the directory of the instance's finish file.
+fn get_report_directory(instance_directory: &Path) -> PathBuf {
+    let mut path = instance_directory.join(FINISH_FILE_PATH);
+    path.pop();
+    path
+}
+
 /// Writes the launch file and the marker, and returns the marker, open for reading.
 fn write_instance_files(directory: &Path, launch_file: &LaunchFile) -> io::Result<File> {
-    create_private_directory(directory)?;
+    create_private_directory(&get_report_directory(directory))?;
     let mut file = File::options()
         .write(true)
         .create_new(true)

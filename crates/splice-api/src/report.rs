@@ -64,7 +64,7 @@ pub enum AgentReport {
     Exited { instance_id: InstanceId, reason: String },
     /// The host's program files differ from `AgentInstance::program_digest`.
     ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
-    /// Precedes `Exited` if the instance has left its `FINISH_FILE_NAME`.
+    /// Precedes `Exited` if the instance has left its `FINISH_FILE_PATH`.
     Finished { instance_id: InstanceId },
 }
 

@@ -12,7 +12,7 @@ use std::{
 
 use mio::net::TcpListener;
 use splice_api::{
-    ErrorCode, FINISH_FILE_NAME, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION,
+    ErrorCode, FINISH_FILE_PATH, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION,
     LaunchFile, LaunchResponse, path,
 };
 use splice_client::{ControlAddresses, ControlClient};
@@ -47,7 +47,7 @@ pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, Run
             RunError::Launch(format!("cannot read the launch file {}: {error}", path.display()))
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
-        let finish_file = Some(path.with_file_name(FINISH_FILE_NAME));
+        let finish_file = Some(path.with_file_name(FINISH_FILE_PATH));
         Ok(Startup { file, listener, has_agent: true, finish_file, is_terminated: false })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
         join_cluster(token.trim().to_owned(), terminate).await
