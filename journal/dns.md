@@ -21,7 +21,9 @@ the view, not those of a tenth of the services.
 
 `hickory-proto` parses and encodes the messages. `hickory-server` 0.26 was read and not used: its TCP listener accepts
 without a limit, which would take descriptors from clients and links, and it logs two lines at the level `info` for each
-query. The socket loops that replace it are about 40 lines.
+query. The socket loops that replace it are about 60 lines. A review found two faults in their first version. A wildcard
+socket replied from the route's address, which a resolver ignores if it asked another. And 16 idle TCP connections blocked
+all others for 3 s at a time, so a new connection now displaces the oldest.
 
 ## Answers
 

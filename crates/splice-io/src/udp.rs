@@ -29,6 +29,15 @@ pub fn create_udp_socket(address: SocketAddr) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// Enables offloads and the reporting of destination addresses on a UDP `socket`.
+pub fn create_udp_state(socket: &impl AsFd) -> io::Result<UdpSocketState> {
+    let state = UdpSocketState::new(socket.into())?;
+    // quinn-udp enables timestamps, which has the kernel read the clock for every packet of
+    // every socket on the machine.
+    set_integer_option(socket.as_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 0)?;
+    Ok(state)
+}
+
 /// A non-blocking UDP socket that carries QUIC packets.
 pub struct QuicSocket {
     socket: Socket,
@@ -46,10 +55,7 @@ impl QuicSocket {
 
     /// Wraps a `socket` whose local address is `address`.
     pub fn new(socket: Socket, address: SocketAddr) -> io::Result<Self> {
-        let state = UdpSocketState::new((&socket).into())?;
-        // quinn-udp enables timestamps, which has the kernel read the clock for every packet of
-        // every socket on the machine.
-        set_integer_option(socket.as_fd(), libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, 0)?;
+        let state = create_udp_state(&socket)?;
         let is_wildcard = address.ip().is_unspecified();
         if address.is_ipv4() && !is_wildcard {
             set_integer_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_PKTINFO, 0)?;

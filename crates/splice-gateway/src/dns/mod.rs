@@ -10,7 +10,8 @@ mod options;
 mod tests;
 
 use std::{
-    io,
+    collections::VecDeque,
+    io::{self, IoSliceMut},
     net::{self, Ipv4Addr, SocketAddr},
     sync::Arc,
     thread,
@@ -18,11 +19,14 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use futures_util::{StreamExt, future::try_join_all, stream};
+use futures_util::future::try_join_all;
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use splice_io::udp::create_udp_state;
 use tokio::{
-    io::{AsyncReadExt, AsyncWriteExt},
+    io::{AsyncReadExt, AsyncWriteExt, Interest},
     net::{TcpListener, TcpStream, UdpSocket},
     sync::oneshot,
+    task::yield_now,
     time::{sleep, timeout},
 };
 
@@ -33,7 +37,8 @@ use crate::config::Config;
 
 /// Longer queries are malformed for this server's purposes.
 const MAX_QUERY_BYTES: usize = 4096;
-/// Bounds the descriptors that DNS takes from clients and links. Others wait in the backlog.
+/// Bounds the descriptors that DNS takes from clients and links. A further connection
+/// displaces the oldest, so that idle ones block no query.
 const MAX_TCP_CONNECTIONS: usize = 16;
 const TCP_CONNECTION_LIFETIME: Duration = Duration::from_secs(3);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
@@ -67,38 +72,57 @@ pub(crate) async fn serve_dns(sockets: Vec<Sockets>, authority: Arc<Authority>) 
     result.await?.context("cannot serve DNS")
 }
 
-async fn serve_sockets((socket, listener): Sockets, authority: &Authority) -> io::Result<()> {
+async fn serve_sockets((socket, listener): Sockets, authority: &Arc<Authority>) -> io::Result<()> {
     socket.set_nonblocking(true)?;
     listener.set_nonblocking(true)?;
+    let state = create_udp_state(&socket)?;
     let (socket, listener) = (UdpSocket::from_std(socket)?, TcpListener::from_std(listener)?);
-    let serve_connections =
-        stream::repeat(()).for_each_concurrent(MAX_TCP_CONNECTIONS, |()| async {
-            match listener.accept().await {
-                Ok((stream, _)) => {
-                    let _ =
-                        timeout(TCP_CONNECTION_LIFETIME, serve_connection(stream, authority)).await;
-                }
-                Err(_) => sleep(ACCEPT_RETRY_INTERVAL).await,
-            }
-        });
-    tokio::join!(serve_datagrams(&socket, authority), serve_connections);
+    tokio::join!(serve_datagrams(&socket, &state, authority), serve_listener(listener, authority));
     Ok(())
 }
 
-async fn serve_datagrams(socket: &UdpSocket, authority: &Authority) {
-    let mut buffer = vec![0; MAX_QUERY_BYTES];
+/// Replies from the address that each query was sent to, which a wildcard socket does not by itself.
+async fn serve_datagrams(socket: &UdpSocket, state: &UdpSocketState, authority: &Authority) {
+    let (mut buffer, mut metadata) = (vec![0; MAX_QUERY_BYTES], [RecvMeta::default()]);
     loop {
-        if let Ok((len, source)) = socket.recv_from(&mut buffer).await
-            && let Some(response) = authority.answer_query(&buffer[..len], Transport::Udp)
-        {
-            // The resolver repeats a query whose response is lost.
-            let _ = socket.send_to(&response, source).await;
+        let receive =
+            || state.recv(socket.into(), &mut [IoSliceMut::new(&mut buffer)], &mut metadata);
+        let Ok(_) = socket.async_io(Interest::READABLE, receive).await else { continue };
+        let [RecvMeta { addr: destination, dst_ip: src_ip, len, stride, .. }] = metadata;
+        for query in buffer[..len].chunks(stride.max(1)) {
+            if let Some(contents) = &authority.answer_query(query, Transport::Udp) {
+                let reply =
+                    Transmit { destination, src_ip, contents, ecn: None, segment_size: None };
+                // The resolver repeats a query whose response is lost.
+                let _ = state.try_send(socket.into(), &reply);
+            }
         }
     }
 }
 
+async fn serve_listener(listener: TcpListener, authority: &Arc<Authority>) {
+    let mut tasks = VecDeque::new();
+    loop {
+        let Ok((stream, _)) = listener.accept().await else {
+            sleep(ACCEPT_RETRY_INTERVAL).await;
+            continue;
+        };
+        let connection = serve_connection(stream, authority.clone());
+        tasks.push_back(tokio::spawn(timeout(TCP_CONNECTION_LIFETIME, connection)));
+        tasks.retain(|task| !task.is_finished());
+        if tasks.len() > MAX_TCP_CONNECTIONS
+            && let Some(oldest) = tasks.pop_front()
+        {
+            oldest.abort();
+            let _ = oldest.await;
+        }
+        // The new connection reads its query before a burst of others can displace it.
+        yield_now().await;
+    }
+}
+
 /// Serves messages with a length prefix (RFC 1035, section 4.2.2) until any error.
-async fn serve_connection(mut stream: TcpStream, authority: &Authority) -> Option<()> {
+async fn serve_connection(mut stream: TcpStream, authority: Arc<Authority>) -> Option<()> {
     let mut buffer = vec![0; MAX_QUERY_BYTES];
     loop {
         let query = buffer.get_mut(..stream.read_u16().await.ok()?.into())?;

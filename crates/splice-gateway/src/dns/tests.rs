@@ -1,4 +1,4 @@
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, net, sync::Arc};
 
 use hickory_proto::{
     op::{Message, Query, ResponseCode},
@@ -7,8 +7,12 @@ use hickory_proto::{
 use proptest::prelude::*;
 use splice_api::{GatewayGroup, GatewayService, GatewayView, PublicGateway};
 use splice_proto::id::ServiceId;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::{TcpStream, UdpSocket},
+};
 
-use super::{Authority, DnsOptions, Transport};
+use super::{Authority, DnsOptions, MAX_TCP_CONNECTIONS, Transport, serve_sockets};
 
 const GATEWAY_COUNT: u8 = 12;
 
@@ -178,4 +182,40 @@ proptest! {
             prop_assert_eq!(authority.answer_query(&response, Transport::Udp), None);
         }
     }
+}
+
+/// Serves DNS on a wildcard UDP socket and a loopback listener, and returns their addresses.
+fn spawn_server() -> [net::SocketAddr; 2] {
+    let socket = net::UdpSocket::bind("0.0.0.0:0").unwrap();
+    let listener = net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let addresses = [socket.local_addr().unwrap(), listener.local_addr().unwrap()];
+    let authority = Arc::new(create_authority(&[]));
+    tokio::spawn(async move { serve_sockets((socket, listener), &authority).await });
+    addresses
+}
+
+#[tokio::test]
+async fn wildcard_socket_replies_from_the_address_of_the_query() {
+    let [mut server, _] = spawn_server();
+    server.set_ip([127, 0, 0, 2].into());
+    let client = UdpSocket::bind("127.0.0.1:0").await.unwrap();
+    client.send_to(&encode_query("play.test", RecordType::A), server).await.unwrap();
+    assert_eq!(client.recv_from(&mut [0; 512]).await.unwrap().1, server);
+}
+
+#[tokio::test]
+async fn query_is_answered_while_idle_connections_exceed_the_limit() {
+    let [_, server] = spawn_server();
+    let mut clients = Vec::new();
+    for _ in 0..2 * MAX_TCP_CONNECTIONS + 1 {
+        clients.push(TcpStream::connect(server).await.unwrap());
+    }
+    let query = encode_query("play.test", RecordType::A);
+    // Had the last client waited for the others' timeouts, the one before it would be closed.
+    for client in clients.iter_mut().rev().take(2) {
+        client.write_u16(query.len().try_into().unwrap()).await.unwrap();
+        client.write_all(&query).await.unwrap();
+        assert!(usize::from(client.read_u16().await.unwrap()) > query.len());
+    }
+    assert_eq!(clients[0].read(&mut [0]).await.unwrap(), 0);
 }
