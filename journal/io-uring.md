@@ -41,6 +41,12 @@ The ring lengthens an upgrade's freeze. On a loaded machine, cancelling 7,500 re
 13, 11 and 23 ms. `workloads/gateway-upgrade.toml` had a stall p99 of 234 and 145 ms, while the same
 workload on epoll ran beside it with 129 and 142.
 
+## Decision
+
+**epoll is the default.** In [alternating runs](one-machine-runs.md) of production traffic on an idle machine, the
+gateways took 26.3, 26.7 and 25.6 µs a message on epoll, and 28.4, 28.2 and 28.0 on the ring. The stall p99 was
+48, 60 and 55 ms against 148, 66 and 75. The ring stays behind `io_driver`.
+
 ## Tests
 
 The stream tests run on both drivers. Of six faults seeded in the ring path, they found five at once. The sixth

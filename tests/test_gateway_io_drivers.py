@@ -110,12 +110,13 @@ def test_gateway_without_permission_uses_epoll_unless_io_uring_is_required(tmp_p
     command = f'"{sys.executable}" "{without_io_uring.__file__}" "{SPLICE_BINARY}"'
     wrapper.write_text(f'#!/bin/sh\nexec {command} "$@"\n')
     wrapper.chmod(0o755)
-    with run_dev_cluster(directory, *SMALL_CLUSTER_OPTIONS, binary=str(wrapper)) as cluster:
+    options = [*SMALL_CLUSTER_OPTIONS, "--set=gateway.io_driver=auto"]
+    with run_dev_cluster(directory, *options, binary=str(wrapper)) as cluster:
         endpoint = ScriptedEndpoint(cluster)
         connect_active_client(endpoint, "tls").close()
         endpoint.gateway.kill()
         [config_file] = directory.rglob("gateway.toml")
-        config_file.write_text('io_driver = "io_uring"\n' + config_file.read_text())
+        config_file.write_text(config_file.read_text().replace('"auto"', '"io_uring"'))
         result = subprocess.run(
             [wrapper, "gateway", "--config", config_file],
             capture_output=True,

@@ -89,10 +89,12 @@ pub struct Config {
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum IoDriver {
-    /// io_uring where the kernel permits it, and otherwise epoll.
-    #[default]
+    /// io_uring where the kernel permits it, and otherwise epoll. It saves system calls, but is off
+    /// because its bookkeeping cost more CPU time than they did. Try it where system calls are slow.
+    /// See `journal/io-uring.md`.
     Auto,
     IoUring,
+    #[default]
     Epoll,
 }
 
