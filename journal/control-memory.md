@@ -51,6 +51,14 @@ before and 2,687, 3,099 and 3,216 after: 1.01x by the medians.
 An idempotency key now expires once it is both 5 minutes old and behind 10,000 newer ones, where it
 used to last for 32,768 newer ones. The operator's calls stop retrying after 20 s by default.
 
+## The metrics sample
+
+The test that snapshot buffers return to the kernel missed a 25 s limit in 10 of 24 runs at a load average of 200.
+We suspected the snapshots, but `strace` showed them unmapped. Instead, one runtime thread after another grew its
+arena by 64 blocks of 60 KB. The leader builds the status each second for its gauges, and that copied the
+definitions of up to 100 unavailable services. Omitting the list would have changed the count of problems, so the
+sample now drops each command and its labels at once. Then 24 of 24 runs passed.
+
 ## Gateways
 
 A gateway's live heap rose by 1.3 MiB in a soak, almost linearly. With 1,500 connections, 80 moves

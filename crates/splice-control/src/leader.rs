@@ -56,7 +56,14 @@ impl Consensus {
         Ok(json.into())
     }
 
-    pub async fn get_status(&self) -> Result<Status, ApiError> {
+    pub async fn sample_status(&self) -> Result<Status, ApiError> {
+        self.read_scheduler(|scheduler, map, now_ms| {
+            scheduler.sample_status(map, now_ms, self.name.clone(), self.list_members())
+        })
+        .await
+    }
+
+    async fn get_status(&self) -> Result<Status, ApiError> {
         self.read_scheduler(|scheduler, map, now_ms| {
             scheduler.get_status(map, now_ms, self.name.clone(), self.list_members())
         })

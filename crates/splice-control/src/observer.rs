@@ -57,7 +57,7 @@ pub(crate) async fn observe_map(node: &Node, consensus: &Consensus) {
         }
         has_caught_up |= has_quorum;
         node.metrics.map_version.set(version.0 as i64);
-        node.metrics.record_status(consensus.get_status().await.ok().as_ref());
+        node.metrics.record_status(consensus.sample_status().await.ok().as_ref());
         sleep(MAP_INTERVAL).await;
     }
 }

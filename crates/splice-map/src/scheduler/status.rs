@@ -76,6 +76,31 @@ impl Scheduler {
         leader: String,
         members: Vec<Member>,
     ) -> Status {
+        self.build_status(map, now_ms, leader, members, |service| service)
+    }
+
+    /// Returns the status without the services' commands and labels, for periodic sampling. Their
+    /// copies would otherwise stay resident in the `malloc` arena of each calling thread.
+    pub fn sample_status(
+        &self,
+        map: &RouteMap,
+        now_ms: u64,
+        leader: String,
+        members: Vec<Member>,
+    ) -> Status {
+        let strip_service =
+            |service| Service { command: Vec::new(), labels: Default::default(), ..service };
+        self.build_status(map, now_ms, leader, members, strip_service)
+    }
+
+    fn build_status(
+        &self,
+        map: &RouteMap,
+        now_ms: u64,
+        leader: String,
+        members: Vec<Member>,
+        convert_service: fn(Service) -> Service,
+    ) -> Status {
         let observation = self.observe(map, now_ms);
         let pending =
             (map.index.changing_ownership.iter().map(|id| &*map.services[id])).filter(|service| {
@@ -107,6 +132,7 @@ impl Scheduler {
                 .map(|service| describe_unavailable_service(observation, service))
                 .chain(restored)
                 .take(MAX_LISTED_SERVICES)
+                .map(convert_service)
                 .collect(),
             queued_move_count: (map.index.moves.len() - admitted.len()) as u32,
             active_move_count: admitted.iter().filter(|record| record.is_active()).count() as u32,
