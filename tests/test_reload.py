@@ -120,3 +120,16 @@ def test_node_that_is_added_during_a_rotation_trusts_both_roots(tmp_path: Path) 
         run_splice(*init)
         for member in [f"nodes/control-{index}", "operator"]:
             assert (tmp_path / member / "ca.pem").read_text() == expected, f"after {step}"
+
+
+def test_switch_after_an_interrupted_trust_changes_nothing(tmp_path: Path) -> None:
+    directory = f"--directory={tmp_path}"
+    run_splice("init", directory, "--control=127.8.0.1", "--gateway=127.8.0.1", "--host=127.8.0.1")
+    bundle_file = tmp_path / "nodes/control-1/ca.pem"
+    old_bundle = bundle_file.read_text()
+    run_splice("rotate-ca", "trust", directory)
+    bundle_file.write_text(old_bundle)
+    result = run_splice("rotate-ca", "switch", directory, check=False)
+    assert f"{bundle_file} lacks the new root" in result.stderr
+    for step in ["trust", "switch", "finish"]:
+        run_splice("rotate-ca", step, directory)

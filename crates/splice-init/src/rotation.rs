@@ -59,6 +59,7 @@ pub fn run_rotation(RotationArguments { step, directory }: RotationArguments) ->
         }
         Step::Switch => {
             if next_directory.exists() {
+                check_members(&directory, &read_root(&next_directory.join("root.pem"))?)?;
                 if !previous_root_file.exists() {
                     write_private_file(&previous_root_file, root_pem)?;
                 }
@@ -102,6 +103,24 @@ fn open_next_intermediate(directory: &Path) -> Result<Authority> {
     let name = format!("Splice cluster CA {}", SystemTime::UNIX_EPOCH.elapsed()?.as_secs());
     let root = open_authority(&directory.join("root.pem"), || Authority::create_root(&name))?;
     open_authority(&directory.join("intermediate.pem"), || root.create_intermediate())
+}
+
+/// Fails if the switch would stop halfway, after which `trust` could not be repeated.
+fn check_members(directory: &Path, next_root_pem: &str) -> Result<()> {
+    for member_directory in list_member_directories(directory)? {
+        let files = CredentialFiles::default().resolve_paths(&member_directory);
+        ensure!(
+            read_root(&files.ca_file)?.contains(next_root_pem),
+            "{} lacks the new root: repeat the step `trust`",
+            files.ca_file.display()
+        );
+        if member_directory.join("operator.toml").exists() {
+            Credentials::load(&files).with_context(|| {
+                format!("cannot renew {}: issue it again, or remove it", member_directory.display())
+            })?;
+        }
+    }
+    Ok(())
 }
 
 fn install_next_authority(directory: &Path, next_directory: &Path) -> Result<()> {
