@@ -130,6 +130,12 @@ impl Link {
                 .is_some_and(|(cursor, tunnel)| tunnel.has_output(cursor))
     }
 
+    /// See [`Tunnel::has_own_output`].
+    pub fn has_own_output<T>(&self, tunnel: Option<&Tunnel<T>>) -> bool {
+        !self.outbox.is_empty()
+            || self.send_cursor.zip(tunnel).is_some_and(|(cursor, it)| it.has_own_output(cursor))
+    }
+
     pub fn delayable_bytes<T>(&self, tunnel: &Tunnel<T>) -> Option<u64> {
         self.send_cursor.filter(|_| self.outbox.is_empty()).map(|cursor| tunnel.log_end() - cursor)
     }

@@ -32,9 +32,14 @@ impl<T> Holder<T> {
             owned.tunnel.has_pending_events()
         });
         self.links.update_dirty(|_, link| is_write_due(link, &self.tunnels));
+        // Other tunnels can make a clean tunnel's ping due. It need not be sent: no sender waits for
+        // that tunnel's log, and the peer's delayed acknowledgement frees it.
+        let has_own_output = |link: &GatewayLink| {
+            link.link.has_own_output(link.attached_tunnel_id().and_then(|id| self.tunnel(id)))
+        };
         debug_assert_eq!(
-            self.links.iter().filter(|&(id, _)| self.has_output(id)).count(),
-            self.links.iter_dirty().count(),
+            self.links.values().filter(|link| has_own_output(link)).count(),
+            self.links.iter_dirty().filter(|(_, link)| has_own_output(link)).count(),
             "a link with output is not dirty"
         );
     }

@@ -307,6 +307,12 @@ impl<T> Tunnel<T> {
         self.writer.has_output(cursor)
     }
 
+    /// Like [`Self::has_output`], but without the ping that other tunnels can make due by filling
+    /// the shared log pool.
+    pub(crate) fn has_own_output(&self, cursor: u64) -> bool {
+        self.writer.has_urgent_output(cursor) || self.writer.has_requested_ping()
+    }
+
     pub(crate) fn write_output(&mut self, cursor: &mut u64, output: &mut Vec<u8>, limit: usize) {
         self.writer.write_output(cursor, output, limit);
     }

@@ -165,7 +165,17 @@ impl Writer {
 
     #[inline]
     pub fn has_output(&self, cursor: u64) -> bool {
-        cursor < self.urgent_end || self.is_acknowledgement_due || self.is_ping_due()
+        self.has_urgent_output(cursor) || self.is_ping_due()
+    }
+
+    #[inline]
+    pub fn has_urgent_output(&self, cursor: u64) -> bool {
+        cursor < self.urgent_end || self.is_acknowledgement_due
+    }
+
+    /// Returns whether a ping that a sender has requested is unsent.
+    pub fn has_requested_ping(&self) -> bool {
+        self.is_acknowledgement_requested && self.is_ping_due()
     }
 
     pub fn write_output(&mut self, cursor: &mut u64, output: &mut Vec<u8>, limit_bytes: usize) {

@@ -55,6 +55,7 @@ pub struct Pipe {
 pub struct Fixture {
     pub now: Instant,
     pub gateway_budget: Budget,
+    pub instance_budgets: [Budget; 3],
     pub upstream: Upstream<()>,
     /// The instance at index `n` has epoch `n`.
     pub instances: Vec<Holder<()>>,
@@ -113,9 +114,11 @@ impl Fixture {
         let mut settings = Settings::new(gateway_budget.clone());
         configure(&mut settings);
         let settings = Arc::new(settings);
-        let mut instances: Vec<_> = (0..3)
-            .map(|epoch| {
-                let settings = Arc::new(Settings::new(Budget::for_instance(budget_bytes)));
+        let instance_budgets = [budget_bytes; 3].map(Budget::for_instance);
+        let mut instances: Vec<_> = (0..)
+            .zip(&instance_budgets)
+            .map(|(epoch, budget)| {
+                let settings = Arc::new(Settings::new(budget.clone()));
                 Holder::new(settings, Generation(1), create_placement(epoch), epoch > 0, now)
             })
             .collect();
@@ -123,6 +126,7 @@ impl Fixture {
         Self {
             now,
             gateway_budget,
+            instance_budgets,
             upstream: Upstream::new(settings, process, pools, &create_route(0, None), now),
             instances,
             pipes: Vec::new(),

@@ -116,6 +116,22 @@ fn exhausted_backlog_pool_spares_a_larger_backlog_that_drains() {
 }
 
 #[test]
+fn idle_tunnel_frees_its_log_after_others_have_filled_the_pool() {
+    let mut fixture = Fixture::new();
+    let (stream, payload) = (fixture.open_stream(), create_payload(4000));
+    fixture.service_tunnel().send_data(stream, &payload).unwrap();
+    fixture.run_until_idle();
+    let logs = fixture.instance_budgets[0].logs.clone();
+    assert!(logs.used() > 0);
+    let mut other_logs = logs.create_reservation();
+    other_logs.grow(logs.available());
+    fixture.run_until_idle();
+    fixture.advance_time(Duration::from_secs(2));
+    assert_eq!(logs.used(), other_logs.size());
+    assert!(fixture.at_gateway.bytes[&stream] == payload);
+}
+
+#[test]
 fn queued_broadcasts_move_exactly_in_a_small_checkpoint() {
     let mut fixture = Fixture::new();
     let streams: Vec<_> = (0..100).map(|_| fixture.open_stream()).collect();
