@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import time
 import urllib.request
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, fields
 from pathlib import Path
@@ -190,6 +190,11 @@ class Cluster:
 
     def get_leader(self) -> Node:
         return self.get_node(self.run_json("status")["leader"])
+
+    def count_running_processes(self, pids: Iterable[int]) -> int:
+        """Count the `pids` that log to this cluster. Other processes may have reused the rest."""
+        log_files = (Path(os.path.realpath(f"/proc/{pid}/fd/2")) for pid in pids)
+        return sum(file.is_relative_to(self.directory.resolve()) for file in log_files)
 
     def get_holder(self, service_name: str) -> Any:
         """Return the instance that holds the service, or None."""

@@ -15,7 +15,7 @@ from websockets.http11 import Response
 from websockets.protocol import Event
 from websockets.uri import parse_uri
 
-from cluster import LEDGER_COMMAND, Cluster, is_process_running, wait_until
+from cluster import LEDGER_COMMAND, Cluster, wait_until
 from ledger_clients import (
     QUIC_ALPN,
     SCHEMES,
@@ -187,7 +187,7 @@ def test_clients_stay_exact_through_moves_and_readdresses(cluster: Cluster) -> N
     # The state carried over, and each request was handled exactly once.
     assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
     assert len(ledger.pids) == MOVE_COUNT + 1
-    wait_until(lambda: sum(map(is_process_running, ledger.pids)) == 1, "old processes to exit")
+    wait_until(lambda: cluster.count_running_processes(ledger.pids) == 1, "old processes to exit")
 
 
 @pytest.mark.parametrize(
