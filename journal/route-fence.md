@@ -75,3 +75,8 @@ After both fixes 4,000 seeds pass, and the simulator catches three seeded bugs i
 misses a fourth in 2,000 seeds, a checkpoint without refusals, probably because a target nearly
 always has its own view by then. That one first seemed caught, but only by the real misroute above.
 `relayed_refusals_travel_in_the_checkpoint` covers it instead.
+
+A longer run found one more misroute, in about one of 10,000 seeds (105915 and 111129 among them). A client waited at a
+stale gateway while its service was deleted and purged, another service took the URL, and a backup brought the first
+one back without it. The restored record had no refusals, and the gateway saw only the net change, so the client reached
+the new instance. A service that a restore starts empty now refuses everything that an earlier map routed to it.

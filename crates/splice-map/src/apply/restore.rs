@@ -160,6 +160,10 @@ impl RouteMap {
         if retain_active_instances(&mut service, cluster).is_none() {
             service.instances.clear();
             service.take_over("the restored backup has no usable holder".to_owned(), cluster);
+            // A stale gateway may hold waiting clients whose refusals were purged with the record.
+            if !cluster.is_version_1() {
+                service.ownership.refusals.add_loss(cluster.version, None, &[]);
+            }
         }
         self.insert_service(service);
         Ok(())

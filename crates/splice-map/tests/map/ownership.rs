@@ -121,6 +121,19 @@ fn restored_url_waits_for_the_service_that_had_it_since_the_backup() {
 }
 
 #[test]
+fn service_that_is_restored_after_its_purge_refuses_the_clients_of_earlier_maps() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    set_url(&mut fleet, "s0", "tcp://0.0.0.0:2");
+    fleet.apply(build_deletion("s0")).unwrap();
+    fleet.run_for(600);
+    let purge_version = fleet.map.version();
+    fleet.apply(Command::Restore { backup }).unwrap();
+    let refusals = get_view(&fleet).services.remove(0).refusals;
+    assert!(refusals.is_some_and(|refusals| refusals.version > purge_version));
+}
+
+#[test]
 fn restore_into_another_cluster_fences_its_services_and_keeps_their_urls_in_effect() {
     let mut fleet = Fleet::with_service();
     create_service(&mut fleet, "new", "tcp://192.0.2.1:1").unwrap();
