@@ -1,5 +1,6 @@
 """Service b gets the private address of service a while a gateway still sends a's traffic there."""
 
+import contextlib
 import signal
 import subprocess
 from collections.abc import Iterator
@@ -33,6 +34,18 @@ def select_next_host(lab: Lab, *services: RecordedService) -> str:
 def move_to_address(service: RecordedService, host: str, old_holder: Any) -> None:
     service.run_move(f"--to={host}", "--address=reuse")
     assert service.read_route()["holder"]["private_address"] == old_holder["private_address"]
+
+
+@contextlib.contextmanager
+def drop_resets(lab: Lab, member: str, ports: list[str]) -> Iterator[None]:
+    """Drop the TCP resets that `member` receives on `ports`."""
+    rule = f"tcp dport {{ {', '.join(ports)} }} tcp flags & rst != 0 drop"
+    table = f"table ip resets {{ chain input {{ type filter hook input priority 0; {rule}; }}; }}"
+    with lab.enter_namespace(member):
+        subprocess.run(["nft", table], check=True)
+    yield
+    with lab.enter_namespace(member):
+        subprocess.run(["nft", "delete table ip resets"], check=True)
 
 
 def test_stale_gateway_sends_nothing_readable_to_the_next_owner(lab: Lab) -> None:
@@ -71,14 +84,20 @@ def test_retransmissions_of_a_dead_link_are_unreadable_to_the_next_owner(lab: La
     with capture_packets(lab, next_host, "private") as capture, run_checked_load(service_a):
         with lab.enter_namespace(gateway.name):
             command = ["ss", "-Htn", "state", "established", "dst", old_ip]
-            link_port = subprocess.check_output(command, text=True).split()[2].partition(":")[2]
+            rows = subprocess.check_output(command, text=True).splitlines()
+        link_ports = [row.split()[2].partition(":")[2] for row in rows]
         lab.add_partition(f"--from={gateway.name}", f"--to=control,{old_holder['host']}")
-        signal_group(old_holder["pid"], signal.SIGKILL)
-        wait_until(lambda: service_a.read_route()["holder"] not in (None, old_holder), "a takeover")
-        if service_a.read_route()["holder"]["private_address"] == old_holder["private_address"]:
-            service_a.run_move()
-        move_to_address(service_b, next_host, old_holder)
-        retransmissions = f"src {gateway.ip} and src port {link_port} and greater 200"
+        # The replacement of service a may get the address first, and its host would end the links.
+        with drop_resets(lab, gateway.name, link_ports):
+            signal_group(old_holder["pid"], signal.SIGKILL)
+            wait_until(
+                lambda: service_a.read_route()["holder"] not in (None, old_holder), "a takeover"
+            )
+            if service_a.read_route()["holder"]["private_address"] == old_holder["private_address"]:
+                service_a.run_move()
+            move_to_address(service_b, next_host, old_holder)
+        port_filter = " or ".join(f"src port {port}" for port in link_ports)
+        retransmissions = f"src {gateway.ip} and ({port_filter}) and greater 200"
         wait_until(lambda: capture.count_packets(retransmissions), "a retransmission")
         lab.heal_partitions()
         with run_checked_load(service_b):
