@@ -116,3 +116,59 @@ they close. Two cases remain, which the docs state:
   shutdown. The service gets `gateway_lost`. Keeping it needs streams that outlive their tunnel.
 - A sidecar can queue up to a whole log of datagrams from each tunnel before its pause arrives, and a
   move waits behind them. Both cases are from reading the code, and were not reproduced.
+
+## Third independent check: P1 to P8
+
+The matrix covered only moves, so it said nothing about what followed release 0.1.0.
+
+| promise | check of the record | new cells |
+|---|---|---|
+| P1 | `check_single_owner`, beside the checks of holders and fences | URL swaps, shadowing, deletions and restores behind a stale gateway |
+| P2 | `check_replies`, `check_delivery`, `check_state_lineage`, and now `check_counter_order` for the Rust service | Upgrades, rollouts and a rotation of the authority, on each I/O path |
+| P3 | `check_route_order`, and the last label in each read | A restore after the loss of every control disk |
+| P4 | `check_session_ends` | A killed successor or predecessor |
+| P5, P8 | `check_stall` | Five kinds of flood, through moves and upgrades |
+| P6 | Every client makes progress during the fault | An upgrade without a quorum at each handover step |
+| P7 | `check_takeover_cause`, which now permits none after a short silence | Six partitions that must cost nothing |
+
+### Do the new checks find bugs?
+
+Eight bugs were built into the real binary: three in the route fence, three in the loss policy and two in the upgrade.
+**The first attempt found only three.** After these changes, each of the eight fails a cell.
+
+| missed bug | cause | change |
+|---|---|---|
+| Two of the route fence | A probe of an unreachable owner could block for the whole fault, and no owner had to be on the isolated host. | Probes run in an open loop, and the test places the owners. |
+| A URL is activated before its fence | Gateways block a released URL anyway. Only a more specific URL depends on that wait. | A change that shadows the isolated service's URLs. |
+| An outage counts as a crash | With every host cut off, no replacement can start. | A partition of two of the three hosts. |
+| A holder that a gateway hears is fenced | The wrong cells were tried. | None. `admit-source_agent-partition-long` finds it. |
+
+### Violations
+
+- **P1, fixed.** The simulator misrouted a client after a deletion and a restore. See [route-fence.md](route-fence.md).
+- **P7, open.** `restore-isolated_gateways` lost the ledger's state. The service kept moving while both gateways were cut off,
+  and control lost its disks before they caught up. A restore takes routes only from gateways, so it found a holder that had
+  exited, started the service empty, and the agent killed the live holder. A fix needs the placement in the agents'
+  inventories, and a rule for which unlisted instance is safe to adopt. The cell is unchanged.
+
+### Runs
+
+All used the dev profile on 32 shared cores.
+
+| commit | tests | labs | load average | passed |
+|---|---|---|---|---|
+| About 63cd5f5 | The new cells | 12 | 70 to 120 | 148 of 153 |
+| About b38cc28 | Upgrades and floods on io_uring | 6 | 70 to 150 | 81 of 81 |
+| 34b4798 | All, spread over the three I/O paths | 23, pinned to 16 saturated cores | 150 to 340 | **956 of 982** |
+
+The five failures of the first run exceeded the bound on the stall within the same minute, in separate labs. In the three
+records that were read, both gateways stalled together, although only one was upgraded. P5 assumes spare CPU.
+The 26 failures at 34b4798 were these:
+
+| count | failure | trace |
+|---|---|---|
+| 1 | The open violation above | |
+| 12 | A p99 latency of 2.7 to 19 s | The cores had no idle time. The histories were exact. |
+| 11 | A QUIC stream had no reply to a new request for 30 s, in ten seeds of overlapping faults and one of route changes | It occurred on all I/O paths, and on the gateway without a fault. With the same binary on a quieter machine the ten seeds passed, with at most 9.2 s of latency for faults of up to 8 s. That suggests the starved Python client, but no packet capture confirms it. |
+| 1 | `freeze-control-drop_outbound-long` | The handover, which the test holds while it injects the fault, passed the freeze timeout of 3 s and was aborted. |
+| 1 | No retransmission of a dead link was captured | The test's setup took about as long as the link timeout. |
