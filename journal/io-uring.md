@@ -47,6 +47,9 @@ workload on epoll ran beside it with 129 and 142.
 gateways took 26.3, 26.7 and 25.6 µs a message on epoll, and 28.4, 28.2 and 28.0 on the ring. The stall p99 was
 48, 60 and 55 ms against 148, 66 and 75. The ring stays behind `io_driver`.
 
+It is a trade-off. With one saturated core of its own, the ring later carried 9 to 31% more echoes than epoll, in four
+comparisons of four. A gateway with dedicated cores should try `auto`.
+
 ## Tests
 
 The stream tests run on both drivers. Of six faults seeded in the ring path, they found five at once. The sixth
