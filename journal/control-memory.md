@@ -65,3 +65,15 @@ A gateway's live heap rose by 1.3 MiB in a soak, almost linearly. With 1,500 con
 and 500 reconnections a second, it stayed at 7.8 MiB, so nothing accumulates for each move or
 connection. With the soak's sessions six times shorter, the same rise ended after 8 minutes, at 54 MiB.
 We did not identify the structure; hash tables that grow once under churn would fit.
+
+A later soak of 15 minutes, on commit `6140698`, ran its three gateways with jemalloc's sampling heap profiler.
+These are the differences between their profiles near minutes 2 and 13:
+
+| allocated by | growth per gateway, kB | bound |
+|---|---|---|
+| The workers: hash tables that rehash, most of all each tunnel's table of streams, and queues | 250 to 370 | Each keeps the capacity of its own peak. |
+| The log of stalls and resets for the dashboard, which 0.1.0 did not have | 2,000 | 16,384 events |
+
+The first row is 0.7 to 1 MB in 30 minutes, so it accounts for most of the 1.3 MiB, although 0.1.0 itself was not
+profiled. Random arrivals take each tunnel to a new peak ever more rarely, which fits the rise that ended sooner with
+shorter sessions. Neither is a leak, so neither was changed.
