@@ -118,6 +118,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## Testing and measuring
 
 - [Baseline](baseline.md)
+- [The figures of release 0.1.0](figures-0.1.0.md)
+- [Full-size runs on one machine](one-machine-runs.md)
+- [Production traffic and failures on many machines](fleet-runs.md)
 - [What broke at full size](full-size.md)
 - [The benchmark harness](benchmark-harness.md)
 - [The load generator](load-generator.md)
