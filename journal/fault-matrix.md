@@ -172,3 +172,11 @@ The 26 failures at 34b4798 were these:
 | 11 | A QUIC stream had no reply to a new request for 30 s, in ten seeds of overlapping faults and one of route changes | It occurred on all I/O paths, and on the gateway without a fault. With the same binary on a quieter machine the ten seeds passed, with at most 9.2 s of latency for faults of up to 8 s. That suggests the starved Python client, but no packet capture confirms it. |
 | 1 | `freeze-control-drop_outbound-long` | The handover, which the test holds while it injects the fault, passed the freeze timeout of 3 s and was aborted. |
 | 1 | No retransmission of a dead link was captured | The test's setup took about as long as the link timeout. |
+
+### After the fix of P1
+
+At fbaa3c3, with 25 unpinned labs at a load average of 60 to 160, **981 of 982 tests passed.** Each cell ran once, on
+another of the three I/O paths than at 34b4798. `restore-isolated_gateways` failed again, with the same cause.
+
+The simulator of the fix passed 30,000 seeds of its default scenario, and 70,000 with `--change-routes`. Those include all ten
+ranges of 5,000 seeds that had failed. It caught all 13 seeded bugs. Before the fix, 125,000 default seeds had passed.
