@@ -112,7 +112,7 @@ from the test service's copy ahead. One worker per gateway, tried for larger bat
 [Batching under CPU contention](batching-under-load.md) and thin LTO made the full storm fit. At `800c3bf`,
 alternating with the baseline, the stall p99 was 23.4, 16.4 and 15.7 ms against 606, 606 and 594: 37 times
 by the medians. Three other runs, ten minutes earlier on the same machine, gave 40, 40 and 30 ms.
-[Performance](../docs/performance.md#storm-on-one-machine) has every case. What remains:
+[Performance](figures-0.1.0.md#storm-on-one-machine) has every case. What remains:
 
 - **The floor is the machine's.** Without moves the p99 is 14 to 17 ms, since a sample is the worst of
   about 400 probe messages that each cross five batching loops. The pause is 2 ms. One move is within the
