@@ -57,7 +57,7 @@ class Project:
         shutil.copytree(
             SDK_DIRECTORY / "typescript/node_modules",
             directory / "node_modules",
-            ignore=shutil.ignore_patterns(".*", "@biomejs", "typescript"),
+            ignore=shutil.ignore_patterns(".*", "@biomejs", "typescript", "*level*"),
             dirs_exist_ok=True,
         )
         self._run_command("tar", "--extract", "--file=splice-go.tar.gz")

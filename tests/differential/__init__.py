@@ -1,0 +1,1 @@
+"""Compares programs on their stock framework with the same programs under Splice."""
