@@ -12,7 +12,7 @@ use super::{
     hello::Hello,
     ingress::Datagram,
     listener::Path,
-    message::{Attempt, Hop, Message},
+    message::{Attempt, Message},
     session::Session,
     table::Entry,
     window::FlowControl,
@@ -123,14 +123,7 @@ impl QuicDriver {
             .quic_handshakes
             .get_source_count(datagram.path.client_address.ip());
         if !self.resources.admission.is_accepting() {
-            let can_forward = self.resources.config.reuse_port && datagram.hop == Hop::FromClient;
-            match self.roster.find_successor().filter(|_| can_forward) {
-                Some(successor) => {
-                    self.endpoint.ignore(incoming);
-                    self.forward_to_gateway(successor, datagram);
-                }
-                None => self.refuse_attempt(incoming, datagram),
-            }
+            self.refuse_attempt(incoming, datagram);
         } else if attempt_count >= limit / RETRY_THRESHOLD_DIVISOR
             && !incoming.remote_address_validated()
         {

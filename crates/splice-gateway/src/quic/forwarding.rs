@@ -47,17 +47,6 @@ impl Roster {
         let is_newer = gateway_id.wrapping_sub(to_gateway_id(newest)).cast_signed() > 0;
         if is_newer { Owner::Unknown } else { Owner::Nobody }
     }
-
-    /// Returns the process that replaces this one in an upgrade: the newest other on its machine.
-    pub(super) fn find_successor(&self) -> Option<SocketAddr> {
-        let own = self.peers.iter().find(|peer| peer.incarnation == self.own_incarnation)?;
-        let get_ip = |peer: &GatewayPeer| Some(peer.forwarding_address?.ip());
-        (self.peers.iter())
-            .filter(|peer| peer.incarnation != own.incarnation && !peer.is_draining)
-            .filter(|peer| get_ip(peer) == get_ip(own))
-            .max_by_key(|peer| peer.incarnation)?
-            .forwarding_address
-    }
 }
 
 pub(super) fn to_gateway_id(incarnation: Incarnation) -> GatewayId {
@@ -119,11 +108,10 @@ mod tests {
             Owner::Unknown,
         ];
         assert_eq!([10, 15, 20, 30, 31].map(|id| roster.find_owner(id)), expected);
-        assert_eq!(roster.find_successor(), Some(peer_address));
     }
 
     #[test]
-    fn envelope_has_the_format_of_release_0_1_0() {
+    fn envelope_has_the_released_format() {
         let released = b"\x7a\x6b\x17\x46\x43\x77\x9f\xbf\x90\x16\xa3\x3e\xa3\xad\x68\xb8\
             \xad\x57\xa8\x8f\x56\x8c\xa8\xeb\xfc\x90\x01\x6d\x1b\x62\xfc\x38\
             \x01\x00\xc0\x00\x02\x01\x05\x00\xc0\x00\x02\x02\xbb\x03\x02\x01\
