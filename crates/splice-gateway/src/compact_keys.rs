@@ -5,7 +5,7 @@
 
 use std::sync::LazyLock;
 
-use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce, UnboundKey};
+use aws_lc_rs::aead::{self, Aad, LessSafeKey, Nonce};
 use parking_lot::Mutex;
 use rustls::{
     CipherSuite, Error, SupportedCipherSuite, Tls13CipherSuite,
@@ -15,11 +15,9 @@ use rustls::{
     },
     quic::{Algorithm, HeaderProtectionKey, PacketKey, Tag},
 };
+use splice_io::KeyCache;
 
 use crate::certificates::PROVIDER;
-
-/// The expanded key is kept after a payload of this length.
-const MIN_BULK_PAYLOAD_LEN: usize = 1024;
 
 /// The provider's cipher suites, with compact packet keys. TLS over TCP is not affected.
 pub(crate) static CIPHER_SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
@@ -42,7 +40,7 @@ struct CompactKey {
     key: AeadKey,
     iv: Iv,
     /// Never contended. rustls requires a key to be `Sync`.
-    expanded_key: Mutex<Option<LessSafeKey>>,
+    cache: Mutex<KeyCache>,
 }
 
 fn convert_suite(suite: &'static Tls13CipherSuite) -> Option<SupportedCipherSuite> {
@@ -68,7 +66,7 @@ fn convert_suite(suite: &'static Tls13CipherSuite) -> Option<SupportedCipherSuit
 
 impl Algorithm for CompactAlgorithm {
     fn packet_key(&self, key: AeadKey, iv: Iv) -> Box<dyn PacketKey> {
-        Box::new(CompactKey { parameters: self.0, key, iv, expanded_key: Mutex::default() })
+        Box::new(CompactKey { parameters: self.0, key, iv, cache: Mutex::default() })
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn HeaderProtectionKey> {
@@ -87,15 +85,9 @@ impl CompactKey {
         payload_len: usize,
         operation: impl FnOnce(&LessSafeKey, Nonce) -> T,
     ) -> T {
-        let mut expanded_key = self.expanded_key.lock();
-        let key = expanded_key.take().unwrap_or_else(|| {
-            let key = UnboundKey::new(self.parameters.aead, self.key.as_ref());
-            LessSafeKey::new(key.expect("rustls derives aead_key_len bytes"))
-        });
         let nonce = Nonce::assume_unique_for_key(cipher::Nonce::new(&self.iv, packet_number).0);
-        let result = operation(&key, nonce);
-        *expanded_key = (payload_len >= MIN_BULK_PAYLOAD_LEN).then_some(key);
-        result
+        let (aead, key) = (self.parameters.aead, self.key.as_ref());
+        self.cache.lock().apply_key(aead, key, payload_len, |key| operation(key, nonce))
     }
 }
 

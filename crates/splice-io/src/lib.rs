@@ -6,6 +6,7 @@
 
 mod failure;
 pub mod huge_pages;
+mod key_cache;
 mod pacer;
 mod poller;
 pub mod prefetch;
@@ -18,6 +19,7 @@ mod tls;
 #[cfg(feature = "quic")]
 pub mod udp;
 
+pub use key_cache::KeyCache;
 pub use pacer::Pacer;
 pub use poller::Poller;
 pub use ring::Ring;

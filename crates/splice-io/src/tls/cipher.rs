@@ -2,12 +2,14 @@
 //! RFC 7905 for TLS 1.2.
 
 use aws_lc_rs::{
-    aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey},
+    aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce},
     hkdf,
 };
 use rustls::{ContentType, Error, PeerMisbehaved};
 use serde::{Deserialize, Serialize};
 use zeroize::Zeroize;
+
+use crate::KeyCache;
 
 pub(super) const HEADER_LEN: usize = 5;
 pub(super) const MAX_FRAGMENT_LEN: usize = 16 * 1024;
@@ -17,8 +19,6 @@ pub(super) const MAX_KEY_LEN: usize = 32;
 pub(super) const MAX_SECRET_LEN: usize = 48;
 const TAG_LEN: usize = 16;
 const EXPLICIT_NONCE_LEN: usize = 8;
-/// The expanded key is kept after a record of this length.
-const MIN_BULK_RECORD_LEN: usize = 1024;
 
 /// In TLS 1.3 the AEAD algorithm also determines the hash.
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,15 +49,13 @@ pub(super) struct Secrets {
 }
 
 pub(super) struct Cipher {
-    /// `None` after a short record. Expanding the key again is faster than loading it from memory
-    /// that is not cached, and an idle connection saves its 600 bytes.
-    expanded_key: Option<LessSafeKey>,
+    key_cache: KeyCache,
     pub(super) state: CipherState,
 }
 
 impl Cipher {
     pub(super) fn new(state: CipherState) -> Self {
-        Self { expanded_key: None, state }
+        Self { key_cache: KeyCache::default(), state }
     }
 
     /// Returns the offset of the fragment in a record.
@@ -137,14 +135,8 @@ impl Cipher {
     }
 
     fn apply_key<T>(&mut self, record_len: usize, operation: impl FnOnce(&LessSafeKey) -> T) -> T {
-        let key = self.expanded_key.take().unwrap_or_else(|| {
-            let algorithm = self.state.algorithm.get_aead();
-            let key = UnboundKey::new(algorithm, &self.state.secrets.key[..algorithm.key_len()]);
-            LessSafeKey::new(key.expect("the key has the algorithm's length"))
-        });
-        let result = operation(&key);
-        self.expanded_key = (record_len >= MIN_BULK_RECORD_LEN).then_some(key);
-        result
+        let CipherState { algorithm, secrets, .. } = &self.state;
+        self.key_cache.apply_key(algorithm.get_aead(), &secrets.key, record_len, operation)
     }
 
     fn compute_nonce(&self) -> [u8; NONCE_LEN] {
