@@ -11,6 +11,7 @@ mod close;
 mod directory;
 mod fences;
 mod handshake_queue;
+pub mod http;
 mod key;
 mod service;
 mod service_table;

@@ -15,7 +15,6 @@ mod data_path;
 mod descriptors;
 mod dns;
 mod hello;
-mod http;
 mod leg;
 mod links;
 mod mailbox;

@@ -2,10 +2,7 @@
 //! nor where a message ends. The input is a request, a zero byte, and a response.
 #![no_main]
 
-#[path = "../../../crates/splice-gateway/src/http/mod.rs"]
-mod http;
-
-use http::{Exchange, HeadBuffer};
+use splice_gateway_core::http::{Exchange, HeadBuffer};
 
 #[derive(Debug, PartialEq)]
 struct Outcome {

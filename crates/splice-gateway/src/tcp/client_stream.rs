@@ -8,10 +8,11 @@ use mio::{
     net::TcpStream,
 };
 use serde::{Deserialize, Serialize};
-use splice_gateway_core::Destination;
+use splice_gateway_core::{
+    Destination,
+    http::{Exchange, HeadBuffer},
+};
 use splice_io::{Read, ReadBuffer, Ring, Stream};
-
-use crate::http::{Exchange, HeadBuffer};
 
 /// Bounds the bytes of later requests that one read can bring.
 const MAX_HTTP_READ_LEN: usize = 32 << 10;

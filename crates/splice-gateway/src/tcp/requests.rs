@@ -2,11 +2,13 @@
 
 use std::io;
 
-use splice_gateway_core::{CloseReason, Destination, Directory, Match, Miss};
+use splice_gateway_core::{
+    CloseReason, Destination, Directory, Match, Miss,
+    http::{Exchange, HeadBuffer, Rejection, RequestHead},
+};
 use splice_io::{Read, Stream};
 
 use super::client_stream::{ClientStream, HttpConnection, RequestContext};
-use crate::http::{Exchange, HeadBuffer, Rejection, RequestHead};
 
 pub(super) const READ_LEN: usize = 16 << 10;
 

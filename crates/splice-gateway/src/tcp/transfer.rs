@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use serde_bytes::ByteBuf;
-use splice_gateway_core::{Admission, ClientKey, Lease, StreamKey};
+use splice_gateway_core::{Admission, ClientKey, Lease, StreamKey, http::HeadBuffer};
 use splice_proto::{frame::ConnectionInfo, listen::RouteStamp};
 
 use super::{
@@ -18,7 +18,6 @@ use super::{
 };
 use crate::{
     descriptors::{DescriptorIndex, ExportedDescriptors, ExportedStream, ImportedDescriptors},
-    http::HeadBuffer,
     token::Source,
 };
 

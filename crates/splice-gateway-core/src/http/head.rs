@@ -13,7 +13,7 @@ pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
 
 /// Collects a head, and possibly bytes that follow it.
 #[derive(Default, Clone, Serialize, Deserialize)]
-pub(crate) struct HeadBuffer {
+pub struct HeadBuffer {
     #[serde(with = "serde_bytes")]
     pub(super) bytes: Vec<u8>,
     /// No head ends within this prefix. It keeps the cost linear for one that arrives bytewise.
@@ -22,10 +22,10 @@ pub(crate) struct HeadBuffer {
 
 /// What the gateway needs of a request.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct RequestHead {
+pub struct RequestHead {
     /// The authority of an absolute target, or else the `Host` header. Empty without either.
-    pub(crate) authority: String,
-    pub(crate) path: String,
+    pub authority: String,
+    pub path: String,
     pub(super) is_head_method: bool,
     pub(super) is_connect_method: bool,
     pub(super) has_upgrade_header: bool,
@@ -42,7 +42,7 @@ pub(super) struct Framing {
 
 /// Why the gateway answers a request itself.
 #[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) enum Rejection {
+pub enum Rejection {
     Malformed(String),
     NoService,
     TargetTooLong,
@@ -52,23 +52,23 @@ pub(crate) enum Rejection {
 }
 
 impl HeadBuffer {
-    pub(crate) fn push_bytes(&mut self, data: &[u8]) {
+    pub fn push_bytes(&mut self, data: &[u8]) {
         // Empty lines may precede a head (RFC 9112, section 2.2).
         let is_skipped = |byte: &&u8| self.bytes.is_empty() && b"\r\n".contains(byte);
         let skipped_len = data.iter().take_while(is_skipped).count();
         self.bytes.extend_from_slice(&data[skipped_len..]);
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
+    pub fn is_empty(&self) -> bool {
         self.bytes.is_empty()
     }
 
-    pub(crate) fn has_unparsed_bytes(&self) -> bool {
+    pub fn has_unparsed_bytes(&self) -> bool {
         self.scanned_len < self.bytes.len()
     }
 
     /// Returns the request at the start of the buffer, or `None` if its head is incomplete.
-    pub(crate) fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
+    pub fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
         // The first bytes are always parsed, to refuse another protocol at once.
         let is_start = self.scanned_len == 0;
         let is_full = self.bytes.len() >= MAX_HEAD_LEN;
@@ -138,7 +138,7 @@ impl HeadBuffer {
 
 impl Rejection {
     /// Returns the whole response. Its body is empty, so it also suits a `HEAD` request.
-    pub(crate) fn encode_response(&self) -> String {
+    pub fn encode_response(&self) -> String {
         let status = match self {
             Self::Malformed(_) => "400 Bad Request",
             Self::NoService => "404 Not Found",

@@ -8,5 +8,5 @@ mod head;
 #[cfg(test)]
 mod tests;
 
-pub(crate) use exchange::Exchange;
-pub(crate) use head::{HeadBuffer, Rejection, RequestHead};
+pub use exchange::Exchange;
+pub use head::{HeadBuffer, Rejection, RequestHead};

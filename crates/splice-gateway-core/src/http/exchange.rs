@@ -9,7 +9,7 @@ use super::head::{HeadBuffer, RequestHead};
 
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Exchange {
+pub struct Exchange {
     /// Client bytes that the service has not been given.
     #[serde(with = "serde_bytes")]
     input: Vec<u8>,
@@ -28,26 +28,26 @@ enum Response {
 
 impl Exchange {
     /// `request` is the result of `buffer`'s [`HeadBuffer::parse_request`].
-    pub(crate) fn new(request: RequestHead, buffer: HeadBuffer) -> Self {
+    pub fn new(request: RequestHead, buffer: HeadBuffer) -> Self {
         Self { input: buffer.bytes, request, response: Response::Head(HeadBuffer::default()) }
     }
 
     /// Returns whether the client should be read. That bounds `input` to one read.
-    pub(crate) fn needs_input(&self) -> bool {
+    pub fn needs_input(&self) -> bool {
         self.input.is_empty()
     }
 
-    pub(crate) fn push_input(&mut self, data: &[u8]) {
+    pub fn push_input(&mut self, data: &[u8]) {
         self.input.extend_from_slice(data);
     }
 
     /// Returns whether [`Self::take_input`] has bytes for the service.
-    pub(crate) fn has_deliverable_input(&self) -> bool {
+    pub fn has_deliverable_input(&self) -> bool {
         !self.input.is_empty() && (self.is_upgraded() || !self.is_request_complete())
     }
 
     /// Moves the bytes that the service may see to the start of `buffer`, and returns their count.
-    pub(crate) fn take_input(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+    pub fn take_input(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let mut taken_len = self.input.len().min(buffer.len());
         if !self.is_upgraded() {
             let framing = &mut self.request.framing;
@@ -64,7 +64,7 @@ impl Exchange {
 
     /// Follows the response through `data`, the next bytes from the service. Returns how many of
     /// them lie past its end. A client would take those for the response to its next request.
-    pub(crate) fn record_output(&mut self, data: &[u8]) -> usize {
+    pub fn record_output(&mut self, data: &[u8]) -> usize {
         let surplus_len = match &mut self.response {
             Response::Head(buffer) => {
                 buffer.push_bytes(data);
@@ -80,30 +80,30 @@ impl Exchange {
     }
 
     /// Records that the service sends no more.
-    pub(crate) fn finish_output(&mut self) {
+    pub fn finish_output(&mut self) {
         if !self.is_complete() && !self.is_upgraded() {
             self.request.framing.is_persistent = false;
             self.response = Response::Body(Body::Length(0));
         }
     }
 
-    pub(crate) fn is_upgraded(&self) -> bool {
+    pub fn is_upgraded(&self) -> bool {
         matches!(self.response, Response::Upgraded)
     }
 
     /// Returns whether both the request and the response have ended.
-    pub(crate) fn is_complete(&self) -> bool {
+    pub fn is_complete(&self) -> bool {
         self.is_request_complete()
             && matches!(&self.response, Response::Body(body) if body.is_complete())
     }
 
     /// Returns whether the connection is ready for another request.
-    pub(crate) fn is_reusable(&self) -> bool {
+    pub fn is_reusable(&self) -> bool {
         self.is_complete() && self.request.framing.is_persistent
     }
 
     /// Returns what has arrived of the next request.
-    pub(crate) fn into_next_head(self) -> HeadBuffer {
+    pub fn into_next_head(self) -> HeadBuffer {
         let mut buffer = HeadBuffer::default();
         buffer.push_bytes(&self.input);
         buffer
