@@ -83,7 +83,7 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     assert result.returncode != 0
 
     upgrade_node(cluster, leader)
-    wait_until(lambda: read_format_version(cluster) == 2, "the upgrade of the format")
+    wait_until(lambda: read_format_version(cluster) == 3, "the upgrade of the format")
     move_services(cluster)
     for agent in cluster.agents:
         upgrade_node(cluster, agent)

@@ -30,7 +30,7 @@ use crate::{
     api::{Caller, build_router},
     metrics::GaugeGuard,
     node::Node,
-    raft::transport::{PEER_MARKER, VERSION_2_PROTOCOL, create_socket},
+    raft::transport::{PEER_MARKER, create_socket, list_protocols},
 };
 
 const LISTEN_BACKLOG: u32 = 4096;
@@ -79,7 +79,7 @@ pub(crate) fn bind_listener(address: SocketAddr) -> io::Result<TcpListener> {
 
 pub(crate) async fn serve_connections(listener: TcpListener, node: Arc<Node>) {
     let mut config = node.certificates.credentials.build_control_server_config();
-    config.alpn_protocols = vec![VERSION_2_PROTOCOL.to_vec(), b"h2".to_vec(), b"http/1.1".to_vec()];
+    config.alpn_protocols = list_protocols(&[b"h2", b"http/1.1"]);
     let server = Arc::new(Server {
         acceptor: TlsAcceptor::from(Arc::new(config)),
         router: build_router(node.clone()),

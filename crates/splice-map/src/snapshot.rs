@@ -9,8 +9,8 @@ const MAGIC: &[u8] = b"SPLICEMAP";
 pub enum SnapshotError {
     #[error("the data is not a Splice map snapshot")]
     UnknownFormat,
-    #[error("the snapshot has format version {0}, but this build reads up to version {max}", max = FormatVersion::CURRENT as u8)]
-    UnsupportedVersion(u8),
+    #[error("the snapshot has format version {found}, but this build reads up to version {max}")]
+    UnsupportedVersion { found: u8, max: u8 },
     #[error("the snapshot is truncated or corrupt")]
     Corrupt,
 }
@@ -25,27 +25,34 @@ impl RouteMap {
 
     /// Rebuilds a map from the output of [`Self::encode_snapshot`].
     pub fn decode_snapshot(bytes: &[u8]) -> Result<Self, SnapshotError> {
-        decode_parts(bytes).map(|(cluster, services)| Self::from_parts(cluster, services))
+        decode_parts(bytes, FormatVersion::CURRENT)
+            .map(|(cluster, services)| Self::from_parts(cluster, services))
     }
 
-    /// Leaves version 1. Newer fields return to their defaults, as on a replica that has just
-    /// loaded a version 1 snapshot, so all replicas are equal from here on.
+    /// Enters `version`. Newer fields return to their defaults, as on a node that has just loaded
+    /// a snapshot in the previous version, so all nodes are equal from here on.
     pub(crate) fn upgrade_format(&mut self, version: FormatVersion) {
         let (mut cluster, services) =
-            decode_parts(&self.encode_snapshot()).expect("the map encoded this snapshot");
+            decode_parts(&self.encode_snapshot(), version).expect("the map encoded this snapshot");
         cluster.format_version = version;
         *self = Self::from_parts(cluster, services);
     }
 }
 
-pub(crate) fn read_version(bytes: &[u8]) -> Result<FormatVersion, SnapshotError> {
+pub(crate) fn read_version_number(bytes: &[u8]) -> Result<u8, SnapshotError> {
     let rest = bytes.strip_prefix(MAGIC).ok_or(SnapshotError::UnknownFormat)?;
-    let &number = rest.first().ok_or(SnapshotError::Corrupt)?;
-    FormatVersion::from_number(number).ok_or(SnapshotError::UnsupportedVersion(number))
+    rest.first().copied().ok_or(SnapshotError::Corrupt)
 }
 
-pub(crate) fn decode_parts(bytes: &[u8]) -> Result<(Cluster, Services), SnapshotError> {
-    let version = read_version(bytes)?;
+/// Refuses a snapshot above `max_version`, as the release of that version does.
+pub(crate) fn decode_parts(
+    bytes: &[u8],
+    max_version: FormatVersion,
+) -> Result<(Cluster, Services), SnapshotError> {
+    let found = read_version_number(bytes)?;
+    let version = FormatVersion::from_number(found)
+        .filter(|version| *version <= max_version)
+        .ok_or(SnapshotError::UnsupportedVersion { found, max: max_version as u8 })?;
     let (checksum, body) =
         bytes[MAGIC.len() + 1..].split_first_chunk().ok_or(SnapshotError::Corrupt)?;
     if crc32fast::hash(body).to_le_bytes() != *checksum {

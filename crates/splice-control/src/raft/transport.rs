@@ -30,8 +30,10 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 /// Offered by ALPN and never selected. It marks the ClientHello of a control node.
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 
-/// HTTP/2 between two control nodes that read format version 2. Otherwise ALPN selects `h2`.
-pub(crate) const VERSION_2_PROTOCOL: &[u8] = b"splice-control/2";
+/// HTTP/2 between two control nodes, by the highest format version that both read. Otherwise ALPN
+/// selects `h2`.
+const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
+    [(b"splice-control/3", FormatVersion::V3), (b"splice-control/2", FormatVersion::V2)];
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
@@ -69,11 +71,16 @@ pub(crate) fn create_socket(address: SocketAddr) -> io::Result<TcpSocket> {
     Ok(socket)
 }
 
+/// Returns the ALPN list of a control node: its peers' protocols, then `other_protocols`.
+pub(crate) fn list_protocols(other_protocols: &[&[u8]]) -> Vec<Vec<u8>> {
+    let peer_protocols = PEER_PROTOCOLS.iter().map(|(name, _)| name);
+    peer_protocols.chain(other_protocols).map(|name| name.to_vec()).collect()
+}
+
 impl Connector {
     pub fn new(credentials: &Credentials, source_ip: IpAddr, raft_runtime: Handle) -> Self {
         let mut config = credentials.build_control_client_config();
-        config.alpn_protocols =
-            vec![VERSION_2_PROTOCOL.to_vec(), b"h2".to_vec(), PEER_MARKER.to_vec()];
+        config.alpn_protocols = list_protocols(&[b"h2", PEER_MARKER]);
         Self { tls: Arc::new(config).into(), raft_runtime, source_ip }
     }
 
@@ -91,10 +98,9 @@ impl Connector {
 
         let server_name = CONTROL_SERVER_NAME.try_into().map_err(io::Error::other)?;
         let stream = self.tls.connect(server_name, socket).await?;
-        let format_version = match stream.get_ref().1.alpn_protocol() {
-            Some(VERSION_2_PROTOCOL) => FormatVersion::V2,
-            _ => FormatVersion::V1,
-        };
+        let protocol = stream.get_ref().1.alpn_protocol();
+        let format_version = (PEER_PROTOCOLS.iter().find(|(name, _)| protocol == Some(name)))
+            .map_or(FormatVersion::V1, |(_, version)| *version);
         let chain = stream.get_ref().1.peer_certificates().expect("a server has a certificate");
         let certificate = Arc::new(CertificateInfo::parse(&chain[0]).map_err(io::Error::other)?);
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())

@@ -35,9 +35,9 @@ use crate::{
 };
 
 impl RouteMap {
-    /// Applies a proposal that the log holds in `version`. The first in version 2 upgrades the map.
+    /// Applies a proposal that the log holds in `version`. The first in a version upgrades the map.
     pub fn apply_logged(&mut self, version: FormatVersion, proposal: Proposal) -> Applied {
-        if self.cluster.is_version_1() && version > FormatVersion::V1 {
+        if version > self.format_version() {
             self.upgrade_format(version);
             return Applied { topics: vec![Topic::All], ..self.apply(proposal) };
         }

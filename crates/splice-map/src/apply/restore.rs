@@ -24,7 +24,7 @@ const MAX_VERSION: u64 = 1 << 53;
 
 impl RouteMap {
     pub(super) fn restore_backup(&mut self, bytes: &[u8]) -> Result<(), ApiError> {
-        let (mut backup, mut services) = decode_parts(bytes)
+        let (mut backup, mut services) = decode_parts(bytes, self.format_version())
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
         self.get_keys_mut().merge_backup(&backup.keys);

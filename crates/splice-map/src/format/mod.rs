@@ -1,30 +1,23 @@
 //! Versions of the positional encoding that the log, snapshots, backups and control peers use.
 //!
-//! A cluster stays in version 1 until every control node reads version 2. Until then the map
-//! writes only version 1, and applies each command exactly as release 0.1.0 does.
+//! A cluster stays in a version until every control node reads a later one. Until then the map
+//! writes only that version, and applies each command exactly as the version's release does.
 //!
 //! | change | rule |
 //! |---|---|
-//! | A field | Encode it with [`Since2`]. Its default is its value in a map from version 1. |
-//! | A variant | Append it. |
-//! | The effect of a version 1 command on version 1 fields | Check `Cluster::is_version_1`. |
+//! | A field | Encode it with [`Since3`]. Its default is its value in a map from an earlier version. |
+//! | A variant | Append it. [`Command::restrict_to_version`] keeps it out of an earlier log. |
+//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_3`. |
 
 mod documents;
+mod restriction;
 
 use std::{cell::Cell, marker::PhantomData};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::DeserializeOwned};
 use serde_with::{DeserializeAs, Same, SerializeAs};
-use splice_api::{ApiError, ErrorCode, ListenUrl, ServiceSpec, ServiceUpdate};
 
 pub use self::documents::Stored;
-use crate::Command;
-
-/// The number of variants that version 1 has of each enum that a proposal can extend.
-const COMMAND_VARIANT_COUNT: u8 = 25;
-const DECISION_VARIANT_COUNT: u8 = 14;
-const AGENT_REPORT_VARIANT_COUNT: u8 = 4;
-const INSTANCE_REPORT_VARIANT_COUNT: u8 = 10;
 
 thread_local! {
     /// The version of the running `encode` or `decode` call. Derived serde code passes no context.
@@ -37,14 +30,16 @@ pub enum FormatVersion {
     /// Release 0.1.0.
     #[default]
     V1 = 1,
+    /// Release 0.2.0.
     V2 = 2,
+    V3 = 3,
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V2;
+    pub const CURRENT: Self = Self::V3;
 
     pub fn from_number(number: u8) -> Option<Self> {
-        [Self::V1, Self::V2].into_iter().find(|version| *version as u8 == number)
+        [Self::V1, Self::V2, Self::V3].into_iter().find(|version| *version as u8 == number)
     }
 
     /// Appends `value` to `output`, without the fields that this version lacks.
@@ -78,64 +73,29 @@ impl FormatVersion {
 pub struct DecodeError(String);
 
 /// Encodes a field that version 1 lacks: `#[serde(with = "As::<Since2>")]`.
-pub struct Since2<Encoding = Same>(PhantomData<Encoding>);
+pub type Since2<Encoding = Same> = Since<2, Encoding>;
+/// Encodes a field that versions 1 and 2 lack: `#[serde(with = "As::<Since3>")]`.
+pub type Since3<Encoding = Same> = Since<3, Encoding>;
 
-impl<T, Encoding: SerializeAs<T>> SerializeAs<T> for Since2<Encoding> {
+/// Encodes a field with `Encoding` from `VERSION` on, and omits it before.
+pub struct Since<const VERSION: u8, Encoding>(PhantomData<Encoding>);
+
+impl<const VERSION: u8, T, Encoding: SerializeAs<T>> SerializeAs<T> for Since<VERSION, Encoding> {
     fn serialize_as<S: Serializer>(value: &T, serializer: S) -> Result<S::Ok, S::Error> {
-        match ACTIVE_VERSION.get() {
-            FormatVersion::V1 => serializer.serialize_unit(),
-            _ => Encoding::serialize_as(value, serializer),
+        if (ACTIVE_VERSION.get() as u8) < VERSION {
+            return serializer.serialize_unit();
         }
+        Encoding::serialize_as(value, serializer)
     }
 }
 
-impl<'de, T: Default, Encoding: DeserializeAs<'de, T>> DeserializeAs<'de, T> for Since2<Encoding> {
+impl<'de, const VERSION: u8, T: Default, Encoding: DeserializeAs<'de, T>> DeserializeAs<'de, T>
+    for Since<VERSION, Encoding>
+{
     fn deserialize_as<D: Deserializer<'de>>(deserializer: D) -> Result<T, D::Error> {
-        match ACTIVE_VERSION.get() {
-            FormatVersion::V1 => Ok(T::default()),
-            _ => Encoding::deserialize_as(deserializer),
+        if (ACTIVE_VERSION.get() as u8) < VERSION {
+            return Ok(T::default());
         }
+        Encoding::deserialize_as(deserializer)
     }
-}
-
-impl Command {
-    /// Returns the command as `version` can carry it. What a newer node reports beyond that is
-    /// dropped, and an operator's request that needs more is refused.
-    pub fn restrict_to_version(mut self, version: FormatVersion) -> Result<Self, ApiError> {
-        if version == FormatVersion::CURRENT {
-            return Ok(self);
-        }
-        let is_supported = match &mut self {
-            Self::Schedule(decision) => get_variant_index(decision) < DECISION_VARIANT_COUNT,
-            Self::AgentReports { reports, .. } => {
-                reports.retain(|report| get_variant_index(report) < AGENT_REPORT_VARIANT_COUNT);
-                true
-            }
-            Self::InstanceReports { reports, .. } => {
-                reports.retain(|report| get_variant_index(report) < INSTANCE_REPORT_VARIANT_COUNT);
-                true
-            }
-            Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => true,
-            Self::CreateService(ServiceSpec { listen, .. })
-            | Self::UpdateService { update: ServiceUpdate { listen: Some(listen), .. }, .. }
-                if listen.iter().any(ListenUrl::has_extended_syntax) =>
-            {
-                false
-            }
-            Self::Restore { backup } => crate::snapshot::read_version(backup) == Ok(version),
-            _ => {
-                let decoded = version.decode_value::<Self>(&version.encode_value(&self));
-                get_variant_index(&self) < COMMAND_VARIANT_COUNT
-                    && decoded.is_ok_and(|decoded| decoded == self)
-            }
-        };
-        is_supported.then_some(self).ok_or_else(|| {
-            let message = "the request needs format version 2: upgrade every control node first";
-            ApiError::new(ErrorCode::Refused, message)
-        })
-    }
-}
-
-fn get_variant_index(value: &impl Serialize) -> u8 {
-    FormatVersion::CURRENT.encode_value(value)[0]
 }

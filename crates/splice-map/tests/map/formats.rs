@@ -1,50 +1,62 @@
-//! The map reads, writes and applies format version 1 exactly as release 0.1.0 does.
+//! The map reads, writes and applies each format version exactly as its release does.
 
 use splice_api::*;
 use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, SchedulerConfig};
 
 use crate::fleet::*;
 
-const LOGS: &[u8] = include_bytes!("../golden/logs-v1.bin");
-const BACKUP: &[u8] = include_bytes!("../golden/backup-v1.bin");
+/// Each released version with its logs and its backup.
+const RELEASES: [(FormatVersion, &[u8], &[u8]); 2] = [
+    (
+        FormatVersion::V1,
+        include_bytes!("../golden/logs-v1.bin"),
+        include_bytes!("../golden/backup-v1.bin"),
+    ),
+    (
+        FormatVersion::V2,
+        include_bytes!("../golden/logs-v2.bin"),
+        include_bytes!("../golden/backup-v2.bin"),
+    ),
+];
 
 /// A test's name and its proposals, each with the checksum of the snapshot after it.
 type RecordedLog = (String, Vec<(Vec<u8>, u32)>);
 
-fn read_logs() -> Vec<RecordedLog> {
-    let (mut logs, mut input) = (Vec::new(), LOGS);
-    while !input.is_empty() {
-        let (log, rest) = postcard::take_from_bytes(input).unwrap();
-        logs.push(log);
-        input = rest;
+fn read_logs() -> Vec<(FormatVersion, RecordedLog)> {
+    let mut logs = Vec::new();
+    for (version, mut input, _) in RELEASES {
+        while !input.is_empty() {
+            let (log, rest) = postcard::take_from_bytes(input).unwrap();
+            logs.push((version, log));
+            input = rest;
+        }
     }
-    assert!(logs.len() > 50);
+    assert!(logs.len() > 150);
     logs
 }
 
+fn build_proposal(command: Command) -> Proposal {
+    Proposal { time_ms: 0, seed: [0; 32], actor: "test".into(), idempotency_key: None, command }
+}
+
 fn upgrade_map(map: &mut RouteMap) {
-    let command = Command::RecordAudit { action: "upgrade".into() };
-    let proposal = Proposal {
-        time_ms: 0,
-        seed: [0; 32],
-        actor: "test".into(),
-        idempotency_key: None,
-        command,
-    };
-    map.apply_logged(FormatVersion::V2, proposal).reply.unwrap();
+    let proposal = build_proposal(Command::RecordAudit { action: "upgrade".into() });
+    map.apply_logged(FormatVersion::CURRENT, proposal).reply.unwrap();
 }
 
 /// A failure means that a mixed cluster diverges, and that an old log replays to another state.
 #[test]
 fn released_logs_replay_to_the_released_snapshots() {
-    for (name, steps) in read_logs() {
-        let mut map = RouteMap::new(FormatVersion::V1);
+    for (version, (name, steps)) in read_logs() {
+        let mut map = RouteMap::new(version);
         for (index, (encoded, expected_checksum)) in steps.into_iter().enumerate() {
-            let proposal: Proposal = FormatVersion::V1.decode_value(&encoded).unwrap();
-            assert_eq!(FormatVersion::V1.encode_value(&proposal), encoded);
+            let proposal: Proposal = version.decode_value(&encoded).unwrap();
+            assert_eq!(version.encode_value(&proposal), encoded);
             let command = proposal.command.clone();
-            assert_eq!(command.clone().restrict_to_version(FormatVersion::V1), Ok(command.clone()));
-            map.apply_logged(FormatVersion::V1, proposal);
+            if !matches!(command, Command::Restore { .. }) {
+                assert_eq!(command.clone().restrict_to_version(version), Ok(command.clone()));
+            }
+            map.apply_logged(version, proposal);
             assert_eq!(
                 map.encode_snapshot()[10..14],
                 expected_checksum.to_le_bytes(),
@@ -56,11 +68,11 @@ fn released_logs_replay_to_the_released_snapshots() {
 
 #[test]
 fn upgrade_makes_replicas_equal_and_keeps_idempotency_keys() {
-    for (name, steps) in read_logs() {
-        let mut map = RouteMap::new(FormatVersion::V1);
+    for (version, (name, steps)) in read_logs() {
+        let mut map = RouteMap::new(version);
         let mut keyed_writes = Vec::new();
         for (encoded, _) in steps {
-            let proposal: Proposal = FormatVersion::V1.decode_value(&encoded).unwrap();
+            let proposal: Proposal = version.decode_value(&encoded).unwrap();
             let reply = map.apply(proposal.clone()).reply;
             let is_cached = !matches!(proposal.command, Command::AddJoinToken { .. });
             if proposal.idempotency_key.is_some() && is_cached {
@@ -73,8 +85,8 @@ fn upgrade_makes_replicas_equal_and_keeps_idempotency_keys() {
         assert!(map.encode_snapshot() == restarted.encode_snapshot(), "{name} diverged");
 
         let mut reloaded = RouteMap::decode_snapshot(&map.encode_snapshot()).unwrap();
-        assert_eq!(reloaded.format_version(), FormatVersion::V2);
-        let encode = |reply: Result<Reply, ApiError>| FormatVersion::V1.encode_value(&reply);
+        assert_eq!(reloaded.format_version(), FormatVersion::CURRENT);
+        let encode = |reply: Result<Reply, ApiError>| version.encode_value(&reply);
         for (proposal, expected) in keyed_writes {
             assert_eq!(encode(reloaded.apply(proposal).reply), encode(expected));
         }
@@ -83,24 +95,30 @@ fn upgrade_makes_replicas_equal_and_keeps_idempotency_keys() {
 }
 
 #[test]
-fn released_backup_opens_and_restores_whole() {
-    let map = RouteMap::decode_snapshot(BACKUP).unwrap();
-    assert!(map.encode_snapshot() == BACKUP);
-    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
-    fleet.apply(Command::Restore { backup: BACKUP.to_vec() }).unwrap();
-    let list_definitions = |map: &RouteMap| -> Vec<_> {
-        let services = map.list_services().into_iter();
-        services
-            .map(|found| (found.name, found.service_id, found.listen, found.command, found.labels))
-            .collect()
-    };
-    assert_eq!(list_definitions(&fleet.map), list_definitions(&map));
-    assert_eq!(map.list_services().len(), 4);
+fn released_backups_open_and_restore_whole() {
+    for (_, _, backup) in RELEASES {
+        let map = RouteMap::decode_snapshot(backup).unwrap();
+        assert!(map.encode_snapshot() == backup);
+        let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+        fleet.apply(Command::Restore { backup: backup.to_vec() }).unwrap();
+        let list_definitions = |map: &RouteMap| -> Vec<_> {
+            let services = map.list_services().into_iter();
+            services.map(|it| (it.name, it.service_id, it.listen, it.command, it.labels)).collect()
+        };
+        assert_eq!(list_definitions(&fleet.map), list_definitions(&map));
+        assert!(map.list_services().len() >= 4);
+    }
 }
 
+/// A leader of the earlier release logs such a request, and its own node fails it.
 #[test]
-fn version_1_cluster_refuses_a_newer_backup() {
-    let command = Command::Restore { backup: RouteMap::default().encode_snapshot() };
-    let error = command.restrict_to_version(FormatVersion::V1).unwrap_err();
-    assert_contains(Some(error.message), "upgrade every control node");
+fn cluster_in_an_earlier_version_refuses_a_newer_backup() {
+    for (version, ..) in RELEASES {
+        let command = Command::Restore { backup: RouteMap::default().encode_snapshot() };
+        let error = command.clone().restrict_to_version(version).unwrap_err();
+        assert_contains(Some(error.message), "upgrade every control node");
+
+        let error = RouteMap::new(version).apply(build_proposal(command)).reply.unwrap_err();
+        assert_contains(Some(error.message), &format!("reads up to version {}", version as u8));
+    }
 }
