@@ -43,6 +43,9 @@ pub struct NodeSpec {
     pub pool: Option<AddressPool>,
     /// The network namespace in which a cluster on one machine runs this node.
     pub namespace: Option<String>,
+    /// The CPUs to which a cluster on one machine confines this node. If empty, it inherits them.
+    #[serde(skip)]
+    pub cores: Vec<usize>,
     /// Overrides keys of the generated configuration file.
     #[serde(default)]
     pub config: toml::Table,
@@ -136,6 +139,7 @@ impl NodeSpec {
             public_ip: None,
             pool: None,
             namespace: None,
+            cores: Vec::new(),
             config: toml::Table::new(),
         }
     }

@@ -15,6 +15,7 @@ use splice_node::ShutdownSignal;
 use crate::{
     baseline::{BaselineArguments, run_baselines},
     binaries::Binaries,
+    capacity::{CapacityArguments, run_capacity},
     demo,
     driver::{RunKind, Steering},
     fleet::{
@@ -38,6 +39,8 @@ const SEED_COUNT: u64 = 3;
 pub enum BenchCommand {
     /// Run a workload on this machine: with three seeds, and once without moves.
     Run(RunArguments),
+    /// Find how many of a workload's connections one gateway core carries.
+    Capacity(CapacityArguments),
     /// Write the files for a run on several machines.
     Prepare(PrepareArguments),
     /// Run one machine's nodes and clients in a prepared run.
@@ -133,6 +136,7 @@ struct ReportOptions {
 pub fn run_bench(command: BenchCommand) -> Result<()> {
     match command {
         BenchCommand::Run(arguments) => run_workload(&arguments),
+        BenchCommand::Capacity(arguments) => run_capacity(&arguments),
         BenchCommand::Prepare(arguments) => prepare_directory(&arguments),
         BenchCommand::Machine(arguments) => run_until_interrupted(run_machine(&arguments)),
         BenchCommand::Driver(arguments) => run_until_interrupted(run_driver(&arguments)),
@@ -160,6 +164,7 @@ fn run_workload(arguments: &RunArguments) -> Result<()> {
         steering: arguments.steering,
         uses_lab: arguments.lab,
         binaries: arguments.binaries.clone(),
+        gateway_cores: Vec::new(),
     };
     benchmark.workload.get_size(arguments.size)?;
     let timeout = arguments.timeout.map_or(Duration::MAX, Duration::from_secs);
@@ -211,7 +216,7 @@ fn merge_runs(arguments: &MergeArguments) -> Result<()> {
 }
 
 /// Runs `task`. SIGINT or SIGTERM drops it, which stops the processes that it started.
-fn run_until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
+pub(crate) fn run_until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> {
     splice_node::raise_descriptor_limit();
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let mut shutdown = ShutdownSignal::install()?;
@@ -224,7 +229,7 @@ fn run_until_interrupted<T>(task: impl Future<Output = Result<T>>) -> Result<T> 
 
 impl WorkDirectory {
     /// Calls `task` with a new directory.
-    fn run_task(&self, task: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
+    pub(crate) fn run_task(&self, task: impl FnOnce(&Path) -> Result<()>) -> Result<()> {
         let parent = self.directory.clone().unwrap_or_else(std::env::temp_dir);
         let mut directory =
             tempfile::TempDir::with_prefix_in("splice-", files::create_directory(&parent)?)?;

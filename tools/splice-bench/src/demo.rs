@@ -33,6 +33,7 @@ pub async fn run_storm(directory: &Path) -> Result<()> {
         uses_lab: false,
         steering: Default::default(),
         binaries: Binaries::default(),
+        gateway_cores: Vec::new(),
     };
     let run = benchmark.run_once(directory, benchmark.workload.seed, RunKind::Full).await?;
     write_report(&mut io::stdout().lock(), &run)?;

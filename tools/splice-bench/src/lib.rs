@@ -14,6 +14,7 @@ pub mod command;
 
 mod baseline;
 mod binaries;
+mod capacity;
 mod client;
 mod coordinator;
 mod demo;

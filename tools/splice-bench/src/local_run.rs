@@ -7,7 +7,10 @@ use std::{
 };
 
 use anyhow::Result;
-use splice_init::{setting::Setting, topology::Topology};
+use splice_init::{
+    setting::Setting,
+    topology::{Role, Topology},
+};
 use splice_lab::{
     cleanup::ClusterGuard,
     loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
@@ -36,6 +39,8 @@ pub struct LocalBenchmark {
     pub steering: Steering,
     pub uses_lab: bool,
     pub binaries: Binaries,
+    /// The cores of each gateway, which has one worker for each. If empty, all processes share all cores.
+    pub gateway_cores: Vec<Vec<usize>>,
 }
 
 enum Network {
@@ -49,6 +54,11 @@ impl LocalBenchmark {
         let guard = ClusterGuard::acquire(directory)?;
         let size = self.workload.get_size(self.size_name)?;
         let (network, mut topology) = self.create_network(guard.directory(), size)?;
+        let gateways = topology.nodes.iter_mut().filter(|node| node.role == Role::Gateway);
+        for (gateway, cores) in gateways.zip(&self.gateway_cores) {
+            gateway.config.insert("worker_count".into(), (cores.len() as i64).into());
+            gateway.cores = cores.clone();
+        }
         configure_nodes(&mut topology, size, &self.settings)?;
         self.binaries.initialize_cluster(directory, &topology)?;
         let mut scenario =

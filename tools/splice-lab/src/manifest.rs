@@ -78,12 +78,16 @@ impl Node {
     pub(crate) fn new(cluster_directory: &Path, spec: &NodeSpec, binary: &str) -> Self {
         let directory = layout::get_node_directory(cluster_directory, &spec.name);
         let config_file = layout::get_config_file(cluster_directory, spec);
-        let command = vec![
+        let mut command = vec![
             binary.to_owned(),
             spec.role.to_string(),
             "--config".to_owned(),
             config_file.display().to_string(),
         ];
+        if !spec.cores.is_empty() {
+            let cores: Vec<_> = spec.cores.iter().map(usize::to_string).collect();
+            command.splice(..0, ["taskset".into(), "--cpu-list".into(), cores.join(",")]);
+        }
         Self {
             name: spec.name.clone(),
             role: spec.role,

@@ -19,8 +19,7 @@ pub struct Cores {
 impl Cores {
     /// Divides the cores that this thread may use.
     pub fn divide(proxy_core_count: usize, has_devices: bool) -> Result<Self> {
-        let allowed = sched_getaffinity(None)?;
-        let all: Vec<_> = (0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).collect();
+        let all = list_allowed_cores()?;
         anyhow::ensure!(
             (1..=all.len()).contains(&proxy_core_count),
             "{proxy_core_count} proxy cores were requested, but {} cores are available",
@@ -47,6 +46,12 @@ impl Cores {
     pub fn can_busy_poll(&self) -> bool {
         self.clients != self.backends
     }
+}
+
+/// Returns the cores that this thread may use, highest first.
+pub fn list_allowed_cores() -> Result<Vec<usize>> {
+    let allowed = sched_getaffinity(None)?;
+    Ok((0..CpuSet::MAX_CPU).rev().filter(|&core| allowed.is_set(core)).collect())
 }
 
 /// Runs `function` on `cores`. The threads and processes that it starts stay there.

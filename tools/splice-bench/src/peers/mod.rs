@@ -7,7 +7,7 @@
 mod backend;
 mod case;
 pub mod command;
-mod cores;
+pub mod cores;
 mod generator;
 mod measure;
 mod message;

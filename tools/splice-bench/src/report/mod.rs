@@ -149,6 +149,14 @@ impl RunReport {
         self.gates.iter().all(|gate| gate.failures.is_empty())
     }
 
+    /// Returns whether a gate failed that no overload excuses.
+    pub fn has_wrong_result(&self) -> bool {
+        let traffic = &self.driver.traffic;
+        !traffic.is_exact()
+            || traffic.misdelivered_bytes > 0
+            || self.driver.history.violation.is_some()
+    }
+
     pub fn get_label(&self) -> String {
         let suffix = if self.driver.has_moves { "" } else { " without moves" };
         format!("seed {}{suffix}", self.driver.seed)
