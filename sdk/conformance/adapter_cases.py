@@ -24,7 +24,6 @@ class Chat:
     def __init__(self, sidecar: FakeSidecar, client_kind: str) -> None:
         self.sidecar = sidecar
         self._kind = client_kind
-        sidecar.send_frames(Frame("Version", 2))
 
     def activate_service(self, activation: str = "fresh") -> "Chat":
         instance = INSTANCE | {"activation": activation}

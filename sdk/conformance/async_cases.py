@@ -65,7 +65,7 @@ def check_async_error_resets_only_its_stream(sidecar: FakeSidecar) -> None:
     sidecar.expect_frames(Frame("Reset", 5, bytes(8)))
     copy_ahead(sidecar, {})
     sidecar.send_frames(ECHO_REQUEST, Frame("Freeze"))
-    sidecar.expect_frames(ECHO_REPLY, Frame("Snapshot"))
+    sidecar.expect_frames(ECHO_REPLY, build_snapshot())
 
 
 def check_queued_datagrams_are_bounded(sidecar: FakeSidecar) -> None:
@@ -128,7 +128,6 @@ def check_termination_waits_for_handlers(sidecar: FakeSidecar) -> None:
 
 
 def check_finished_service_stops_after_its_close_handlers(sidecar: FakeSidecar) -> None:
-    sidecar.send_frames(Frame("Version", 2))
     activate_service(sidecar)
     sidecar.send_frames(build_instruction("finish_service"))
     sidecar.expect_frames(Frame("FinishService"))
@@ -146,13 +145,11 @@ def check_snapshot_waits_for_handlers_callbacks_and_holds(sidecar: FakeSidecar) 
         sidecar.send_frames(
             build_instruction("defer", mode, DELAY_S, ["set_state", mode]), Frame("Freeze")
         )
-        sidecar.expect_frames(Frame("Snapshot", 0, mode.encode()))
+        sidecar.expect_frames(build_snapshot(mode.encode()))
         sidecar.send_frames(Frame("Resume"))
 
 
 def check_queued_events_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
-    assert sidecar.offered_version >= 2, "the service does not offer version 2"
-    sidecar.send_frames(Frame("Version", 2))
     activate_service(sidecar)
     copy_ahead(sidecar, {})
     queued = [Frame("BinaryMessage", 5, b"queued"), build_json_event("Close", 5, CLOSE_REASON)]
@@ -177,7 +174,6 @@ def check_queued_events_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
 
 
 def check_queues_of_a_closed_connection_travel_with_the_snapshot(sidecar: FakeSidecar) -> None:
-    sidecar.send_frames(Frame("Version", 2))
     activate_service(sidecar)
     copy_ahead(sidecar, {})
     queued = [
@@ -216,7 +212,7 @@ def check_aborted_freeze_gets_one_answer(sidecar: FakeSidecar) -> None:
     assert sidecar.read_frame().type in ("Failed", "Snapshot")
     copy_ahead(sidecar, {})
     sidecar.send_frames(Frame("Freeze"))
-    sidecar.expect_frames(Frame("Snapshot", 0, b"slow new"))
+    sidecar.expect_frames(build_snapshot(b"slow new"))
     sidecar.expect_silence()
 
 
@@ -233,7 +229,7 @@ def check_async_restore_and_snapshot_are_awaited(sidecar: FakeSidecar) -> None:
     copy_ahead(sidecar, parts)
     assert parts == {1: b"new", 2: b"slow part"}
     sidecar.send_frames(Frame("Freeze"))
-    sidecar.expect_frames(Frame("Snapshot", 0, b"slow state"))
+    sidecar.expect_frames(build_snapshot(b"slow state"))
     sidecar.send_frames(Frame("Resume"), build_instruction("set_state", "slow invalid"))
     copy_ahead(sidecar, {})
     sidecar.send_frames(Frame("Freeze"))
@@ -251,7 +247,7 @@ def check_commands_of_a_frozen_service_are_deferred(sidecar: FakeSidecar) -> Non
         sidecar.send_frames(
             build_instruction("after_snapshot", ["send", 5, "tick"]), Frame("Freeze")
         )
-        sidecar.expect_frames(Frame("Snapshot"))
+        sidecar.expect_frames(build_snapshot())
         sidecar.expect_silence()
 
     activate_service(sidecar)
@@ -272,5 +268,5 @@ def check_snapshot_is_repeated_if_a_task_interrupts_it(sidecar: FakeSidecar) -> 
     ]:
         copy_ahead(sidecar, {})
         sidecar.send_frames(build_instruction("after_snapshot", instruction), Frame("Freeze"))
-        sidecar.expect_frames(effect, Frame("Snapshot", 0, b"slow"))
+        sidecar.expect_frames(effect, build_snapshot(b"slow"))
         sidecar.send_frames(Frame("Resume"))

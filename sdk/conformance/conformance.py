@@ -5,13 +5,18 @@ import contextlib
 import sys
 import traceback
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any
 
 import adapter_cases
 import async_cases
+import checkpoint_cases
 import http_cases
 import protocol_cases
+import version_3_cases
 from fake_sidecar import start_service
+
+CHECKPOINTS_FLAG = 16
 
 Case = Callable[[Any], None]
 
@@ -30,10 +35,20 @@ def run_case(case: Case, command: list[str], client_kind: str | None) -> None:
         case(start_chat)
 
 
+def select_library_modules(command: list[str]) -> list[ModuleType]:
+    """Return the cases for what the service's hello offers."""
+    with start_service(command) as sidecar:
+        return [
+            *[protocol_cases, async_cases, http_cases],
+            *([version_3_cases] if sidecar.version >= 3 else []),
+            *([checkpoint_cases] if sidecar.flags & CHECKPOINTS_FLAG else []),
+        ]
+
+
 def run_cases(command: list[str], client_kind: str | None) -> int:
     """Run each case on new processes, and return the number of failures."""
     failure_count = 0
-    for module in [adapter_cases] if client_kind else [protocol_cases, async_cases, http_cases]:
+    for module in [adapter_cases] if client_kind else select_library_modules(command):
         for name in (name for name in vars(module) if name.startswith("check_")):
             try:
                 run_case(getattr(module, name), command, client_kind)

@@ -16,6 +16,7 @@ from pathlib import Path
 from typing import Any, NamedTuple
 
 TIMEOUT_S = 20
+MAX_VERSION = 3
 HEADER = struct.Struct("<IBQ")
 INSTRUCTION_STREAM = 2
 GOLDEN_FILE = Path(__file__).parent / "golden/version-1.txt"
@@ -34,12 +35,23 @@ EVENT_TYPES = {name: data[4] for name, data in GOLDEN_EVENTS.items()} | {
     "WebSocketUpgrade": 18,
     "HttpRequest": 19,
     "HttpClose": 20,
+    "WebSocketPing": 21,
+    "WebSocketPong": 22,
+    "Drain": 40,
+    "Track": 41,
+    "Checkpoint": 42,
     "Unassigned": 63,
 }
 SERVICE_TYPE_NAMES = {data[4]: name for name, data in GOLDEN_SERVICE_FRAMES.items()} | {
     82: "Respond",
     83: "StartResponse",
     84: "FinishService",
+    85: "SendPing",
+    86: "SendPong",
+    87: "SetMoveBlocker",
+    88: "Interrupt",
+    105: "Drained",
+    106: "Refused",
 }
 
 
@@ -60,7 +72,9 @@ class FakeSidecar:
     def __init__(self, connection: socket.socket, process: subprocess.Popen[bytes]) -> None:
         self.connection = connection
         self.process = process
-        self.offered_version = 1
+        self.version = 0
+        self.flags = 0
+        self.move_blocker = b""
         self.received_frames: set[bytes] = set()
 
     def send_frames(self, *frames: Frame) -> None:
@@ -68,10 +82,18 @@ class FakeSidecar:
         self.connection.sendall(b"".join(frame.encode() for frame in frames))
 
     def read_frame(self) -> Frame:
+        """Return the next frame but `SetMoveBlocker`, which a library sends at its own times."""
+        while (frame := self.read_any_frame()).type == "SetMoveBlocker":
+            pass
+        return frame
+
+    def read_any_frame(self) -> Frame:
         header = self._read_bytes(HEADER.size)
         length, number, frame_id = HEADER.unpack(header)
         payload = self._read_bytes(length)
         self.received_frames.add(header + payload)
+        if SERVICE_TYPE_NAMES[number] == "SetMoveBlocker":
+            self.move_blocker = payload
         return Frame(SERVICE_TYPE_NAMES[number], frame_id, payload)
 
     def read_parts(self, parts: dict[int, bytes]) -> Frame:
@@ -129,11 +151,12 @@ def start_service(command: list[str], answers_http: bool = False) -> Iterator[Fa
             connection.settimeout(TIMEOUT_S)
             sidecar = FakeSidecar(connection, process)
             hello = sidecar.read_frame()
-            assert hello[:2] == ("Hello", 2 if answers_http else 1), hello
-            assert len(hello.payload) in (0, 8, 16), hello
-            highest_version, flags = struct.unpack("<QQ", hello.payload.ljust(16, b"\0"))
-            assert flags == (3 if answers_http else 0), hello
-            sidecar.offered_version = max(hello.id, highest_version)
+            highest_version, sidecar.flags = struct.unpack_from("<QQ", hello.payload + bytes(16))
+            sidecar.version = min(MAX_VERSION, max(hello.id, highest_version))
+            assert hello.type == "Hello", hello
+            assert sidecar.version >= max(2, hello.id), hello
+            assert sidecar.flags & 3 == (3 if answers_http else 0), hello
+            sidecar.send_frames(Frame("Version", sidecar.version))
             yield sidecar
         except Exception as error:
             output.seek(0)

@@ -1,6 +1,7 @@
 """Values and steps that the cases share."""
 
 import json
+from collections.abc import Sequence
 
 from fake_sidecar import FakeSidecar, Frame
 
@@ -30,8 +31,7 @@ def build_json_event(event: str, frame_id: int, value: object) -> Frame:
     return Frame(event, frame_id, json.dumps(value, ensure_ascii=False).encode())
 
 
-def build_snapshot(state: bytes, unhandled_events: list[Frame]) -> Frame:
-    """Return the `Snapshot` frame of protocol version 2."""
+def build_snapshot(state: bytes = b"", unhandled_events: Sequence[Frame] = ()) -> Frame:
     events = b"".join(frame.encode() for frame in unhandled_events)
     return Frame("Snapshot", 0, state + events + len(events).to_bytes(8, "little"))
 

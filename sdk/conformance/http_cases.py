@@ -33,11 +33,6 @@ def build_long_poll(stream: int, *instruction: object) -> Frame:
     return build_request(stream, json.dumps(instruction).encode(), path="/wait")
 
 
-def activate_version_2(sidecar: FakeSidecar) -> None:
-    sidecar.send_frames(Frame("Version", 2))
-    activate_service(sidecar)
-
-
 def expect_response(
     sidecar: FakeSidecar, expected: Frame, status: int, headers: Sequence[object] = ()
 ) -> None:
@@ -51,7 +46,7 @@ def expect_response(
 
 
 def check_http_events_reach_their_handlers_in_order(sidecar: FakeSidecar) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     sidecar.send_frames(
         build_request(5, b"\x00\xff"), build_json_event("HttpClose", 5, CLOSE_REASON)
     )
@@ -65,7 +60,7 @@ def check_http_events_reach_their_handlers_in_order(sidecar: FakeSidecar) -> Non
 
 
 def check_responses_are_encoded(sidecar: FakeSidecar) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     sidecar.send_frames(
         build_instruction("respond", 5, 401, "é", HEADERS),
         build_instruction("start_response", 6, 999, HEADERS),
@@ -79,7 +74,7 @@ def check_responses_are_encoded(sidecar: FakeSidecar) -> None:
 
 
 def check_invalid_responses_write_no_frame(sidecar: FakeSidecar) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     instructions: list[tuple[object, ...]] = [
         *(("respond", 5, status, "", []) for status in [101, 1000, 200.5, "200", None]),
         *(("respond", 5, 200, "", [[name, "a"]]) for name in ["", "a b", "a:", "a\n", None]),
@@ -94,7 +89,7 @@ def check_invalid_responses_write_no_frame(sidecar: FakeSidecar) -> None:
 
 
 def check_request_handler_error_gives_status_500(sidecar: FakeSidecar) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     for request in [build_request(FAILING_ID), build_long_poll(5, "unknown")]:
         sidecar.send_frames(request, build_instruction("continue"))
         expect_response(sidecar, Frame("Respond", request.id), 500)
@@ -104,7 +99,7 @@ def check_request_handler_error_gives_status_500(sidecar: FakeSidecar) -> None:
 def check_snapshot_waits_for_a_request_handler_but_returns_a_long_poll(
     sidecar: FakeSidecar,
 ) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     copy_ahead(sidecar, {})
     long_poll = build_long_poll(5, "defer", "handler", 0.05, ["set_state", "answered"])
     sidecar.send_frames(
@@ -124,7 +119,7 @@ def check_snapshot_waits_for_a_request_handler_but_returns_a_long_poll(
 
 
 def check_long_poll_ends_when_its_client_leaves(sidecar: FakeSidecar) -> None:
-    activate_version_2(sidecar)
+    activate_service(sidecar)
     sidecar.send_frames(
         build_long_poll(5, "set_state", "answered"), build_json_event("HttpClose", 5, CLOSE_REASON)
     )

@@ -22,6 +22,7 @@ from fixtures import (
     STREAM,
     activate_service,
     build_json_event,
+    build_snapshot,
     copy_ahead,
 )
 
@@ -118,7 +119,7 @@ def check_golden_events_are_decoded(sidecar: FakeSidecar) -> None:
     sidecar.expect_report("connection_close", 2, parse_payload("ConnectionClose"))
     sidecar.expect_frames(Frame("Part", 1, b"part"), Frame("Copied"))
     send_events("Freeze")
-    sidecar.expect_frames(Frame("Snapshot", 0, b"state"))
+    sidecar.expect_frames(build_snapshot(b"state"))
     send_events("Resume", "BinaryMessage")
     sidecar.expect_frames(Frame("SendBinary", 1, b"\x00\xff"))
     send_events("Stop")
@@ -142,7 +143,7 @@ def check_snapshot_follows_events_in_flight(sidecar: FakeSidecar) -> None:
     sidecar.send_frames(
         build_instruction("set_state", "latest"), build_instruction("send", 5, "a"), Frame("Freeze")
     )
-    sidecar.expect_frames(Frame("SendText", 5, b"a"), Frame("Snapshot", 0, b"latest"))
+    sidecar.expect_frames(Frame("SendText", 5, b"a"), build_snapshot(b"latest"))
     sidecar.send_frames(Frame("Stop", 0, b'"moved"'))
     assert sidecar.process.wait(TIMEOUT_S) == 0
 
@@ -153,7 +154,7 @@ def check_frozen_service_is_silent_until_resume(sidecar: FakeSidecar) -> None:
     sidecar.send_frames(
         build_instruction("after_snapshot", ["send_from_task", 5, "late"]), Frame("Freeze")
     )
-    sidecar.expect_frames(Frame("Snapshot"))
+    sidecar.expect_frames(build_snapshot())
     sidecar.expect_silence()
     sidecar.send_frames(Frame("Resume"))
     sidecar.expect_frames(Frame("SendText", 5, b"late"))
@@ -177,7 +178,7 @@ def check_only_dirty_parts_are_copied_in_the_pause(sidecar: FakeSidecar) -> None
         Frame("Freeze"),
     )
     changes = {2: b"removed"}
-    assert sidecar.read_parts(changes) == Frame("Snapshot")
+    assert sidecar.read_parts(changes) == build_snapshot()
     assert changes == {1: b"", LARGE_ID: b"added"}
 
 
@@ -204,7 +205,7 @@ def check_restored_state_is_in_the_next_snapshot(sidecar: FakeSidecar) -> None:
     copy_ahead(sidecar, parts)
     assert parts == {1: b""}
     sidecar.send_frames(Frame("Freeze"))
-    sidecar.expect_frames(Frame("Snapshot", 0, b"state"))
+    sidecar.expect_frames(build_snapshot(b"state"))
 
 
 def check_source_survives_failed_snapshots(sidecar: FakeSidecar) -> None:

@@ -47,11 +47,11 @@ mod transfer;
 mod types;
 mod websocket;
 
-pub use context::Context;
+pub use context::{Context, blockers::MoveRefusal};
 pub use hold::MoveHold;
 pub use http::{request::HttpRequest, response::HttpResponse};
 pub use mailbox::{Mailbox, MailboxClosed};
-pub use options::Options;
+pub use options::{Options, PingHandling};
 pub use runtime::{RunError, Runtime, run};
 pub use service::Service;
 pub use splice_proto::id::InstanceId;

@@ -34,6 +34,14 @@ pub struct Options {
     /// A WebSocket without output for this long gets a Ping frame, so that proxies and NATs keep
     /// its connection. Zero turns this off.
     pub websocket_ping_interval: Duration,
+    /// A WebSocket without input for the ping interval gets a Ping frame too, and is closed with
+    /// status 1011 if it then sends nothing for this long. A move restarts the timeout.
+    ///
+    /// That removes frozen clients whose kernel or proxy keeps the connection. It is off (zero)
+    /// because a client that answers only while its program reads would be closed too. Turn it on
+    /// for browsers. See `journal/adapter-parity.md`.
+    pub websocket_pong_timeout: Duration,
+    pub ping_handling: PingHandling,
     /// Delivers `ws` and `wss` connections as plain bytes, the upgrade request included.
     pub raw_websocket: bool,
     /// Refuses moves with this reason. A forced move resets every stream and starts the target
@@ -46,6 +54,17 @@ pub struct Options {
     /// state. Turn it on for snapshots of several MiB that cannot be split into parts and cross a
     /// slow network. See `journal/large-state.md`.
     pub chunk_differences: bool,
+}
+
+/// Who sees and answers a client's WebSocket Ping and Pong frames.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PingHandling {
+    /// The SDK answers each Ping, and the service sees neither kind of frame.
+    Hidden,
+    /// The SDK answers each Ping, and calls `handle_ping` and `handle_pong`.
+    Observed,
+    /// Like `Observed`, but the service must answer with `send_pong`.
+    Manual,
 }
 
 impl Default for Options {
@@ -61,6 +80,8 @@ impl Default for Options {
             finish_timeout: Duration::from_secs(60),
             max_batching_delay: Duration::from_millis(5),
             websocket_ping_interval: Duration::from_secs(20),
+            websocket_pong_timeout: Duration::ZERO,
+            ping_handling: PingHandling::Hidden,
             raw_websocket: false,
             move_refusal: None,
             chunk_differences: false,
@@ -78,6 +99,7 @@ impl Options {
             &mut self.finish_timeout,
             &mut self.max_batching_delay,
             &mut self.websocket_ping_interval,
+            &mut self.websocket_pong_timeout,
         ] {
             *duration = MAX_DELAY.min(*duration);
         }

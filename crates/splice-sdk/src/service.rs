@@ -56,6 +56,12 @@ pub trait Service {
     /// A complete WebSocket message arrived.
     fn handle_message(&mut self, context: &mut Context, stream: StreamId, message: Message<'_>) {}
 
+    /// A WebSocket Ping frame arrived. It needs [`Options::ping_handling`](crate::Options).
+    fn handle_ping(&mut self, context: &mut Context, stream: StreamId, payload: &[u8]) {}
+
+    /// Like [`handle_ping`](Self::handle_ping), for a Pong that answers no Ping of the SDK's own.
+    fn handle_pong(&mut self, context: &mut Context, stream: StreamId, payload: &[u8]) {}
+
     /// The client half-closed `stream`, or sent a WebSocket Close frame. The service may send
     /// until it calls [`Context::finish`], which the default does at once.
     fn handle_finish(&mut self, context: &mut Context, stream: StreamId) {

@@ -36,15 +36,15 @@ pub struct SidecarArguments {
     /// Abort a move whose pause lasts this long.
     #[arg(long, value_name = "MS", default_value_t = Options::default().freeze_timeout.as_millis() as u32)]
     freeze_timeout_ms: u32,
-    /// The limit for one incoming WebSocket message.
-    #[arg(long, value_name = "BYTES", default_value_t = Options::default().message_limit_bytes)]
-    message_limit_bytes: usize,
-    /// The limit for the body of one HTTP request.
-    #[arg(long, value_name = "BYTES", default_value_t = Options::default().request_body_limit_bytes)]
-    request_body_limit_bytes: usize,
-    /// Reset a stream with more unsent output than this.
-    #[arg(long, value_name = "BYTES", default_value_t = Options::default().backlog_limit_bytes)]
-    backlog_limit_bytes: usize,
+    /// The limit for one incoming WebSocket message. Default: the application's own, or 1 MiB.
+    #[arg(long, value_name = "BYTES")]
+    message_limit_bytes: Option<usize>,
+    /// The limit for the body of one HTTP request. Default: the application's own, or 1 MiB.
+    #[arg(long, value_name = "BYTES")]
+    request_body_limit_bytes: Option<usize>,
+    /// Reset a stream with more unsent output than this. Default: the application's own, or 4 MiB.
+    #[arg(long, value_name = "BYTES")]
+    backlog_limit_bytes: Option<usize>,
     /// The limit for the buffers of all streams together.
     #[arg(long, value_name = "BYTES", default_value_t = Options::default().memory_budget_bytes)]
     memory_budget_bytes: usize,
@@ -59,13 +59,10 @@ pub struct SidecarArguments {
 pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
     splice_node::init_logging(arguments.log_format);
     splice_node::raise_descriptor_limit();
-    let options = Options {
+    let mut options = Options {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),
         termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
         finish_timeout: Duration::from_millis(arguments.finish_timeout_ms.into()),
-        message_limit_bytes: arguments.message_limit_bytes,
-        request_body_limit_bytes: arguments.request_body_limit_bytes,
-        backlog_limit_bytes: arguments.backlog_limit_bytes,
         memory_budget_bytes: arguments.memory_budget_bytes,
         // A reply comes from another process, so it would wait for a whole further interval.
         max_batching_delay: Duration::ZERO,
@@ -73,13 +70,22 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         move_refusal: arguments.forward.map(|_| FORWARD_REFUSAL.into()),
         ..Options::default()
     };
+    let override_limits = |options: Options| Options {
+        message_limit_bytes: arguments.message_limit_bytes.unwrap_or(options.message_limit_bytes),
+        request_body_limit_bytes: (arguments.request_body_limit_bytes)
+            .unwrap_or(options.request_body_limit_bytes),
+        backlog_limit_bytes: arguments.backlog_limit_bytes.unwrap_or(options.backlog_limit_bytes),
+        ..options
+    };
     if let Some(address) = arguments.forward {
         let forwarder = Forwarder::start(arguments.child, address, arguments.proxy_protocol)?;
-        Ok(Runtime::new(options)?.run(forwarder)?)
-    } else {
-        let bridge = Bridge::start(arguments.child, arguments.subprotocols, &options)?;
-        Ok(Runtime::new(options)?.run(bridge)?)
+        return Ok(Runtime::new(override_limits(options))?.run(forwarder)?);
     }
+    let (bridge, options) = Bridge::start(arguments.child, arguments.subprotocols, |hello| {
+        hello.apply_settings(&mut options);
+        override_limits(options)
+    })?;
+    Ok(Runtime::new(options)?.run(bridge)?)
 }
 
 /// Prefers IPv4, because a server that is told `localhost` most often listens there.

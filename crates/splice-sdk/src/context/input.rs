@@ -17,8 +17,8 @@ use crate::{
     websocket::{
         decoder::Decoded,
         frame::{
-            ABNORMAL_CLOSE, CLOSE_NO_STATUS, CLOSE_NORMAL, FrameError, Opcode, encode_frame,
-            parse_close, parse_text,
+            ABNORMAL_CLOSE, CLOSE_NO_STATUS, CLOSE_NORMAL, FrameError, Opcode, parse_close,
+            parse_text,
         },
     },
 };
@@ -200,11 +200,8 @@ impl Context {
                 };
                 self.call_handler(stream.0, |it| service.handle_message(it, stream, message));
             }
-            Opcode::Ping => {
-                let mut pong = Vec::new();
-                encode_frame(Opcode::Pong, payload, &mut pong);
-                self.send_raw(stream, &pong);
-            }
+            Opcode::Ping => self.receive_ping(service, stream, payload),
+            Opcode::Pong => self.receive_pong(service, stream, payload),
             Opcode::Close => {
                 let (code, reason) = parse_close(payload)?;
                 if let Some(state) = self.table.streams.get_mut(&stream)
@@ -218,7 +215,7 @@ impl Context {
                 }
                 self.deliver_finish(service, stream);
             }
-            Opcode::Pong | Opcode::Continuation => {}
+            Opcode::Continuation => {}
         }
         Ok(())
     }

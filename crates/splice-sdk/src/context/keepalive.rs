@@ -1,4 +1,4 @@
-//! Pings WebSockets without output, so that proxies and NATs keep their connections.
+//! WebSocket Ping and Pong frames: the service's, and those that keep idle connections open.
 //!
 //! Sending costs nothing for this. A pass over all WebSockets compares each one's send offset with
 //! that of the previous pass, in slices that are spread over the pass. A move continues the pass, or
@@ -10,13 +10,15 @@ use serde::{Deserialize, Serialize};
 
 use super::{Context, table::Framing};
 use crate::{
-    StreamId,
-    websocket::frame::{Opcode, encode_frame},
+    CloseReason, PingHandling, Service, StreamId,
+    websocket::frame::{CLOSE_INTERNAL_ERROR, MAX_CONTROL_PAYLOAD_BYTES, Opcode, encode_frame},
 };
 
 /// A WebSocket is pinged after this many passes without output.
 const PASSES_PER_INTERVAL: u8 = 4;
 const STREAMS_PER_SLICE: usize = 128;
+/// Tells the answers to the SDK's pings from those that a service waits for.
+const KEEPALIVE_PAYLOAD: &[u8] = b"splice";
 
 pub(super) struct Keepalive {
     /// `None` if pings are off.
@@ -47,6 +49,13 @@ pub(super) struct OutputActivity {
     offset: u16,
     /// The last pass that found output, or sent a ping.
     pass_number: u8,
+}
+
+/// What the passes have found of one WebSocket's input, if Pongs are checked.
+#[derive(Default)]
+pub(super) struct InputActivity {
+    offset: u32,
+    silent_pass_count: u32,
 }
 
 impl Keepalive {
@@ -92,6 +101,41 @@ impl Keepalive {
 }
 
 impl Context {
+    /// Sends a Ping frame on a WebSocket. `payload` is truncated to 125 bytes.
+    pub fn send_ping(&mut self, stream: StreamId, payload: &[u8]) {
+        self.send_control_frame(stream, Opcode::Ping, payload);
+    }
+
+    /// Like [`send_ping`](Self::send_ping), for a Pong frame.
+    pub fn send_pong(&mut self, stream: StreamId, payload: &[u8]) {
+        self.send_control_frame(stream, Opcode::Pong, payload);
+    }
+
+    pub(super) fn receive_ping(
+        &mut self,
+        service: &mut impl Service,
+        stream: StreamId,
+        payload: &[u8],
+    ) {
+        if self.options.ping_handling != PingHandling::Manual {
+            self.send_pong(stream, payload);
+        }
+        if self.options.ping_handling != PingHandling::Hidden {
+            self.call_handler(stream.0, |context| service.handle_ping(context, stream, payload));
+        }
+    }
+
+    pub(super) fn receive_pong(
+        &mut self,
+        service: &mut impl Service,
+        stream: StreamId,
+        payload: &[u8],
+    ) {
+        if self.options.ping_handling != PingHandling::Hidden && payload != KEEPALIVE_PAYLOAD {
+            self.call_handler(stream.0, |context| service.handle_pong(context, stream, payload));
+        }
+    }
+
     pub(super) fn ping_idle_websockets(&mut self) {
         let keepalive = &mut self.keepalive;
         let Some(mut slice_time) = keepalive.deadline.filter(|&time| time <= self.now) else {
@@ -105,10 +149,51 @@ impl Context {
         }
         keepalive.deadline = Some(slice_time + keepalive.slice_interval);
         let mut ping = Vec::new();
-        encode_frame(Opcode::Ping, &[], &mut ping);
+        let is_hidden = self.options.ping_handling == PingHandling::Hidden;
+        encode_frame(Opcode::Ping, if is_hidden { &[] } else { KEEPALIVE_PAYLOAD }, &mut ping);
         let streams = &mut keepalive.unchecked_streams;
         for stream in streams.split_off(streams.len().saturating_sub(STREAMS_PER_SLICE)) {
+            if !self.options.websocket_pong_timeout.is_zero() {
+                self.check_input_activity(stream, &ping);
+            }
             self.ping_if_idle(stream, &ping);
+        }
+    }
+
+    fn send_control_frame(&mut self, stream: StreamId, opcode: Opcode, payload: &[u8]) {
+        if self.find_stream(stream).is_some_and(|(it, _)| it.get_output_framing() == Some(true)) {
+            let mut frame = Vec::new();
+            encode_frame(
+                opcode,
+                &payload[..payload.len().min(MAX_CONTROL_PAYLOAD_BYTES)],
+                &mut frame,
+            );
+            self.send_raw(stream, &frame);
+        }
+    }
+
+    /// Silence does not count while a Ping would wait behind a backlog, or its Pong would not be read.
+    fn check_input_activity(&mut self, stream: StreamId, ping: &[u8]) {
+        let (pass_duration, timeout) =
+            (self.keepalive.pass_duration, self.options.websocket_pong_timeout);
+        let Some((state, tunnel)) = self.find_stream(stream) else { return };
+        let offset = tunnel.offsets(state.leg.stream).map_or(0, |offsets| offsets.received as u32);
+        let is_answer_possible = state.is_sending
+            && state.is_waiting_for_client()
+            && tunnel.backlog_bytes(state.leg.stream) == 0;
+        let activity = &mut state.input_activity;
+        if activity.offset != offset || !is_answer_possible {
+            *activity = InputActivity { offset, silent_pass_count: 0 };
+            return;
+        }
+        activity.silent_pass_count += 1;
+        match activity.silent_pass_count.checked_sub(PASSES_PER_INTERVAL.into()) {
+            Some(0) => self.send_raw(stream, ping),
+            Some(pass_count) if pass_duration * pass_count >= timeout => {
+                let status = (CLOSE_INTERNAL_ERROR, "keepalive ping timeout");
+                self.close_cleanly(stream, Some(status), CloseReason::ClientReset(0));
+            }
+            _ => {}
         }
     }
 

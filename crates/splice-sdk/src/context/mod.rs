@@ -1,6 +1,7 @@
 //! Turns tunnel events into [`Service`](crate::Service) calls, and the service's calls into tunnel frames.
 
 mod accept;
+pub(crate) mod blockers;
 mod checkpoint;
 mod close;
 mod dispatch;
@@ -74,6 +75,7 @@ pub struct Context {
     table: StreamTable,
     timers: Timers,
     pub(crate) move_holds: MoveHolds,
+    pub(crate) blockers: blockers::Blockers,
     queues: ClientQueues,
     keepalive: Keepalive,
     reassembly_pool: ReassemblyPool,
@@ -214,6 +216,13 @@ impl Context {
         copier.external_rounds.has_converged()
     }
 
+    /// Makes [`end_copy_slice`](Self::end_copy_slice) forget the earlier slices, after a long wait.
+    pub fn restart_copy_rounds(&mut self) {
+        if let Some(copier) = &mut self.part_copier {
+            copier.external_rounds = Default::default();
+        }
+    }
+
     /// Returns the bytes of [`copy_part`](Self::copy_part) that wait for the network.
     pub fn copy_backlog_bytes(&self) -> usize {
         self.record_writer.backlog_bytes()
@@ -265,6 +274,7 @@ impl Context {
             table: StreamTable::default(),
             timers: Timers::default(),
             move_holds: MoveHolds::default(),
+            blockers: blockers::Blockers::default(),
             queues: ClientQueues::new(framing_bytes / 8),
             keepalive: Keepalive::new(options.websocket_ping_interval, now),
             reassembly_pool: ReassemblyPool::new(
@@ -272,7 +282,8 @@ impl Context {
                 framing_bytes / 8 * 6,
             ),
             request_bytes: 0,
-            request_limit_bytes: framing_bytes / 8,
+            request_limit_bytes: (framing_bytes / 8)
+                .max(options.request_body_limit_bytes.saturating_mul(2)),
             next_sweep: now + sweep::SWEEP_INTERVAL,
             next_progress_check: now,
             payload_buffer: Vec::new(),

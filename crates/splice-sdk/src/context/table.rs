@@ -14,7 +14,10 @@ use splice_proto::{
     version::deserialize_since,
 };
 
-use super::{keepalive::OutputActivity, requests::Upload};
+use super::{
+    keepalive::{InputActivity, OutputActivity},
+    requests::Upload,
+};
 use crate::{
     ClientInfo, CloseReason, CloseStatus, ConnectionId, Direction, StreamId, StreamInfo,
     http::encoder::{BodyCoding, ResponseEncoder},
@@ -72,6 +75,8 @@ pub(super) struct StreamState {
     pub(super) failure_check_count: u8,
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub(super) output_activity: OutputActivity,
+    #[serde(skip)]
+    pub(super) input_activity: InputActivity,
     /// The client has ended this paused stream, which counts against its connection's opens.
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub(super) is_retained: bool,
@@ -190,6 +195,7 @@ impl StreamState {
             is_queued: _,
             failure_check_count: _,
             output_activity: _,
+            input_activity: _,
             is_retained: false,
         } = self
         else {
@@ -260,6 +266,7 @@ impl StreamTable {
             is_queued: false,
             failure_check_count: 0,
             output_activity: OutputActivity::default(),
+            input_activity: InputActivity::default(),
             is_retained: false,
         };
         self.streams.insert(id, state);

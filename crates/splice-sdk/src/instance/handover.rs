@@ -14,7 +14,7 @@ use splice_proto::{
 
 use super::{Driver, Instance, Socket};
 use crate::{
-    Service, StopReason,
+    MoveRefusal, Service, StopReason,
     transfer::{
         Channel, TransferError,
         record::{Kind, RecordWriter},
@@ -42,6 +42,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let Some(reason) = self.context.options.move_refusal.clone().filter(|_| !grant.force) {
             return self.context.holder.abort_move(epoch, MoveFailure::Refused(reason));
         }
+        self.context.blockers.is_move_forced =
+            grant.force || self.lifecycle.termination_deadline.is_some();
         let result = driver.connect_target(&grant.target).map_err(TransferError::from);
         let result = result.and_then(|socket| {
             self.source = Some(Source::start(epoch, &mut self.service, &mut self.context)?);
@@ -142,8 +144,14 @@ impl<S: Service, K: Socket> Instance<S, K> {
     fn check_transfer(&mut self, result: Result<(), TransferError>) {
         let Err(error) = result else { return };
         self.channel = None;
-        if let Some(source) = &self.source {
-            self.fail_move(source.epoch, error);
+        let Some(source) = &self.source else { return };
+        match error {
+            TransferError::Snapshot(error) if error.is::<MoveRefusal>() => {
+                self.context
+                    .holder
+                    .abort_move(source.epoch, MoveFailure::Refused(error.to_string()));
+            }
+            error => self.fail_move(source.epoch, error),
         }
     }
 

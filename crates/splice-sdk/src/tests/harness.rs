@@ -65,6 +65,14 @@ impl Service for Echo {
         context.send(stream, message);
     }
 
+    fn handle_ping(&mut self, _: &mut Context, _: StreamId, payload: &[u8]) {
+        self.events.push(format!("ping {}", payload.escape_ascii()));
+    }
+
+    fn handle_pong(&mut self, _: &mut Context, _: StreamId, payload: &[u8]) {
+        self.events.push(format!("pong {}", payload.escape_ascii()));
+    }
+
     fn handle_datagram(&mut self, _: &mut Context, _: ConnectionId, data: &[u8]) {
         assert_ne!(data, POISON);
         self.events.push(format!("datagram {}", data.escape_ascii()));

@@ -7,5 +7,6 @@ mod endings;
 mod harness;
 mod http;
 mod isolation;
+mod pings;
 mod released_formats;
 mod streams;

@@ -122,7 +122,12 @@ impl Source {
         channel.write_records(&mut context.record_writer)?;
         // The time that a paced copy waits by its own choice is not idle time.
         let is_pacing = self.next_slice_time(&channel.socket, context) > Some(context.now);
-        if mem::take(&mut channel.has_progressed) || is_pacing || !self.is_copying_ahead(context) {
+        let is_extended = mem::take(&mut context.blockers.is_prepare_extended);
+        if mem::take(&mut channel.has_progressed)
+            || is_extended
+            || is_pacing
+            || !self.is_copying_ahead(context)
+        {
             self.progress_time = context.read_clock();
         } else if context.now >= self.progress_time + self.idle_timeout {
             return Err(TransferError::IdleTimeout(self.idle_timeout));

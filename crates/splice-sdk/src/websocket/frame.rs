@@ -10,10 +10,10 @@ pub(crate) const CLOSE_NORMAL: u16 = 1000;
 pub(crate) const CLOSE_NO_STATUS: u16 = 1005;
 /// Stands for the end of a connection without a Close frame. It is never sent.
 const CLOSE_ABNORMAL: u16 = 1006;
-const CLOSE_INTERNAL_ERROR: u16 = 1011;
+pub(crate) const CLOSE_INTERNAL_ERROR: u16 = 1011;
 pub(crate) const ABNORMAL_CLOSE: CloseStatus =
     CloseStatus { code: CLOSE_ABNORMAL as u64, reason: String::new() };
-const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
+pub(crate) const MAX_CONTROL_PAYLOAD_BYTES: usize = 125;
 const FINAL_BIT: u8 = 0x80;
 const RESERVED_BITS: u8 = 0x70;
 pub(crate) const MASK_BIT: u8 = 0x80;

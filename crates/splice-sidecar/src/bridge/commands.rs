@@ -41,9 +41,8 @@ const TRAILER_VERSION: u8 = 1;
 impl PendingAnswers {
     /// Appends the answers to the service's `snapshot`, then their length and the format version.
     /// The events that the service has returned with `snapshot` come first among them.
-    pub fn append_trailer(&self, snapshot: &mut Vec<u8>, protocol_version: u64) -> Result<()> {
-        let mut events =
-            if protocol_version >= 2 { take_unhandled_events(snapshot)? } else { Vec::new() };
+    pub fn append_trailer(&self, snapshot: &mut Vec<u8>) -> Result<()> {
+        let mut events = take_unhandled_events(snapshot)?;
         events.extend(&self.events);
         let header = Self { events: Vec::new(), raw_event_bytes: events.len(), ..self.clone() };
         let trailer = serde_json::to_vec(&header)?;
@@ -71,7 +70,7 @@ impl PendingAnswers {
     }
 }
 
-/// Removes the events and their length from the end of a version 2 `Snapshot` payload.
+/// Removes the events and their length from the end of a `Snapshot` payload.
 fn take_unhandled_events(payload: &mut Vec<u8>) -> Result<Vec<u8>> {
     let (rest, length) = payload.split_last_chunk().context("Snapshot has no event length")?;
     let length = u64::from_le_bytes(*length) as usize;
@@ -146,6 +145,14 @@ pub(super) fn apply_command(
         Command::FinishConnection => context.finish_connection(connection),
         Command::SetTimer => {
             context.set_timer(id, Duration::from_micros(payload.try_get_u64_le()?))
+        }
+        Command::Interrupt => context.interrupt_stream(stream),
+        Command::SendPing => context.send_ping(stream, payload),
+        Command::SendPong => context.send_pong(stream, payload),
+        Command::SetMoveBlocker => {
+            context.set_move_blocker(
+                Some(&*String::from_utf8_lossy(payload)).filter(|it| !it.is_empty()),
+            );
         }
         Command::FinishService => context.finish_service(),
         Command::CancelTimer => context.cancel_timer(id),
@@ -228,12 +235,12 @@ mod tests {
         let build_payload =
             |length: u64| [b"state", &unhandled[..], &length.to_le_bytes()].concat();
         let mut checkpoint = build_payload(14);
-        answers.append_trailer(&mut checkpoint, 2).unwrap();
+        answers.append_trailer(&mut checkpoint).unwrap();
         let (snapshot, moved) = PendingAnswers::split_trailer(&checkpoint).unwrap();
         assert_eq!(snapshot, b"state");
         assert_eq!(moved.events, [&unhandled[..], &answers.events].concat());
         for invalid_length in [3, 20, u64::MAX] {
-            assert!(answers.append_trailer(&mut build_payload(invalid_length), 2).is_err());
+            assert!(answers.append_trailer(&mut build_payload(invalid_length)).is_err());
         }
     }
 
@@ -242,8 +249,8 @@ mod tests {
         fn trailer_round_trips(snapshot: Vec<u8>, events: Vec<u8>, stream: u64) {
             let (writable_requests, opens) = ([StreamId(stream)].into(), [(StreamId(stream), json!({}))].into());
             let answers = PendingAnswers { events, writable_requests, opens, ..Default::default() };
-            let mut checkpoint = snapshot.clone();
-            answers.append_trailer(&mut checkpoint, 1).unwrap();
+            let mut checkpoint = [&snapshot[..], &[0; 8]].concat();
+            answers.append_trailer(&mut checkpoint).unwrap();
             prop_assert_eq!(PendingAnswers::split_trailer(&checkpoint).unwrap(), (&snapshot[..], answers));
         }
 

@@ -45,9 +45,6 @@ struct Limits {
 }
 
 pub(super) struct EventWindow {
-    /// Nothing pauses until this is known. A service of protocol version 1 that has little input
-    /// needs no `Pong` otherwise, and may not implement it.
-    pub is_ping_answered: bool,
     size_units: usize,
     /// The units of `current_batch` and `unanswered_batches`.
     used_units: usize,
@@ -109,9 +106,8 @@ impl Limits {
 }
 
 impl EventWindow {
-    pub fn new(protocol_version: u64) -> Self {
+    pub fn new() -> Self {
         Self {
-            is_ping_answered: protocol_version > 1,
             size_units: WINDOW.initial_units,
             used_units: 0,
             current_batch: Batch::default(),
@@ -128,10 +124,6 @@ impl EventWindow {
     /// Counts an event, and returns whether `client` must pause until [`Self::handle_pong`].
     #[must_use]
     pub fn record_event(&mut self, client: ClientId, byte_count: usize, now: Instant) -> bool {
-        if !self.is_ping_answered {
-            self.last_client = Some(client);
-            return false;
-        }
         if self.last_client.replace(client).is_some_and(|last_client| last_client != client) {
             self.last_contention_time = Some(now);
         }
@@ -165,10 +157,6 @@ impl EventWindow {
         let batch = &self.current_batch;
         let has_clients = !(batch.paused_clients.is_empty() && batch.held_clients.is_empty());
         let is_due = batch.units >= self.size_units / 2 || is_turn_end && has_clients;
-        let is_probe_due = !self.is_ping_answered
-            && self.last_client.is_some()
-            && self.unanswered_batches.is_empty();
-        let is_due = is_due || is_probe_due;
         if is_due {
             self.unanswered_batches.push_back((now, std::mem::take(&mut self.current_batch)));
         }
@@ -190,7 +178,6 @@ impl EventWindow {
         let Some((ping_time, mut batch)) = self.unanswered_batches.pop_front() else {
             return Vec::new();
         };
-        self.is_ping_answered = true;
         let duration = now - ping_time;
         self.used_units -= batch.units;
         if batch.has_filled_window {
@@ -257,7 +244,7 @@ mod tests {
         round_trip: Duration,
         has_interactive_client: bool,
     ) -> Vec<u32> {
-        let (mut window, mut now) = (EventWindow::new(2), Instant::now());
+        let (mut window, mut now) = (EventWindow::new(), Instant::now());
         let mut ready_clients: VecDeque<_> = (1..=client_count).map(ClientId).collect();
         assert!(!(has_interactive_client && window.record_event(ClientId(0), 0, now)));
         let run_round = |_| {
@@ -274,15 +261,6 @@ mod tests {
             event_count
         };
         (0..2000).map(run_round).filter(|&event_count| event_count > 0).collect()
-    }
-
-    #[test]
-    fn version_1_service_is_limited_only_after_its_first_pong() {
-        let (mut window, now) = (EventWindow::new(1), Instant::now());
-        assert!(!(0..1000).any(|_| window.record_event(ClientId(1), 0, now) || window.is_full()));
-        assert!(window.poll_ping(true, now) && !window.poll_ping(true, now));
-        window.handle_pong(now);
-        assert!((0..1000).any(|_| window.record_event(ClientId(1), 0, now)));
     }
 
     #[test]

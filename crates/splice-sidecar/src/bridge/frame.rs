@@ -3,8 +3,6 @@
 use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut};
 
-/// The highest version. Every version from 1 is supported.
-pub(super) const PROTOCOL_VERSION: u64 = 2;
 /// Payload length (u32), type (u8) and id (u64), little-endian.
 const HEADER_BYTES: usize = 13;
 pub(super) const MAX_PAYLOAD_BYTES: usize = 256 << 20;
@@ -34,6 +32,8 @@ pub(super) enum Event {
     WebSocketUpgrade = 18,
     HttpRequest = 19,
     HttpClose = 20,
+    WebSocketPing = 21,
+    WebSocketPong = 22,
     Prepare = 32,
     Copy = 33,
     Freeze = 34,
@@ -42,6 +42,7 @@ pub(super) enum Event {
     PartRemoved = 37,
     Restore = 38,
     Sync = 39,
+    Drain = 40,
 }
 
 /// The type of a frame by which an active service acts on clients and timers.
@@ -69,6 +70,10 @@ pub(super) enum Command {
     Respond = 82,
     StartResponse = 83,
     FinishService = 84,
+    SendPing = 85,
+    SendPong = 86,
+    SetMoveBlocker = 87,
+    Interrupt = 88,
 }
 
 /// The type of a frame by which the service takes part in the start or in a handover.
@@ -84,6 +89,8 @@ pub(super) enum Reply {
     Failed = 102,
     Synced = 103,
     Pong = 104,
+    Drained = 105,
+    Refused = 106,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

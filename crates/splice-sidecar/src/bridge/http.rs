@@ -31,7 +31,7 @@ impl Bridge {
         if is_upgrade {
             self.answers.opens.insert(stream, describe_stream(info, description.clone()));
         }
-        if !self.channel.answers_requests(is_upgrade) {
+        if !self.hello.answers_requests(is_upgrade) {
             if is_upgrade {
                 return HttpResponse::Upgrade { subprotocol };
             }

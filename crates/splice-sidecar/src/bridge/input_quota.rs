@@ -70,8 +70,14 @@ impl InputQuotas {
         context: &mut Context,
         mut events: &[u8],
     ) -> Vec<StreamId> {
-        let input_types =
-            [Event::Data, Event::BinaryMessage, Event::TextMessage].map(|it| it as u8);
+        let input_types = [
+            Event::Data,
+            Event::BinaryMessage,
+            Event::TextMessage,
+            Event::WebSocketPing,
+            Event::WebSocketPong,
+        ]
+        .map(|it| it as u8);
         let mut held_streams = Vec::new();
         while let Ok(Some(Frame { frame_type, id, payload })) = Frame::decode(&mut events) {
             if input_types.contains(&frame_type)

@@ -6,8 +6,10 @@ mod commands;
 mod descriptions;
 mod event_window;
 mod frame;
+mod hello;
 mod http;
 mod input_quota;
+mod preparation;
 mod requests;
 
 use std::{
@@ -30,14 +32,14 @@ use self::{
     descriptions::{describe_close, describe_stream},
     event_window::{EventWindow, OPEN_BYTES},
     frame::{Command, Event, Frame, MAX_PAYLOAD_BYTES, Reply},
+    hello::Hello,
     input_quota::InputQuotas,
+    preparation::Preparation,
     requests::Requests,
 };
 use crate::child::{Child, ChildArguments, EXIT_KEY};
 
 const CHANNEL_KEY: u32 = 0;
-/// No more parts are requested while this much waits to be written to the target.
-const MAX_COPY_BACKLOG_BYTES: usize = 256 << 10;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 
@@ -46,8 +48,8 @@ pub(crate) struct Bridge {
     channel: Channel,
     child: Child,
     requests: Requests,
-    /// More `Copy` requests would not shorten the pause of the current move.
-    has_converged: bool,
+    hello: Hello,
+    preparation: Preparation,
     /// Parts were sent to the service since the last `Sync`.
     has_unsynced_parts: bool,
     /// The answer to `Freeze`, from `poll_freeze` until `snapshot`.
@@ -64,21 +66,24 @@ pub(crate) struct Bridge {
 }
 
 impl Bridge {
+    /// `build_options` gets the service's hello, which has the application's own limits.
     pub fn start(
         arguments: ChildArguments,
         subprotocols: Vec<String>,
-        options: &Options,
-    ) -> anyhow::Result<Self> {
-        let (channel, child) = Channel::open(arguments)?;
+        build_options: impl FnOnce(&Hello) -> Options,
+    ) -> anyhow::Result<(Self, Options)> {
+        let (channel, child, hello) = Channel::open(arguments)?;
+        let options = build_options(&hello);
         let (requests, answers) = Default::default();
-        let quotas = InputQuotas::new(options);
-        Ok(Self {
-            window: EventWindow::new(channel.version),
+        let quotas = InputQuotas::new(&options);
+        let bridge = Self {
+            window: EventWindow::new(),
             has_responded: false,
             channel,
             child,
             requests,
-            has_converged: false,
+            hello,
+            preparation: Preparation::default(),
             is_finished: false,
             has_unsynced_parts: false,
             snapshot: Vec::new(),
@@ -86,7 +91,8 @@ impl Bridge {
             closed_streams: ClosedStreams::new(quotas.total_quota_bytes),
             quotas,
             subprotocols,
-        })
+        };
+        Ok((bridge, options))
     }
 
     fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
@@ -131,7 +137,7 @@ impl Bridge {
                 match reply {
                     Reply::Part => context.copy_part(id, Some(payload)),
                     Reply::PartRemoved => context.copy_part(id, None),
-                    Reply::Copied => self.has_converged = context.end_copy_slice(id),
+                    Reply::Copied => self.preparation.has_converged = context.end_copy_slice(id),
                     _ => {}
                 }
             }
@@ -181,9 +187,7 @@ impl Bridge {
             return self.closed_streams.remove_stream(stream);
         }
         self.push_json_event(event, stream.0, payload);
-        if self.channel.version < 2 {
-            self.closed_streams.remove_stream(stream);
-        } else if self.closed_streams.record_close(stream, usage.used_bytes, usage.is_held) {
+        if self.closed_streams.record_close(stream, usage.used_bytes, usage.is_held) {
             self.channel.push_event(Event::Ping, stream.0, &[]);
         }
     }
@@ -257,7 +261,7 @@ impl Service for Bridge {
     }
 
     fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
-        if mem::take(&mut self.has_responded) || !self.window.is_ping_answered {
+        if mem::take(&mut self.has_responded) {
             return Poll::Ready(());
         }
         if self.requests.accepts_events() && self.window.poll_health_ping(context.now()) {
@@ -331,6 +335,14 @@ impl Service for Bridge {
         self.push_input_event(context, event, stream, message.as_bytes());
     }
 
+    fn handle_ping(&mut self, context: &mut Context, stream: StreamId, payload: &[u8]) {
+        self.push_input_event(context, Event::WebSocketPing, stream, payload);
+    }
+
+    fn handle_pong(&mut self, context: &mut Context, stream: StreamId, payload: &[u8]) {
+        self.push_input_event(context, Event::WebSocketPong, stream, payload);
+    }
+
     fn handle_finish(&mut self, _: &mut Context, stream: StreamId) {
         self.channel.push_event(Event::Finish, stream.0, &[]);
     }
@@ -386,20 +398,18 @@ impl Service for Bridge {
         self.channel.push_event(Event::Timer, key, &[]);
     }
 
-    fn handle_prepare(&mut self, _: &mut Context) {
-        self.channel.push_event(Event::Prepare, 0, &[]);
-        self.has_converged = false;
+    fn handle_prepare(&mut self, context: &mut Context) {
+        let has_version_3 = self.hello.version >= 3;
+        self.channel.push_event(
+            Event::Prepare,
+            (has_version_3 && context.is_move_forced()).into(),
+            &[],
+        );
+        self.preparation = Preparation::new(has_version_3);
     }
 
     fn poll_prepare(&mut self, context: &mut Context) -> Poll<Result> {
-        ready!(self.requests.poll_answer())?;
-        if self.has_converged {
-            return Poll::Ready(Ok(()));
-        }
-        if context.copy_backlog_bytes() < MAX_COPY_BACKLOG_BYTES {
-            self.send_request(Event::Copy, &[]);
-        }
-        Poll::Pending
+        self.poll_preparation(context)
     }
 
     fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
@@ -410,7 +420,7 @@ impl Service for Bridge {
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
         let mut snapshot = mem::take(&mut self.snapshot);
-        self.answers.append_trailer(&mut snapshot, self.channel.version)?;
+        self.answers.append_trailer(&mut snapshot)?;
         Ok(snapshot)
     }
 
@@ -440,6 +450,6 @@ impl Service for Bridge {
         if mem::take(&mut self.has_unsynced_parts) {
             self.send_request(Event::Sync, &[]);
         }
-        self.requests.poll_answer().map_ok(drop).map_err(Into::into)
+        self.requests.poll_answer().map_ok(drop)
     }
 }

@@ -6,17 +6,18 @@
 use std::{mem, task::Poll};
 
 use anyhow::{Result, ensure};
+use splice_sdk::MoveRefusal;
 
 use super::frame::{Event, Reply};
 
-/// The payload of the reply that ends a request, or the reason of `Failed`.
-type Answer = Result<Vec<u8>, String>;
+/// The payload of the reply that ends a request, or the reason of `Failed` or `Refused`.
+type Answer = splice_sdk::Result<Vec<u8>>;
 
 #[derive(Default)]
 pub(super) struct Requests {
     /// The service runs: it was activated or resumed, and has not answered `Freeze` since.
     is_active: bool,
-    /// The `Copy`, `Freeze`, `Sync` or `Restore` that the service has yet to answer.
+    /// The request that the service has yet to answer.
     pending: Option<Event>,
     /// Kept until the SDK polls for it.
     answer: Option<Answer>,
@@ -67,7 +68,10 @@ impl Requests {
         }
         let is_expected = matches!(
             (self.pending, reply),
-            (Some(Event::Copy | Event::Freeze), Reply::Part | Reply::PartRemoved)
+            (
+                Some(Event::Copy | Event::Drain | Event::Freeze),
+                Reply::Part | Reply::PartRemoved | Reply::Refused
+            ) | (Some(Event::Drain), Reply::Drained)
                 | (Some(Event::Copy), Reply::Copied)
                 | (Some(Event::Freeze), Reply::Snapshot)
                 | (Some(Event::Sync), Reply::Synced)
@@ -82,7 +86,8 @@ impl Requests {
         if !is_part {
             self.is_active &= mem::take(&mut self.pending) != Some(Event::Freeze);
             self.answer = Some(match reply {
-                Reply::Failed => Err(String::from_utf8_lossy(payload).into_owned()),
+                Reply::Failed => Err(String::from_utf8_lossy(payload).into()),
+                Reply::Refused => Err(MoveRefusal(String::from_utf8_lossy(payload).into()).into()),
                 _ => Ok(payload.to_vec()),
             });
         }
@@ -109,7 +114,7 @@ mod tests {
         assert!(requests.handle_reply(Reply::Part, b"new").unwrap());
         requests.handle_reply(Reply::Snapshot, b"new").unwrap();
         assert!(!requests.accepts_commands() && !requests.start_request(Event::Freeze));
-        assert_eq!(requests.poll_answer(), Poll::Ready(Ok(b"new".to_vec())));
+        assert_eq!(requests.poll_answer().map(Result::unwrap), Poll::Ready(b"new".to_vec()));
     }
 
     #[test]
@@ -118,7 +123,7 @@ mod tests {
         assert!(requests.start_request(Event::Sync));
         assert!(!requests.start_request(Event::Sync) && requests.poll_answer().is_pending());
         requests.handle_reply(Reply::Synced, b"").unwrap();
-        assert_eq!(requests.poll_answer(), Poll::Ready(Ok(Vec::new())));
+        assert_eq!(requests.poll_answer().map(Result::unwrap), Poll::Ready(Vec::new()));
     }
 
     #[test]
