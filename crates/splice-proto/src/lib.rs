@@ -5,6 +5,7 @@
 //! TLS, and exchange plaintext with these types.
 
 pub mod budget;
+pub mod change_map;
 pub mod frame;
 pub mod holder;
 pub mod id;

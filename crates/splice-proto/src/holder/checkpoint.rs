@@ -7,21 +7,34 @@ use crate::{
     frame::append_encoded,
     id::{Epoch, Generation, InstanceId, ServiceId},
     listen::Refusals,
-    route::GatewayRoster,
+    route::{GatewayRoster, Placement},
     tunnel::{CheckpointError, Tunnel, take_decoded},
     version::{CHECKPOINT_VERSION, CheckpointVersion},
 };
 
-#[derive(Serialize, Deserialize)]
-struct Header {
+#[derive(Debug, Serialize, Deserialize)]
+pub(super) struct Header {
     target: (Generation, Epoch, InstanceId),
     roster: GatewayRoster,
     next_tunnel_id: u64,
-    tunnel_count: usize,
+    pub tunnel_count: usize,
     #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     service_id: Option<ServiceId>,
     #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     refusals: Refusals,
+}
+
+impl<T> Holder<T> {
+    pub(super) fn build_header(&self, target: &Placement) -> Header {
+        Header {
+            target: (self.generation, target.epoch, target.instance_id),
+            roster: self.roster.clone(),
+            next_tunnel_id: self.next_tunnel_id,
+            tunnel_count: self.tunnels.values().len(),
+            service_id: self.service_id,
+            refusals: self.refusals.clone(),
+        }
+    }
 }
 
 impl<T: Serialize + DeserializeOwned> Holder<T> {
@@ -64,16 +77,8 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
             _ => return false,
         };
         let copies = std::mem::take(&mut handover.sent_buffers);
-        let instance_id = handover.grant.target.instance_id;
-        let header = Header {
-            target: (self.generation, epoch, instance_id),
-            roster: self.roster.clone(),
-            next_tunnel_id: self.next_tunnel_id,
-            tunnel_count: self.tunnels.values().len(),
-            service_id: self.service_id,
-            refusals: self.refusals.clone(),
-        };
-        append_encoded(&(CHECKPOINT_VERSION, header), output);
+        let target = handover.grant.target;
+        append_encoded(&(CHECKPOINT_VERSION, self.build_header(&target)), output);
         for owned in self.tunnels.values() {
             append_encoded(&owned.owner, output);
             owned.tunnel.write_checkpoint(&copies, output);
@@ -115,7 +120,8 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         drop(copies);
         let budget = &self.settings.budget;
         let pools = [&budget.base_windows, &budget.extra_windows, &budget.backlogs];
-        match pools.into_iter().find(|pool| pool.used() > pool.limit()) {
+        // A replica has the only copy, so it restores even if it must then abort some backlogs.
+        match pools.into_iter().find(|it| it.used() > it.limit() && self.promotion.is_none()) {
             Some(pool) => {
                 Err(CheckpointError::BudgetExceeded { required: pool.used(), limit: pool.limit() })
             }

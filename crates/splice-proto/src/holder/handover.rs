@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use super::{Action, ExitReason, Holder, MoveFailure, OldPlacement, Phase, find_tunnel};
+use super::{Action, ExitReason, Holder, MoveFailure, OldPlacement, Phase, Promotion, find_tunnel};
 use crate::{
     frame::LinkMessage,
     id::{Epoch, LinkId},
@@ -65,6 +65,12 @@ impl<T> Holder<T> {
         let Some(holder) = route.holder.filter(|_| route.generation == self.generation) else {
             return;
         };
+        let is_replaced =
+            holder.epoch > self.placement.epoch && holder.instance_id != self.placement.instance_id;
+        if is_replaced && matches!(self.phase, Phase::Holding(None)) {
+            // Its replica was promoted.
+            return self.fence();
+        }
         self.handle_release(holder.epoch);
         for old in self.old_placements.iter_mut().filter(|old| old.placement.epoch < holder.epoch) {
             old.deadline.get_or_insert(self.now + self.settings.redirect_timeout);
@@ -91,7 +97,12 @@ impl<T> Holder<T> {
 
     /// Reports evidence that the service was released to `epoch`. A staged target activates.
     pub fn handle_release(&mut self, epoch: Epoch) {
-        if matches!(self.phase, Phase::Staged) && epoch == self.placement.epoch {
+        if epoch != self.placement.epoch {
+            return;
+        }
+        if let Some(promotion) = &mut self.promotion {
+            *promotion = Promotion::Known;
+        } else if matches!(self.phase, Phase::Staged) {
             self.phase = Phase::Holding(None);
             self.actions.push_back(Action::Activated { epoch });
             self.answer_links();

@@ -172,6 +172,10 @@ impl<T> Holder<T> {
         }
         if link.link.send_cursor.is_none() {
             link.link.attach_tunnel(&mut owned.tunnel);
+            // A replica discards the frames that arrive before it has restored its checkpoint.
+            if link.link.receive_cursor > Some(owned.tunnel.received_position()) {
+                link.link.send_message(LinkMessage::Resend);
+            }
             if self.are_datagrams_paused {
                 link.link.send_message(LinkMessage::PauseDatagrams(true));
             }

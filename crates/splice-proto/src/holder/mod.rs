@@ -5,6 +5,7 @@ mod checkpoint;
 mod handover;
 mod input;
 mod refusals;
+mod replica;
 mod timers;
 mod turn;
 
@@ -17,6 +18,8 @@ use std::{
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
 pub use handover::HandoverStep;
+pub use replica::TunnelCopies;
+use replica::{HeaderVersion, Promotion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -56,6 +59,10 @@ pub struct Holder<T> {
     /// No clean tunnel has a timeout before this.
     tunnel_timeout: Option<Instant>,
     received_buffers: ReceivedBuffers,
+    /// `Some` in a replica, until it activates.
+    promotion: Option<Promotion>,
+    /// Identifies the header that this holder's replica has.
+    copied_header_version: Option<HeaderVersion>,
     are_datagrams_paused: bool,
     is_window_limited: bool,
     next_link_id: u64,
@@ -163,6 +170,8 @@ impl<T> Holder<T> {
             tunnels: TrackedMap::default(),
             tunnel_timeout: None,
             received_buffers: ReceivedBuffers::default(),
+            promotion: None,
+            copied_header_version: None,
             are_datagrams_paused: false,
             is_window_limited: false,
             next_link_id: 0,

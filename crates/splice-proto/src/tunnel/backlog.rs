@@ -1,6 +1,6 @@
 //! Output of one stream that waits for credit or log space.
 
-use std::{collections::VecDeque, sync::Arc, time::Instant};
+use std::{cell::Cell, collections::VecDeque, sync::Arc, time::Instant};
 
 use crate::{
     budget::{Pool, Reservation},
@@ -34,6 +34,8 @@ pub(super) struct Backlog {
     /// Pays for `segments`, which a broadcast lengthens for each of its recipients.
     reservation: Reservation,
     size: usize,
+    /// Bytes pushed since the last checkpoint for a replica. Some may have left again.
+    pushed_bytes: Cell<usize>,
     /// When the backlog began, or last passed bytes to the log.
     last_progress: Instant,
 }
@@ -41,7 +43,8 @@ pub(super) struct Backlog {
 impl Backlog {
     pub fn new(pool: &Pool, now: Instant) -> Box<Self> {
         let reservation = pool.create_reservation();
-        Box::new(Self { segments: VecDeque::new(), reservation, size: 0, last_progress: now })
+        let (segments, pushed_bytes) = Default::default();
+        Box::new(Self { segments, reservation, size: 0, pushed_bytes, last_progress: now })
     }
 
     pub fn size(&self) -> usize {
@@ -64,6 +67,7 @@ impl Backlog {
                 buffer.bytes.extend_from_slice(bytes);
                 buffer.reservation.grow(bytes.len());
                 self.size += bytes.len();
+                *self.pushed_bytes.get_mut() += bytes.len();
             }
             None => self.push_buffer(Buffer::new(bytes, pool), 0),
         }
@@ -71,8 +75,31 @@ impl Backlog {
 
     pub fn push_buffer(&mut self, buffer: Arc<Buffer>, start_index: usize) {
         self.size += buffer.bytes.len() - start_index;
+        *self.pushed_bytes.get_mut() += buffer.bytes.len() - start_index;
         self.reservation.grow(SEGMENT_COST);
         self.segments.push_back((buffer, start_index));
+    }
+
+    /// Returns how many bytes at the end were pushed since [`Self::mark_copied`].
+    pub fn count_new_bytes(&self) -> usize {
+        self.pushed_bytes.get().min(self.size)
+    }
+
+    pub fn mark_copied(&self) {
+        self.pushed_bytes.set(0);
+    }
+
+    /// Iterates over the last `byte_count` bytes, as buffers with the index of the first such byte.
+    pub fn iter_tail(&self, byte_count: usize) -> impl Iterator<Item = (&Arc<Buffer>, usize)> {
+        let (mut first_index, mut covered_bytes) = (self.segments.len(), 0);
+        while covered_bytes < byte_count {
+            first_index -= 1;
+            let (buffer, start_index) = &self.segments[first_index];
+            covered_bytes += buffer.bytes.len() - start_index;
+        }
+        let mut skipped_bytes = covered_bytes - byte_count;
+        let segments = self.segments.range(first_index..);
+        segments.map(move |(buffer, index)| (buffer, index + std::mem::take(&mut skipped_bytes)))
     }
 
     /// Returns the first contiguous bytes.

@@ -9,6 +9,7 @@ use serde_bytes::Bytes;
 use super::{
     ReceivedBuffers, SentBuffers, Side, Tunnel,
     backlog::{Backlog, Buffer},
+    send::MIN_SHARED_BYTES,
     stream::Stream,
     writer::Writer,
 };
@@ -34,28 +35,28 @@ pub enum CheckpointError {
 
 /// Everything of a tunnel but its streams, which follow it.
 #[derive(Serialize, Deserialize)]
-struct Header<'a> {
-    id: TunnelId,
-    next_local_stream: u64,
-    next_remote_stream: u64,
-    received: u64,
-    broadcast_cursor: usize,
-    log_start: u64,
+pub(super) struct Header<'a> {
+    pub id: TunnelId,
+    pub next_local_stream: u64,
+    pub next_remote_stream: u64,
+    pub received: u64,
+    pub broadcast_cursor: usize,
+    pub log_start: u64,
     #[serde(borrow)]
-    log_chunks: Vec<&'a Bytes>,
+    pub log_chunks: Vec<&'a Bytes>,
     /// The number of buffers that were copied ahead. Their indexes precede `backlog_buffers`.
-    copied_buffer_count: usize,
-    backlog_buffers: Vec<&'a Bytes>,
-    backlog_runs: Vec<SegmentRun>,
-    send_queue: VecDeque<StreamId>,
-    overflowed: Vec<StreamId>,
+    pub copied_buffer_count: usize,
+    pub backlog_buffers: Vec<&'a Bytes>,
+    pub backlog_runs: Vec<SegmentRun>,
+    pub send_queue: VecDeque<StreamId>,
+    pub overflowed: Vec<StreamId>,
     #[serde(deserialize_with = "version::deserialize_since::<2, _, _>")]
-    wire_version: u32,
+    pub wire_version: u32,
 }
 
 /// Consecutive segments of one backlog. A stream's queued broadcasts usually form a few runs.
 #[derive(Serialize, Deserialize)]
-struct SegmentRun {
+pub(super) struct SegmentRun {
     stream: StreamId,
     buffer_indexes: Range<usize>,
     /// The first unsent byte of the first buffer.
@@ -64,7 +65,7 @@ struct SegmentRun {
 
 impl<T: Serialize> Tunnel<T> {
     pub(crate) fn write_checkpoint(&self, copies: &SentBuffers, output: &mut Vec<u8>) {
-        append_encoded(&(self.build_header(copies), &self.streams), output);
+        append_encoded(&(self.build_header(copies), &*self.streams), output);
     }
 }
 
@@ -100,6 +101,19 @@ impl<T> Tunnel<T> {
     }
 
     fn build_header(&self, copies: &SentBuffers) -> Header<'_> {
+        let backlogs = self.streams.iter().filter_map(|(id, stream)| {
+            Some((*id, stream.backlog.as_ref()?.iter_tail(stream.backlog_bytes())))
+        });
+        self.build_partial_header(copies, self.writer.log.start(), backlogs)
+    }
+
+    /// Returns a header with the frames from `log_position` on, and the segments of `backlogs`.
+    pub(super) fn build_partial_header<'a>(
+        &'a self,
+        copies: &SentBuffers,
+        log_position: u64,
+        backlogs: impl Iterator<Item = (StreamId, impl Iterator<Item = (&'a Arc<Buffer>, usize)>)>,
+    ) -> Header<'a> {
         let log = &self.writer.log;
         let mut header = Header {
             id: self.id,
@@ -108,7 +122,7 @@ impl<T> Tunnel<T> {
             received: self.writer.received,
             broadcast_cursor: self.broadcast_cursor,
             log_start: log.start(),
-            log_chunks: log.read_from(log.start()).map(Bytes::new).collect(),
+            log_chunks: log.read_from(log_position).map(Bytes::new).collect(),
             copied_buffer_count: copies.count(),
             backlog_buffers: Vec::new(),
             backlog_runs: Vec::new(),
@@ -117,22 +131,25 @@ impl<T> Tunnel<T> {
             wire_version: self.wire_version,
         };
         let mut buffer_indexes = FxHashMap::default();
-        for (id, stream) in &self.streams {
-            for (buffer, start_index) in stream.backlog.iter().flat_map(|queue| &queue.segments) {
+        for (id, segments) in backlogs {
+            for (buffer, mut start_index) in segments {
                 let buffer_index = copies.find_index(buffer).unwrap_or_else(|| {
                     *buffer_indexes.entry(Arc::as_ptr(buffer)).or_insert_with(|| {
-                        header.backlog_buffers.push(Bytes::new(&buffer.bytes));
+                        let is_shared = Arc::strong_count(buffer) > 1;
+                        let omitted_bytes =
+                            if is_shared { 0 } else { std::mem::take(&mut start_index) };
+                        header.backlog_buffers.push(Bytes::new(&buffer.bytes[omitted_bytes..]));
                         copies.count() + header.backlog_buffers.len() - 1
                     })
                 });
-                match header.backlog_runs.last_mut().filter(|run| run.stream == *id) {
-                    Some(run) if run.buffer_indexes.end == buffer_index && *start_index == 0 => {
+                match header.backlog_runs.last_mut().filter(|run| run.stream == id) {
+                    Some(run) if run.buffer_indexes.end == buffer_index && start_index == 0 => {
                         run.buffer_indexes.end += 1;
                     }
                     _ => header.backlog_runs.push(SegmentRun {
-                        stream: *id,
+                        stream: id,
                         buffer_indexes: buffer_index..buffer_index + 1,
-                        start_index: *start_index,
+                        start_index,
                     }),
                 }
             }
@@ -153,7 +170,7 @@ impl<T> Tunnel<T> {
             return Err(CheckpointError::Malformed);
         }
         let mut tunnel = Self {
-            streams,
+            streams: streams.into(),
             next_local_stream: header.next_local_stream,
             next_remote_stream: header.next_remote_stream,
             writer: Writer::new(settings, header.log_start, header.received, now),
@@ -166,26 +183,41 @@ impl<T> Tunnel<T> {
         for frames in header.log_chunks {
             tunnel.writer.send_encoded(frames);
         }
-        for (id, stream) in &tunnel.streams {
+        for (id, stream) in tunnel.streams.iter() {
             if !stream.window.is_consistent() {
                 return Err(CheckpointError::Malformed);
             }
             tunnel.windows.restore_window(*id, &stream.window);
         }
-        let pool = &settings.budget.backlogs;
-        let buffers: Vec<_> =
-            header.backlog_buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
-        for SegmentRun { stream, buffer_indexes, mut start_index } in header.backlog_runs {
-            let stream = tunnel.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
+        tunnel.extend_backlogs(&header.backlog_buffers, header.backlog_runs, copies)?;
+        Ok(tunnel)
+    }
+
+    pub(super) fn extend_backlogs(
+        &mut self,
+        buffers: &[&Bytes],
+        runs: Vec<SegmentRun>,
+        copies: &ReceivedBuffers,
+    ) -> Result<(), CheckpointError> {
+        let (pool, now) = (&self.settings.budget.backlogs, self.writer.now);
+        let buffers: Vec<_> = buffers.iter().map(|bytes| Buffer::new(bytes, pool)).collect();
+        for SegmentRun { stream, buffer_indexes, mut start_index } in runs {
+            let stream = self.streams.get_mut(&stream).ok_or(CheckpointError::Malformed)?;
             for index in buffer_indexes {
                 let buffer = (copies.0.get(index).or_else(|| buffers.get(index - copies.0.len())))
                     .filter(|buffer| start_index < buffer.bytes.len())
                     .ok_or(CheckpointError::Malformed)?;
                 let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
-                backlog.push_buffer(Arc::clone(buffer), std::mem::take(&mut start_index));
+                let start_index = std::mem::take(&mut start_index);
+                // A replica gets a growing buffer in many small pieces.
+                if buffer.bytes.len() < MIN_SHARED_BYTES {
+                    backlog.push_bytes(&buffer.bytes[start_index..], pool);
+                } else {
+                    backlog.push_buffer(Arc::clone(buffer), start_index);
+                }
             }
         }
-        Ok(tunnel)
+        Ok(())
     }
 }
 

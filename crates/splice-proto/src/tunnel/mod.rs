@@ -1,6 +1,7 @@
 //! All streams between one gateway and one service, as a resumable log in each direction.
 
 mod backlog;
+mod changes;
 mod checkpoint;
 mod connection;
 mod copied;
@@ -23,7 +24,6 @@ pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
 pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES, PausedEvents};
 pub(crate) use copied::{ReceivedBuffers, SentBuffers};
-use rustc_hash::FxHashMap;
 pub use send::SendError;
 use stream::{Directions, SendState, Stream};
 use window::{Window, Windows};
@@ -31,6 +31,7 @@ use writer::Writer;
 
 use crate::{
     budget::MIN_BASE_WINDOW,
+    change_map::ChangeMap,
     frame::{
         AbortReason, Frame, INITIAL_CREDIT, MAX_CONNECTION_TEXT_BYTES, Message, ProtocolError,
         StreamFrame, StreamKind, append_encoded,
@@ -60,7 +61,7 @@ const LOG_RETRY_INTERVAL: Duration = Duration::from_millis(10);
 pub struct Tunnel<T> {
     id: TunnelId,
     settings: Arc<Settings>,
-    streams: FxHashMap<StreamId, Stream<T>>,
+    streams: ChangeMap<StreamId, Stream<T>>,
     next_local_stream: u64,
     /// The peer's next stream id is at least this, with the same parity.
     next_remote_stream: u64,
@@ -255,7 +256,7 @@ impl<T> Tunnel<T> {
     pub(crate) fn new(id: TunnelId, side: Side, settings: Arc<Settings>, now: Instant) -> Self {
         Self {
             id,
-            streams: FxHashMap::default(),
+            streams: ChangeMap::default(),
             next_local_stream: side as u64,
             next_remote_stream: 1 - side as u64,
             writer: Writer::new(&settings, 0, 0, now),
@@ -271,7 +272,8 @@ impl<T> Tunnel<T> {
     }
 
     pub(crate) fn into_contexts(self) -> Vec<(StreamId, T)> {
-        self.streams.into_iter().filter_map(|(id, stream)| Some((id, stream.context?))).collect()
+        let streams = self.streams.into_entries().into_iter();
+        streams.filter_map(|(id, stream)| Some((id, stream.context?))).collect()
     }
 
     pub(crate) fn log_end(&self) -> u64 {
@@ -368,7 +370,7 @@ impl<T> Tunnel<T> {
 
     fn rebalance_windows(&mut self) {
         if self.windows.take_rebalance() {
-            for (id, stream) in &mut self.streams {
+            for (id, stream) in self.streams.iter_mut() {
                 self.windows.reclaim_excess(*id, &mut stream.window, 0, &mut self.writer);
             }
         }

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// A queued broadcast of fewer bytes is copied, because sharing it would not save memory.
-const MIN_SHARED_BYTES: usize = 256;
+pub(super) const MIN_SHARED_BYTES: usize = 256;
 
 /// Why data was not accepted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]

@@ -28,6 +28,8 @@ pub(super) struct Writer {
     urgent_end: u64,
     /// The stream and position of the last frame, if it is `Data` and no link has read it yet.
     unsent_data: Option<(StreamId, u64)>,
+    /// The end of the log in the last checkpoint for a replica.
+    pub copied_end: u64,
     is_acknowledgement_due: bool,
     /// A ping asked the peer to free log space, and no acknowledgement has done so yet.
     is_ping_outstanding: bool,
@@ -59,6 +61,7 @@ impl Writer {
             acknowledged: received,
             urgent_end: 0,
             unsent_data: None,
+            copied_end: log_start,
             is_acknowledgement_due: false,
             is_ping_outstanding: false,
             is_acknowledgement_requested: false,
@@ -127,6 +130,11 @@ impl Writer {
         self.unsent_data = None;
         self.log.append_frames(frames.len(), |chunk| chunk.extend_from_slice(frames));
         self.urgent_end = self.log.end();
+    }
+
+    /// Records that a replica gets the log up to its end. Those bytes must never change.
+    pub fn mark_copied(&mut self) {
+        (self.copied_end, self.unsent_data) = (self.log.end(), None);
     }
 
     /// Makes delayed frames and acknowledgements urgent.
