@@ -250,6 +250,9 @@ impl Context {
     ) -> Self {
         crate::mailbox::mark_event_loop_thread();
         let framing_bytes = settings.budget.driver.limit();
+        // A raised body limit enlarges the pool of requests, so that one such request always fits.
+        let extra_body_bytes = (options.request_body_limit_bytes)
+            .saturating_sub(Options::default().request_body_limit_bytes);
         let Launch { generation, placement, is_move_target, .. } = *launch;
         let mut holder = Holder::new(settings, generation, placement, is_move_target, now);
         holder.handle_roster(&launch.roster);
@@ -282,8 +285,7 @@ impl Context {
                 framing_bytes / 8 * 6,
             ),
             request_bytes: 0,
-            request_limit_bytes: (framing_bytes / 8)
-                .max(options.request_body_limit_bytes.saturating_mul(2)),
+            request_limit_bytes: (framing_bytes / 8).saturating_add(extra_body_bytes),
             next_sweep: now + sweep::SWEEP_INTERVAL,
             next_progress_check: now,
             payload_buffer: Vec::new(),
