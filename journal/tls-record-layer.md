@@ -29,6 +29,18 @@ allocates for each record, and keeps [3.6 kB](tls-streams.md) for an idle connec
 
 [The cost of the TLS path](tls-path-cost.md) has the gains.
 
+## Two limits that reset honest clients
+
+**Control records.** 64 consecutive records without data ended a connection, so a client that only receives
+was reset at its 33rd key update. Resetting the count when the gateway sends data would still reset an idle
+client. The count now restarts whenever the socket is drained. It bounds the work of one read, which was its
+purpose: a hostile client could always restart it with one byte of data.
+
+**2^24 records on TLS 1.2.** rustls's limit keeps AES-GCM's distinguishing advantage below 2^-60 if every
+record has 16 KiB. TLS 1.2 cannot change its key, so a game at 60 records a second was reset after three days.
+Counting bytes instead would move the reset to 256 GiB. We removed the limit: the advantage grows with the
+square of the bytes, and is still 2^-40 after 256 TiB on one connection. TLS 1.3 keeps it, and updates its key.
+
 ## Tests
 
 `openssl s_client` is the peer for all six combinations of version and cipher, through a relay that splits

@@ -14,7 +14,7 @@ use super::cipher::{
 
 /// The limit of RFC 8446 section 5.2. No TLS 1.2 AEAD record is longer either.
 pub(super) const MAX_RECORD_LEN: usize = HEADER_LEN + MAX_FRAGMENT_LEN + 256;
-/// Limit on consecutive records and messages that carry no application data.
+/// Limit on the records and messages without application data that arrive in one burst.
 const MAX_CONTROL_COUNT: u8 = 64;
 /// Limit on a fragmented handshake message.
 pub(super) const MAX_MESSAGE_LEN: usize = 32 * 1024;
@@ -46,7 +46,8 @@ pub(super) struct RecordLayerState {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct ProtocolState {
     is_client: bool,
-    /// The most records that one key may encrypt.
+    /// The most records that one TLS 1.3 key may encrypt. TLS 1.2 cannot change its key, and has
+    /// no limit. See `journal/tls-record-layer.md`.
     record_limit: u64,
     /// The peer has requested a KeyUpdate. One answers all requests before the next data.
     is_key_update_due: bool,
@@ -81,27 +82,29 @@ impl RecordLayer {
         self.protocol.is_peer_closed
     }
 
+    /// Ends a burst of input. A peer that sends no data may update its keys any number of times.
+    pub(super) fn reset_control_count(&mut self) {
+        self.protocol.control_count = 0;
+    }
+
     /// Writes one data record to `buffer`, behind a KeyUpdate if one is due, and returns their
     /// length. `fill_fragment` writes the plaintext and returns its length.
     pub(super) fn seal_data(
         &mut self,
         buffer: &mut [u8],
         fill_fragment: impl FnOnce(&mut [u8]) -> usize,
-    ) -> Result<usize, Error> {
+    ) -> usize {
         // The last record of a key is reserved for a KeyUpdate or an alert.
         let is_key_exhausted = self.sealer.state.sequence_number + 1 >= self.protocol.record_limit;
         let mut start = 0;
-        if is_key_exhausted || self.protocol.is_key_update_due {
-            if !self.sealer.state.is_tls13 {
-                return Err(Error::EncryptError);
-            }
+        if (is_key_exhausted || self.protocol.is_key_update_due) && self.sealer.state.is_tls13 {
             start = self.seal_message(ContentType::Handshake, &KEY_UPDATE, buffer);
             self.sealer.update_key();
             self.protocol.is_key_update_due = false;
         }
         let (record, offset) = (&mut buffer[start..], self.sealer.get_fragment_offset());
         let fragment_len = fill_fragment(&mut record[offset..offset + MAX_FRAGMENT_LEN]);
-        Ok(start + self.sealer.seal_record(ContentType::ApplicationData, record, fragment_len))
+        start + self.sealer.seal_record(ContentType::ApplicationData, record, fragment_len)
     }
 
     pub(super) fn queue_close_notify(&mut self, output: &mut Vec<u8>) {

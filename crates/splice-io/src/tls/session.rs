@@ -104,6 +104,9 @@ impl Session {
             read_len =
                 SCRATCH.with_borrow_mut(|scratch| self.receive_records(tcp, scratch, buffer))?;
         }
+        if !tcp.is_readable {
+            self.records.reset_control_count();
+        }
         if read_len > 0 {
             return Ok(Read::Data(&buffer[..read_len]));
         }
@@ -188,8 +191,7 @@ impl Session {
         for _ in 0..plaintext.remaining_len.min(MAX_TLS_WRITE_LEN).div_ceil(MAX_FRAGMENT_LEN) {
             ciphertext_len += self
                 .records
-                .seal_data(&mut scratch[ciphertext_len..], |buffer| plaintext.copy_prefix(buffer))
-                .map_err(|_| convert_error("the TLS 1.2 key has reached its record limit"))?;
+                .seal_data(&mut scratch[ciphertext_len..], |buffer| plaintext.copy_prefix(buffer));
         }
         tcp.write_or_retain(&scratch[..ciphertext_len])
     }

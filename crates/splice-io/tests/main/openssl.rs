@@ -190,13 +190,10 @@ fn tls13_key_is_updated_at_its_record_limit() {
 }
 
 #[test]
-fn tls12_connection_fails_at_its_record_limit() {
+fn tls12_connection_has_no_record_limit() {
     let mut connection = Connection::new(TLS12_SUITES[0], 5);
-    // The first record is Finished, and the last is reserved for an alert.
-    (0..3).for_each(|_| connection.check_download(b"123").unwrap());
-    assert_eq!(connection.check_download(b"123").unwrap_err().kind(), ErrorKind::InvalidData);
-    connection.client.stdin = None;
-    connection.wait_for_exit();
+    (0..20).for_each(|_| connection.check_download(b"123").unwrap());
+    connection.close_cleanly();
 }
 
 #[test]

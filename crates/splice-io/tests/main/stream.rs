@@ -143,6 +143,32 @@ fn fragmented_hello_and_key_updates_preserve_the_stream() {
     server.join().unwrap();
 }
 
+#[test]
+fn client_that_sends_no_data_may_update_its_keys_but_not_in_an_endless_burst() {
+    let (client_config, server_config) = create_configs(&TLS13);
+    let (client_socket, server_socket) = connect_sockets();
+    client_socket.set_nodelay(true).unwrap();
+    let mut server = Endpoint::new(Stream::accept_tls(server_socket, server_config).unwrap());
+    let session = ClientConnection::new(client_config, "localhost".try_into().unwrap()).unwrap();
+    let mut client = StreamOwned::new(session, client_socket);
+    thread::scope(|scope| {
+        scope.spawn(|| client.flush().unwrap());
+        server.wait_until(Stream::handshake).unwrap();
+    });
+    let mut send_updates = |update_count| {
+        let mut records = Vec::new();
+        for _ in 0..update_count {
+            client.conn.refresh_traffic_keys().unwrap();
+            client.conn.write_tls(&mut records).unwrap();
+        }
+        client.sock.write_all(&records).unwrap();
+        server.wait_until(|stream| Ok(stream.is_readable()))?;
+        server.stream.read_into(&mut [0; 8192]).map(|read| assert_eq!(read, Read::Blocked))
+    };
+    (0..200).for_each(|_| send_updates(1).unwrap());
+    assert_eq!(send_updates(200).unwrap_err().kind(), ErrorKind::InvalidData);
+}
+
 proptest! {
     #![proptest_config(ProptestConfig::with_cases(48))]
 
