@@ -2,11 +2,11 @@
 
 use std::{
     io::{self, ErrorKind, Read},
-    net::SocketAddr,
+    net::{IpAddr, SocketAddr},
 };
 
 use mio::net::TcpStream;
-use ppp::{PartialResult, v1, v2};
+use ppp::{PartialResult, v2};
 
 /// Version 2 allows 64 KiB of extensions, but load balancers send at most a few hundred bytes.
 const MAX_HEADER_LEN: usize = 4096;
@@ -43,17 +43,14 @@ pub(super) fn parse_proxy_header(input: &[u8]) -> io::Result<Option<ProxyHeader>
     let is_version_1 = std::iter::zip(input, VERSION_1_PREFIX).all(|(left, right)| left == right);
     let max_len = if is_version_1 { MAX_VERSION_1_LEN } else { MAX_HEADER_LEN };
     let header = if is_version_1 {
-        // The library takes some truncated lines for invalid ones, so it gets only a whole line.
-        let line_len = input.windows(2).position(|pair| pair == b"\r\n").map(|index| index + 2);
-        let result = line_len.map(|len| v1::Header::try_from(&input[..len])).transpose();
-        result.map_err(|error| build_error(error.to_string()))?.map(|header| ProxyHeader {
-            len: header.header.len(),
-            client_address: match header.addresses {
-                v1::Addresses::Tcp4(ends) => Some((ends.source_address, ends.source_port).into()),
-                v1::Addresses::Tcp6(ends) => Some((ends.source_address, ends.source_port).into()),
-                v1::Addresses::Unknown => None,
-            },
-        })
+        let line_len = input.windows(2).position(|pair| pair == b"\r\n");
+        let parse_line = |line_len| {
+            let line = &input[..line_len];
+            let client_address = parse_version_1_line(line)
+                .ok_or_else(|| build_error(format!("\"{}\"", line.escape_ascii())))?;
+            io::Result::Ok(ProxyHeader { len: line_len + 2, client_address })
+        };
+        line_len.filter(|len| len + 2 <= max_len).map(parse_line).transpose()?
     } else {
         match v2::Header::try_from(input) {
             Err(error) if error.is_incomplete() => None,
@@ -66,7 +63,7 @@ pub(super) fn parse_proxy_header(input: &[u8]) -> io::Result<Option<ProxyHeader>
                         Some((ends.source_address, ends.source_port).into())
                     }
                     v2::Addresses::IPv6(ends) => {
-                        Some((ends.source_address, ends.source_port).into())
+                        Some((ends.source_address.to_canonical(), ends.source_port).into())
                     }
                     _ => None,
                 },
@@ -79,11 +76,35 @@ pub(super) fn parse_proxy_header(input: &[u8]) -> io::Result<Option<ProxyHeader>
     }
 }
 
+/// Returns the client of a valid `line`, if it names one. The addresses need not have the declared
+/// family: nginx pairs a client from an earlier proxy with its own address.
+fn parse_version_1_line(line: &[u8]) -> Option<Option<SocketAddr>> {
+    match Vec::from_iter(str::from_utf8(line).ok()?.split(' '))[..] {
+        [_, "UNKNOWN", ..] => Some(None),
+        [_, "TCP4" | "TCP6", client_ip, server_ip, client_port, server_port] => {
+            let parse_address = |ip: &str, port: &str| {
+                Some(SocketAddr::new(ip.parse::<IpAddr>().ok()?.to_canonical(), port.parse().ok()?))
+            };
+            parse_address(server_ip, server_port)?;
+            parse_address(client_ip, client_port).map(Some)
+        }
+        _ => None,
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    const HEADERS: [(&[u8], Option<&str>); 5] = [
+    const HEADERS: [(&[u8], Option<&str>); 9] = [
+        (b"PROXY TCP6 2001:db8::1 192.0.2.2 1000 443\r\n", Some("[2001:db8::1]:1000")),
+        (b"PROXY TCP4 192.0.2.1 2001:db8::2 0 443\r\n", Some("192.0.2.1:0")),
+        (b"PROXY TCP6 ::ffff:192.0.2.1 ::ffff:192.0.2.2 1000 443\r\n", Some("192.0.2.1:1000")),
+        (
+            b"\r\n\r\n\0\r\nQUIT\n\x21\x21\0\x24\0\0\0\0\0\0\0\0\0\0\xff\xff\xc0\0\x02\x01\
+              \0\0\0\0\0\0\0\0\0\0\xff\xff\xc0\0\x02\x02\0\x07\0\x08",
+            Some("192.0.2.1:7"),
+        ),
         (b"PROXY TCP4 192.0.2.1 192.0.2.2 1000 443\r\n", Some("192.0.2.1:1000")),
         (b"PROXY TCP6 2001:db8::1 ::1 1000 443\r\n", Some("[2001:db8::1]:1000")),
         (b"PROXY UNKNOWN\r\n", None),
@@ -113,7 +134,7 @@ mod tests {
 
     proptest::proptest! {
         #[test]
-        fn corrupt_header_does_not_panic(header_index in 0..5usize, offset: proptest::sample::Index, byte: u8) {
+        fn corrupt_header_does_not_panic(header_index in 0..HEADERS.len(), offset: proptest::sample::Index, byte: u8) {
             let mut bytes = HEADERS[header_index].0.to_vec();
             *offset.get_mut(&mut bytes) = byte;
             let header = parse_proxy_header(&bytes).unwrap_or_default();
