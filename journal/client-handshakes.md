@@ -24,3 +24,16 @@ sessions from before it, which costs a full handshake and nothing else.
 rustls does not show which groups have key shares. Clients send one for their first group, so each handshake
 gets a configuration with only the first group that the gateway supports. Dropping P-384 altogether would have
 been shorter, but would refuse clients that offer nothing else.
+
+## Ticket nonces
+
+wolfSSL, as Debian builds it, failed its first read on TLS 1.3: it refuses a ticket whose nonce exceeds 8 bytes,
+and rustls sends 32 with no option.
+
+| option | result |
+|---|---|
+| No tickets for clients that look like wolfSSL | A fingerprint misses the next library, and those clients need resumption most. |
+| A fork of rustls | One changed line, and every security update by hand. |
+| Truncate the nonce in the provider's HMAC and record encrypter | Chosen. Both are public traits, and the ticket's contents do not change, so tickets resume across releases. |
+
+It depends on how rustls splits the fields of `HkdfLabel`. If that changes, resumption fails, which the tests notice.

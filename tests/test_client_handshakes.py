@@ -5,10 +5,16 @@ import ssl
 import subprocess
 import sys
 from collections.abc import Iterator
+from functools import partial
+from unittest import mock
 
 import pytest
+from aioquic.buffer import Buffer
+from aioquic.quic.connection import QuicConnection
+from aioquic.tls import NewSessionTicket, SessionTicket, pull_new_session_ticket
 
 from cluster import Cluster, run_dev_cluster
+from quic_client import QuicClient
 from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 BALANCER_IP = "127.0.0.9"
@@ -113,3 +119,36 @@ def test_session_resumes_on_another_gateway(cluster: Cluster, version: ssl.TLSVe
             session = tls.session
             outcomes.append(tls.session_reused)
     assert outcomes == [False, True]
+
+
+def test_quic_ticket_has_a_short_nonce_and_resumes(cluster: Cluster) -> None:
+    address = cluster.gateways[0].public_ip, cluster.create_service("ledger", "quic")["quic"]
+    tickets: list[NewSessionTicket] = []
+    sessions: list[SessionTicket] = []
+
+    def record_ticket(buffer: Buffer) -> NewSessionTicket:
+        tickets.append(pull_new_session_ticket(buffer))
+        return tickets[-1]
+
+    create_connection = partial(QuicConnection, session_ticket_handler=sessions.append)
+    with (
+        mock.patch("aioquic.tls.pull_new_session_ticket", record_ticket),
+        mock.patch("quic_client.QuicConnection", create_connection),
+    ):
+        client = QuicClient(cluster, address, verify_mode=ssl.CERT_NONE)
+        client.run_until(lambda: sessions)
+    assert len(tickets[0].ticket_nonce) == 8
+    client = QuicClient(cluster, address, verify_mode=ssl.CERT_NONE, session_ticket=sessions[0])
+    client.run_until(lambda: client.is_connected)
+    assert client.quic.tls.session_resumed
+
+
+@pytest.mark.parametrize("suite", ["TLS_AES_128_GCM_SHA256", "TLS_AES_256_GCM_SHA384"])
+def test_tls_ticket_has_a_short_nonce(cluster: Cluster, suite: str) -> None:
+    address = f"{cluster.gateways[0].public_ip}:{TLS_PORT}"
+    command = f"stdbuf -o0 openssl s_client -connect {address} -ciphersuites {suite} -trace".split()
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as client:
+        assert client.stdout
+        nonce_line = next(line for line in client.stdout if b"ticket_nonce" in line)
+        client.kill()
+    assert b"(len=8)" in nonce_line

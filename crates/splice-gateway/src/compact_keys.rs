@@ -19,7 +19,7 @@ use splice_io::KeyCache;
 
 use crate::certificates::PROVIDER;
 
-/// The provider's cipher suites, with compact packet keys. TLS over TCP is not affected.
+/// The provider's cipher suites, with compact packet keys and short ticket nonces.
 pub(crate) static CIPHER_SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock::new(|| {
     let suites = PROVIDER.cipher_suites.iter();
     suites.map(|&suite| suite.tls13().and_then(convert_suite).unwrap_or(suite)).collect()
@@ -56,11 +56,12 @@ fn convert_suite(suite: &'static Tls13CipherSuite) -> Option<SupportedCipherSuit
     let parameters =
         Parameters { original: suite.quic?, aead, confidentiality_limit, integrity_limit };
     let algorithm = CompactAlgorithm(Box::leak(parameters.into()));
-    let suite = Tls13CipherSuite {
+    let mut suite = Tls13CipherSuite {
         common: CipherSuiteCommon { ..suite.common },
         quic: Some(Box::leak(Box::new(algorithm))),
         ..*suite
     };
+    crate::ticket_nonce::wrap_suite(&mut suite);
     Some(SupportedCipherSuite::Tls13(Box::leak(suite.into())))
 }
 

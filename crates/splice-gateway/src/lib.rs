@@ -22,6 +22,7 @@ mod metrics;
 mod quic;
 mod recorder;
 mod tcp;
+mod ticket_nonce;
 mod tickets;
 mod token;
 mod upgrade;

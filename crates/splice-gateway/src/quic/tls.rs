@@ -18,6 +18,7 @@ use rustls::{
 };
 
 use super::packet_key::ScanningPacketKey;
+use crate::ticket_nonce::truncate_nonces;
 
 /// The transport parameter `max_ack_delay`: the 35 ms of `connection.rs`, and 5 ms for a late timer
 /// (RFC 9000 section 18.2). Without that allowance, a peer sends probes for packets that were not lost.
@@ -98,7 +99,11 @@ impl crypto::Session for TlsSession {
     }
 
     fn write_handshake(&mut self, output: &mut Vec<u8>) -> Option<Keys> {
+        let start = output.len();
         let Some(key_change) = self.connection.as_mut()?.write_hs(output) else {
+            if let Some(tickets) = truncate_nonces(&output[start..]) {
+                output.splice(start.., tickets);
+            }
             self.connection.take_if(|connection| !connection.is_handshaking());
             return None;
         };
