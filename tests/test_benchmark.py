@@ -11,11 +11,12 @@ from cluster import COMMAND_TIMEOUT_S, REPOSITORY_ROOT, SPLICE_BINARY, run_splic
 pytestmark = pytest.mark.exclusive
 
 FAULT_WORKLOAD = str(REPOSITORY_ROOT / "tests/workloads/faults.toml")
+HOST_FAULT_WORKLOAD = str(REPOSITORY_ROOT / "tests/workloads/host_faults.toml")
 FAULT_KIND_COUNT = 13
 REPORT_FIELDS = {
     *("valid", "gates_passed", "goal_met", "skipped_fields", "completion_s", "resets"),
     *("stall_p50_ms", "stall_p99_ms", "stall_p999_ms", "stall_max_ms", "bystander_p99_ms"),
-    *("wrong_bytes", "gateway_peak_memory_bytes"),
+    *("wrong_bytes", "gateway_peak_memory_bytes", "recovery_p99_ms"),
 }
 ECHO_WORKLOAD = """
 name = "echo"
@@ -89,6 +90,22 @@ def test_every_fault_kind_fires_and_every_gate_holds(tmp_path: Path) -> None:
     assert len({fault["kind"] for fault in run["faults"]}) == FAULT_KIND_COUNT
     assert run["history"]["call_count"] > 0
     assert all(moves["completed_count"] > 0 for moves in run["moves"])
+
+
+def test_host_faults_excuse_only_their_services_and_give_a_recovery_time() -> None:
+    report = json.loads(run_splice("bench", "run", HOST_FAULT_WORKLOAD, "--quick", "--json").stdout)
+
+    assert report["gates_passed"]
+    (run,) = report["runs"]
+    host_faults = [fault for fault in run["faults"] if fault["targets"]["nodes"]]
+    assert [fault["kind"] for fault in host_faults] == ["host_pause", "host_crash"]
+    services = [fault["targets"]["services"] for fault in run["faults"] if fault not in host_faults]
+    assert len(services) == 4, "each fault hits the two services of one host"
+    assert report["resets"] == 40
+    assert run["traffic"]["recovery_from_retry"]["sample_count"] == 40
+    assert run["traffic"]["recovery"]["sample_count"] >= 80
+    assert run["traffic"]["recovery"]["p50_ms"] > 500
+    assert report["recovery_p99_ms"] < 60_000, "a client that is never served counts as infinite"
 
 
 def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: Path) -> None:

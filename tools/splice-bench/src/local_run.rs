@@ -21,7 +21,7 @@ use crate::{
     binaries::Binaries,
     coordinator::Coordinator,
     driver::{Driver, RunKind, Steering},
-    fault::{FaultRunner, Participant},
+    fault::{FaultRunner, Injector},
     machine::Machine,
     report::RunReport,
     scenario::{Scenario, configure_nodes, get_address_count, get_node_counts},
@@ -82,11 +82,11 @@ impl LocalBenchmark {
 
         let clock = driver.start_traffic();
         machine.measure_cost(clock, size);
-        let participant = match kind {
-            RunKind::Full => Participant::Local(&driver.coordinator, &machine),
-            RunKind::NoMoves { .. } => Participant::Inactive,
+        let injector = match kind {
+            RunKind::Full => Injector::Local(&machine),
+            RunKind::NoMoves { .. } => Injector::Inactive,
         };
-        let faults = FaultRunner::new(&scenario, clock, participant);
+        let faults = FaultRunner::new(&scenario, clock, &driver.coordinator, injector);
         let driver_result = driver.run_to_end(clock, kind, &faults).await?;
         Ok(RunReport::new(driver_result, vec![machine.collect_result(clock)]))
     }

@@ -10,20 +10,24 @@ use std::{
 };
 
 use anyhow::{Result, anyhow};
+use procfs::process::Process;
 use serde::{Deserialize, Serialize};
 use splice_init::topology::{NodeSpec, Role};
 use splice_lab::{
     cleanup::ClusterGuard,
     local_cluster::LocalCluster,
     namespace::wrap_command,
-    process::{get_binary_path, is_member, raise_priority, read_log_tail, spawn_member},
+    process::{
+        Signal, get_binary_path, is_member, raise_priority, read_log_tail, send_signal,
+        spawn_member,
+    },
 };
 use tokio::task::JoinHandle;
 
 use crate::{
     driver::RESULT_FORMAT_VERSION,
     fault::GatewayNetwork,
-    resources::{Cost, NodeUsage, ResourceMonitor},
+    resources::{Cost, NodeUsage, ResourceMonitor, list_children},
     scenario::Scenario,
     schedule::RunClock,
     workload::Size,
@@ -47,7 +51,6 @@ pub struct MachineResult {
 /// Running processes. Dropping it stops them.
 pub struct Machine {
     cluster: RefCell<LocalCluster>,
-    roles: Vec<Role>,
     networks_by_gateway: HashMap<String, GatewayNetwork>,
     /// Each running client process, with its log file.
     clients: RefCell<Vec<(Child, PathBuf)>>,
@@ -77,7 +80,6 @@ impl Machine {
         Ok(Self {
             monitor: ResourceMonitor::start(cluster.list_running_nodes(), pools)?,
             cluster: cluster.into(),
-            roles: nodes.iter().map(|node| node.role).collect(),
             networks_by_gateway,
             clients: RefCell::default(),
             exits_by_node: RefCell::default(),
@@ -108,10 +110,6 @@ impl Machine {
         Ok(())
     }
 
-    pub fn has_role(&self, role: Role) -> bool {
-        self.roles.contains(&role)
-    }
-
     pub fn has_process(&self, pid: u32) -> bool {
         is_member(self.cluster.borrow().directory(), pid)
     }
@@ -139,6 +137,14 @@ impl Machine {
         self.exits_by_node.borrow_mut().insert(name.to_owned(), exit);
         self.monitor.set_nodes(cluster.list_running_nodes());
         true
+    }
+
+    /// Stops the agent `name` and its instances. Returns their process ids, the agent's first.
+    pub fn pause_host(&self, name: &str) -> Result<Vec<u32>> {
+        let Some(pid) = self.find_pid(name) else { return Ok(Vec::new()) };
+        send_signal(pid, Signal::STOP);
+        let instances = list_children(&Process::new(pid.cast_signed())?)?;
+        Ok([pid].into_iter().chain(instances.filter(|&it| send_signal(it, Signal::STOP))).collect())
     }
 
     /// Starts a node that [`Self::kill_node`] killed.

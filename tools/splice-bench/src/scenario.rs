@@ -15,7 +15,7 @@ use crate::{
     binaries::Binaries,
     driver::Steering,
     plan::{Plan, RunSpec},
-    workload::{Size, SizeName, Workload},
+    workload::{Group, Size, SizeName, Workload},
 };
 
 /// One run of a workload on one cluster.
@@ -70,7 +70,12 @@ impl Scenario {
 
     /// Returns whether the service at `index` belongs to the group `group_name`.
     pub fn is_in_group(&self, index: usize, group_name: &str) -> bool {
-        self.size().groups[self.plan.services[index].group].name == group_name
+        self.get_group(index).name == group_name
+    }
+
+    /// Returns the group of the service at `index`.
+    pub fn get_group(&self, index: usize) -> &Group {
+        &self.size().groups[self.plan.services[index].group]
     }
 
     /// Returns the API path of the service at `index`.

@@ -4,7 +4,7 @@ use super::{impairment::ReadLimiter, population::Dial};
 use crate::{
     random::Random,
     session::{ClientLabel, Environment, OwnStreamInput, Script, Session, Side},
-    telemetry::{Counter, INFINITE, Reset, ResetCause},
+    telemetry::{self, Counter, INFINITE, Reset, ResetCause},
     time::{Interval, Micros, NEVER},
     transport::{AnyTransport, Closure, Deadlines, Input, Network, Transport},
     workload::{Ending, Protocol},
@@ -39,7 +39,7 @@ impl Client<'_> {
                 let overrun = now.saturating_sub(self.script.phases.ramp_end);
                 recorder.counters[Counter::MissedConnectionTime] += overrun;
             }
-            self.record_connect_time(now.saturating_sub(self.dial_due), environment);
+            self.record_dial(*now, environment);
         }
         Ok(self.session.handle_stream_data(index, data, environment)?)
     }
@@ -77,13 +77,13 @@ impl Client<'_> {
         Ok(deadline.min(transport_deadline))
     }
 
-    fn record_connect_time(&self, duration: Micros, environment: &mut Environment) {
+    /// Records the outcome of the dial. `served_at` is `NEVER` if it failed.
+    fn record_dial(&self, served_at: Micros, environment: &mut Environment) {
+        let (label, due, recorder) =
+            (self.session.client.label, self.dial_due, &mut environment.recorder);
+        recorder.dials.push(telemetry::Dial { connection_id: label.id, due, served_at });
         if self.session.client.is_timed {
-            environment.recorder.record_connect_time(
-                self.session.client.label,
-                self.dial_due,
-                duration,
-            );
+            recorder.record_connect_time(label, due, served_at.saturating_sub(due).min(INFINITE));
         }
     }
 
@@ -91,7 +91,7 @@ impl Client<'_> {
         let label = self.session.client.label;
         self.session.record_datagram_totals(environment);
         if self.session.is_joining() {
-            self.record_connect_time(INFINITE, environment);
+            self.record_dial(NEVER, environment);
         } else {
             environment.recorder.counters[Counter::ConnectionsClosed] += 1;
         }

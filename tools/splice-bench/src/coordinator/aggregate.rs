@@ -113,11 +113,6 @@ impl Aggregate {
         self.faults[id].clone()
     }
 
-    pub fn get_latest_activation(&self, service: u16) -> Micros {
-        let tenures = &self.services[usize::from(service)].tenures;
-        tenures.last_key_value().map_or(0, |(&activated_at, _)| activated_at)
-    }
-
     pub fn get_progress(&self) -> Progress {
         let counters = &self.counters;
         Progress {
@@ -174,6 +169,8 @@ impl Aggregate {
             ramp_connect: self.get_percentiles(Series::RampConnect),
             probe_lateness: self.get_percentiles(Series::ProbeLateness),
             upgrade_stall: get_upgrade_stall(true).select_worse(get_upgrade_stall(false)),
+            recovery: self.get_percentiles(Series::Recovery),
+            recovery_from_retry: self.get_percentiles(Series::RecoveryFromRetry),
             scheduling_lag: self.get_percentiles(Series::SchedulingLag),
             clock_error: self.get_percentiles(Series::ClockError),
             datagram_loss: lost_count as f64 / datagram_count.max(1) as f64,
@@ -265,7 +262,7 @@ impl Aggregate {
             // A paused process may wake between reading its input and handling it.
             let was_paused = |time| {
                 self.faults.iter().any(|fault| {
-                    fault.scope.kind == FaultKind::SourcePause
+                    matches!(fault.scope.kind, FaultKind::SourcePause | FaultKind::HostPause)
                         && fault.affects_service(service)
                         && fault.interval.contains(time)
                 })

@@ -126,9 +126,9 @@ impl Coordinator {
         HandoverWatch { receiver, state: self.state.clone() }
     }
 
-    /// Returns the running test-service processes of `service`.
-    pub fn list_instances(&self, service: usize) -> Vec<InstanceProcess> {
-        self.state.lock().list_instances(service)
+    /// Returns the test-service processes of all services on `hosts`.
+    pub fn list_instances_on(&self, hosts: &[String]) -> Vec<InstanceProcess> {
+        self.state.lock().list_instances_on(hosts)
     }
 
     pub fn get_progress(&self) -> Progress {

@@ -20,6 +20,12 @@ pub struct TrafficReport {
     /// One sample for each connection in each upgrade of its gateway, in the worse direction.
     #[serde(default)]
     pub upgrade_stall: Percentiles,
+    /// One sample for each connection of a crashed or paused gateway or host.
+    #[serde(default)]
+    pub recovery: Percentiles,
+    /// From the first retry of each such connection that was reset, until it was served.
+    #[serde(default)]
+    pub recovery_from_retry: Percentiles,
     pub scheduling_lag: Percentiles,
     /// Upper bounds, sampled twice a second in each process.
     pub clock_error: Percentiles,

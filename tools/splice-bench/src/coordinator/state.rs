@@ -26,8 +26,6 @@ pub struct InstanceProcess {
     pub service: usize,
     pub pid: u32,
     pub host: String,
-    /// Whether it is the most recently activated instance of its service.
-    pub is_holder: bool,
 }
 
 /// A test service at the start of a watched phase. It continues when this is dropped, or after
@@ -50,9 +48,12 @@ pub struct SharedState(Arc<Mutex<State>>);
 
 impl SharedState {
     pub fn new(spec: &RunSpec) -> anyhow::Result<Self> {
+        // Peers learn of faults by directives, and one of an earlier release knows fewer kinds.
+        let mut peer_spec = spec.clone();
+        peer_spec.size.faults.clear();
         Ok(Self(Arc::new(Mutex::new(State {
             aggregate: Aggregate::new(spec),
-            spec_json: serde_json::to_string(spec)?,
+            spec_json: serde_json::to_string(&peer_spec)?,
             origin: None,
             peers: BTreeMap::new(),
             next_peer_id: 0,
@@ -83,7 +84,6 @@ pub struct State {
 struct Peer {
     role: Role,
     host: String,
-    activated_at: Option<Micros>,
     sender: UnboundedSender<Directive>,
 }
 
@@ -127,7 +127,7 @@ impl State {
         audience.members.insert(id);
         let directives = audience.log.clone();
         self.next_peer_id += 1;
-        self.peers.insert(id, Peer { role, host: String::new(), activated_at: None, sender });
+        self.peers.insert(id, Peer { role, host: String::new(), sender });
         let spec_json = self.spec_json.clone();
         Ok((id, Assignment { spec_json, process_index, boot_id: read_boot_id(), directives }))
     }
@@ -143,11 +143,8 @@ impl State {
     }
 
     pub fn handle_report(&mut self, id: PeerId, report: Report) {
-        let Some(peer) = self.peers.get_mut(&id) else { return };
+        let Some(peer) = self.peers.get(&id) else { return };
         let role = peer.role.clone();
-        if let Some(tenure) = report.events.iter().find_map(|events| events.tenure) {
-            peer.activated_at = Some(tenure.start);
-        }
         if let Role::Service { service, .. } = role {
             for &interval in report.events.iter().flat_map(|events| &events.pauses) {
                 self.publish_directive(Directive::Pause { service, interval });
@@ -156,8 +153,9 @@ impl State {
         self.aggregate.handle_report(&role, report, self.get_time());
     }
 
-    pub fn list_instances(&self, service: usize) -> Vec<InstanceProcess> {
-        self.services[service].members.iter().filter_map(|&id| self.describe_instance(id)).collect()
+    pub fn list_instances_on(&self, hosts: &[String]) -> Vec<InstanceProcess> {
+        let peers = self.peers.iter().filter(|(_, peer)| hosts.contains(&peer.host));
+        peers.filter_map(|(&id, _)| self.describe_instance(id)).collect()
     }
 
     pub fn start_run(&mut self, origin: i64) {
@@ -235,7 +233,6 @@ impl State {
     fn describe_instance(&self, id: PeerId) -> Option<InstanceProcess> {
         let peer = self.peers.get(&id)?;
         let Role::Service { service, pid } = peer.role else { return None };
-        let is_holder = peer.activated_at == Some(self.aggregate.get_latest_activation(service));
-        Some(InstanceProcess { service: service.into(), pid, host: peer.host.clone(), is_holder })
+        Some(InstanceProcess { service: service.into(), pid, host: peer.host.clone() })
     }
 }

@@ -3,13 +3,16 @@
 use std::{cell::RefCell, time::Duration};
 
 use anyhow::Result;
-use futures_util::{TryStreamExt, stream::FuturesUnordered};
+use futures_util::{TryStreamExt, future::try_join_all, stream::FuturesUnordered};
 use indicatif::ProgressBar;
 use splice_api::{
-    AddressPolicy, Move, MoveBatchRequest, MoveMode, MoveOutcome, MovePhase, MoveRequest,
-    OperationPlan, PlannedMove, path,
+    AddressPolicy, Committed, Move, MoveBatchRequest, MoveMode, MoveOutcome, MovePhase,
+    MoveRequest, OperationPlan, PlannedMove, path,
 };
-use tokio::{sync::Semaphore, time::sleep};
+use tokio::{
+    sync::{Mutex, Semaphore},
+    time::sleep,
+};
 
 use super::{
     RunKind,
@@ -41,6 +44,15 @@ pub struct MoveRunner<'a> {
     kind: RunKind,
     long_poll_permits: Semaphore,
     records: RefCell<Vec<(MoveRecord, WindowId)>>,
+    /// One for each entry.
+    cordons: Vec<Mutex<Cordons>>,
+}
+
+/// The hosts that the latest round of an entry is emptying.
+#[derive(Default)]
+struct Cordons {
+    round_index: usize,
+    hosts: Vec<String>,
 }
 
 impl<'a> MoveRunner<'a> {
@@ -53,7 +65,8 @@ impl<'a> MoveRunner<'a> {
     ) -> Self {
         let long_poll_permits = Semaphore::new(MAX_LONG_POLLS);
         let records = RefCell::default();
-        Self { scenario, coordinator, history, clock, kind, long_poll_permits, records }
+        let cordons = scenario.size().moves.iter().map(|_| Mutex::default()).collect();
+        Self { scenario, coordinator, history, clock, kind, long_poll_permits, records, cordons }
     }
 
     /// Starts each round at its time, whether or not earlier ones have finished.
@@ -100,7 +113,27 @@ impl<'a> MoveRunner<'a> {
             let at_s = start_s + entry.spread_s * index as f64 / service_count as f64;
             self.run_batch(round, services, at_s, bar)
         });
-        batches.collect::<FuturesUnordered<_>>().try_collect().await
+        self.replace_cordons(round, &round.source_hosts).await?;
+        batches.collect::<FuturesUnordered<_>>().try_collect::<()>().await?;
+        self.replace_cordons(round, &[]).await
+    }
+
+    /// Cordons `hosts` in place of those of the entry's earlier rounds, so that the scheduler
+    /// chooses each target among the other hosts that are alive and have room.
+    async fn replace_cordons(&self, round: &Round, hosts: &[String]) -> Result<()> {
+        let mut cordons = self.cordons[round.entry_index].lock().await;
+        if self.kind != RunKind::Full || round.round_index < cordons.round_index {
+            return Ok(());
+        }
+        let next = Cordons { round_index: round.round_index, hosts: hosts.to_vec() };
+        let previous = std::mem::replace(&mut *cordons, next);
+        let (client, get_path) =
+            (&self.scenario.client, |host| path::fill_parameter(path::HOST_CORDON, host));
+        let uncordoned = previous.hosts.iter().filter(|host| !hosts.contains(host));
+        let requests = (hosts.iter().map(|host| client.put(get_path(host))))
+            .chain(uncordoned.map(|host| client.delete(get_path(host))));
+        try_join_all(requests.map(async |it| it.send_until_served::<Committed>().await)).await?;
+        Ok(())
     }
 
     /// Requests the moves of `services` in one call at `at_s`.
@@ -119,8 +152,7 @@ impl<'a> MoveRunner<'a> {
             record_indices.iter().for_each(|index| self.complete_record(*index, bar));
             return Ok(());
         }
-        let requests = services.iter().enumerate();
-        let requests = requests.map(|(index, service)| self.build_request(round, *service, index));
+        let requests = services.iter().map(|service| self.build_request(round, *service));
         let planned_moves = self.submit_moves(requests.collect()).await?;
         let moves =
             record_indices.into_iter().zip(planned_moves).map(|(index, planned)| async move {
@@ -138,7 +170,7 @@ impl<'a> MoveRunner<'a> {
         mut planned: PlannedMove,
     ) -> Result<()> {
         let MoveRecord { service, requested_s, .. } = self.records.borrow()[record_index].0;
-        for host_index in record_index.. {
+        loop {
             let result = self.wait_for_move(&planned).await;
             self.records.borrow_mut()[record_index].0.add_result(&result);
             if let Ok(finished_move) = result {
@@ -147,7 +179,7 @@ impl<'a> MoveRunner<'a> {
                 break;
             }
             sleep(RETRY_INTERVAL).await;
-            let request = self.build_request(round, service, host_index);
+            let request = self.build_request(round, service);
             planned = self.submit_moves(vec![request]).await?.remove(0);
         }
         Ok(())
@@ -180,14 +212,11 @@ impl<'a> MoveRunner<'a> {
         }
     }
 
-    fn build_request(&self, round: &Round, service: usize, host_index: usize) -> MoveRequest {
+    fn build_request(&self, round: &Round, service: usize) -> MoveRequest {
         let entry = &self.scenario.size().moves[round.entry_index];
-        let host_index = host_index.checked_rem(round.target_hosts.len());
-        let (mode, to) = match entry.mode {
-            workload::MoveMode::Move => {
-                (MoveMode::Move, host_index.map(|index| round.target_hosts[index].clone()))
-            }
-            workload::MoveMode::Readdress => (MoveMode::Readdress, None),
+        let mode = match entry.mode {
+            workload::MoveMode::Move => MoveMode::Move,
+            workload::MoveMode::Readdress => MoveMode::Readdress,
         };
         let address = match entry.address {
             None => AddressPolicy::Random,
@@ -198,7 +227,7 @@ impl<'a> MoveRunner<'a> {
         let service = self.scenario.plan.services[service].name.clone();
         // The scheduler paces a batch less when its queue timeout is short.
         let queue_timeout_ms = entry.deadline_s.map(|deadline_s| (deadline_s * 1e3).ceil() as u64);
-        MoveRequest { service, mode, to, address, queue_timeout_ms, ..MoveRequest::default() }
+        MoveRequest { service, mode, address, queue_timeout_ms, ..MoveRequest::default() }
     }
 
     /// Opens the stall window of a move, and returns the index of its record.

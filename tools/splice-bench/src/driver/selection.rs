@@ -17,8 +17,8 @@ pub struct Round {
     pub entry_index: usize,
     pub round_index: usize,
     pub services: Vec<usize>,
-    /// The hosts that the services may move to. If empty, the scheduler chooses.
-    pub target_hosts: Vec<String>,
+    /// The hosts that the round empties, unless that is all of them.
+    pub source_hosts: Vec<String>,
 }
 
 /// Applies the `select` and `count` of the entry at `entry_index`.
@@ -36,30 +36,29 @@ pub async fn select_round(
         Selection::Busiest => services.sort_by_key(|index| Reverse(plans[*index].connection_count)),
         Selection::Group(name) => services.retain(|index| scenario.is_in_group(*index, name)),
         Selection::Hosts => {
-            let (source_hosts, target_hosts) = split_hosts(scenario, entry_index, round_index);
+            let mut source_hosts = select_hosts(scenario, entry_index, round_index);
             let names = list_services_on_hosts(scenario, &source_hosts).await?;
             services.retain(|index| names.contains(&plans[*index].name));
-            return Ok(Round { entry_index, round_index, services, target_hosts });
+            if source_hosts.len() == scenario.size().hosts {
+                source_hosts.clear();
+            }
+            return Ok(Round { entry_index, round_index, services, source_hosts });
         }
     }
     services.truncate(entry.count.unwrap_or(usize::MAX));
-    Ok(Round { entry_index, round_index, services, target_hosts: Vec::new() })
+    Ok(Round { entry_index, round_index, services, source_hosts: Vec::new() })
 }
 
-/// Returns the hosts to empty and the others. Rounds take successive hosts of one seeded order.
-fn split_hosts(
-    scenario: &Scenario,
-    entry_index: usize,
-    round_index: usize,
-) -> (Vec<String>, Vec<String>) {
+/// Returns the hosts to empty. Rounds take successive hosts of one seeded order.
+fn select_hosts(scenario: &Scenario, entry_index: usize, round_index: usize) -> Vec<String> {
     let names = scenario.list_node_names(Role::Agent);
     let count = scenario.size().moves[entry_index].count.unwrap_or(usize::MAX).min(names.len());
     let order =
         shuffle_indices(names.len(), scenario.spec.seed, DrawPurpose::MoveEntry(entry_index));
     let mut source_hosts: Vec<String> = order.iter().map(|index| names[*index].clone()).collect();
     source_hosts.rotate_left(round_index * count % names.len());
-    let target_hosts = source_hosts.split_off(count);
-    (source_hosts, target_hosts)
+    source_hosts.truncate(count);
+    source_hosts
 }
 
 async fn list_services_on_hosts(scenario: &Scenario, hosts: &[String]) -> Result<HashSet<String>> {

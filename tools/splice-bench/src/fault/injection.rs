@@ -1,13 +1,34 @@
 //! Applies a fault to the targets that run on this machine, and undoes it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
+use serde::{Deserialize, Serialize};
 use splice_lab::process::{Signal, send_signal};
 
-use super::{Targets, network::NetworkFault};
+use super::{Targets, get_duration_s, network::NetworkFault};
 use crate::{
     machine::Machine,
+    schedule::RunClock,
     workload::{Fault, FaultKind::*},
 };
+
+/// Tells a machine to inject a fault at its `at_s`, and to undo it after its duration.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InjectionOrder {
+    pub(super) fault_index: usize,
+    pub(super) targets: Targets,
+}
+
+impl InjectionOrder {
+    pub async fn execute(self, machine: &Machine, clock: RunClock, faults: &[Fault]) -> Result<()> {
+        let Self { fault_index, targets } = self;
+        let fault = faults.get(fault_index).context("the driver has another workload")?;
+        clock.sleep_until(fault.at_s).await;
+        let injection = Injection::apply(machine, fault_index, fault, &targets).await?;
+        let Some(duration_s) = get_duration_s(fault) else { return Ok(()) };
+        clock.sleep_until(clock.read_seconds() + duration_s).await;
+        injection.undo().await
+    }
+}
 
 /// What a fault has done on one machine.
 pub struct Injection<'a> {
@@ -32,6 +53,19 @@ impl<'a> Injection<'a> {
         match fault.kind {
             GatewayCrash | ControlCrash => {
                 killed_nodes.extend(nodes.filter(|name| machine.kill_node(name)).cloned());
+            }
+            HostCrash => {
+                for name in nodes {
+                    // The agent is stopped first, so that it reports no exit.
+                    let pids = machine.pause_host(name)?;
+                    killed_nodes.extend(machine.kill_node(name).then(|| name.clone()));
+                    pids.into_iter().skip(1).for_each(|pid| _ = send_signal(pid, Signal::KILL));
+                }
+            }
+            HostPause => {
+                for name in nodes {
+                    paused_pids.extend(machine.pause_host(name)?);
+                }
             }
             GatewayUpgrade => {
                 for name in nodes {

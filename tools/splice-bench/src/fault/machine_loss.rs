@@ -1,16 +1,12 @@
 //! Machines that the user destroys or disconnects during a run, by means outside the benchmark.
 
-use std::{collections::BTreeSet, net::IpAddr, str::FromStr, time::Duration};
+use std::{net::IpAddr, str::FromStr};
 
 use anyhow::{Context, Result, ensure};
 use splice_init::topology::Role;
 
-use super::{FaultRunner, Targets};
+use super::{FaultRunner, HostLoss, MAX_TIME_S, Targets};
 use crate::workload::FaultKind;
-
-/// Shorter than a move, so that a target is seen before it can become the holder and be lost.
-const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
-const MAX_TIME_S: f64 = 1e7;
 
 /// `IP@FROM_S` or `IP@FROM_S-UNTIL_S`: the machine's gateway and instances count as crashed.
 #[derive(Debug, Clone, Copy, PartialEq)]
@@ -36,35 +32,21 @@ impl FromStr for MachineLoss {
 }
 
 impl FaultRunner<'_> {
-    /// Announces a crash of the machine's gateway, and of each service that has an instance on the
-    /// machine at any time of the loss.
+    /// Announces a crash of the machine's gateway and hosts.
     pub(super) async fn announce_loss(&self, loss: &MachineLoss) {
-        let Some(coordinator) = self.coordinator else { return };
         let topology = &self.scenario.topology;
-        let mut record_indices = Vec::new();
-        self.clock.sleep_until(loss.from_s).await;
-        if let Some(index) = topology.list_nodes(Role::Gateway).position(|node| node.ip == loss.ip)
-        {
-            let targets = Targets { gateways: vec![index], ..Targets::default() };
-            record_indices.push(self.begin_record(None, FaultKind::GatewayCrash, &targets));
-        }
+        let gateway = topology.list_nodes(Role::Gateway).position(|node| node.ip == loss.ip);
         let hosts = topology.list_nodes(Role::Agent).filter(|node| node.ip == loss.ip);
-        let hosts: Vec<&String> = hosts.map(|node| &node.name).collect();
-        let is_affected = |service: &usize| {
-            let instances = coordinator.list_instances(*service);
-            instances.iter().any(|instance| hosts.contains(&&instance.host))
-        };
-        let mut other_services: BTreeSet<usize> = (0..self.scenario.plan.services.len()).collect();
-        while !hosts.is_empty() && self.clock.read_seconds() < loss.until_s {
-            let services: Vec<usize> = other_services.extract_if(.., is_affected).collect();
-            if !services.is_empty() {
-                let targets = Targets { services, ..Targets::default() };
-                record_indices.push(self.begin_record(None, FaultKind::SourceCrash, &targets));
-            }
-            tokio::time::sleep(INSTANCE_POLL_INTERVAL).await;
-        }
+        let hosts: Vec<String> = hosts.map(|node| node.name.clone()).collect();
+        self.clock.sleep_until(loss.from_s).await;
+        let targets = Targets { gateways: Vec::from_iter(gateway), ..Targets::default() };
+        let record_index =
+            gateway.map(|_| self.begin_record(None, FaultKind::GatewayCrash, &targets));
+        let end = self.clock.to_instant(loss.until_s);
+        let host_loss = HostLoss::new(self, None, FaultKind::HostCrash, &hosts);
+        host_loss.follow_services(Vec::new(), end, end).await;
         self.clock.sleep_until(loss.until_s).await;
-        record_indices.into_iter().for_each(|index| self.end_record(index));
+        record_index.into_iter().for_each(|index| self.end_record(index));
     }
 }
 

@@ -1,8 +1,9 @@
 //! Runs a workload's `faults`.
 //!
-//! The driver announces each fault to the coordinator, and each machine injects it into its own
-//! processes. On several machines they agree through the seed and the start time alone.
+//! The driver chooses each fault's targets and announces it to the coordinator. It injects the
+//! fault itself or, on several machines, orders each to inject it into its own processes.
 
+mod host_loss;
 mod injection;
 mod machine_loss;
 mod network;
@@ -18,15 +19,16 @@ use futures_util::{
     future::{join_all, ready, try_join_all},
     stream,
 };
+pub use injection::InjectionOrder;
 pub use machine_loss::MachineLoss;
 pub use network::GatewayNetwork;
 use serde::{Deserialize, Serialize};
-use splice_init::topology::Role;
 use splice_lab::monitoring::fetch_page;
 pub use targets::{Targets, draw_gateways};
-use tokio::time::sleep;
+use tokio::{sync::mpsc::UnboundedSender, time::sleep};
 
 use self::{
+    host_loss::HostLoss,
     injection::Injection,
     targets::{draw_targets, find_handover_targets, is_eligible, is_instance_fault},
 };
@@ -39,8 +41,12 @@ use crate::{
     workload::{Fault, FaultKind, HandoverPhase},
 };
 
-/// On several machines, targets are chosen and announced this long before the injection.
-const ANNOUNCEMENT_LEAD_S: f64 = 0.5;
+/// On several machines, targets are chosen and sent this long before the injection.
+const ORDER_LEAD_S: f64 = 0.5;
+/// On several machines, a fault is announced this early, which covers the error of their clocks.
+const ANNOUNCEMENT_LEAD_S: f64 = 0.1;
+/// The end of a fault that is never undone.
+const MAX_TIME_S: f64 = 1e7;
 /// How long an upgrade is assumed to take, for the window of its stall.
 const DEFAULT_UPGRADE_DURATION_S: f64 = 1.0;
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
@@ -56,14 +62,13 @@ pub struct FaultRecord {
     pub end_s: Option<f64>,
 }
 
-/// The part that this process has in the faults.
-#[derive(Clone, Copy)]
-pub enum Participant<'a> {
-    /// The only process of a run on one machine.
-    Local(&'a Coordinator, &'a Machine),
-    Driver(&'a Coordinator, &'a [MachineLoss]),
-    Machine(&'a Machine),
-    /// A run without faults.
+/// Who injects the faults.
+pub enum Injector<'a> {
+    /// This process, in a run on one machine.
+    Local(&'a Machine),
+    /// The machines that receive the orders, and the user, who causes the losses.
+    Remote(UnboundedSender<InjectionOrder>, &'a [MachineLoss]),
+    /// Nobody, in a run without faults.
     Inactive,
 }
 
@@ -72,9 +77,8 @@ pub struct FaultRunner<'a> {
     scenario: &'a Scenario,
     clock: RunClock,
     faults: &'a [Fault],
-    machine_losses: &'a [MachineLoss],
-    coordinator: Option<&'a Coordinator>,
-    machine: Option<&'a Machine>,
+    coordinator: &'a Coordinator,
+    injector: Injector<'a>,
     records: RefCell<Vec<(FaultRecord, Option<FaultId>)>>,
 }
 
@@ -83,33 +87,34 @@ impl FaultRecord {
     pub fn stops_deadline_clock(&self, service: usize) -> bool {
         match self.kind {
             FaultKind::ControlCrash => !self.targets.gateways.is_empty(),
-            FaultKind::SourceCrash | FaultKind::SourcePause => {
-                self.targets.services.contains(&service)
-            }
+            FaultKind::SourceCrash
+            | FaultKind::SourcePause
+            | FaultKind::HostCrash
+            | FaultKind::HostPause => self.targets.services.contains(&service),
             _ => false,
         }
     }
 }
 
 impl<'a> FaultRunner<'a> {
-    pub fn new(scenario: &'a Scenario, clock: RunClock, participant: Participant<'a>) -> Self {
-        let faults = scenario.size().faults.as_slice();
-        let (faults, machine_losses, coordinator, machine) = match participant {
-            Participant::Local(coordinator, machine) => {
-                (faults, [].as_slice(), Some(coordinator), Some(machine))
-            }
-            Participant::Driver(coordinator, losses) => (faults, losses, Some(coordinator), None),
-            Participant::Machine(machine) => (faults, [].as_slice(), None, Some(machine)),
-            Participant::Inactive => Default::default(),
+    pub fn new(
+        scenario: &'a Scenario,
+        clock: RunClock,
+        coordinator: &'a Coordinator,
+        injector: Injector<'a>,
+    ) -> Self {
+        let faults = match injector {
+            Injector::Inactive => &[],
+            _ => scenario.size().faults.as_slice(),
         };
-        let records = RefCell::default();
-        Self { scenario, clock, faults, machine_losses, coordinator, machine, records }
+        Self { scenario, clock, faults, coordinator, injector, records: RefCell::default() }
     }
 
-    /// Returns when every fault has been undone.
+    /// Returns when every fault has been undone, and so never if one has no end.
     pub async fn run_faults(&self) -> Result<()> {
         let faults = try_join_all((0..self.faults.len()).map(|index| self.run_fault(index)));
-        let losses = join_all(self.machine_losses.iter().map(|loss| self.announce_loss(loss)));
+        let losses = if let Injector::Remote(_, losses) = self.injector { losses } else { &[] };
+        let losses = join_all(losses.iter().map(|loss| self.announce_loss(loss)));
         tokio::try_join!(faults, async { Ok(losses.await) }).map(drop)
     }
 
@@ -148,16 +153,15 @@ impl<'a> FaultRunner<'a> {
         if self.is_skipped(fault) {
             return Ok(());
         }
-        let lead_s = if self.is_local() { 0.0 } else { ANNOUNCEMENT_LEAD_S };
+        let lead_s = if self.is_local() { 0.0 } else { ORDER_LEAD_S };
         self.clock.sleep_until(fault.at_s - lead_s).await;
         let needs_handover = fault.kind == FaultKind::DestinationCrash;
         let phase = fault.on.or(needs_handover.then_some(HandoverPhase::Import));
-        let trigger = self.coordinator.zip(phase).filter(|_| self.is_local());
-        let handover = match trigger {
-            Some((coordinator, phase)) if is_instance_fault(fault.kind) => {
-                return self.hit_handovers(index, coordinator, phase).await;
+        let handover = match phase.filter(|_| self.is_local()) {
+            Some(phase) if is_instance_fault(fault.kind) => {
+                return self.hit_handovers(index, phase).await;
             }
-            Some((coordinator, phase)) => Some(coordinator.watch_handovers(phase).next().await),
+            Some(phase) => Some(self.coordinator.watch_handovers(phase).next().await),
             None => None,
         };
         let targets = draw_targets(self.scenario, index, &self.list_stopped_nodes()).await?;
@@ -165,14 +169,9 @@ impl<'a> FaultRunner<'a> {
     }
 
     /// Hits an instance of each of the next `count` services that reach `phase`.
-    async fn hit_handovers(
-        &self,
-        index: usize,
-        coordinator: &Coordinator,
-        phase: HandoverPhase,
-    ) -> Result<()> {
+    async fn hit_handovers(&self, index: usize, phase: HandoverPhase) -> Result<()> {
         let (scenario, kind) = (self.scenario, self.faults[index].kind);
-        let watch = coordinator.watch_handovers(phase);
+        let watch = self.coordinator.watch_handovers(phase);
         let mut hit_services = HashSet::new();
         stream::unfold(watch, async |mut watch| Some((watch.next().await, watch)))
             .filter(move |handover| {
@@ -197,27 +196,43 @@ impl<'a> FaultRunner<'a> {
         handover: Option<Handover>,
     ) -> Result<()> {
         let fault = &self.faults[index];
-        if matches!(fault.kind, FaultKind::Rebind | FaultKind::ServiceReadStop) {
-            // The announcement is the injection.
-            self.clock.sleep_until(fault.at_s).await;
+        if let Injector::Remote(orders, _) = &self.injector {
+            _ = orders.send(InjectionOrder { fault_index: index, targets: targets.clone() });
         }
+        // For these, the announcement is the injection.
+        let is_announced_early =
+            !matches!(fault.kind, FaultKind::Rebind | FaultKind::ServiceReadStop);
+        let lead_s = if is_announced_early { ANNOUNCEMENT_LEAD_S } else { 0.0 };
+        self.clock.sleep_until(fault.at_s - lead_s).await;
+        let is_host_fault = matches!(fault.kind, FaultKind::HostCrash | FaultKind::HostPause);
+        let hosts = if is_host_fault { &targets.nodes[..] } else { &[] };
+        let mut host_loss = HostLoss::new(self, Some(index), fault.kind, hosts);
+        let announcements = host_loss.announce_services().await;
         let record_index = self.begin_record(Some(index), fault.kind, &targets);
         self.clock.sleep_until(fault.at_s).await;
-        let injection = match self.machine {
-            Some(machine) => Some(Injection::apply(machine, index, fault, &targets).await?),
-            None => None,
+        let injection = match self.injector {
+            Injector::Local(machine) => {
+                Some(Injection::apply(machine, index, fault, &targets).await?)
+            }
+            _ => None,
         };
         drop(handover);
-        let Some(duration_s) = get_duration_s(fault) else { return Ok(()) };
-        self.clock.sleep_until(self.clock.read_seconds() + duration_s).await;
-        if let Some(injection) = injection {
-            injection.undo().await?;
-        }
-        if self.coordinator.is_some() {
-            self.wait_for_restart(fault.kind, &targets).await?;
-        }
-        self.end_record(record_index);
-        Ok(())
+        let end_s = get_duration_s(fault).map_or(MAX_TIME_S, |it| self.clock.read_seconds() + it);
+        let undo = async {
+            self.clock.sleep_until(end_s).await;
+            if let Some(injection) = injection {
+                injection.undo().await?;
+            }
+            self.wait_for_restart(fault.kind, &targets).await
+        };
+        // After a crash, the cluster may replace a holder only once its agent has returned.
+        let follow_end_s = if fault.kind == FaultKind::HostCrash { MAX_TIME_S } else { end_s };
+        let [end, follow_end] = [end_s, follow_end_s].map(|it| self.clock.to_instant(it));
+        let (result, ()) = tokio::join!(
+            async { undo.await.map(|()| self.end_record(record_index)) },
+            host_loss.follow_services(announcements, end, follow_end)
+        );
+        result
     }
 
     /// Waits until what a crash removed is in service again.
@@ -257,7 +272,8 @@ impl<'a> FaultRunner<'a> {
         let Targets { gateways, services, .. } = targets.clone();
         let share = fault_index.map_or(0.0, |index| self.faults[index].share);
         let scope = FaultScope { kind, gateways, services, share };
-        let id = self.coordinator.map(|coordinator| coordinator.begin_fault(scope));
+        let has_scope = !(scope.gateways.is_empty() && scope.services.is_empty());
+        let id = has_scope.then(|| self.coordinator.begin_fault(scope));
         let (targets, start_s) = (targets.clone(), self.clock.read_seconds());
         let mut records = self.records.borrow_mut();
         records.push((FaultRecord { fault_index, kind, targets, start_s, end_s: None }, id));
@@ -267,8 +283,8 @@ impl<'a> FaultRunner<'a> {
     fn end_record(&self, record_index: usize) {
         let (record, id) = &mut self.records.borrow_mut()[record_index];
         record.end_s = Some(self.clock.read_seconds());
-        if let Some((coordinator, id)) = self.coordinator.zip(*id) {
-            coordinator.end_fault(id);
+        if let Some(id) = id {
+            self.coordinator.end_fault(*id);
         }
     }
 
@@ -286,19 +302,12 @@ impl<'a> FaultRunner<'a> {
         eligible_services.count().min(self.faults[index].count.unwrap_or(1))
     }
 
-    /// Returns whether this process has nothing to do for `fault`.
     fn is_skipped(&self, fault: &Fault) -> bool {
-        let lacks_role = |role| self.machine.is_some_and(|machine| !machine.has_role(role));
-        match fault.kind {
-            FaultKind::DestinationCrash => !self.is_local(),
-            FaultKind::SourceCrash | FaultKind::SourcePause => lacks_role(Role::Agent),
-            FaultKind::ControlCrash => lacks_role(Role::Control),
-            _ => false,
-        }
+        fault.kind == FaultKind::DestinationCrash && !self.is_local()
     }
 
     fn is_local(&self) -> bool {
-        self.coordinator.is_some() && self.machine.is_some()
+        matches!(self.injector, Injector::Local(_))
     }
 }
 

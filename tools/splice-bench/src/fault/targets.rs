@@ -1,4 +1,4 @@
-//! Chooses what a fault hits. Every machine of a run makes the same choice.
+//! Chooses what a fault hits.
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,7 @@ pub struct Targets {
     /// For `control_crash`, all gateways if the quorum is lost, and otherwise none.
     pub gateways: Vec<usize>,
     pub services: Vec<usize>,
-    /// The names of the gateways or control nodes to act on.
+    /// The names of the gateways, hosts or control nodes to act on.
     pub nodes: Vec<String>,
     /// The host and process id of each instance to act on.
     pub instances: Vec<(String, u32)>,
@@ -29,7 +29,7 @@ pub fn is_instance_fault(kind: FaultKind) -> bool {
     matches!(kind, FaultKind::SourceCrash | FaultKind::SourcePause | FaultKind::DestinationCrash)
 }
 
-/// Draws the targets of the fault at `fault_index`. `stopped_nodes` are crashed control nodes.
+/// Draws the targets of the fault at `fault_index`. `stopped_nodes` are under another fault.
 pub async fn draw_targets(
     scenario: &Scenario,
     fault_index: usize,
@@ -57,6 +57,12 @@ pub async fn draw_targets(
                 targets.gateways = (0..size.gateways).collect();
             }
             targets.nodes.truncate(count);
+        }
+        FaultKind::HostCrash | FaultKind::HostPause => {
+            let names = scenario.list_node_names(Role::Agent);
+            let hosts = shuffle(names.len()).map(|index| names[index].clone());
+            targets.nodes =
+                hosts.filter(|name| !stopped_nodes.contains(name)).take(count).collect();
         }
         kind if is_instance_fault(kind) => {
             targets.services = services.take(count).collect();

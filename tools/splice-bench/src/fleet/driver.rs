@@ -8,16 +8,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_lab::{files, local_cluster::wait_for_registrations};
+use tokio::sync::mpsc;
 
 use super::{
-    COORDINATOR_PORT, DRIVER_RESULT_FILE, FleetPlan, START_SIGNAL_PORT,
-    start_signal::{RunStart, announce_start},
+    CHANNEL_PORT, COORDINATOR_PORT, DRIVER_RESULT_FILE, FleetPlan,
+    channel::{RunStart, serve_machines},
 };
 use crate::{
     coordinator::Coordinator,
     coordinator::bind_listener,
     driver::{Driver, RunKind},
-    fault::{FaultRunner, MachineLoss, Participant},
+    fault::{FaultRunner, Injector, MachineLoss},
 };
 
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(300);
@@ -62,8 +63,8 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     let address = SocketAddr::new(plan.driver_ip, COORDINATOR_PORT);
     let coordinator = Coordinator::bind(address, scenario.spec.clone())?;
     // Machines wait in the backlog until the driver knows the start time.
-    let listener = bind_listener((plan.driver_ip, START_SIGNAL_PORT).into())
-        .with_context(|| format!("cannot bind port {START_SIGNAL_PORT}"))?;
+    let listener = bind_listener((plan.driver_ip, CHANNEL_PORT).into())
+        .with_context(|| format!("cannot bind port {CHANNEL_PORT}"))?;
 
     eprintln!("Waiting for {} gateways and {} hosts", size.gateways, size.hosts);
     let node_count = size.gateways + size.hosts;
@@ -75,19 +76,20 @@ pub async fn run_driver(arguments: &DriverArguments) -> Result<()> {
     let clock = driver.start_traffic();
     let ramp_end_s = UNIX_EPOCH.elapsed()?.as_secs_f64() - clock.read_seconds();
     eprintln!("The ramp ends, and at_s is 0, at Unix time {ramp_end_s:.1}");
-    let (kind, participant) = if arguments.no_moves {
+    let (order_sender, orders) = mpsc::unbounded_channel();
+    let (kind, injector) = if arguments.no_moves {
         let kind = arguments.move_duration_ms.map_or(RunKind::STANDALONE_NO_MOVES, |duration_ms| {
             RunKind::NoMoves { move_duration: Duration::from_millis(duration_ms) }
         });
-        (kind, Participant::Inactive)
+        (kind, Injector::Inactive)
     } else {
-        (RunKind::Full, Participant::Driver(&driver.coordinator, &arguments.expect_loss))
+        (RunKind::Full, Injector::Remote(order_sender, &arguments.expect_loss))
     };
-    let faults = FaultRunner::new(&scenario, clock, participant);
+    let faults = FaultRunner::new(&scenario, clock, &driver.coordinator, injector);
     let ramp_start = clock.to_instant(-size.ramp_s);
-    let start = RunStart { seed, has_faults: !arguments.no_moves, ramp_start };
+    let start = RunStart { seed, ramp_start };
     tokio::select! {
         result = driver.run_to_end(clock, kind, &faults) => files::write_json(&result_file, &result?),
-        never = announce_start(&listener, start) => match never {},
+        never = serve_machines(&listener, start, orders) => match never {},
     }
 }

@@ -7,18 +7,14 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
+use futures_util::{TryFutureExt, TryStreamExt, stream};
 use splice_init::{layout, topology::NodeSpec};
 use splice_lab::{cleanup::ClusterGuard, files};
 
 use super::{
-    COORDINATOR_PORT, FleetPlan, MACHINE_RESULT_PREFIX, START_SIGNAL_PORT,
-    start_signal::DriverConnection,
+    CHANNEL_PORT, COORDINATOR_PORT, FleetPlan, MACHINE_RESULT_PREFIX, channel::DriverConnection,
 };
-use crate::{
-    fault::{FaultRunner, Participant},
-    machine::Machine,
-    schedule::RunClock,
-};
+use crate::{machine::Machine, schedule::RunClock};
 
 /// The result file is rewritten this often, so that a machine that is lost leaves a recent one.
 const RESULT_INTERVAL: Duration = Duration::from_secs(5);
@@ -54,8 +50,7 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     let machine = start_processes(arguments, &plan, ip)?;
 
     let wait_for_start = async {
-        let mut driver =
-            DriverConnection::connect((plan.driver_ip, START_SIGNAL_PORT).into()).await;
+        let mut driver = DriverConnection::connect((plan.driver_ip, CHANNEL_PORT).into()).await;
         anyhow::Ok((driver.wait_for_start().await?, driver))
     };
     let (start, mut driver) = tokio::select! {
@@ -65,13 +60,15 @@ pub async fn run_machine(arguments: &MachineArguments) -> Result<()> {
     let scenario = plan.create_scenario(&arguments.prepared, start.seed)?;
     let clock = RunClock::new(start.ramp_start, scenario.size());
     machine.measure_cost(clock, scenario.size());
-    let participant =
-        if start.has_faults { Participant::Machine(&machine) } else { Participant::Inactive };
-    let faults = FaultRunner::new(&scenario, clock, participant);
+    // The end of the run is an error, so that it also cancels the faults that are still in force.
+    let orders =
+        stream::unfold(&mut driver, async |it| Some((it.read_order().await.ok_or(None), it)));
+    let execute_orders = orders.try_for_each_concurrent(None, |order| {
+        order.execute(&machine, clock, &scenario.size().faults).map_err(Some)
+    });
     tokio::select! {
-        Err(error) = faults.run_faults() => return Err(error),
+        Err(error) = execute_orders => error.map_or(Ok(()), Err)?,
         result = write_results_periodically(&machine, clock, &result_file) => result?,
-        () = driver.wait_for_end() => {}
         () = clock.sleep_until(scenario.get_end_s() + END_TIMEOUT_S) => {}
     }
     files::write_json(&result_file, &machine.collect_result(clock))

@@ -8,7 +8,7 @@ pub mod machine;
 pub mod merge;
 pub mod prepare;
 
-mod start_signal;
+mod channel;
 
 use std::{net::IpAddr, path::Path};
 
@@ -28,7 +28,7 @@ const FLEET_PLAN_FILE: &str = "benchmark.json";
 const FLEET_PLAN_FORMAT_VERSION: u32 = 1;
 const DRIVER_RESULT_FILE: &str = "driver.json";
 const MACHINE_RESULT_PREFIX: &str = "machine-";
-const START_SIGNAL_PORT: u16 = 7397;
+const CHANNEL_PORT: u16 = 7397;
 const COORDINATOR_PORT: u16 = 7398;
 
 /// What runs on which machine.

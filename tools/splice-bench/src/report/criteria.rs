@@ -81,6 +81,7 @@ pub fn list_goal_misses(median_run: &RunReport, runs: &[RunReport]) -> Vec<Strin
         ("stall_p999_ms", find_worst(|entry| entry.goal_stall.p999_ms), goal.stall_p999_ms),
         ("bystander_p99_ms", figures.bystander_p99_ms, goal.bystander_p99_ms),
         ("connect_p99_ms", figures.connect_p99_ms, goal.connect_p99_ms),
+        ("recovery_p99_ms", figures.recovery_p99_ms, goal.recovery_p99_ms),
         ("datagram_loss", figures.datagram_loss, goal.datagram_loss),
         ("upgrade_stall_p99_ms", upgrade_stall_ms, goal.upgrade_stall_p99_ms),
         ("resets.handover_failed", reset_count as f64, Some(0.0)),

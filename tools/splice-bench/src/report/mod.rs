@@ -57,6 +57,8 @@ pub struct Figures {
     pub stall_max_ms: f64,
     pub bystander_p99_ms: f64,
     pub connect_p99_ms: f64,
+    /// 0 unless a gateway or host crashed or paused.
+    pub recovery_p99_ms: f64,
     pub datagram_loss: f64,
     pub completion_s: f64,
     /// Unplanned resets, those that a fault excuses included.
@@ -184,6 +186,7 @@ impl Figures {
             stall_max_ms: find_worst(|entry| entry.stall.max_ms),
             bystander_p99_ms: find_worst(|entry| entry.bystander.p99_ms),
             connect_p99_ms: find_worst(|entry| entry.connect.p99_ms).max(traffic.connect.p99_ms),
+            recovery_p99_ms: traffic.recovery.p99_ms,
             datagram_loss: traffic.datagram_loss,
             completion_s: driver.moves.iter().map(|moves| moves.completion_s).fold(0.0, f64::max),
             resets: traffic.resets.unexcused

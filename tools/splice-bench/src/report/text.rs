@@ -46,6 +46,8 @@ pub fn write_run(output: &mut impl Write, run: &RunReport) -> Result<()> {
     }
     let rows = [
         ("gateway upgrade", traffic.upgrade_stall),
+        ("recovery", traffic.recovery),
+        ("  from first retry", traffic.recovery_from_retry),
         ("probe lateness", traffic.probe_lateness),
         ("connect", traffic.connect),
         ("connect in the ramp", traffic.ramp_connect),

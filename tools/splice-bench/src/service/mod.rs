@@ -70,7 +70,7 @@ pub fn register_server(
 struct TestService<'a> {
     link: &'a CoordinatorLink,
     server: &'a mut Server,
-    /// From activation to the final snapshot. Input at any other time is misdelivered.
+    /// From activation to the final export. Input at any other time is misdelivered.
     is_holder: bool,
     /// From activation to the latest input.
     tenure: Interval,
@@ -266,11 +266,11 @@ impl Service for TestService<'_> {
         self.server.report_changes(context);
         self.pause.start = self.link.get_time();
         self.announce_phase(HandoverPhase::Export);
+        self.is_holder = false;
         Poll::Ready(Ok(()))
     }
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
-        self.is_holder = false;
         self.server.encode_snapshot(self.pause.start)
     }
 

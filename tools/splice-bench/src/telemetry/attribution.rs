@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use super::{
     Counter, FaultRecord, Histogram, Recorder,
     recorder::Sample,
+    recovery::RecoveryTracker,
     wire::{Directive, MoveWindow, Report, Series, Stall},
 };
 use crate::{
@@ -41,6 +42,8 @@ pub struct Attributor {
     unreported: FxHashMap<usize, WindowSamples>,
     /// The worst lateness of each connection, by the id of a `gateway_upgrade` fault.
     upgrade_stalls: FxHashMap<usize, FxHashMap<ClientLabel, Micros>>,
+    /// `None` in a service.
+    recovery: Option<RecoveryTracker>,
     histograms: FxHashMap<Series, Histogram>,
     report: Report,
 }
@@ -91,6 +94,7 @@ impl Attributor {
             waiting_samples: Vec::new(),
             unreported: FxHashMap::default(),
             upgrade_stalls: FxHashMap::default(),
+            recovery: (side == Side::Client).then(RecoveryTracker::default),
             histograms: FxHashMap::default(),
             report: Report::default(),
         }
@@ -113,6 +117,7 @@ impl Attributor {
     }
 
     pub fn handle_observations(&mut self, mut recorder: Recorder) {
+        self.recovery.iter_mut().for_each(|recovery| recovery.handle_observations(&recorder));
         self.report.counters.merge(&recorder.counters);
         self.report.events.push(recorder.events);
         self.waiting_samples.append(&mut recorder.samples);
@@ -128,6 +133,9 @@ impl Attributor {
         let mut probe_samples: FxHashMap<ClientLabel, Vec<Sample>> = FxHashMap::default();
         let mut samples = std::mem::take(&mut self.waiting_samples);
         for mut sample in samples.extract_if(.., |sample| sample.due < horizon) {
+            if let Some(recovery) = self.recovery.as_mut().filter(|_| !sample.is_dial) {
+                recovery.record_message(&sample, &self.faults);
+            }
             let Some(is_exempt) = self.apply_faults(&mut sample) else { continue };
             if sample.is_dial {
                 self.attribute_dial(&sample, is_exempt);
@@ -146,6 +154,11 @@ impl Attributor {
         probe_samples.values_mut().for_each(|samples| self.attribute_bystander(samples));
         self.report_windows(horizon);
         self.report_upgrades(horizon);
+        if let Some(recovery) = self.recovery.take_if(|_| horizon == Micros::MAX) {
+            for (series, duration) in recovery.into_samples(&self.faults) {
+                self.get_histogram(series).record(duration);
+            }
+        }
         Report { histograms: self.histograms.drain().collect(), ..std::mem::take(&mut self.report) }
     }
 

@@ -14,6 +14,8 @@ const RECOVERY_LIMIT: Micros = 2 * SECOND;
 /// The connections that a fault affects: those of the listed gateways and of the listed services.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct FaultScope {
+    /// `host_crash` and `host_pause` stand for services that a replica protects. The others on
+    /// such a host have `source_crash` and `source_pause`.
     pub kind: FaultKind,
     pub gateways: Vec<usize>,
     pub services: Vec<usize>,
@@ -47,11 +49,18 @@ impl FaultRecord {
         Interval { end: self.interval.end + RECOVERY_LIMIT, ..self.interval }
     }
 
+    /// Returns whether the gateway or an instance of the affected connections is crashed or paused.
+    pub fn is_outage(&self) -> bool {
+        use FaultKind::*;
+        matches!(
+            self.scope.kind,
+            GatewayCrash | GatewayPause | SourceCrash | SourcePause | HostCrash | HostPause
+        )
+    }
+
     /// Returns whether affected connections are left out of timing.
     pub fn excludes_timing(&self) -> bool {
-        use FaultKind::*;
-        let kind = self.scope.kind;
-        matches!(kind, GatewayCrash | GatewayPause | SourceCrash | SourcePause | ServiceReadStop)
+        self.is_outage() || self.scope.kind == FaultKind::ServiceReadStop
     }
 
     /// Returns whether affected connections count towards the stall gate but not the goal.

@@ -9,6 +9,7 @@ mod fault;
 mod histogram;
 mod link;
 mod recorder;
+mod recovery;
 pub mod wire;
 
 pub use attribution::{Attributor, get_timeline_step};
@@ -16,4 +17,4 @@ pub use clock::{Estimate, read_boot_id, read_monotonic_clock};
 pub use fault::{FaultRecord, FaultScope};
 pub use histogram::{Histogram, INFINITE, INFINITE_MS, Percentiles};
 pub use link::CoordinatorLink;
-pub use recorder::{Counter, Counters, MAX_DIAGNOSTIC_COUNT, Recorder, Reset, ResetCause};
+pub use recorder::{Counter, Counters, Dial, MAX_DIAGNOSTIC_COUNT, Recorder, Reset, ResetCause};

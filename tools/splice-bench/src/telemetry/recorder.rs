@@ -70,6 +70,15 @@ pub struct Sample {
     pub lateness: Micros,
 }
 
+/// The outcome of one dial, timed or not.
+#[derive(Debug, Clone, Copy)]
+pub struct Dial {
+    pub connection_id: u64,
+    pub due: Micros,
+    /// `NEVER` if the dial failed.
+    pub served_at: Micros,
+}
+
 /// A connection that closed otherwise than its script says, as one of its ends saw it.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Reset {
@@ -113,6 +122,7 @@ pub struct Recorder {
     pub counters: Counters,
     pub events: Events,
     pub samples: Vec<Sample>,
+    pub dials: Vec<Dial>,
     pub scheduling_lag: Histogram,
 }
 

@@ -129,6 +129,10 @@ pub enum Series {
     UpgradeStall {
         is_at_client: bool,
     },
+    /// One sample for each connection of a crashed or paused gateway or host.
+    Recovery,
+    /// From the first retry of each such connection that was reset.
+    RecoveryFromRetry,
 }
 
 /// The stall of one connection in one move, as far as one end saw it.

@@ -39,6 +39,7 @@ pub struct Goal {
     pub connect_p99_ms: Option<f64>,
     pub datagram_loss: Option<f64>,
     pub upgrade_stall_p99_ms: Option<f64>,
+    pub recovery_p99_ms: Option<f64>,
 }
 
 /// Selects one of a workload's size tables.

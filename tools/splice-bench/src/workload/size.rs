@@ -46,6 +46,9 @@ pub struct Group {
     pub connections: usize,
     #[serde(default)]
     pub zipf: f64,
+    /// Omitted if 0, because the test service of release 0.2.0 refuses unknown fields.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub replicas: u8,
 }
 
 /// One entry of `moves`.
@@ -199,6 +202,8 @@ pub enum FaultKind {
     ControlCrash,
     Rebind,
     GatewayUpgrade,
+    HostCrash,
+    HostPause,
 }
 
 /// The step of a handover that triggers a fault.
@@ -207,6 +212,10 @@ pub enum FaultKind {
 pub enum HandoverPhase {
     Export,
     Import,
+}
+
+fn is_zero(count: &u8) -> bool {
+    *count == 0
 }
 
 fn get_default_count() -> usize {

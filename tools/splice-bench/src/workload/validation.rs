@@ -114,6 +114,7 @@ fn validate_group(group: &Group, size: &Size, workload: &Workload) -> Result<()>
     ensure!(use_count == 1, "{use_count} groups have the name {name:?}");
     check_range("services", group.services as f64, 1.0, MAX_NODE_COUNT)?;
     check_range("connections", group.connections as f64, 0.0, MAX_CONNECTION_COUNT)?;
+    check_range("replicas", group.replicas.into(), 0.0, 1.0)?;
     check_range("zipf", group.zipf, 0.0, 100.0)
 }
 

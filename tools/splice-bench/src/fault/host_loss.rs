@@ -1,0 +1,133 @@
+//! Announces which services the loss of some hosts affects, and for how long.
+
+use std::{
+    collections::{BTreeMap, HashSet},
+    time::Duration,
+};
+
+use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
+use splice_api::Service;
+use tokio::time::{Instant, interval, sleep, timeout_at};
+
+use super::{FaultRunner, Targets};
+use crate::workload::FaultKind;
+
+/// Shorter than a move, so that a target is seen before it can become the holder and be lost.
+const INSTANCE_POLL_INTERVAL: Duration = Duration::from_millis(20);
+const SERVICE_POLL_INTERVAL: Duration = Duration::from_millis(200);
+const READ_TIMEOUT: Duration = Duration::from_millis(400);
+
+/// Hosts under one `host_crash` or `host_pause`.
+pub(super) struct HostLoss<'a> {
+    runner: &'a FaultRunner<'a>,
+    fault_index: Option<usize>,
+    kind: FaultKind,
+    hosts: &'a [String],
+    /// The host and process id of each instance that has been announced.
+    known_instances: HashSet<(String, u32)>,
+}
+
+pub(super) struct Announcement {
+    service: usize,
+    /// Its instances on the lost hosts.
+    pids: Vec<u32>,
+    record_index: usize,
+}
+
+impl<'a> HostLoss<'a> {
+    pub fn new(
+        runner: &'a FaultRunner<'a>,
+        fault_index: Option<usize>,
+        kind: FaultKind,
+        hosts: &'a [String],
+    ) -> Self {
+        Self { runner, fault_index, kind, hosts, known_instances: HashSet::new() }
+    }
+
+    /// Announces each service that has gained an instance on the hosts since the last call.
+    pub async fn announce_services(&mut self) -> Vec<Announcement> {
+        let mut services = BTreeMap::<_, Vec<_>>::new();
+        for instance in self.runner.coordinator.list_instances_on(self.hosts) {
+            if self.known_instances.insert((instance.host, instance.pid)) {
+                services.entry(instance.service).or_default().push(instance.pid);
+            }
+        }
+        let kinds = join_all(services.keys().map(|&service| self.select_kind(service))).await;
+        let announce = |((service, pids), kind)| {
+            let targets = Targets { services: vec![service], ..Targets::default() };
+            let record_index = self.runner.begin_record(self.fault_index, kind, &targets);
+            Announcement { service, pids, record_index }
+        };
+        services.into_iter().zip(kinds).map(announce).collect()
+    }
+
+    /// Announces further services until `end`. Ends each service's record once it has left the
+    /// hosts or has only new instances there, and at `record_end` at the latest.
+    pub async fn follow_services(
+        mut self,
+        mut announcements: Vec<Announcement>,
+        end: Instant,
+        record_end: Instant,
+    ) {
+        let (runner, hosts) = (self.runner, self.hosts);
+        let follow_service = async |Announcement { service, pids, record_index }| {
+            let wait_for_recovery = async {
+                loop {
+                    sleep(SERVICE_POLL_INTERVAL).await;
+                    let Ok(state) = runner.scenario.read_service(service).await else { continue };
+                    let is_lost = |host: &String, pid: Option<u32>| {
+                        hosts.contains(host)
+                            && (Instant::now() < end || pid.is_some_and(|it| pids.contains(&it)))
+                    };
+                    if has_recovered(&state, is_lost) {
+                        // The new holder learns of its role after control does.
+                        return sleep(SERVICE_POLL_INTERVAL).await;
+                    }
+                }
+            };
+            _ = timeout_at(record_end, wait_for_recovery).await;
+            runner.end_record(record_index);
+        };
+        let (mut followers, mut ticks) =
+            (FuturesUnordered::new(), interval(INSTANCE_POLL_INTERVAL));
+        loop {
+            followers.extend(announcements.drain(..).map(&follow_service));
+            tokio::select! {
+                Some(()) = followers.next() => {}
+                _ = ticks.tick(), if !hosts.is_empty() && Instant::now() < end => {
+                    announcements = self.announce_services().await;
+                }
+                else => return,
+            }
+        }
+    }
+
+    /// Returns the fault of a source, which excuses resets, unless a replica protects `service`.
+    /// A replicated service that cannot be read gets no excuse.
+    async fn select_kind(&self, service: usize) -> FaultKind {
+        let scenario = self.runner.scenario;
+        let is_protected = scenario.get_group(service).replicas > 0 && {
+            let request = scenario.client.get(scenario.get_service_path(service));
+            let state = request.timeout(READ_TIMEOUT).send().await.ok();
+            state.is_none_or(|state| is_protected(&state, self.hosts))
+        };
+        match self.kind {
+            kind if is_protected => kind,
+            FaultKind::HostPause => FaultKind::SourcePause,
+            _ => FaultKind::SourceCrash,
+        }
+    }
+}
+
+/// Returns whether the holder or a replica in sync survives the loss of `hosts`, and no target is lost.
+fn is_protected(service: &Service, hosts: &[String]) -> bool {
+    let holder_host = service.holder.iter().map(|holder| &holder.host);
+    holder_host.chain(None).any(|host| !hosts.contains(host))
+        && service.target.as_ref().is_none_or(|target| !hosts.contains(&target.host))
+}
+
+/// Returns whether `service` has a holder, and no instance whose host and process id `is_lost`.
+fn has_recovered(service: &Service, is_lost: impl Fn(&String, Option<u32>) -> bool) -> bool {
+    let mut instances = service.holder.iter().chain(&service.target);
+    service.holder.is_some() && !instances.any(|it| is_lost(&it.host, it.pid))
+}
