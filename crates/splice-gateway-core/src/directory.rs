@@ -16,7 +16,7 @@ use splice_proto::{
     route::Placement,
 };
 
-use crate::service::Service;
+use crate::{service::Service, upgrade::format::DestinationState};
 
 /// Further ALPN identifiers of a ClientHello are ignored, which bounds a [`Destination`].
 const MAX_ALPN_COUNT: usize = 64;
@@ -37,7 +37,7 @@ pub(crate) struct Entries {
 }
 
 /// Everything that selects a client's service.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub struct Destination {
     pub scheme: Scheme,
     pub address: SocketAddr,
@@ -200,6 +200,17 @@ impl Destination {
     pub fn from_address(scheme: Scheme, address: SocketAddr) -> Self {
         let (name, alpn, path, offered_alpn, map_version) = Default::default();
         Self { scheme, address, name, alpn, path, offered_alpn, map_version }
+    }
+
+    pub(crate) fn export_state(&self) -> DestinationState {
+        let Self { scheme, address, name, alpn, path, offered_alpn, map_version } = self.clone();
+        DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version }
+    }
+
+    pub(crate) fn import_state(state: DestinationState) -> Box<Self> {
+        let DestinationState { scheme, address, name, alpn, path, offered_alpn, map_version } =
+            state;
+        Box::new(Self { scheme, address, name, alpn, path, offered_alpn, map_version })
     }
 
     /// Returns how the last lookup, which found `service_id`, routed the client.

@@ -27,7 +27,7 @@ struct OpenFence {
 }
 
 /// Refusals to send to one placement, on a link of their own.
-pub struct Relay {
+pub struct RefusalRelay {
     service_id: ServiceId,
     pub placement: Placement,
     pub refusals: Refusals,
@@ -36,7 +36,7 @@ pub struct Relay {
 impl Fences {
     /// Returns the relays that are due. Call it periodically: a fence is relayed from its second
     /// call on, because an instance that reaches control confirms sooner by itself.
-    pub fn poll_relays(&mut self) -> Vec<Relay> {
+    pub fn poll_relays(&mut self) -> Vec<RefusalRelay> {
         let mut relays = Vec::new();
         for (&service_id, open) in &mut self.open_fences {
             let RouteFence { refusals, placements, .. } = &open.fence;
@@ -44,7 +44,7 @@ impl Fences {
             for &placement in placements.iter().filter(|_| is_due) {
                 if open.acknowledged_versions.get(&placement.instance_id) < Some(&refusals.version)
                 {
-                    relays.push(Relay { service_id, placement, refusals: refusals.clone() });
+                    relays.push(RefusalRelay { service_id, placement, refusals: refusals.clone() });
                 }
             }
         }
@@ -52,7 +52,7 @@ impl Fences {
     }
 
     /// Records that the instance has acknowledged `relay`.
-    pub fn confirm_relay(&mut self, relay: &Relay) {
+    pub fn confirm_relay(&mut self, relay: &RefusalRelay) {
         if let Some(open) = self.open_fences.get_mut(&relay.service_id) {
             open.acknowledged_versions.insert(relay.placement.instance_id, relay.refusals.version);
         }

@@ -13,11 +13,13 @@ mod fences;
 mod handshake_queue;
 pub mod http;
 mod key;
+pub mod relay;
 mod service;
 mod service_table;
 #[cfg(test)]
 mod test_support;
 mod traffic;
+pub mod upgrade;
 mod worker;
 
 pub use action::{Action, ClientEvent, LinkFailure, Observation, Stall};
@@ -25,7 +27,7 @@ pub use admission::{Admission, Counter, Permit, Refusal, SourceCounter, SourcePe
 pub use backend::LinkOutput;
 pub use close::{BackendStatus, CloseReason, CloseRecord};
 pub use directory::{Destination, Directory, FollowedHolder, Match, Miss};
-pub use fences::{Fences, Relay};
+pub use fences::{Fences, RefusalRelay};
 pub use handshake_queue::HandshakeQueue;
 pub use key::{ClientKey, HandshakeKey, LinkKey, StreamKey, TunnelKey};
 pub use service::{Balancer, Lease, Service};

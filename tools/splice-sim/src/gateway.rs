@@ -9,7 +9,7 @@ use std::{
 
 use splice_api::{GatewayHeartbeat, GatewayRegistration, GatewayView, WatchEvent};
 use splice_gateway_core::{
-    Action, Balancer, Directory, LinkFailure, LinkKey, LinkOutput, Relay, ServiceTable,
+    Action, Balancer, Directory, LinkFailure, LinkKey, LinkOutput, RefusalRelay, ServiceTable,
     WorkerSettings,
 };
 use splice_map::Command;
@@ -37,7 +37,7 @@ pub struct Gateway {
     dials: BTreeMap<LinkKey, Placement>,
     /// Each socket, and whether its other end is the instance that was dialled.
     links: BTreeMap<LinkKey, (Socket, bool)>,
-    relays: Vec<(Relay, Socket)>,
+    relays: Vec<(RefusalRelay, Socket)>,
     relayed_at_ms: u64,
 }
 

@@ -2,24 +2,26 @@
 
 use std::{io, mem};
 
-use serde::{Deserialize, Serialize};
 use splice_http::Body;
 
-use super::head::{HeadBuffer, RequestHead};
+use super::{
+    head::{HeadBuffer, Request},
+    reader::RequestReader,
+};
+use crate::Destination;
 
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
-#[derive(Clone, Serialize, Deserialize)]
 pub struct Exchange {
     /// Client bytes that the service has not been given.
-    #[serde(with = "serde_bytes")]
-    input: Vec<u8>,
+    pub(super) input: Vec<u8>,
     /// Its `framing` counts down as the service is given the request.
-    request: RequestHead,
-    response: Response,
+    pub(super) request: Request,
+    pub(super) response: Response,
+    /// What the client dialled before its first request.
+    pub(super) destination: Box<Destination>,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
-enum Response {
+pub(super) enum Response {
     Head(HeadBuffer),
     Body(Body),
     /// The connection no longer carries HTTP.
@@ -27,9 +29,18 @@ enum Response {
 }
 
 impl Exchange {
-    /// `request` is the result of `buffer`'s [`HeadBuffer::parse_request`].
-    pub fn new(request: RequestHead, buffer: HeadBuffer) -> Self {
-        Self { input: buffer.bytes, request, response: Response::Head(HeadBuffer::default()) }
+    /// `input` starts with the head of `request`.
+    pub(super) fn new(
+        request: Request,
+        input: Vec<u8>,
+        destination: Box<Destination>,
+    ) -> Box<Self> {
+        Box::new(Self {
+            input,
+            request,
+            response: Response::Head(HeadBuffer::default()),
+            destination,
+        })
     }
 
     /// Returns whether the client should be read. That bounds `input` to one read.
@@ -46,9 +57,9 @@ impl Exchange {
         !self.input.is_empty() && (self.is_upgraded() || !self.is_request_complete())
     }
 
-    /// Moves the bytes that the service may see to the start of `buffer`, and returns their count.
-    pub fn take_input(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let mut taken_len = self.input.len().min(buffer.len());
+    /// Passes at most `limit` of the bytes that the service may see to `handle_data`.
+    pub fn take_input(&mut self, limit: usize, handle_data: impl FnOnce(&[u8])) -> io::Result<()> {
+        let mut taken_len = self.input.len().min(limit);
         if !self.is_upgraded() {
             let framing = &mut self.request.framing;
             let head_len = taken_len.min(framing.head_len);
@@ -57,9 +68,11 @@ impl Exchange {
                 .map_err(|_| io::Error::new(io::ErrorKind::InvalidData, "invalid HTTP chunk"))?;
             taken_len = head_len + body_len;
         }
-        buffer[..taken_len].copy_from_slice(&self.input[..taken_len]);
-        self.input = self.input[taken_len..].to_vec();
-        Ok(taken_len)
+        if taken_len > 0 {
+            handle_data(&self.input[..taken_len]);
+            self.input = self.input[taken_len..].to_vec();
+        }
+        Ok(())
     }
 
     /// Follows the response through `data`, the next bytes from the service. Returns how many of
@@ -102,11 +115,10 @@ impl Exchange {
         self.is_complete() && self.request.framing.is_persistent
     }
 
-    /// Returns what has arrived of the next request.
-    pub fn into_next_head(self) -> HeadBuffer {
-        let mut buffer = HeadBuffer::default();
-        buffer.push_bytes(&self.input);
-        buffer
+    /// Returns the reader of the next request, if the connection can carry one.
+    pub fn into_reader(self) -> Option<RequestReader> {
+        let head = self.is_reusable().then(|| HeadBuffer::from_bytes(&self.input))?;
+        Some(RequestReader { head, destination: self.destination, has_routed_request: true })
     }
 
     fn is_request_complete(&self) -> bool {

@@ -3,29 +3,33 @@
 use std::fmt;
 
 use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
-use serde::{Deserialize, Serialize};
 use splice_http::{
     Body, has_token, is_persistent, list_values, parse_body_headers, parse_request_body,
 };
+
+use crate::CloseReason;
 
 /// Limit on a head, whatever its number of headers.
 pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
 
 /// Collects a head, and possibly bytes that follow it.
-#[derive(Default, Clone, Serialize, Deserialize)]
-pub struct HeadBuffer {
-    #[serde(with = "serde_bytes")]
+#[derive(Default, Clone)]
+pub(super) struct HeadBuffer {
     pub(super) bytes: Vec<u8>,
     /// No head ends within this prefix. It keeps the cost linear for one that arrives bytewise.
     scanned_len: usize,
 }
 
-/// What the gateway needs of a request.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct RequestHead {
+pub(super) struct RequestHead {
     /// The authority of an absolute target, or else the `Host` header. Empty without either.
-    pub authority: String,
-    pub path: String,
+    pub(super) authority: String,
+    pub(super) path: String,
+    pub(super) request: Request,
+}
+
+/// What the gateway needs of a request after its routing.
+#[derive(Clone)]
+pub(super) struct Request {
     pub(super) is_head_method: bool,
     pub(super) is_connect_method: bool,
     pub(super) has_upgrade_header: bool,
@@ -33,7 +37,7 @@ pub struct RequestHead {
 }
 
 /// Where a message ends, and whether another may follow.
-#[derive(Debug, Clone, Serialize, Deserialize)]
+#[derive(Debug, Clone)]
 pub(super) struct Framing {
     pub(super) head_len: usize,
     pub(super) body: Body,
@@ -44,31 +48,33 @@ pub(super) struct Framing {
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Rejection {
     Malformed(String),
-    NoService,
+    NoService(String),
     TargetTooLong,
     HeadTooLarge,
-    OwnerPending,
+    OwnerPending(String),
     Version,
 }
 
 impl HeadBuffer {
-    pub fn push_bytes(&mut self, data: &[u8]) {
+    pub(super) fn from_bytes(data: &[u8]) -> Self {
+        let mut buffer = Self::default();
+        buffer.push_bytes(data);
+        buffer
+    }
+
+    pub(super) fn push_bytes(&mut self, data: &[u8]) {
         // Empty lines may precede a head (RFC 9112, section 2.2).
         let is_skipped = |byte: &&u8| self.bytes.is_empty() && b"\r\n".contains(byte);
         let skipped_len = data.iter().take_while(is_skipped).count();
         self.bytes.extend_from_slice(&data[skipped_len..]);
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.bytes.is_empty()
-    }
-
-    pub fn has_unparsed_bytes(&self) -> bool {
+    pub(super) fn has_unparsed_bytes(&self) -> bool {
         self.scanned_len < self.bytes.len()
     }
 
     /// Returns the request at the start of the buffer, or `None` if its head is incomplete.
-    pub fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
+    pub(super) fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
         // The first bytes are always parsed, to refuse another protocol at once.
         let is_start = self.scanned_len == 0;
         let is_full = self.bytes.len() >= MAX_HEAD_LEN;
@@ -137,14 +143,21 @@ impl HeadBuffer {
 }
 
 impl Rejection {
+    pub fn get_close_reason(&self) -> CloseReason {
+        match self {
+            Self::NoService(_) | Self::OwnerPending(_) => CloseReason::NoService,
+            _ => CloseReason::HandshakeFailed,
+        }
+    }
+
     /// Returns the whole response. Its body is empty, so it also suits a `HEAD` request.
     pub fn encode_response(&self) -> String {
         let status = match self {
             Self::Malformed(_) => "400 Bad Request",
-            Self::NoService => "404 Not Found",
+            Self::NoService(_) => "404 Not Found",
             Self::TargetTooLong => "414 URI Too Long",
             Self::HeadTooLarge => "431 Request Header Fields Too Large",
-            Self::OwnerPending => "503 Service Unavailable\r\nRetry-After: 1",
+            Self::OwnerPending(_) => "503 Service Unavailable\r\nRetry-After: 1",
             Self::Version => "505 HTTP Version Not Supported",
         };
         format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
@@ -155,11 +168,13 @@ impl fmt::Display for Rejection {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Malformed(reason) => write!(formatter, "invalid HTTP request: {reason}"),
-            Self::NoService => write!(formatter, "no listen URL matches"),
+            Self::NoService(target) => write!(formatter, "{target}: no listen URL matches"),
             Self::TargetTooLong | Self::HeadTooLarge => {
                 write!(formatter, "HTTP request head exceeds {MAX_HEAD_LEN} bytes")
             }
-            Self::OwnerPending => write!(formatter, "the listen URL is changing its owner"),
+            Self::OwnerPending(target) => {
+                write!(formatter, "{target}: the listen URL is changing its owner")
+            }
             Self::Version => write!(formatter, "the HTTP version is not 1.0 or 1.1"),
         }
     }
@@ -187,13 +202,16 @@ fn describe_request(
         return Err("the host is not a name or address with an optional port");
     }
     let body = parse_request_body(request.version, headers)?;
-    Ok(RequestHead {
-        authority: String::from_utf8_lossy(authority).into(),
-        path: path.to_owned(),
+    let request = Request {
         is_head_method: request.method == Some("HEAD"),
         is_connect_method: request.method == Some("CONNECT"),
         has_upgrade_header: list_values(headers, "upgrade").next().is_some(),
         framing: Framing { head_len, body, is_persistent: is_persistent(request.version, headers) },
+    };
+    Ok(RequestHead {
+        authority: String::from_utf8_lossy(authority).into(),
+        path: path.into(),
+        request,
     })
 }
 

@@ -5,8 +5,13 @@
 
 mod exchange;
 mod head;
+mod reader;
+mod socket;
 #[cfg(test)]
 mod tests;
+mod transfer;
 
 pub use exchange::Exchange;
-pub use head::{HeadBuffer, Rejection, RequestHead};
+pub use head::Rejection;
+pub use reader::{RequestReader, RoutedRequest};
+pub(crate) use socket::ExchangeSocket;

@@ -1,6 +1,7 @@
 use proptest::{prelude::*, sample::Index};
 
-use super::{head::MAX_HEAD_LEN, *};
+use super::{head::*, *};
+use crate::Destination;
 
 const GET: &str = "GET / HTTP/1.1\r\nHost: a.test\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
@@ -17,14 +18,18 @@ fn parse_request(input: &[u8]) -> (Result<Option<RequestHead>, Rejection>, HeadB
 
 fn start_exchange(input: &str) -> Exchange {
     let (request, buffer) = parse_request(input.as_bytes());
-    Exchange::new(request.unwrap().unwrap(), buffer)
+    create_exchange(request.unwrap().unwrap(), buffer)
+}
+
+fn create_exchange(head: RequestHead, buffer: HeadBuffer) -> Exchange {
+    let destination = Destination::from_address(splice_api::Scheme::Ws, ([192, 0, 2, 1], 1).into());
+    *Exchange::new(head.request, buffer.bytes, destination.into())
 }
 
 fn take_all_input(exchange: &mut Exchange, part_len: usize) -> String {
-    let (mut input, mut part) = (Vec::new(), vec![0; part_len]);
+    let mut input = Vec::new();
     while exchange.has_deliverable_input() {
-        let taken_len = exchange.take_input(&mut part).unwrap();
-        input.extend_from_slice(&part[..taken_len]);
+        exchange.take_input(part_len, |part| input.extend(part)).unwrap();
     }
     String::from_utf8(input).unwrap()
 }
@@ -73,7 +78,7 @@ fn invalid_requests_get_their_status() {
         ("1.1", "2.0", 505),
     ] {
         let (result, _) = parse_request(GET.replace(original, replacement).as_bytes());
-        let response = result.unwrap_err().encode_response();
+        let response = result.err().unwrap().encode_response();
         assert!(response.starts_with(&format!("HTTP/1.1 {expected_status} ")), "{replacement}");
     }
 }
@@ -101,7 +106,7 @@ fn service_gets_exactly_one_request_however_the_bytes_are_split() {
             }
             assert_eq!(exchange.record_output(OK.as_bytes()), OK.len());
             assert!(exchange.is_reusable() && !exchange.has_deliverable_input(), "{response}");
-            assert_eq!(exchange.into_next_head().bytes, NEXT.as_bytes());
+            assert_eq!(exchange.into_reader().unwrap().head.bytes, NEXT.as_bytes());
         }
     }
 }
@@ -145,7 +150,7 @@ fn ambiguous_chunks_fail_the_request() {
         ["1\nx\r\n", "1\r\nxy\r\n", "\r\n", "1;a\rb\r\n", "0\r\n\n", "10000000000000000\r\n"]
     {
         let request = format!("POST / HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n{body}");
-        assert!(start_exchange(&request).take_input(&mut [0; 512]).is_err(), "{body:?}");
+        assert!(start_exchange(&request).take_input(512, |_| {}).is_err(), "{body:?}");
     }
 }
 
@@ -158,8 +163,8 @@ proptest! {
             message
         });
         if let (Ok(Some(request)), buffer) = parse_request(&request) {
-            let mut exchange = Exchange::new(request, buffer);
-            let _ = exchange.take_input(&mut [0; 512]);
+            let mut exchange = create_exchange(request, buffer);
+            let _ = exchange.take_input(512, |_| {});
             exchange.record_output(&response);
         }
     }

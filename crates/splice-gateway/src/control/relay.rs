@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use rustls::pki_types::ServerName;
-use splice_gateway_core::Relay;
+use splice_gateway_core::RefusalRelay;
 use splice_proto::{
     frame::{LinkMessage, Message},
     id::Incarnation,
@@ -23,11 +23,11 @@ pub(super) const MAX_CONCURRENT_RELAYS: usize = 32;
 
 /// Returns once the instance has acknowledged the refusals.
 pub(super) async fn send_relay(
-    relay: &Relay,
+    relay: &RefusalRelay,
     incarnation: Incarnation,
     data_path: &DataPath,
 ) -> Result<()> {
-    let Relay { placement, refusals, .. } = relay;
+    let RefusalRelay { placement, refusals, .. } = relay;
     let exchange = async {
         let (address, proxy) = (placement.private_address, data_path.config.link_proxy);
         let mut socket = TcpStream::connect(proxy.unwrap_or(address)).await?;

@@ -5,6 +5,7 @@
 //! It validates nothing: it stops at a frame that it cannot parse, which quinn then rejects.
 
 use quinn_proto::{StreamId, VarInt, coding::Codec};
+pub(super) use splice_gateway_core::relay::InputEnd;
 
 const PADDING: u64 = 0x00;
 const ACK: u64 = 0x02;
@@ -19,13 +20,6 @@ const DATAGRAM: u64 = 0x30;
 const DATAGRAM_WITH_LENGTH: u64 = 0x31;
 /// quinn parses each padding byte as a frame. This many count as one other frame.
 const PADDING_LEN_PER_FRAME: usize = 64;
-
-/// How the client ended a stream.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) enum InputEnd {
-    Finished,
-    Reset(u64),
-}
 
 /// What one packet contains.
 #[derive(Debug, Default, PartialEq, Eq)]

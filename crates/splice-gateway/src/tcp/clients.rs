@@ -1,16 +1,23 @@
 //! Serves the routed TCP and TLS clients of one worker.
 
-use std::{collections::VecDeque, io, mem, rc::Rc, sync::Arc};
+use std::{
+    collections::VecDeque,
+    io::{self, IoSlice},
+    mem,
+    rc::Rc,
+    sync::Arc,
+};
 
 use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
-use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, Linger};
+use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, relay::TcpRelay};
 use splice_io::{ReadBuffer, Ring, prefetch::prefetch_value};
-use splice_proto::{frame::AbortReason, tunnel};
+use splice_proto::tunnel;
 
 use super::{
-    client::{Client, InputState, OutputState, classify_error},
+    client::{Client, StreamSocket},
+    client_stream::HttpConnection,
     connection::{RoutedConnection, UnroutedConnection},
     handshake_steps::Phase,
     output::Staging,
@@ -69,22 +76,10 @@ impl Clients {
         event: tunnel::Event<'a>,
         staging: &mut Staging<'a>,
     ) {
-        use tunnel::Event::*;
-        if let Data { data, .. } = event {
-            return staging.stage_payload(key, data);
-        }
-        let Some(client) = self.queue_client(key) else { return };
-        match event {
-            Finished { .. } => client.output_state = OutputState::Finishing,
-            Stopped { .. } if client.input_state == InputState::Open => {
-                client.input_state = InputState::Discarding;
-            }
-            // TCP cannot fail one direction alone.
-            Reset { code, .. } => {
-                client.output_state = OutputState::Aborted(AbortReason::Service(code))
-            }
-            Aborted { reason, .. } => client.output_state = OutputState::Aborted(reason),
-            Data { .. } | Stopped { .. } | Writable { .. } | Opened { .. } | Datagram { .. } => {}
+        if let tunnel::Event::Data { data, .. } = event {
+            staging.stage_payload(key, data);
+        } else if let Some(client) = self.queue_client(key) {
+            client.relay.handle_tunnel_event(&event);
         }
     }
 
@@ -98,7 +93,7 @@ impl Clients {
         let Some(client) = self.table.get_mut(key) else { return };
         match event {
             ClientEvent::Opened(stream) => {
-                client.stream_key = Some(stream);
+                client.relay.stream = Some(stream);
                 let result =
                     Source::Client(key).register_socket(&self.registry, &mut client.stream);
                 if let Err(error) = result {
@@ -106,13 +101,8 @@ impl Clients {
                 }
             }
             ClientEvent::Failed(reason) => _ = self.close_client(key, reason, None, core),
-            ClientEvent::TunnelLost(reason)
-                if client.input_state == InputState::Open
-                    || client.output_state == OutputState::Open =>
-            {
-                client.output_state = OutputState::Aborted(reason);
-            }
-            ClientEvent::TunnelLost(_) | ClientEvent::LingerCheckDue => {}
+            ClientEvent::TunnelLost(reason) => client.relay.handle_tunnel_loss(reason),
+            ClientEvent::LingerCheckDue => {}
         }
     }
 
@@ -120,7 +110,8 @@ impl Clients {
         let RoutedConnection { stream, origin, lease, info, stamp } = connection;
         let key = core.add_client(info.protocol, info.client_address, None, Leg::Tcp);
         core.open_client(key, &lease.service, info, stamp);
-        self.table.insert(key, Client::new(stream, origin, lease));
+        self.table
+            .insert(key, Client::new(stream.stream, TcpRelay::new(stream.exchange), origin, lease));
     }
 
     pub(super) fn has_work(&self) -> bool {
@@ -143,24 +134,26 @@ impl Clients {
             let Some(key) = self.queue.pop_front() else { break };
             let Some(client) = self.table.get_mut(key) else { continue };
             client.is_queued = false;
-            if let (Some(ring), Some(_)) = (&self.ring, client.stream_key) {
+            // After an HTTP exchange the connection changes its registration.
+            if let (Some(ring), Some(_), None) =
+                (&self.ring, client.relay.stream, &client.relay.exchange)
+            {
                 client.stream.attach_ring(ring, Source::Client(key).into());
             }
             slices.clear();
-            let payloads = staging.list_payloads(client.staged.take());
-            slices.extend(payloads.filter_map(|payload| client.admit_output(payload)));
-            let previous_relayed_len = client.relayed_len;
-            let result = client.relay_bytes(&mut slices, core, &mut self.read_buffer);
-            let has_relayed = client.relayed_len != previous_relayed_len;
+            slices.extend(staging.list_payloads(client.staged.take()).map(IoSlice::new));
+            let socket = &mut StreamSocket {
+                stream: &mut client.stream,
+                buffer: &mut self.read_buffer,
+                has_error_event: mem::take(&mut client.has_error_event),
+            };
+            let progress = client.relay.relay_bytes(key, socket, &mut slices, core);
+            client.relayed_len += progress.relayed_len;
             self.socket_buffers.record_traffic(key, client);
-            end_overdue_exchange(key, client, core);
-            if client.is_queued {
-                self.queue.push_back(key);
-            }
-            if (result.is_err() || client.output_state != OutputState::Open)
-                && let Some(reason) = find_close_reason(key, client, &result, has_relayed, core)
-            {
-                reusable_connections.extend(self.close_client(key, reason, result.err(), core));
+            if let Some(reason) = progress.close_reason {
+                reusable_connections.extend(self.close_client(key, reason, progress.error, core));
+            } else if progress.has_more_work {
+                self.queue_client(key);
             }
         }
         reusable_connections
@@ -183,7 +176,7 @@ impl Clients {
         clients.clone().for_each(prefetch_value);
         clients.clone().for_each(|client| client.stream.prefetch_state());
         let readable_clients = clients.filter(|client| client.staged.is_none());
-        let streams = readable_clients.filter_map(|client| client.stream_key);
+        let streams = readable_clients.filter_map(|client| client.relay.stream);
         let tunnels = streams.filter_map(|key| Some((core.peek_tunnel(key.tunnel)?, key.id)));
         tunnels.clone().for_each(|(tunnel, _)| prefetch_value(tunnel));
         tunnels.filter_map(|(tunnel, id)| tunnel.context(id)).for_each(prefetch_value);
@@ -207,60 +200,17 @@ impl Clients {
         core: &mut Core,
     ) -> Option<UnroutedConnection> {
         core.close_client(key, reason, error.map(|error| error.to_string()));
-        let Client { stream, mut origin, .. } = self.table.remove(key)?;
+        let Client { stream, relay, mut origin, .. } = self.table.remove(key)?;
         self.socket_buffers.remove_client(key, stream.socket());
         if reason != CloseReason::Finished {
             stream.reset();
             return None;
         }
-        let mut connection = stream.into_reusable()?;
+        let mut connection = HttpConnection { stream, reader: relay.exchange?.into_reader()? };
         // If the process ends, the kernel must still deliver the end of the response.
         SockRef::from(connection.stream.socket()).set_linger(None).ok()?;
         self.registry.deregister(&mut connection.stream).ok()?;
         origin.is_reused = true;
         Some(UnroutedConnection { phase: Box::new(Phase::Request(connection)), origin })
-    }
-}
-
-/// Ends the stream of a service that has answered and does not close it. The next request waits.
-#[inline]
-fn end_overdue_exchange(key: ClientKey, client: &mut Client, core: &mut Core) {
-    if (client.input_state, client.output_state) == (InputState::Ended, OutputState::Open)
-        && client.stream.is_exchange_complete()
-        && core.check_linger_timeout(key, Linger::BeforeReset, false)
-    {
-        (client.output_state, client.is_queued) = (OutputState::Finishing, true);
-    }
-}
-
-/// Returns `None` while a client whose output has ended, or whose relay failed, must stay open.
-fn find_close_reason(
-    key: ClientKey,
-    client: &mut Client,
-    result: &io::Result<()>,
-    has_relayed: bool,
-    core: &mut Core,
-) -> Option<CloseReason> {
-    match (client.output_state, client.input_state, result) {
-        (OutputState::Aborted(reason), ..) => Some(reason.into()),
-        (OutputState::Finished, InputState::Ended, Err(_)) => Some(CloseReason::Finished),
-        (.., Err(error)) => Some(classify_error(error.kind()).into()),
-        (OutputState::Failed(reason), ..) => {
-            let is_overdue = core.check_linger_timeout(key, Linger::BeforeReset, has_relayed);
-            is_overdue.then(|| reason.into())
-        }
-        // The kernel soon abandons a closed socket whose peer does not read, so it stays open.
-        (_, InputState::Discarding, _) | (OutputState::Finished, InputState::Ended, _) => {
-            let has_progressed = client.update_undelivered_len() || has_relayed;
-            let is_overdue =
-                core.check_linger_timeout(key, Linger::BeforeCleanClose, has_progressed);
-            match client.undelivered_len {
-                0 if is_overdue || client.input_state == InputState::Ended => {
-                    Some(CloseReason::Finished)
-                }
-                _ => is_overdue.then_some(CloseReason::LingerTimeout),
-            }
-        }
-        _ => None,
     }
 }

@@ -86,8 +86,8 @@ impl Phase {
     pub(super) fn has_input(&self) -> bool {
         match self {
             Self::ProxyHeader { .. } | Self::Hello { .. } | Self::Tls { .. } => false,
-            Self::Request(HttpConnection { stream, head, .. }) => {
-                stream.is_readable() || head.has_unparsed_bytes()
+            Self::Request(HttpConnection { stream, reader }) => {
+                stream.is_readable() || reader.has_unparsed_bytes()
             }
             Self::Rejected(stream) => stream.is_readable(),
         }

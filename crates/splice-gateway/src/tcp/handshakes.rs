@@ -166,7 +166,7 @@ impl Handshakes {
                 };
             }
             if let Step::Complete(stream, ..) = &mut step {
-                self.registry.deregister(stream)?;
+                self.registry.deregister(&mut stream.stream)?;
                 if handshake.origin.is_reused {
                     SockRef::from(stream.socket()).set_linger(Some(Duration::ZERO))?;
                 }

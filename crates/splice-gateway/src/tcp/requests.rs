@@ -2,13 +2,10 @@
 
 use std::io;
 
-use splice_gateway_core::{
-    CloseReason, Destination, Directory, Match, Miss,
-    http::{Exchange, HeadBuffer, Rejection, RequestHead},
-};
+use splice_gateway_core::{CloseReason, Destination, Directory, Match, http::RoutedRequest};
 use splice_io::{Read, Stream};
 
-use super::client_stream::{ClientStream, HttpConnection, RequestContext};
+use super::client_stream::{ClientStream, HttpConnection};
 
 pub(super) const READ_LEN: usize = 16 << 10;
 
@@ -21,70 +18,35 @@ pub(super) enum Progress {
 }
 
 impl HttpConnection {
-    pub(super) fn new(stream: Stream, destination: Box<Destination>) -> Self {
-        let context = RequestContext { destination, has_routed_request: false };
-        Self { stream, head: HeadBuffer::default(), context }
-    }
-
-    /// Returns whether it has served a request, and nothing of the next has arrived.
-    pub(super) fn is_idle(&self) -> bool {
-        self.context.has_routed_request && self.head.is_empty()
-    }
-
     /// Reads at most once, so that a client cannot occupy its worker.
     pub(super) fn read_request(mut self, directory: &Directory) -> io::Result<Progress> {
         self.stream.flush()?;
-        let mut parsed = self.head.parse_request();
-        if matches!(parsed, Ok(None)) {
+        if !self.reader.has_unparsed_bytes() {
             match self.stream.read_into(&mut [0; READ_LEN])? {
-                Read::Data(data) => self.head.push_bytes(data),
+                Read::Data(data) => self.reader.push_bytes(data),
                 Read::Blocked => {}
                 Read::End => {
                     self.stream.finish()?;
                     return Err(io::Error::other("the client closed before its HTTP request"));
                 }
             }
-            parsed = self.head.parse_request();
         }
-        match parsed {
+        match self.reader.route_request(directory) {
             Ok(None) => Ok(Progress::Incomplete(self)),
-            Ok(Some(request)) => self.route_request(request, directory),
+            Ok(Some(RoutedRequest { exchange, destination, found })) => {
+                let stream = ClientStream { stream: self.stream, exchange: Some(exchange) };
+                Ok(Progress::Routed(stream, destination, found))
+            }
             Err(rejection) => {
-                self.reject_request(&rejection, CloseReason::HandshakeFailed, rejection.to_string())
+                // A client that has left no space for this short response gets a truncated one.
+                self.stream.write(rejection.encode_response().as_bytes())?;
+                self.stream.finish()?;
+                Ok(Progress::Rejected(
+                    self.stream,
+                    rejection.get_close_reason(),
+                    rejection.to_string(),
+                ))
             }
         }
-    }
-
-    fn route_request(
-        mut self,
-        request: RequestHead,
-        directory: &Directory,
-    ) -> io::Result<Progress> {
-        let (RequestHead { authority, path, .. }, context) = (&request, &mut self.context);
-        let mut destination = *context.destination.clone();
-        context.has_routed_request = true;
-        let rejection = match directory.route_request(&mut destination, authority, path) {
-            Ok(found) => {
-                let exchange = Exchange::new(request, self.head);
-                let stream = ClientStream::with_exchange(self.stream, exchange, self.context);
-                return Ok(Progress::Routed(stream, destination, found));
-            }
-            Err(Miss::NoUrl) => Rejection::NoService,
-            Err(Miss::OwnerPending) => Rejection::OwnerPending,
-        };
-        let detail = format!("{destination}: {rejection}");
-        self.reject_request(&rejection, CloseReason::NoService, detail)
-    }
-
-    fn reject_request(
-        mut self,
-        rejection: &Rejection,
-        reason: CloseReason,
-        detail: String,
-    ) -> io::Result<Progress> {
-        // A client that has left no space for this short response gets a truncated one.
-        self.stream.write(rejection.encode_response().as_bytes())?;
-        self.stream.finish()?;
-        Ok(Progress::Rejected(self.stream, reason, detail))
     }
 }

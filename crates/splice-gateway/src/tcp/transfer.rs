@@ -4,13 +4,18 @@ use std::net::SocketAddr;
 
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
-use serde_bytes::ByteBuf;
-use splice_gateway_core::{Admission, ClientKey, Lease, StreamKey, http::HeadBuffer};
+use splice_gateway_core::{
+    Admission, ClientKey, Lease, StreamKey,
+    http::{Exchange, RequestReader},
+    relay::TcpRelay,
+    upgrade::format::{ExchangeState, RelayState, RequestReaderState},
+};
+use splice_io::Stream;
 use splice_proto::{frame::ConnectionInfo, listen::RouteStamp};
 
 use super::{
-    client::{Client, InputState, OutputState},
-    client_stream::{ClientStream, HttpConnection, HttpState, RequestContext},
+    client::Client,
+    client_stream::{ClientStream, HttpConnection},
     clients::Clients,
     connection::{Connection, Origin, RoutedConnection, UnroutedConnection},
     driver::{Message, TcpResources},
@@ -26,12 +31,7 @@ use crate::{
 pub(crate) struct ClientState {
     origin: OriginState,
     stream: ClientStreamState,
-    backlog: Vec<ByteBuf>,
-    unflushed_len: u32,
-    withheld_len: u32,
-    undelivered_len: u32,
-    input_state: InputState,
-    output_state: OutputState,
+    relay: RelayState,
     socket_buffer_size: usize,
 }
 
@@ -46,7 +46,7 @@ pub(crate) struct ConnectionState {
 enum Stage {
     ProxyHeader(DescriptorIndex),
     Hello(DescriptorIndex),
-    Request(ExportedStream, HeadBuffer, RequestContext),
+    Request(ExportedStream, RequestReaderState),
     Rejected(ExportedStream),
     Routed(ClientStreamState, Box<ConnectionInfo>, Box<RouteStamp>),
 }
@@ -61,7 +61,7 @@ struct OriginState {
 #[derive(Serialize, Deserialize)]
 struct ClientStreamState {
     stream: ExportedStream,
-    http: Option<Box<HttpState>>,
+    exchange: Option<ExchangeState>,
 }
 
 impl Clients {
@@ -72,16 +72,10 @@ impl Clients {
     ) -> Result<ClientState> {
         let client = &self.table[key];
         debug_assert!(client.staged.is_none());
-        let chunks = client.backlog.iter().flat_map(|backlog| backlog.list_chunks());
         Ok(ClientState {
             origin: client.origin.export_state(),
-            stream: client.stream.export_state(descriptors)?,
-            backlog: chunks.map(ByteBuf::from).collect(),
-            unflushed_len: client.unflushed_len,
-            withheld_len: client.withheld_len,
-            undelivered_len: client.undelivered_len,
-            input_state: client.input_state,
-            output_state: client.output_state,
+            stream: ClientStreamState::new(&client.stream, &client.relay.exchange, descriptors)?,
+            relay: client.relay.export_state(),
             socket_buffer_size: self.socket_buffers.get_buffer_size(key),
         })
     }
@@ -94,17 +88,11 @@ impl Clients {
         state: ClientState,
         descriptors: &mut ImportedDescriptors,
     ) -> Result<()> {
-        let stream = ClientStream::import_state(state.stream, descriptors)?;
-        let mut client =
-            Client::new(stream, Origin::import_state(state.origin, &self.admission), lease);
-        for chunk in &state.backlog {
-            client.backlog.get_or_insert_default().push_bytes(chunk);
-        }
-        client.stream_key = stream_key;
-        client.unflushed_len = state.unflushed_len;
-        client.withheld_len = state.withheld_len;
-        client.undelivered_len = state.undelivered_len;
-        (client.input_state, client.output_state) = (state.input_state, state.output_state);
+        let ClientStream { stream, exchange } =
+            ClientStream::import_state(state.stream, descriptors)?;
+        let relay = TcpRelay::import_state(state.relay, stream_key, exchange);
+        let origin = Origin::import_state(state.origin, &self.admission);
+        let mut client = Client::new(stream, relay, origin, lease);
         if stream_key.is_some() {
             Source::Client(key).register_socket(&self.registry, &mut client.stream)?;
         }
@@ -139,10 +127,9 @@ impl TcpResources {
             Stage::Hello(socket) => {
                 Phase::Hello { socket: descriptors.take(socket)?, is_closed: false }
             }
-            Stage::Request(stream, head, context) => Phase::Request(HttpConnection {
+            Stage::Request(stream, reader) => Phase::Request(HttpConnection {
                 stream: descriptors.take_stream(stream)?,
-                head,
-                context,
+                reader: RequestReader::import_state(reader),
             }),
             Stage::Rejected(stream) => Phase::Rejected(descriptors.take_stream(stream)?),
             Stage::Routed(stream, info, stamp) => {
@@ -171,7 +158,11 @@ impl Connection {
         let (origin, stage) = match self {
             Self::Routed(RoutedConnection { stream, origin, info, stamp, .. }) => (
                 origin,
-                Stage::Routed(stream.export_state(descriptors)?, info.clone(), stamp.clone()),
+                Stage::Routed(
+                    ClientStreamState::new(&stream.stream, &stream.exchange, descriptors)?,
+                    info.clone(),
+                    stamp.clone(),
+                ),
             ),
             Self::Unrouted(UnroutedConnection { phase, origin }) => {
                 (origin, phase.export_state(descriptors)?)
@@ -187,8 +178,8 @@ impl Phase {
             Self::ProxyHeader { socket, .. } => Stage::ProxyHeader(descriptors.push(socket)),
             Self::Hello { socket, .. } => Stage::Hello(descriptors.push(socket)),
             Self::Tls { .. } => bail!("a TLS handshake is unfinished"),
-            Self::Request(HttpConnection { stream, head, context }) => {
-                Stage::Request(descriptors.push_stream(stream)?, head.clone(), context.clone())
+            Self::Request(HttpConnection { stream, reader }) => {
+                Stage::Request(descriptors.push_stream(stream)?, reader.export_state())
             }
             Self::Rejected(stream) => Stage::Rejected(descriptors.push_stream(stream)?),
         })
@@ -208,19 +199,25 @@ impl Origin {
     }
 }
 
-impl ClientStream {
-    fn export_state<'a>(
-        &'a self,
+impl ClientStreamState {
+    fn new<'a>(
+        stream: &'a Stream,
+        exchange: &Option<Box<Exchange>>,
         descriptors: &mut ExportedDescriptors<'a>,
-    ) -> Result<ClientStreamState> {
-        let stream = descriptors.push_stream(&self.stream)?;
-        Ok(ClientStreamState { stream, http: self.http.clone() })
+    ) -> Result<Self> {
+        let exchange = exchange.as_deref().map(Exchange::export_state);
+        Ok(Self { stream: descriptors.push_stream(stream)?, exchange })
     }
+}
 
+impl ClientStream {
     fn import_state(
         state: ClientStreamState,
         descriptors: &mut ImportedDescriptors,
     ) -> Result<Self> {
-        Ok(Self { stream: descriptors.take_stream(state.stream)?, http: state.http })
+        Ok(Self {
+            stream: descriptors.take_stream(state.stream)?,
+            exchange: state.exchange.map(Exchange::import_state),
+        })
     }
 }

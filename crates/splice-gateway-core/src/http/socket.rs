@@ -1,0 +1,70 @@
+//! A client's connection, as the tunnel stream of one exchange sees it.
+
+use std::io::{self, IoSlice};
+
+use super::exchange::Exchange;
+use crate::relay::{ClientSocket, InputEnd, TcpSocket};
+
+/// Bounds the bytes of later requests that one read can bring.
+const MAX_READ_LEN: usize = 32 << 10;
+
+/// Its input ends with the exchange, and its FIN leaves a reusable connection open.
+pub(crate) struct ExchangeSocket<'a, S> {
+    pub(crate) socket: &'a mut S,
+    pub(crate) exchange: &'a mut Exchange,
+}
+
+impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
+    fn read(
+        &mut self,
+        limit: usize,
+        handle_data: impl FnMut(&[u8]),
+    ) -> io::Result<Option<InputEnd>> {
+        let Self { socket, exchange } = self;
+        if exchange.is_complete() {
+            return Ok(Some(InputEnd::Finished));
+        }
+        if exchange.needs_input()
+            && let Some(end) =
+                socket.read(limit.min(MAX_READ_LEN), |data| exchange.push_input(data))?
+        {
+            return Ok(Some(end));
+        }
+        exchange.take_input(limit, handle_data).map(|()| None)
+    }
+
+    fn is_writable(&self) -> bool {
+        self.socket.is_writable()
+    }
+
+    fn write(&mut self, slices: &[IoSlice]) -> io::Result<usize> {
+        self.socket.write(slices)
+    }
+
+    fn finish(&mut self) -> io::Result<bool> {
+        self.exchange.finish_output();
+        if self.exchange.is_reusable() { self.socket.flush() } else { self.socket.finish() }
+    }
+
+    fn flush(&mut self) -> io::Result<bool> {
+        self.socket.flush()
+    }
+}
+
+impl<S: TcpSocket> TcpSocket for ExchangeSocket<'_, S> {
+    fn is_readable(&self) -> bool {
+        self.exchange.has_deliverable_input()
+            || self.exchange.is_complete()
+            || self.socket.is_readable()
+    }
+
+    fn check_error(&mut self) -> io::Result<()> {
+        self.socket.check_error()
+    }
+
+    /// The kernel delivers the output of a connection that stays open.
+    fn get_unacknowledged_len(&mut self) -> usize {
+        let is_delivered = self.exchange.is_reusable() && self.socket.flush().unwrap_or(true);
+        if is_delivered { 0 } else { self.socket.get_unacknowledged_len() }
+    }
+}

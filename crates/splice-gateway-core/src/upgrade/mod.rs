@@ -1,0 +1,3 @@
+//! The transfer of connections from a running gateway process to a new one.
+
+pub mod format;
