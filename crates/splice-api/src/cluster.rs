@@ -71,6 +71,21 @@ pub struct Status {
     pub problems: Option<Vec<Problem>>,
     /// How many more voters may fail without loss of the quorum.
     pub quorum_margin: Option<u32>,
+    /// The services that ask for a replica.
+    #[serde(default)]
+    pub replicated_service_count: u32,
+    /// Those of them that have none in sync.
+    #[serde(default)]
+    pub unprotected_service_count: u32,
+    /// Up to 100 of them.
+    #[serde(default)]
+    pub unprotected_services: Vec<Service>,
+    /// The failovers in the life of the cluster.
+    #[serde(default)]
+    pub failover_count: u64,
+    /// The last 100 of them, oldest first.
+    #[serde(default)]
+    pub failovers: Vec<crate::Failover>,
 }
 
 /// Grants a browser read-only access to the dashboard.
@@ -95,6 +110,9 @@ pub struct Member {
     pub log_lag: Option<u64>,
     /// It answers the leader. `None` from a leader of release 0.1.0.
     pub is_live: Option<bool>,
+    /// `None` if the node or the leader is of release 0.2.0, or the node has not answered yet.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub release: Option<crate::Release>,
 }
 
 /// Adds a running control node as a learner, and makes it a voter once it has caught up.

@@ -39,6 +39,10 @@ pub struct Launch {
     /// The target of a move waits for a checkpoint. Otherwise the instance is the first of its
     /// generation, and starts with empty state.
     pub is_move_target: bool,
+    /// The instance stores the holder's checkpoints until a route names it as the holder.
+    /// `is_move_target` is set too.
+    #[serde(default)]
+    pub is_replica: bool,
     /// The instance enforces this roster from its first link on. Fencing relies on that.
     pub roster: GatewayRoster,
 }

@@ -19,6 +19,8 @@ mod moves;
 mod node;
 mod pool;
 mod problem;
+mod release;
+mod replica;
 mod report;
 mod rollout;
 #[cfg(feature = "openapi")]
@@ -41,6 +43,8 @@ pub use moves::*;
 pub use node::*;
 pub use pool::*;
 pub use problem::*;
+pub use release::*;
+pub use replica::*;
 pub use report::*;
 pub use rollout::*;
 pub use service::*;

@@ -46,6 +46,9 @@ pub struct AgentHeartbeat {
     pub missing_address_count: u32,
     /// The agent cannot write the files of a launch.
     pub has_data_directory_failed: bool,
+    /// `None` from release 0.2.0, whose agent cannot start a replica.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub release: Option<crate::Release>,
 }
 
 /// A registered host.
@@ -126,6 +129,11 @@ pub struct GatewayHeartbeat {
     /// The version of the refusals that each instance of a `RouteFence` has acknowledged to it.
     pub relayed_refusals: std::collections::BTreeMap<splice_proto::id::InstanceId, MapVersion>,
     pub profile: crate::GatewayProfile,
+    /// `None` from release 0.2.0.
+    #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
+    pub release: Option<crate::Release>,
+    /// Neither this process nor an old one that still serves clients is of release 0.2.0.
+    pub supports_replicas: bool,
 }
 
 /// Why a gateway cannot accept a service's clients.
@@ -163,4 +171,6 @@ pub struct InstanceHeartbeat {
     pub linked_gateways: Vec<Incarnation>,
     /// For how long the service has left a health check unanswered. `None` makes no statement.
     pub unresponsive_ms: Option<u64>,
+    /// The holder's minimum interval between checkpoints. `None` makes no statement.
+    pub checkpoint_interval_ms: Option<u64>,
 }

@@ -44,6 +44,8 @@ pub enum ProblemKind {
     ServiceUnavailable,
     ServiceUnreachable,
     ListenPending,
+    ServiceUnprotected,
+    SlowCheckpoints,
     /// A kind that a later release has added.
     #[serde(other)]
     Other,

@@ -27,7 +27,7 @@ pub enum InstanceReport {
     Released { epoch: Epoch, statistics: HandoverStatistics },
     /// The source will never release to the target epoch `epoch`.
     Aborted { epoch: Epoch, reason: String, is_retryable: bool },
-    /// It holds the service at `epoch`.
+    /// It holds the service at `epoch`. A promoted replica reports this once it has restored.
     Active { epoch: Epoch },
     /// Answers `InstanceView::activity_query`: it does not hold the service.
     Inactive { query: MapVersion },
@@ -47,6 +47,17 @@ pub enum InstanceReport {
     /// The service has finished, and is deleted once its holder is gone. It needs
     /// `InstanceView::can_finish`.
     Finished,
+    /// Answers `InstanceView::should_report_replica_support`, with the reason if it cannot
+    /// replicate.
+    ReplicaSupport { refusal: Option<String> },
+    /// The holder has closed its gate, and the replica of `epoch` has acknowledged a checkpoint.
+    ReplicaInSync { epoch: Epoch },
+    /// The holder asks control to drop the replica of `epoch`.
+    ReplicaLost { epoch: Epoch, reason: String },
+    /// The replica of `epoch` does not hear the holder, and asks for its promotion.
+    HolderLost { epoch: Epoch },
+    /// Answers `InstanceView::replica_query`.
+    ReplicaQueryAnswered { query: MapVersion },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -30,6 +30,12 @@ pub struct ServiceSpec {
     /// An absolute path. `None` gives the service a directory of its own on each host.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub working_directory: Option<String>,
+    /// With 1, a replica in another failure domain replaces a lost holder with no loss of state or
+    /// connections. It is 0 by default, because that doubles the service's memory and adds a round
+    /// trip to its output. Set it for state that nothing can recompute. See
+    /// `journal/replica-control.md`.
+    #[serde(default, skip_serializing_if = "crate::replica::is_zero")]
+    pub replicas: u32,
 }
 
 impl ServiceSpec {
@@ -59,6 +65,9 @@ pub struct ServiceUpdate {
     /// Removes these variables, if they exist.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub unset_environment: Vec<String>,
+    /// It takes effect at once, without a new revision.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replicas: Option<u32>,
 }
 
 /// A service and its route. It omits the environment, which may hold secrets.
@@ -103,6 +112,19 @@ pub struct Service {
     /// The running revision or program has not yet been healthy for its minimum time.
     #[serde(default)]
     pub is_on_trial: bool,
+    /// The value of `ServiceSpec::replicas`.
+    #[serde(default)]
+    pub replica_count: u32,
+    #[serde(default)]
+    pub replicas: Vec<crate::Replica>,
+    /// Why no replica is in sync, although `replica_count` asks for one.
+    #[serde(default)]
+    pub unprotected_reason: Option<String>,
+    /// Why the holder cannot replicate.
+    #[serde(default)]
+    pub replica_refusal: Option<String>,
+    #[serde(default)]
+    pub failover_count: u32,
 }
 
 /// One instance at one private address.

@@ -29,6 +29,8 @@ pub struct ServiceTemplate {
     pub matchmakers: Vec<String>,
     /// How many of its services may exist at once. Default 10,000.
     pub max_services: Option<u32>,
+    #[serde(skip_serializing_if = "crate::replica::is_zero")]
+    pub replicas: u32,
 }
 
 /// Creates a service from a template.

@@ -236,4 +236,17 @@ pub struct InstanceView {
     /// Report `RefusalsApplied` for each new version.
     #[serde(default)]
     pub refusals: Refusals,
+    /// Answer with `InstanceReport::ReplicaSupport`. A restore may set it again.
+    #[serde(default)]
+    pub should_report_replica_support: bool,
+    /// The replica, from its `Ready` report until it is dropped or promoted.
+    #[serde(default)]
+    pub replica: Option<Placement>,
+    /// No replica up to this epoch, other than the route's holder, will be promoted.
+    #[serde(default)]
+    pub dropped_replica_epoch: Epoch,
+    /// Control must choose between the holder and the replica, and keeps one that it can reach.
+    /// Both answer each new value at once with `InstanceReport::ReplicaQueryAnswered`.
+    #[serde(default)]
+    pub replica_query: Option<MapVersion>,
 }

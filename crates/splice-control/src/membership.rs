@@ -34,6 +34,7 @@ impl Consensus {
             member_id,
             address: peer.address,
             is_live: Some(self.is_member_live(member_id)),
+            release: None,
             is_voter: membership.voter_ids().any(|id| id == member_id),
             log_lag: get_matched_index(&metrics, member_id)
                 .map(|index| metrics.last_log_index.unwrap_or(0).saturating_sub(index)),

@@ -15,7 +15,8 @@ use splice_api::{
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
 use crate::{
-    AffinityStep, KeyUse, OwnershipStep, RecoveryStep, Stored, TemplateCommand, WatchStep,
+    AffinityStep, KeyUse, OwnershipStep, RecoveryStep, ReplicaStep, Stored, TemplateCommand,
+    WatchStep,
 };
 
 /// The SHA-256 hash of a join token.
@@ -213,6 +214,10 @@ pub enum Decision {
     Steer(AffinityStep),
     /// Starts an operation that evens out the hosts' loads.
     Rebalance(Vec<Relocation>),
+    Replicate {
+        service_id: ServiceId,
+        step: ReplicaStep,
+    },
 }
 
 /// One move of a [`Decision::Rebalance`].

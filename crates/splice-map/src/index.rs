@@ -33,6 +33,9 @@ pub(crate) struct Index {
     pub in_transition: BTreeSet<ServiceId>,
     /// The services that have an instance whose exit no agent would report.
     pub unsupervised: BTreeSet<ServiceId>,
+    /// The services that ask for a replica, and those of them that have none in sync.
+    pub replicated: BTreeSet<ServiceId>,
+    pub unprotected: BTreeSet<ServiceId>,
     pub listen_urls: ListenTable<ServiceId>,
     /// The services with a pending URL, or with a loss that some gateway may not have applied.
     pub changing_ownership: BTreeSet<ServiceId>,
@@ -95,6 +98,12 @@ impl Index {
         if !service.ownership.is_fenced() {
             edit.apply_to_set(&mut self.unfenced, id);
         }
+        if service.is_replicated() {
+            edit.apply_to_set(&mut self.replicated, id);
+        }
+        if service.is_unprotected() {
+            edit.apply_to_set(&mut self.unprotected, id);
+        }
         if is_in_transition(service) {
             edit.apply_to_set(&mut self.in_transition, id);
         }
@@ -150,5 +159,8 @@ fn is_in_transition(service: &ServiceRecord) -> bool {
         .iter()
         .any(|record| record.status.phase != MovePhase::Queued || !service.has_agent());
     !service.is_deleted
-        && (service.is_unavailable() || has_unindexed_move || service.get_open_trial().is_some())
+        && (service.is_unavailable()
+            || has_unindexed_move
+            || service.get_open_trial().is_some()
+            || service.replication.is_changing())
 }

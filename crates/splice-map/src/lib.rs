@@ -24,6 +24,6 @@ pub use command::{Applied, Command, Decision, Proposal, Relocation, Reply, Token
 pub use format::{DecodeError, FormatVersion, Since2, Since3, Stored};
 pub use map::RouteMap;
 pub use scheduler::{Scheduler, SchedulerConfig};
-pub use service::{HolderFault, OwnershipStep};
+pub use service::{HolderFault, OwnershipStep, ReplicaStep};
 pub use snapshot::SnapshotError;
 pub use state::{KeyRegistry, KeyUse};

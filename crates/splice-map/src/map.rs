@@ -34,6 +34,7 @@ struct PreviousView {
     route: Option<Route>,
     suspected_version: Option<MapVersion>,
     query: Option<ActivityQuery>,
+    replica_query: Option<MapVersion>,
     instances: Vec<InstanceRecord>,
 }
 
@@ -138,6 +139,7 @@ impl RouteMap {
             route: Some(service.route.clone()),
             suspected_version: service.suspected_version,
             query: service.recovery.query,
+            replica_query: service.replication.get_query().map(|query| query.version),
             instances: service.instances.clone(),
         };
         let result = update(service, &mut self.cluster);
@@ -189,7 +191,8 @@ impl RouteMap {
             self.group_changes.record_change(group, service_count, version, service_id);
             self.cluster.topics.push(Topic::Group(group.to_owned()));
         }
-        let mut has_changed = service.recovery.query != previous.query;
+        let mut has_changed = service.recovery.query != previous.query
+            || service.replication.get_query().map(|query| query.version) != previous.replica_query;
         for instance in iter_changed_instances(&previous.instances, service) {
             has_changed = true;
             if service.has_agent() {

@@ -4,7 +4,8 @@ use std::cmp::Reverse;
 
 use splice_api::{
     ApiError, AuditEntry, AuditQuery, Directive, ErrorCode, Instance, Launch, Move, MoveMode,
-    MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Service, strip_process_output,
+    MovePhase, MoveQuery, Operation, OperationId, PolicyStatus, Replica, Service,
+    strip_process_output,
 };
 use splice_proto::id::{InstanceId, MoveId, ServiceId};
 
@@ -197,7 +198,52 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         revision: service.revisions.running.revision_index + 1,
         pending_revision: service.revisions.get_pending_index().map(|index| index + 1),
         is_on_trial: service.get_open_trial().is_some(),
+        replica_count: service.spec.replicas,
+        replicas: describe_replica(service).into_iter().collect(),
+        unprotected_reason: describe_unprotected_reason(service),
+        replica_refusal: get_replica_refusal(service).cloned(),
+        failover_count: service.replication.failover_count,
     }
+}
+
+fn describe_replica(service: &ServiceRecord) -> Option<Replica> {
+    let (instance, state) = (service.get_replica()?, service.replication.replica.as_ref()?.state);
+    Some(Replica {
+        instance_id: instance.id(),
+        host: instance.host.clone(),
+        pid: instance.pid,
+        state,
+    })
+}
+
+fn get_replica_refusal(service: &ServiceRecord) -> Option<&String> {
+    let support = service.get_holder()?.replica_support.as_ref()?;
+    support.as_ref().err().filter(|_| service.is_replicated())
+}
+
+/// Returns `None` if a replica is in sync, or the service asks for none.
+pub(crate) fn describe_unprotected_reason(service: &ServiceRecord) -> Option<String> {
+    let replication = service.is_unprotected().then_some(&service.replication)?;
+    if let Some(refusal) = get_replica_refusal(service) {
+        return Some(format!("the holder cannot replicate: {refusal}"));
+    }
+    let waiting_for = match (describe_replica(service), service.get_active_move()) {
+        (Some(Replica { host, pid: None, .. }), _) => {
+            format!("the replica on host {host} to start")
+        }
+        (Some(Replica { host, .. }), _) => format!("the replica on host {host} to copy the state"),
+        (None, Some(record)) => format!("move {}", record.id()),
+        _ if !service.is_idle() => "an active holder".to_owned(),
+        _ if !service.needs_replica() => {
+            "the holder to report that it can replicate, which needs an SDK of release 0.3.0"
+                .to_owned()
+        }
+        _ => replication.waiting_for.clone().unwrap_or_else(|| "a host".to_owned()),
+    };
+    Some(match replication.last_failure.as_deref().map(strip_process_output) {
+        Some(failure) => format!("waiting for {waiting_for}; {failure}"),
+        None => format!("waiting for {waiting_for}"),
+    })
 }
 
 /// Describes what the queued moves of `service` wait for, as far as the map knows.
@@ -218,6 +264,9 @@ pub(crate) fn describe_holder_wait(service: &ServiceRecord) -> Option<String> {
     if let Some(query) = service.recovery.query {
         let host = &service.get_instance(query.instance_id)?.host;
         return Some(format!("the instance on host {host} to answer whether it is active"));
+    }
+    if service.replication.deposed_id.is_some() {
+        return Some(format!("the replica on host {} to activate", service.get_holder()?.host));
     }
     if service.route.holder.is_some() {
         return None;

@@ -104,6 +104,10 @@ impl RouteMap {
                 refusals: Default::default(),
                 is_move_urgent: false,
                 revoked_key_ids: Vec::new(),
+                should_report_replica_support: false,
+                replica: None,
+                dropped_replica_epoch: Epoch::default(),
+                replica_query: None,
             };
             return Ok(WatchEvent::Snapshot { version, view });
         };
@@ -131,6 +135,11 @@ impl RouteMap {
             is_finished: service.recovery.is_finished,
             refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),
+            should_report_replica_support: service.is_replicated()
+                && instance.replica_support.is_none(),
+            replica: service.replication.get_ready_placement(),
+            dropped_replica_epoch: service.replication.dropped_epoch,
+            replica_query: service.replication.get_query().map(|query| query.version),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

@@ -91,6 +91,10 @@ pub struct LaunchSettings {
     /// service has a directory of its own on each host.
     #[arg(long, value_name = "DIR")]
     pub working_directory: Option<String>,
+    /// With 1, a replica on another host takes over from a lost holder, and no client notices. It
+    /// doubles the service's memory, and adds a round trip to its output.
+    #[arg(long, value_name = "COUNT", value_parser = clap::value_parser!(u32).range(..=i64::from(splice_api::MAX_REPLICAS)))]
+    pub replicas: Option<u32>,
     /// The program that agents start, and its arguments.
     #[arg(last = true)]
     pub command: Vec<String>,
@@ -206,6 +210,7 @@ async fn create_service(session: &Session, arguments: CreateArguments) -> Result
         labels: definition.settings.labels.into_iter().collect(),
         group,
         host,
+        replicas: definition.settings.replicas.unwrap_or(0),
         working_directory: resolve_directory(definition.settings.working_directory)?
             .filter(|path| !path.is_empty()),
     };
@@ -255,6 +260,7 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
         working_directory: resolve_directory(definition.settings.working_directory)?,
         set_environment: set_environment.into_iter().collect(),
         unset_environment,
+        replicas: definition.settings.replicas,
     };
     ensure!(
         update != ServiceUpdate { expected_version, ..ServiceUpdate::default() },

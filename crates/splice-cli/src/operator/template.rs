@@ -73,6 +73,7 @@ pub async fn run_command(session: &Session, command: TemplateCommand) -> Result<
                     .filter(|path| !path.is_empty()),
                 matchmakers,
                 max_services,
+                replicas: settings.replicas.unwrap_or(0),
             };
             let request = client.put(fill_parameter(path::TEMPLATE, &name)).json(&template);
             session.commit(request, format!("set template {name}")).await

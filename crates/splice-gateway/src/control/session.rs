@@ -345,6 +345,8 @@ impl Session {
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
             supports_extended_urls: true,
+            release: Some(splice_api::Release::get_current()),
+            supports_replicas: true,
             profile: build_profile(
                 &data_path.config,
                 self.lifecycle.get() != Lifecycle::Running || data_path.admission.is_full(),

@@ -3,7 +3,7 @@
 use splice_api::{AddressPolicy, MoveMode, MoveOutcome, MovePhase};
 use splice_proto::id::{MoveId, ServiceId};
 
-use crate::{Decision, RouteMap, service::Location};
+use crate::{Decision, ReplicaStep, RouteMap, service::Location};
 
 impl RouteMap {
     pub(super) fn apply_decision(&mut self, decision: Decision) {
@@ -74,6 +74,13 @@ impl RouteMap {
             Decision::ChangeOwnership { service_id, step } => {
                 self.update_service(service_id, |service, cluster| {
                     service.ownership.apply_step(step, cluster);
+                });
+            }
+            Decision::Replicate { step: ReplicaStep::Launch { host }, .. }
+                if !self.accepts_instance(&host) => {}
+            Decision::Replicate { service_id, step } => {
+                self.update_service(service_id, |service, cluster| {
+                    service.apply_replica_step(step, cluster);
                 });
             }
             Decision::Watch(step) => self.apply_watch_step(step),

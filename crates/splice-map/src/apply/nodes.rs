@@ -74,7 +74,11 @@ impl RouteMap {
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
         self.update_host_instances(name, |service, instance_id, cluster| {
-            service.handle_exit(instance_id, "an operator removed the host".to_owned(), cluster);
+            let reason = "an operator removed the host";
+            if service.is_holder(instance_id) {
+                service.promote_replica(reason, cluster);
+            }
+            service.handle_exit(instance_id, reason.to_owned(), cluster);
         });
         if let Some(host) = self.cluster.hosts.remove(name) {
             self.remove_pool_if_unused(&host.registration);
@@ -225,6 +229,15 @@ impl RouteMap {
         if self.cluster.hosts.values().all(|host| host.registration.pool != *pool) {
             self.cluster.pools.remove(pool);
             self.update_groups(|_| true);
+        }
+    }
+
+    /// Drops the replicas on `host`. The scheduler rebuilds them elsewhere.
+    pub(super) fn drop_host_replicas(&mut self, host: &str) {
+        let replicas =
+            self.iter_host_instances(host).filter(|(service, it)| service.is_replica(it.id()));
+        for service_id in replicas.map(|(service, _)| service.id()).collect::<Vec<_>>() {
+            self.update_service(service_id, |service, _| service.drop_replica());
         }
     }
 

@@ -87,6 +87,9 @@ impl RouteMap {
             .with_pacing(0, max_concurrent_moves)?;
         let is_cordoned = self.cluster.get_host(&host)?.is_cordoned;
         self.cordon_host(&host, is_cordoned || !dry_run)?;
+        if !dry_run {
+            self.drop_host_replicas(&host);
+        }
         options.evacuated_host = Some(host.clone());
         let selection = Selection { host: Some(host), ..Selection::default() };
         let template = MoveRequest { address, force, ..MoveRequest::default() };

@@ -56,7 +56,9 @@ impl RouteMap {
         } else {
             for mut service in adoption.services.into_values() {
                 // This cluster would still have the record if one of its instances could be running.
-                service.instances.retain(|_| is_other_cluster);
+                // Without the gateways' inventories, a deposed holder could pass for the current one.
+                let may_be_holder = is_other_cluster && service.spec.replicas == 0;
+                service.instances.retain(|_| may_be_holder);
                 self.restore_or_skip_service(service);
             }
             self.restore_policy(adoption.policy.policy.take());
@@ -145,6 +147,7 @@ impl RouteMap {
         }
         let cluster = &mut self.cluster;
         service.ownership = Default::default();
+        service.forget_replica();
         (service.trial, service.activation, service.definition_version) = (None, None, None);
         service.version = cluster.version;
         service.last_epoch = Epoch(cluster.version.0);

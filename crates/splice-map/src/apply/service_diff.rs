@@ -38,6 +38,7 @@ fn list_lines(spec: &ServiceSpec) -> BTreeSet<String> {
         environment,
         labels,
         working_directory,
+        replicas,
         name: _,
         group: _,
         host: _,
@@ -48,5 +49,6 @@ fn list_lines(spec: &ServiceSpec) -> BTreeSet<String> {
     lines.extend(environment.keys().map(|key| format!("environment {key:?}")));
     lines.extend(labels.iter().map(|(key, value)| format!("label {key:?} = {value:?}")));
     lines.extend(working_directory.iter().map(|path| format!("working_directory {path:?}")));
+    lines.extend((*replicas > 0).then(|| format!("replicas {replicas}")));
     lines
 }

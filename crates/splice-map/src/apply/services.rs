@@ -2,8 +2,8 @@
 
 use serde_with::ser::SerializeAsWrap;
 use splice_api::{
-    ApiError, ErrorCode, LAUNCH_FILE_VARIABLE, MoveOutcome, ServiceSpec, ServiceUpdate,
-    validate_name,
+    ApiError, ErrorCode, LAUNCH_FILE_VARIABLE, MAX_REPLICAS, MoveOutcome, ServiceSpec,
+    ServiceUpdate, validate_name,
 };
 use splice_proto::id::{MapVersion, ServiceId};
 
@@ -45,6 +45,7 @@ impl RouteMap {
             command: update.command.unwrap_or(current.command),
             environment: update.environment.unwrap_or(current.environment),
             labels: update.labels.unwrap_or(current.labels),
+            replicas: update.replicas.unwrap_or(current.replicas),
             working_directory: (update.working_directory.or(current.working_directory))
                 .filter(|path| !path.is_empty()),
             ..current
@@ -67,7 +68,7 @@ impl RouteMap {
     pub(super) fn replace_definition(&mut self, service_id: ServiceId, spec: ServiceSpec) {
         self.update_definition(service_id, |service, cluster| {
             service.replace_spec(spec, cluster);
-            service.recovery.launch_due_at_ms = 0;
+            (service.recovery.launch_due_at_ms, service.replication.launch_due_at_ms) = (0, 0);
         });
     }
 
@@ -213,6 +214,10 @@ pub(super) fn validate_spec(spec: &ServiceSpec, version: FormatVersion) -> Resul
     validate_name("service", &spec.name)?;
     validate_name("group", spec.group_name())?;
     check_range("the number of listen URLs", spec.listen.len(), 1..=MAX_LISTEN_URLS)?;
+    check_range("replicas", spec.replicas, 0..=MAX_REPLICAS)?;
+    if spec.replicas > 0 && spec.command.is_empty() {
+        return reject("replicas need a command, because agents start them".to_owned());
+    }
     let encoded = version.encode_value(&SerializeAsWrap::<_, Stored>::new(spec));
     check_range("the definition's size in bytes", encoded.len(), 0..=MAX_SPEC_BYTES)?;
     for (index, url) in spec.listen.iter().enumerate() {

@@ -226,6 +226,7 @@ fn fill_template(
         labels,
         group,
         host: None,
+        replicas: template.replicas,
         working_directory,
     })
 }

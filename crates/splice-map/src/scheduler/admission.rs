@@ -1,4 +1,4 @@
-//! Admission: first instances, then single moves, then the moves of operations by due time.
+//! Admission: first instances, then replicas, then single moves, then the moves of operations by due time.
 
 use std::{
     cmp::Reverse,
@@ -8,10 +8,12 @@ use std::{
 use rand::Rng;
 use rustc_hash::FxHashSet;
 use splice_api::{AddressPolicy, MoveMode, MovePhase, OperationId};
+use splice_proto::id::MoveId;
 
 use super::{
     Observation,
     capacity::{Blocker, Capacity, RATE_WINDOW_MS, require},
+    replicas::plan_replicas,
     reservations::Reservations,
 };
 use crate::{
@@ -44,6 +46,7 @@ pub(super) fn plan_admissions(
     let mut queue_heads = map.index.queues.values().filter_map(|queue| queue.first());
     let has_work = launches.peek().is_some()
         || queue_heads.any(|((due_at_ms, _), _)| *due_at_ms <= now_ms)
+        || observation.iter_due_replicas().next().is_some()
         || (should_scan && !map.index.moves.is_empty());
     if !has_work {
         return false;
@@ -63,9 +66,19 @@ pub(super) fn plan_admissions(
         }
         admission.plan_launch(service);
     }
+    // An admission drops the replica, so a service with a due move gets one only if that must wait.
+    let (moving, staying): (Vec<_>, Vec<_>) =
+        observation.iter_due_replicas().partition(|service| {
+            service.get_admissible_move().is_some_and(|record| record.due_at_ms <= now_ms)
+        });
+    admission.plan_replicas(staying.into_iter(), should_scan);
     admission.admit_moves(if should_scan { usize::MAX } else { MAX_BLOCKED_MOVES });
+    let admitted: FxHashSet<_> = admission.iter_admitted().map(MoveRecord::id).collect();
+    let is_waiting =
+        |service: &&ServiceRecord| service.moves.iter().all(|it| !admitted.contains(&it.id()));
+    admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
-        admission.scan_queued_moves();
+        admission.scan_queued_moves(&admitted);
     }
     true
 }
@@ -95,6 +108,14 @@ impl<'a> MovePlanner<'a, '_> {
             self.decisions
                 .push(Decision::Launch { service_id: service.id(), host: host.to_owned() });
         }
+    }
+
+    fn plan_replicas(
+        &mut self,
+        services: impl Iterator<Item = &'a ServiceRecord>,
+        should_scan: bool,
+    ) {
+        plan_replicas(self.observation, &mut self.capacity, services, should_scan, self.decisions);
     }
 
     /// Merges the queues lazily, and drops a whole queue once a budget that it shares is used up.
@@ -217,10 +238,9 @@ impl<'a> MovePlanner<'a, '_> {
     }
 
     /// Refuses the moves whose queue timeout has passed, and records what the others wait for.
-    fn scan_queued_moves(&mut self) {
+    fn scan_queued_moves(&mut self, admitted: &FxHashSet<MoveId>) {
         let Observation { map, now_ms, config, .. } = self.observation;
         let progressing = self.get_progressing_operations();
-        let admitted: FxHashSet<_> = self.iter_admitted().map(MoveRecord::id).collect();
         let mut explained_count = 0;
         // Newest first, so that a single move is explained even behind a large operation.
         for (&move_id, service_id) in map.index.moves.iter().rev() {

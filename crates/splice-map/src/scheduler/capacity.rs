@@ -1,5 +1,7 @@
 //! The use of every budget during one plan, and the choice of target hosts.
 
+mod replicas;
+
 use std::collections::BTreeSet;
 
 use rand::Rng;
@@ -56,6 +58,12 @@ pub(super) enum Blocker<'a> {
     Memory(&'a str),
     #[error("another live, uncordoned host")]
     NoHost,
+    #[error("a live, uncordoned host in another failure domain")]
+    NoDomain,
+    #[error("the agent of host {0} to be upgraded from release 0.2.0")]
+    AgentRelease(&'a str),
+    #[error("gateway {0} to be upgraded from release 0.2.0, and its old processes to exit")]
+    GatewayRelease(&'a str),
 }
 
 /// Starts from the map's work in progress, and adds what the plan admits.
@@ -90,7 +98,9 @@ struct HostUsage<'a> {
     last_start_version: MapVersion,
     /// The weight of the services that it will hold once the work in progress is done.
     weight: u64,
+    instance_count: u32,
     free_instance_count: u32,
+    supports_replicas: bool,
     incoming_count: u32,
     outgoing_count: u32,
     transfer_bytes: u64,
@@ -126,8 +136,11 @@ impl<'a> Capacity<'a> {
             let target_host = service.get_successor().map(|instance| instance.host.as_str());
             match (service.get_active_move(), target_host) {
                 (Some(record), _) => capacity.charge_move(service, record, target_host),
-                (None, Some(host)) => capacity.charge_arrival(service, host, 0),
+                (None, Some(host)) => capacity.charge_launch(service, host),
                 (None, None) => {}
+            }
+            if let Some(replica) = service.get_replica().filter(|_| service.is_unprotected()) {
+                capacity.charge_replica(service, &replica.host);
             }
         }
         capacity.candidates = (capacity.hosts.iter().enumerate())
@@ -214,7 +227,7 @@ impl<'a> Capacity<'a> {
     /// Charges the first instance of a generation that this plan starts.
     pub fn reserve_launch(&mut self, service: &ServiceRecord, host: &str) {
         self.reserve_address(host, 1);
-        self.charge_arrival(service, host, 0);
+        self.charge_launch(service, host);
     }
 
     /// Charges a move that this plan admits.
@@ -251,6 +264,8 @@ impl<'a> Capacity<'a> {
                 weight: self.observation.get_host_weight(name),
                 free_instance_count: max_instances
                     .map_or(u32::MAX, |max| max.saturating_sub(map.index.count_instances(name))),
+                instance_count: map.index.count_instances(name),
+                supports_replicas: load.release.is_some(),
                 incoming_count: 0,
                 outgoing_count: 0,
                 transfer_bytes: 0,
@@ -333,6 +348,7 @@ impl<'a> Capacity<'a> {
     fn reserve_address(&mut self, name: &str, instance_count: u32) {
         let host = &mut self.hosts[self.host_indexes[name]];
         host.free_instance_count -= instance_count;
+        host.instance_count += instance_count;
         self.free_addresses.entry(host.pool).and_modify(|free_count| *free_count -= 1);
     }
 
@@ -353,6 +369,13 @@ impl<'a> Capacity<'a> {
         }
         let state_bytes = target_host.map_or(0, |_| self.observation.estimate_state_bytes(service));
         let weight = target_host.map_or(0, |_| self.observation.get_service_weight(service.id()));
+        self.charge_departure(service, state_bytes, weight);
+        if let Some(target_host) = target_host {
+            self.charge_arrival(target_host, state_bytes, weight);
+        }
+    }
+
+    fn charge_departure(&mut self, service: &ServiceRecord, state_bytes: u64, weight: u64) {
         if let Some(holder) = service.get_holder() {
             self.update_host(&holder.host, |host| {
                 host.outgoing_count += 1;
@@ -360,13 +383,13 @@ impl<'a> Capacity<'a> {
                 host.weight = host.weight.saturating_sub(weight);
             });
         }
-        if let Some(target_host) = target_host {
-            self.charge_arrival(service, target_host, state_bytes);
-        }
     }
 
-    fn charge_arrival(&mut self, service: &ServiceRecord, name: &str, state_bytes: u64) {
-        let weight = self.observation.get_service_weight(service.id());
+    fn charge_launch(&mut self, service: &ServiceRecord, name: &str) {
+        self.charge_arrival(name, 0, self.observation.get_service_weight(service.id()));
+    }
+
+    fn charge_arrival(&mut self, name: &str, state_bytes: u64, weight: u64) {
         let host_index = self.host_indexes.get(name);
         if let Some(domain) = host_index.and_then(|&index| self.hosts[index].failure_domain) {
             *self.domain_incoming_counts.entry(domain).or_default() += 1;

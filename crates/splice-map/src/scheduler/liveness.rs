@@ -33,6 +33,8 @@ pub(super) struct Heartbeats {
     pub instances: FxHashMap<InstanceId, Received<InstanceHeartbeat>>,
     /// The instances that last reported an unanswered health check, with its age.
     pub unresponsive_ms: FxHashMap<InstanceId, u64>,
+    /// The holders whose last reported interval between checkpoints deserves a warning.
+    pub slow_checkpoint_intervals_ms: FxHashMap<InstanceId, u64>,
     /// When an instance last reported a link from each gateway.
     pub linked_gateways: FxHashMap<Incarnation, u64>,
     /// When an instance last asked to join each service.
@@ -97,6 +99,7 @@ impl Heartbeats {
         self.agents.retain(|name, _| hosts.contains_key(name));
         self.instances.retain(|&instance_id, _| map.contains_instance(instance_id));
         self.unresponsive_ms.retain(|instance_id, _| self.instances.contains_key(instance_id));
+        self.slow_checkpoint_intervals_ms.retain(|id, _| self.instances.contains_key(id));
 
         let previous = std::mem::take(&mut self.gateways_listed_at_ms);
         for gateway in map.cluster.groups.values().flat_map(|group| &group.gateways) {

@@ -196,6 +196,10 @@ fn find_blocker<'a>(
     suspect: &InstanceRecord,
     capacity: &mut ReplacementCapacity<'a>,
 ) -> Option<String> {
+    // A promotion needs neither a fence nor a new instance.
+    if service.replication.is_in_sync() {
+        return None;
+    }
     if let Some(gateways) = describe_gateways(iter_blocking_gateways(observation, service)) {
         return Some(describe_fence_wait(service, &gateways));
     }

@@ -16,6 +16,7 @@ mod reachability;
 mod rebalance;
 mod registration;
 mod replacement;
+mod replicas;
 mod reservations;
 mod silence;
 mod status;
@@ -24,7 +25,9 @@ mod supervision;
 mod weights;
 
 use rand::{SeedableRng, rngs::ChaCha12Rng};
-use splice_api::{AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat};
+use splice_api::{
+    AgentHeartbeat, GatewayHeartbeat, InstanceHeartbeat, SLOW_CHECKPOINT_INTERVAL_MS,
+};
 use splice_proto::id::{InstanceId, ServiceId};
 
 pub use self::config::SchedulerConfig;
@@ -147,6 +150,15 @@ impl Scheduler {
         match heartbeat.unresponsive_ms {
             Some(0) => self.heartbeats.unresponsive_ms.remove(&instance_id),
             Some(duration_ms) => self.heartbeats.unresponsive_ms.insert(instance_id, duration_ms),
+            None => None,
+        };
+        match heartbeat.checkpoint_interval_ms {
+            Some(..=SLOW_CHECKPOINT_INTERVAL_MS) => {
+                self.heartbeats.slow_checkpoint_intervals_ms.remove(&instance_id)
+            }
+            Some(interval_ms) => {
+                self.heartbeats.slow_checkpoint_intervals_ms.insert(instance_id, interval_ms)
+            }
             None => None,
         };
         self.heartbeats.instances.insert(instance_id, Received { heartbeat, at_ms: now_ms });

@@ -143,8 +143,15 @@ impl Scheduler {
                 .cloned()
                 .collect(),
             reshuffle_policy: map.get_policy(),
+            replicated_service_count: map.index.replicated.len() as u32,
+            unprotected_service_count: map.index.unprotected.len() as u32,
+            unprotected_services: (map.index.unprotected.iter().take(MAX_LISTED_SERVICES))
+                .map(|id| convert_service(describe_service(&map.services[id])))
+                .collect(),
+            failover_count: map.cluster.failovers.total_count,
+            failovers: map.cluster.failovers.recent.iter().cloned().collect(),
         };
-        Status { problems: Some(list_problems(&status, map, now_ms)), ..status }
+        Status { problems: Some(list_problems(&status, observation)), ..status }
     }
 }
 

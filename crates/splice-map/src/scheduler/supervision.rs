@@ -39,6 +39,7 @@ impl Observation<'_> {
     pub fn check_transitions(&self, decisions: &mut Vec<Decision>) {
         for service in self.map.iter_in_transition() {
             decisions.extend(self.check_recovery(service));
+            decisions.extend(self.check_replica(service));
             decisions
                 .extend(service.moves.iter().filter_map(|found| self.check_move(service, found)));
         }
@@ -110,7 +111,7 @@ impl Observation<'_> {
         })
     }
 
-    fn find_start_failure(
+    pub fn find_start_failure(
         &self,
         service: &ServiceRecord,
         host: &str,

@@ -11,7 +11,7 @@ use splice_proto::{
 };
 
 use super::{Build, ServiceRecord, adoption::UNKNOWN_PID};
-use crate::{Since2, Stored, state::Cluster};
+use crate::{Since2, Since3, Stored, state::Cluster};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct InstanceRecord {
@@ -29,7 +29,7 @@ pub(crate) struct InstanceRecord {
     pub move_refusal: Option<String>,
     /// It rejects every gateway that was removed at or before this version.
     pub roster_version: MapVersion,
-    /// It is or was the holder or a granted target, and has neither released nor stopped.
+    /// It is or was the holder, a granted target or a replica, and has neither released nor stopped.
     pub may_be_active: bool,
     pub launched_at_ms: u64,
     /// The version of the latest refusals that it has reported.
@@ -37,6 +37,9 @@ pub(crate) struct InstanceRecord {
     pub refusals_version: MapVersion,
     #[serde(with = "As::<Since2>")]
     pub build: Build,
+    /// Set by its `ReplicaSupport` report. The error is why it cannot replicate.
+    #[serde(with = "As::<Since3>")]
+    pub replica_support: Option<Result<(), String>>,
 }
 
 /// Where a new instance runs.
@@ -107,6 +110,7 @@ impl ServiceRecord {
             refusals_version: MapVersion(0),
             launched_at_ms: cluster.time_ms,
             build: self.revisions.running,
+            replica_support: None,
         }
     }
 
@@ -175,6 +179,7 @@ impl ServiceRecord {
             generation: self.route.generation,
             placement: instance.first_placement,
             is_move_target: self.route.holder.is_some(),
+            is_replica: self.is_replica(instance.id()),
             roster: cluster.get_roster(self.spec.group_name()),
         }
     }

@@ -4,6 +4,7 @@ mod adoption;
 mod instance;
 mod moves;
 mod ownership;
+mod replica;
 mod reports;
 mod revisions;
 mod takeover;
@@ -23,12 +24,13 @@ pub(crate) use self::{
     instance::{InstanceRecord, Location},
     moves::{MoveRecord, MoveSchedule, Position},
     ownership::{Loss, Ownership, PendingUrl},
+    replica::Replication,
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
     takeover::{ActivityQuery, Recovery},
     trial::{Activation, Trial, TrialSubject},
 };
-pub use self::{ownership::OwnershipStep, takeover::HolderFault};
-use crate::{Since2, Stored, TokenHash, state::Cluster};
+pub use self::{ownership::OwnershipStep, replica::ReplicaStep, takeover::HolderFault};
+use crate::{Since2, Since3, Stored, TokenHash, state::Cluster};
 
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ServiceRecord {
@@ -77,6 +79,8 @@ pub(crate) struct ServiceRecord {
     /// Names of gateways. `GatewayPool::resolve_set` substitutes for those that are unavailable.
     #[serde(with = "As::<Since2>")]
     pub preferred_gateways: Vec<String>,
+    #[serde(with = "As::<Since3>")]
+    pub replication: Box<Replication>,
 }
 
 impl ServiceRecord {
@@ -105,6 +109,7 @@ impl ServiceRecord {
             trial: None,
             activation: None,
             definition_version: None,
+            replication: Box::default(),
         }
     }
 
@@ -136,7 +141,10 @@ impl ServiceRecord {
     /// Returns whether no holder is known to serve every gateway.
     pub fn is_unavailable(&self) -> bool {
         let Recovery { query, holder_fault, .. } = &self.recovery;
-        self.route.holder.is_none() || query.is_some() || holder_fault.is_some()
+        self.route.holder.is_none()
+            || query.is_some()
+            || holder_fault.is_some()
+            || self.replication.deposed_id.is_some()
     }
 
     /// Returns `None` also for a holder that has exited but is not yet fenced.
@@ -149,11 +157,13 @@ impl ServiceRecord {
         self.get_holder()?.move_refusal.as_deref()
     }
 
-    /// Returns the instance that is meant to hold the service next.
+    /// Returns the target of a move, or the first instance of a generation.
     pub fn get_successor(&self) -> Option<&InstanceRecord> {
-        self.instances
-            .iter()
-            .find(|instance| instance.directive == Directive::Run && !self.is_holder(instance.id()))
+        self.instances.iter().find(|instance| {
+            instance.directive == Directive::Run
+                && !self.is_holder(instance.id())
+                && !self.is_replica(instance.id())
+        })
     }
 
     /// Returns the move that is starting or granted.
@@ -174,6 +184,7 @@ impl ServiceRecord {
     pub fn is_idle(&self) -> bool {
         self.route.holder.is_some()
             && self.recovery.query.is_none()
+            && self.replication.deposed_id.is_none()
             && self.get_active_move().is_none()
     }
 
@@ -192,6 +203,7 @@ impl ServiceRecord {
     /// Takes the transitions that follow from the record alone. It runs after every change.
     pub fn reconcile(&mut self, cluster: &mut Cluster) {
         self.advance_takeover(cluster);
+        self.advance_replication(cluster);
         self.finish_settled_moves(cluster);
         self.advance_ownership(cluster);
         self.prune_revisions();

@@ -192,6 +192,8 @@ impl ServiceRecord {
             }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
+        // Otherwise both could activate, or gateways would ignore the replica's lower epoch.
+        self.drop_replica();
         self.start_attempt(move_id, source, target, cluster)
     }
 
@@ -372,9 +374,11 @@ impl ServiceRecord {
 
     /// Returns whether the holder or its successor is on `host`.
     pub fn is_running_on(&self, host: &str) -> bool {
-        self.instances
-            .iter()
-            .any(|instance| instance.directive == Directive::Run && instance.host == host)
+        self.instances.iter().any(|instance| {
+            instance.directive == Directive::Run
+                && instance.host == host
+                && !self.is_replica(instance.id())
+        })
     }
 
     /// Stops a target that can never activate, then requeues or finishes its move.

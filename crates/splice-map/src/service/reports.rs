@@ -1,6 +1,8 @@
 //! Reports from instances and agents. One that no longer applies changes nothing.
 
-use splice_api::{AddressState, AgentReport, Directive, HandoverStatistics, InstanceReport};
+use splice_api::{
+    AddressState, AgentReport, Directive, HandoverStatistics, InstanceReport, ReplicaState,
+};
 use splice_proto::id::{Epoch, InstanceId};
 
 use super::ServiceRecord;
@@ -53,6 +55,30 @@ impl ServiceRecord {
                     self.ensure_move_requested(cluster);
                 }
             }
+            InstanceReport::ReplicaSupport { refusal } => {
+                if let Some(instance) = self.get_instance_mut(instance_id) {
+                    instance.replica_support =
+                        Some(refusal.map(truncate_reason).map_or(Ok(()), Err));
+                }
+            }
+            InstanceReport::ReplicaInSync { epoch } => {
+                if self.is_holder(instance_id) {
+                    self.advance_replica(epoch, ReplicaState::Syncing, cluster);
+                }
+            }
+            InstanceReport::ReplicaLost { epoch, reason } => {
+                if self.is_holder(instance_id) {
+                    self.request_drop(epoch, truncate_reason(reason), cluster);
+                }
+            }
+            InstanceReport::HolderLost { epoch } => {
+                if self.is_replica(instance_id) {
+                    self.request_promotion(epoch, cluster);
+                }
+            }
+            InstanceReport::ReplicaQueryAnswered { query } => {
+                self.handle_replica_answer(instance_id, query, cluster);
+            }
             InstanceReport::Stopped { reason } if self.has_agent() => {
                 self.handle_stop(instance_id, reason, cluster);
             }
@@ -104,8 +130,8 @@ impl ServiceRecord {
 
     /// A fenced instance cannot end a later generation, which may have clients of its own.
     fn handle_finished(&mut self, instance_id: InstanceId, cluster: &mut Cluster) {
-        let is_fenced =
-            self.get_instance(instance_id).is_none_or(|it| it.directive != Directive::Run);
+        let is_fenced = self.is_replica(instance_id)
+            || self.get_instance(instance_id).is_none_or(|it| it.directive != Directive::Run);
         if self.is_deleted || self.recovery.is_finished || is_fenced && self.route.holder.is_some()
         {
             return;
@@ -126,8 +152,15 @@ impl ServiceRecord {
                     && cluster.hosts.get(host).is_none_or(|host| !host.is_silent)
                 {
                     self.attribute_exit(&reason, cluster);
+                    self.fail_over_after_exit(&reason, cluster);
+                } else {
+                    self.promote_replica(&reason, cluster);
                 }
-                self.recovery.holder_loss.get_or_insert(reason);
+                if self.is_holder(instance_id) {
+                    self.recovery.holder_loss.get_or_insert(reason);
+                }
+            } else if self.is_replica(instance_id) {
+                self.fail_replica(reason, cluster);
             } else {
                 self.abandon_target(instance.first_placement.epoch, reason, cluster);
             }
@@ -149,7 +182,9 @@ impl ServiceRecord {
             let failed_hosts = std::mem::take(&mut self.recovery.start_failure_hosts);
             cluster.record_start(&self.spec.name, &host, &failed_hosts);
         }
-        if self.route.holder.is_some() {
+        if self.is_replica(instance_id) {
+            self.advance_replica(placement.epoch, ReplicaState::Starting, cluster);
+        } else if self.route.holder.is_some() {
             self.grant_move(placement.epoch, cluster);
         } else {
             self.route.holder = Some(placement);
@@ -192,8 +227,12 @@ impl ServiceRecord {
                 return;
             }
         }
+        if self.is_holder(instance_id) && epoch == self.holder_epoch {
+            self.finish_failover(cluster);
+        }
         if self.recovery.is_unverified && self.is_holder(instance_id) {
             (self.recovery.query, self.recovery.is_unverified) = (None, false);
+            self.replication.dropped_epoch = self.last_epoch;
             if epoch != self.holder_epoch {
                 let reason = format!("the restored backup lacks the holder's epoch {epoch}");
                 self.take_over(reason, cluster);

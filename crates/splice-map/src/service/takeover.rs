@@ -104,12 +104,16 @@ impl Recovery {
     fn record_failure(&mut self, reason: String, now_ms: u64) {
         self.failure_count = self.failure_count.saturating_add(1);
         self.last_failure = Some(reason);
-        let backoff_ms = match self.failure_count.checked_sub(UNDELAYED_FAILURE_COUNT + 1) {
-            Some(exponent) => INITIAL_BACKOFF_MS.saturating_mul(2u64.saturating_pow(exponent)),
-            None => 0,
-        };
-        self.launch_due_at_ms = now_ms + backoff_ms.min(MAX_BACKOFF_MS);
+        self.launch_due_at_ms = now_ms + compute_backoff_ms(self.failure_count);
     }
+}
+
+/// Returns the delay of the next start after `failure_count` consecutive failures.
+pub(super) fn compute_backoff_ms(failure_count: u32) -> u64 {
+    let exponent = failure_count.checked_sub(UNDELAYED_FAILURE_COUNT + 1);
+    exponent
+        .map_or(0, |it| INITIAL_BACKOFF_MS.saturating_mul(2u64.saturating_pow(it)))
+        .min(MAX_BACKOFF_MS)
 }
 
 impl ServiceRecord {
@@ -181,6 +185,7 @@ impl ServiceRecord {
 
     /// Raises the generation and tells every instance of the old one to stop.
     pub fn end_generation(&mut self) {
+        self.end_replication();
         self.last_generation.0 += 1;
         self.route.generation = self.last_generation;
         (self.route.holder, self.route.pending) = (None, None);
@@ -247,7 +252,11 @@ impl ServiceRecord {
                     self.recovery.query.take_if(|open| open.instance_id != query.instance_id);
                     self.recovery.query.get_or_insert(query);
                 }
-                None => self.take_over(reason, cluster),
+                None => {
+                    if self.promote_replica(&reason, cluster).is_none() {
+                        self.take_over(reason, cluster);
+                    }
+                }
             }
         }
         let may_be_active = self.recovery.has_unknown_instances

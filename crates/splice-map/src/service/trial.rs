@@ -116,6 +116,16 @@ impl ServiceRecord {
         }
     }
 
+    /// Handles an exit that a replica of the same build has survived. The trial starts again.
+    pub(super) fn fail_open_trial(&mut self, reason: &str, cluster: &mut Cluster) {
+        if let Some(trial) = &mut self.trial
+            && (!trial.has_passed || trial.operation_id.is_some_and(|id| cluster.is_watching(id)))
+        {
+            trial.started_at_ms = cluster.time_ms;
+            self.fail_trial(reason, cluster);
+        }
+    }
+
     /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback.
     pub(super) fn end_trial_by_takeover(&mut self, reason: &str, cluster: &mut Cluster) {
         if let Some(trial) = &self.trial

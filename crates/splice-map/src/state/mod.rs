@@ -2,6 +2,7 @@
 
 mod adoption;
 mod allocator;
+mod failovers;
 mod group;
 mod history;
 mod host_health;
@@ -35,7 +36,7 @@ pub(crate) use self::{
     host_health::HostHealth,
     operations::{OperationWatch, count_failure},
 };
-use crate::{FormatVersion, Since2, Stored, Topic};
+use crate::{FormatVersion, Since2, Since3, Stored, Topic};
 
 /// Nodes, address pools, operations and history.
 #[derive(Default, Serialize, Deserialize)]
@@ -70,6 +71,8 @@ pub(crate) struct Cluster {
     /// Moves have lost services, and no reshuffle or rollout has succeeded since.
     #[serde(with = "As::<Since2>")]
     pub is_rebalancing_halted: bool,
+    #[serde(with = "As::<Since3>")]
+    pub failovers: failovers::Failovers,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

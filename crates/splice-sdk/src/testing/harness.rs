@@ -253,6 +253,7 @@ fn create_context(epoch: u64, options: Options, now: Instant) -> Context {
         generation: Generation(1),
         placement: create_placement(epoch),
         is_move_target: epoch > 1,
+        is_replica: false,
         roster: GatewayRoster::default(),
     };
     let options = options.clamp_durations();

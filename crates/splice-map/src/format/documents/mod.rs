@@ -7,6 +7,7 @@ mod inventories;
 mod loads;
 mod moves;
 mod nodes;
+mod replicas;
 mod replies;
 mod services;
 mod templates;

@@ -8,7 +8,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, register_layout};
-use crate::Since2;
+use crate::{Since2, Since3};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "HostRegistration")]
@@ -101,6 +101,22 @@ enum StoredInstanceReport {
         version: MapVersion,
     },
     Finished,
+    ReplicaSupport {
+        refusal: Option<String>,
+    },
+    ReplicaInSync {
+        epoch: Epoch,
+    },
+    ReplicaLost {
+        epoch: Epoch,
+        reason: String,
+    },
+    HolderLost {
+        epoch: Epoch,
+    },
+    ReplicaQueryAnswered {
+        query: MapVersion,
+    },
 }
 register_layout!(InstanceReport, StoredInstanceReport);
 
@@ -113,6 +129,8 @@ struct StoredAgentHeartbeat {
     missing_address_count: u32,
     #[serde(with = "As::<Since2>")]
     has_data_directory_failed: bool,
+    #[serde(with = "As::<Since3>")]
+    release: Option<Release>,
 }
 register_layout!(AgentHeartbeat, StoredAgentHeartbeat);
 
@@ -139,6 +157,10 @@ struct StoredGatewayHeartbeat {
     relayed_refusals: std::collections::BTreeMap<InstanceId, MapVersion>,
     #[serde(with = "As::<Since2<Stored>>")]
     profile: GatewayProfile,
+    #[serde(with = "As::<Since3>")]
+    release: Option<Release>,
+    #[serde(with = "As::<Since3>")]
+    supports_replicas: bool,
 }
 register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
 
@@ -158,5 +180,7 @@ struct StoredInstanceHeartbeat {
     linked_gateways: Vec<Incarnation>,
     #[serde(with = "As::<Since2>")]
     unresponsive_ms: Option<u64>,
+    #[serde(with = "As::<Since3>")]
+    checkpoint_interval_ms: Option<u64>,
 }
 register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

@@ -8,7 +8,7 @@ use splice_api::*;
 use splice_proto::{id::*, route::*};
 
 use super::{Stored, register_layout};
-use crate::Since2;
+use crate::{Since2, Since3};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "Route")]
@@ -64,6 +64,8 @@ struct StoredServiceSpec {
     host: Option<String>,
     #[serde(with = "As::<Since2>")]
     working_directory: Option<String>,
+    #[serde(with = "As::<Since3>")]
+    replicas: u32,
 }
 register_layout!(ServiceSpec, StoredServiceSpec);
 
@@ -81,6 +83,8 @@ struct StoredServiceUpdate {
     set_environment: BTreeMap<String, String>,
     #[serde(with = "As::<Since2>")]
     unset_environment: Vec<String>,
+    #[serde(with = "As::<Since3>")]
+    replicas: Option<u32>,
 }
 register_layout!(ServiceUpdate, StoredServiceUpdate);
 
@@ -116,6 +120,16 @@ struct StoredService {
     pending_revision: Option<u32>,
     #[serde(with = "As::<Since2>")]
     is_on_trial: bool,
+    #[serde(with = "As::<Since3>")]
+    replica_count: u32,
+    #[serde(with = "As::<Since3<Vec<Stored>>>")]
+    replicas: Vec<Replica>,
+    #[serde(with = "As::<Since3>")]
+    unprotected_reason: Option<String>,
+    #[serde(with = "As::<Since3>")]
+    replica_refusal: Option<String>,
+    #[serde(with = "As::<Since3>")]
+    failover_count: u32,
 }
 register_layout!(Service, StoredService);
 
@@ -169,5 +183,7 @@ struct StoredLaunch {
     is_move_target: bool,
     #[serde(with = "As::<Stored>")]
     roster: GatewayRoster,
+    #[serde(with = "As::<Since3>")]
+    is_replica: bool,
 }
 register_layout!(Launch, StoredLaunch);

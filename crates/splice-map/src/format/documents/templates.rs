@@ -3,9 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::ServiceTemplate;
 
 use super::{Stored, register_layout};
+use crate::Since3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "ServiceTemplate")]
@@ -19,5 +21,7 @@ struct StoredServiceTemplate {
     working_directory: Option<String>,
     matchmakers: Vec<String>,
     max_services: Option<u32>,
+    #[serde(with = "As::<Since3>")]
+    replicas: u32,
 }
 register_layout!(ServiceTemplate, StoredServiceTemplate);

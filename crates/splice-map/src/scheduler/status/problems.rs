@@ -8,11 +8,13 @@ use splice_api::{
     Status,
 };
 
-use crate::RouteMap;
+use crate::{RouteMap, query::describe_unprotected_reason, scheduler::Observation};
 
 const MAX_PROBLEMS_PER_KIND: usize = 100;
 /// A halted operation is listed for this time, unless a later one of its kind succeeds.
 const HALT_LISTING_MS: u64 = 3_600_000;
+/// A rebuild after a move or a failover takes less than this, and is no problem.
+const UNPROTECTED_LISTING_MS: u64 = 3_000;
 
 /// Returns the number of live voters beyond a majority.
 pub(super) fn compute_quorum_margin(members: &[Member]) -> u32 {
@@ -21,13 +23,15 @@ pub(super) fn compute_quorum_margin(members: &[Member]) -> u32 {
 }
 
 /// Returns the problems that `status` and `map` show, likely causes first.
-pub(super) fn list_problems(status: &Status, map: &RouteMap, now_ms: u64) -> Vec<Problem> {
+pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Problem> {
+    let Observation { map, now_ms, .. } = observation;
     let mut list = ProblemList::default();
     list.check_members(&status.members);
     status.gateways.iter().for_each(|gateway| list.check_gateway(gateway, map));
     list.check_groups(&status.gateways, map);
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);
+    list.check_replicas(observation);
     list.check_operations(map, now_ms);
     list.into_problems()
 }
@@ -191,6 +195,33 @@ impl ProblemList {
                 subject: String::new(),
                 message: format!("{count} more services are unavailable or have a pending URL"),
             });
+        }
+    }
+
+    fn check_replicas(&mut self, observation: Observation) {
+        let map = observation.map;
+        for service in map.index.unprotected.iter().map(|id| &map.services[id]) {
+            if let Some(since_ms) = service.replication.unprotected_since_ms
+                && !observation.is_recent(since_ms, UNPROTECTED_LISTING_MS)
+                && let Some(reason) = describe_unprotected_reason(service)
+            {
+                let name = &service.spec.name;
+                let message = format!("service {name} is unprotected: {reason}");
+                self.add_problem(Warning, ProblemKind::ServiceUnprotected, name, message);
+            }
+        }
+        for (&instance_id, interval_ms) in &observation.heartbeats.slow_checkpoint_intervals_ms {
+            if let Some((service, _)) = map.find_instance(instance_id)
+                && service.is_holder(instance_id)
+                && service.is_replicated()
+            {
+                let name = &service.spec.name;
+                let message = format!(
+                    "checkpoints delay the output of service {name} by up to {interval_ms} ms: move \
+                     its state into parts"
+                );
+                self.add_problem(Warning, ProblemKind::SlowCheckpoints, name, message);
+            }
         }
     }
 

@@ -1,0 +1,54 @@
+//! The choice of a replica's host. Until it is in sync, a replica uses the budgets of a move.
+
+use super::{Blocker, Capacity, HostUsage};
+use crate::service::ServiceRecord;
+
+impl<'a> Capacity<'a> {
+    /// Selects and charges a host for the replica of `service`.
+    pub fn reserve_replica(&mut self, service: &'a ServiceRecord) -> Result<&'a str, Blocker<'a>> {
+        let source = &service.get_holder().ok_or(Blocker::NoHost)?.host;
+        let state_bytes = self.observation.estimate_state_bytes(service);
+        self.check_queue(None, source)?;
+        self.check_source(source, state_bytes)?;
+        let host = self.select_replica_host(service, self.get_host(source)?, state_bytes)?;
+        self.reserve_address(host, 1);
+        self.charge_replica(service, host);
+        Ok(host)
+    }
+
+    pub(super) fn charge_replica(&mut self, service: &ServiceRecord, host: &str) {
+        let state_bytes = self.observation.estimate_state_bytes(service);
+        self.active_move_count += 1;
+        self.charge_departure(service, state_bytes, 0);
+        self.charge_arrival(host, state_bytes, 0);
+    }
+
+    /// Returns the host with the fewest instances in another failure domain, or in a cluster with
+    /// only one domain, any other host. A replica waits for the budget of a reliable host rather
+    /// than start on one that may be dead.
+    fn select_replica_host(
+        &self,
+        service: &ServiceRecord,
+        source: &HostUsage<'a>,
+        state_bytes: u64,
+    ) -> Result<&'a str, Blocker<'a>> {
+        let is_separate = |host: &HostUsage| {
+            source.failure_domain.is_none() || host.failure_domain != source.failure_domain
+        };
+        let has_domains = self.hosts.iter().any(is_separate);
+        let hosts = (self.schedulable.iter().map(|&index| &self.hosts[index]))
+            .filter(|host| host.name != source.name && (is_separate(host) || !has_domains));
+        let check_host = |host: &HostUsage<'a>| {
+            super::require(host.supports_replicas, Blocker::AgentRelease(host.name))?;
+            self.check_resources(host, state_bytes)
+        };
+        let failed_hosts = &service.replication.failed_hosts;
+        let selected = hosts.min_by_key(|host| {
+            let failure_index = failed_hosts.iter().rev().position(|name| name == host.name);
+            let risk = (check_host(host).is_err(), failure_index, host.is_quarantined);
+            (risk, self.check_arrival(host, state_bytes).is_err(), host.instance_count, host.rank())
+        });
+        let host = selected.ok_or(if has_domains { Blocker::NoDomain } else { Blocker::NoHost })?;
+        check_host(host).and_then(|()| self.check_arrival(host, state_bytes)).map(|()| host.name)
+    }
+}

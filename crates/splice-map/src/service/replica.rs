@@ -1,0 +1,352 @@
+//! The life cycle of a replica: starting, syncing, in sync, and then dropped or promoted.
+//!
+//! Dropping and promoting both take `Replication::replica`, so the log chooses one of them once.
+
+use serde::{Deserialize, Serialize};
+use serde_with::As;
+use splice_api::{AddressPolicy, Directive, Failover, ReplicaState};
+use splice_proto::{
+    id::{Epoch, InstanceId, MapVersion},
+    route::Placement,
+};
+
+use super::{InstanceRecord, Location, ServiceRecord, takeover::compute_backoff_ms};
+use crate::{Stored, state::Cluster};
+
+/// A second exit of the holder within this time is a takeover, which discards poison input.
+const REPEATED_EXIT_PERIOD_MS: u64 = 60_000;
+/// A replica that was in sync for this long resets the failure count.
+const STABLE_SYNC_MS: u64 = 1_000;
+/// The number of hosts with recent failures that the next replica avoids.
+const MAX_FAILED_HOSTS: usize = 8;
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Replication {
+    pub replica: Option<ReplicaRecord>,
+    /// No replica up to this epoch, other than the holder, will be promoted.
+    pub dropped_epoch: Epoch,
+    /// The instance that the holder replaced, until the holder reports its activation.
+    pub deposed_id: Option<InstanceId>,
+    pub failover_count: u32,
+    /// When a failover last followed an exit of the service's own process.
+    exited_at_ms: Option<u64>,
+    /// Since when the service has had no replica in sync, although it asks for one.
+    pub unprotected_since_ms: Option<u64>,
+    /// Consecutive replicas that failed before they were stable.
+    pub failure_count: u32,
+    pub last_failure: Option<String>,
+    /// The hosts that have lost an instance since a replica was last in sync.
+    pub failed_hosts: Vec<String>,
+    /// No replica starts before this time.
+    pub launch_due_at_ms: u64,
+    /// What the scheduler lacks for the next replica.
+    pub waiting_for: Option<String>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplicaRecord {
+    #[serde(with = "As::<Stored>")]
+    pub placement: Placement,
+    #[serde(with = "As::<Stored>")]
+    pub state: ReplicaState,
+    /// When it entered `state`.
+    pub changed_at_ms: u64,
+    pub query: Option<ReplicaQuery>,
+}
+
+/// An open question to the holder and its replica, one of which does not hear the other. An answer
+/// proves that control reaches the instance in both directions.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReplicaQuery {
+    pub version: MapVersion,
+    pub asked_at_ms: u64,
+    /// The reason of the holder's request to drop the replica.
+    drop_reason: Option<String>,
+    is_promotion_requested: bool,
+    pub has_replica_answered: bool,
+}
+
+/// A decision about a service's replica. The log stores the variants by position.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReplicaStep {
+    Launch {
+        host: String,
+    },
+    /// Records what the next replica waits for.
+    Defer {
+        waiting_for: String,
+    },
+    /// Gives up on the replica of `epoch`, unless it is in sync.
+    Abandon {
+        epoch: Epoch,
+        reason: String,
+    },
+    /// Promotes the replica, which alone has answered `query`.
+    ExpireQuery {
+        query: MapVersion,
+    },
+}
+
+impl Replication {
+    pub fn is_in_sync(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| replica.state == ReplicaState::InSync)
+    }
+
+    pub fn get_query(&self) -> Option<&ReplicaQuery> {
+        self.replica.as_ref()?.query.as_ref()
+    }
+
+    /// Returns the placement to which the holder sends checkpoints.
+    pub fn get_ready_placement(&self) -> Option<Placement> {
+        let replica = self.replica.as_ref()?;
+        (replica.state != ReplicaState::Starting).then_some(replica.placement)
+    }
+
+    /// Returns whether the scheduler has a timeout to watch.
+    pub fn is_changing(&self) -> bool {
+        self.replica.is_some() && (!self.is_in_sync() || self.get_query().is_some())
+    }
+
+    fn find_replica(&mut self, epoch: Epoch) -> Option<&mut ReplicaRecord> {
+        self.replica.as_mut().filter(|replica| replica.placement.epoch == epoch)
+    }
+
+    fn add_failed_host(&mut self, host: String) {
+        self.failed_hosts.retain(|failed_host| *failed_host != host);
+        self.failed_hosts.truncate(MAX_FAILED_HOSTS - 1);
+        self.failed_hosts.insert(0, host);
+    }
+}
+
+impl ServiceRecord {
+    pub fn is_replica(&self, instance_id: InstanceId) -> bool {
+        self.replication.replica.as_ref().is_some_and(|it| it.placement.instance_id == instance_id)
+    }
+
+    pub fn get_replica(&self) -> Option<&InstanceRecord> {
+        self.get_instance(self.replication.replica.as_ref()?.placement.instance_id)
+    }
+
+    pub fn is_replicated(&self) -> bool {
+        self.spec.replicas > 0 && !self.is_deleted && !self.recovery.is_finished
+    }
+
+    pub fn is_unprotected(&self) -> bool {
+        self.is_replicated() && !self.replication.is_in_sync()
+    }
+
+    /// Returns whether only the backoff and the hosts' capacity can delay the next replica.
+    pub fn needs_replica(&self) -> bool {
+        self.is_replicated()
+            && self.replication.replica.is_none()
+            && self.is_idle()
+            && self.get_holder().is_some_and(|holder| holder.replica_support == Some(Ok(())))
+    }
+
+    pub fn apply_replica_step(&mut self, step: ReplicaStep, cluster: &mut Cluster) {
+        match step {
+            ReplicaStep::Launch { host } => {
+                self.launch_replica(&host, cluster);
+            }
+            ReplicaStep::Defer { waiting_for } => {
+                self.replication.waiting_for = Some(waiting_for).filter(|_| self.needs_replica());
+            }
+            ReplicaStep::Abandon { epoch, reason } => {
+                if !self.replication.is_in_sync() && self.replication.find_replica(epoch).is_some()
+                {
+                    self.fail_replica(reason, cluster);
+                }
+            }
+            ReplicaStep::ExpireQuery { query } => {
+                let open = self.replication.get_query();
+                if open.is_some_and(|it| it.version == query && it.has_replica_answered) {
+                    let reason = "the holder lost its replica, and does not answer control";
+                    self.promote_replica(reason, cluster);
+                }
+            }
+        }
+    }
+
+    fn launch_replica(&mut self, host: &str, cluster: &mut Cluster) -> Option<()> {
+        self.get_holder().filter(|holder| holder.host != host && self.needs_replica())?;
+        let placement = self.add_instance(Location::Host(host), AddressPolicy::Random, cluster)?;
+        let (state, changed_at_ms) = (ReplicaState::Starting, cluster.time_ms);
+        self.replication.replica =
+            Some(ReplicaRecord { placement, state, changed_at_ms, query: None });
+        self.replication.waiting_for = None;
+        Some(())
+    }
+
+    /// Records that the replica of `epoch` has left the state `previous`.
+    pub(super) fn advance_replica(
+        &mut self,
+        epoch: Epoch,
+        previous: ReplicaState,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        let replica = self.replication.find_replica(epoch).filter(|it| it.state == previous)?;
+        replica.changed_at_ms = cluster.time_ms;
+        if previous == ReplicaState::Starting {
+            replica.state = ReplicaState::Syncing;
+        } else {
+            replica.state = ReplicaState::InSync;
+            self.replication.failed_hosts.clear();
+            self.replication.last_failure = None;
+        }
+        Some(())
+    }
+
+    /// Handles the holder's request to drop the replica of `epoch`.
+    pub(super) fn request_drop(&mut self, epoch: Epoch, reason: String, cluster: &Cluster) {
+        if let Some(query) = self.open_replica_query(epoch, cluster) {
+            query.drop_reason.get_or_insert(reason);
+        } else if self.replication.find_replica(epoch).is_some() {
+            self.fail_replica(reason, cluster);
+        }
+    }
+
+    pub(super) fn request_promotion(&mut self, epoch: Epoch, cluster: &Cluster) {
+        if let Some(query) = self.open_replica_query(epoch, cluster) {
+            query.is_promotion_requested = true;
+        }
+    }
+
+    /// Returns `None` unless the replica of `epoch` is in sync.
+    fn open_replica_query(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<&mut ReplicaQuery> {
+        let replica = self.replication.find_replica(epoch)?;
+        (replica.state == ReplicaState::InSync).then(|| {
+            replica.query.get_or_insert(ReplicaQuery {
+                version: cluster.version,
+                asked_at_ms: cluster.time_ms,
+                drop_reason: None,
+                is_promotion_requested: false,
+                has_replica_answered: false,
+            })
+        })
+    }
+
+    pub(super) fn handle_replica_answer(
+        &mut self,
+        instance_id: InstanceId,
+        version: MapVersion,
+        cluster: &Cluster,
+    ) -> Option<()> {
+        let (is_holder, is_replica) = (self.is_holder(instance_id), self.is_replica(instance_id));
+        let query = self.replication.replica.as_mut()?.query.as_mut();
+        let query = query.filter(|query| query.version == version)?;
+        query.has_replica_answered |= is_replica;
+        if is_holder {
+            let reason = query.drop_reason.take();
+            let reason = reason.unwrap_or_else(|| "it did not hear the running holder".to_owned());
+            self.fail_replica(reason, cluster);
+        }
+        Some(())
+    }
+
+    /// Stops the replica, which can never be promoted from now on.
+    pub fn drop_replica(&mut self) {
+        if let Some(ReplicaRecord { placement, .. }) = self.replication.replica.take() {
+            self.replication.dropped_epoch = placement.epoch;
+            self.deactivate_instance(placement.instance_id, Directive::Stop);
+        }
+    }
+
+    /// Drops the replica, and delays the next if several have failed in a row.
+    pub(super) fn fail_replica(&mut self, reason: String, cluster: &Cluster) -> Option<()> {
+        let host = self.get_replica()?.host.clone();
+        let replication = &mut self.replication;
+        let age_ms = cluster.time_ms.saturating_sub(replication.replica.as_ref()?.changed_at_ms);
+        if replication.is_in_sync() && age_ms >= STABLE_SYNC_MS {
+            replication.failure_count = 0;
+        }
+        replication.failure_count = replication.failure_count.saturating_add(1);
+        replication.launch_due_at_ms =
+            cluster.time_ms + compute_backoff_ms(replication.failure_count);
+        replication.last_failure =
+            Some(format!("the replica on host {host} was dropped: {reason}"));
+        replication.add_failed_host(host);
+        self.drop_replica();
+        Some(())
+    }
+
+    /// Replaces a holder whose own process has exited, unless the last one did so too.
+    pub(super) fn fail_over_after_exit(
+        &mut self,
+        reason: &str,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let now_ms = cluster.time_ms;
+        let exited_at_ms = self.replication.exited_at_ms;
+        if exited_at_ms.is_some_and(|at_ms| now_ms.saturating_sub(at_ms) < REPEATED_EXIT_PERIOD_MS)
+        {
+            self.drop_replica();
+        }
+        self.promote_replica(reason, cluster)?;
+        self.replication.exited_at_ms = Some(now_ms);
+        self.fail_open_trial(reason, cluster);
+        Some(())
+    }
+
+    /// Makes the replica the holder. Returns `None` unless it is in sync.
+    pub fn promote_replica(&mut self, reason: &str, cluster: &mut Cluster) -> Option<()> {
+        let source = self.get_holder().filter(|_| self.replication.is_in_sync())?;
+        let (source_id, source_host) = (source.id(), source.host.clone());
+        let target = self.get_replica()?;
+        let (placement, build) = (target.first_placement, target.build);
+        cluster.record_failover(Failover {
+            service: self.spec.name.clone(),
+            epoch: placement.epoch,
+            source_host: source_host.clone(),
+            target_host: target.host.clone(),
+            reason: reason.to_owned(),
+            promoted_at_ms: cluster.time_ms,
+            activated_at_ms: None,
+        });
+        // It may be active until the replica, which still acknowledges its checkpoints, knows this.
+        self.get_instance_mut(source_id)?.directive = Directive::Stop;
+        (self.route.holder, self.holder_epoch) = (Some(placement), placement.epoch);
+        self.revisions.running = build;
+        self.recovery.reset_after_move();
+        self.recovery.holder_fault = None;
+        let replication = &mut self.replication;
+        (replication.replica, replication.deposed_id) = (None, Some(source_id));
+        (replication.failure_count, replication.last_failure) = (0, None);
+        replication.failover_count = replication.failover_count.saturating_add(1);
+        replication.add_failed_host(source_host);
+        Some(())
+    }
+
+    /// Records that the promoted holder has restored the service.
+    pub(super) fn finish_failover(&mut self, cluster: &mut Cluster) {
+        if let Some(deposed_id) = self.replication.deposed_id.take() {
+            self.deactivate_instance(deposed_id, Directive::Stop);
+            cluster.record_failover_activation(&self.spec.name, self.holder_epoch);
+        }
+    }
+
+    pub(super) fn end_replication(&mut self) {
+        self.drop_replica();
+        (self.replication.deposed_id, self.replication.exited_at_ms) = (None, None);
+    }
+
+    /// Removes the replica of a record from a backup. The lost cluster may have dropped it, so its
+    /// checkpoints may be old. The holder learns of the drop once it is verified.
+    pub fn forget_replica(&mut self) {
+        let replica_id = self.get_replica().map(InstanceRecord::id);
+        self.instances.retain(|instance| Some(instance.id()) != replica_id);
+        let failover_count = self.replication.failover_count;
+        *self.replication = Replication { failover_count, ..Replication::default() };
+    }
+
+    pub(super) fn advance_replication(&mut self, cluster: &mut Cluster) {
+        if !self.is_replicated() {
+            self.drop_replica();
+        }
+        let query = self.replication.get_query();
+        if query.is_some_and(|it| it.is_promotion_requested && it.has_replica_answered) {
+            self.promote_replica("the replica does not hear the holder", cluster);
+        }
+        let since_ms = self.replication.unprotected_since_ms.unwrap_or(cluster.time_ms);
+        self.replication.unprotected_since_ms = self.is_unprotected().then_some(since_ms);
+    }
+}
