@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs,
+    os::unix::fs::MetadataExt,
     path::{Path, PathBuf},
 };
 
@@ -55,8 +56,10 @@ pub fn bootstrap_cluster(members: &[(Peer, PathBuf)]) -> anyhow::Result<()> {
 
 /// Applies `recovery` to a stopped node.
 pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
-    let certificates = Certificates::load(config)?;
     let directory = &config.data_directory;
+    check_owner(directory)?;
+    check_owner(&config.credentials.key_file)?;
+    let certificates = Certificates::load(config)?;
     // Opening fails while the node runs.
     let database = Database::open(directory)
         .with_context(|| format!("cannot open data_directory {directory:?}"))?;
@@ -90,6 +93,19 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
     };
     MarkFile::create(&certificates.mark_file, &database.header, None)?;
     tracing::warn!(?recovery, ?directory, "applied the override; start the node now");
+    Ok(())
+}
+
+/// Refuses root if `path` shows that the node has another user, which could not open the files that
+/// root would create. A missing path counts as its parent.
+fn check_owner(path: &Path) -> anyhow::Result<()> {
+    let metadata = path.ancestors().find_map(|path| path.metadata().ok());
+    let owner_id = metadata.map_or(0, |metadata| metadata.uid());
+    ensure!(
+        owner_id == 0 || !rustix::process::geteuid().is_root(),
+        "{path:?} belongs to user id {owner_id}, which could not open the files that root creates: \
+         run the override as that user, with `sudo -u '#{owner_id}'`"
+    );
     Ok(())
 }
 

@@ -62,7 +62,8 @@ pub async fn run_node(
 
     let (database, position) = open_disk(&config).with_context(|| {
         format!(
-            "cannot read data_directory {:?} (a node with an empty one rejoins)",
+            "cannot read data_directory {:?}: check that this user owns its files and the mark. \
+             If it is corrupt and the other members have a quorum, move it aside to rejoin",
             config.data_directory
         )
     })?;

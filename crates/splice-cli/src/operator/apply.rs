@@ -17,7 +17,7 @@ const WAIT_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Args)]
 pub struct ApplyArguments {
-    /// A YAML, JSON or TOML file with a list `services`, a directory of them, or - for stdin.
+    /// A YAML, JSON or TOML file with a list `services`, a directory tree of them, or - for stdin.
     #[arg(short = 'f', long = "filename", value_name = "FILE", required = true)]
     paths: Vec<PathBuf>,
     /// Check the definitions and show the differences, but change nothing.

@@ -9,6 +9,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, ensure};
 use serde::Deserialize;
 use splice_api::ServiceSpec;
+use walkdir::{DirEntry, WalkDir};
 
 /// The limit of an API request.
 const MAX_FILE_BYTES: usize = 8 << 20;
@@ -20,7 +21,7 @@ struct Manifest {
     services: Vec<ServiceSpec>,
 }
 
-/// Reads a file, each manifest in a directory, or for `-` the standard input.
+/// Reads a file, each manifest below a directory, or for `-` the standard input.
 pub fn read_manifests(path: &Path) -> Result<Vec<ServiceSpec>> {
     let mut specs = Vec::new();
     for file in list_files(path).with_context(|| format!("cannot list {}", path.display()))? {
@@ -36,10 +37,18 @@ fn list_files(path: &Path) -> io::Result<Vec<PathBuf>> {
     if !path.is_dir() {
         return Ok(vec![path.to_owned()]);
     }
-    let mut files =
-        path.read_dir()?.map(|entry| Ok(entry?.path())).collect::<io::Result<Vec<_>>>()?;
-    files.retain(|file| EXTENSIONS.iter().any(|extension| has_extension(file, extension)));
-    files.sort();
+    let is_hidden = |entry: &DirEntry| entry.file_name().as_encoded_bytes().starts_with(b".");
+    // A Kubernetes volume has each file twice: once in a hidden directory, and once as a link.
+    let entries = (WalkDir::new(path).min_depth(1).follow_links(true).sort_by_file_name())
+        .into_iter()
+        .filter_entry(|entry| !(entry.file_type().is_dir() && is_hidden(entry)));
+    let mut files = Vec::new();
+    for entry in entries {
+        let file = entry?.into_path();
+        if file.is_file() && EXTENSIONS.iter().any(|extension| has_extension(&file, extension)) {
+            files.push(file);
+        }
+    }
     Ok(files)
 }
 
@@ -80,6 +89,8 @@ fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
     // Thousands of services may share one anchor, or have a document each.
     let options = serde_saphyr::options! {
         with_snippet: false,
+        // A tag would be dropped from the value that it starts, such as a password.
+        tag_policy: serde_saphyr::options::TagPolicy::Reject,
         budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false, max_documents: MAX_FILE_BYTES },
     };
     let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)?;
@@ -123,6 +134,16 @@ mod tests {
     }
 
     #[test]
+    fn subdirectories_are_read_unless_they_are_hidden() {
+        let root = tempfile::tempdir().unwrap();
+        for directory in ["eu/west.yaml", ".git"] {
+            std::fs::create_dir_all(root.path().join(directory)).unwrap();
+            std::fs::write(root.path().join(directory).join("a.yaml"), YAML).unwrap();
+        }
+        assert_eq!(read_manifests(root.path()).unwrap().len(), 1);
+    }
+
+    #[test]
     fn errors_name_the_line_and_not_its_value() {
         for (file_name, text) in [
             ("a.toml", TOML.replace("'1.10'", "7654321")),
@@ -131,6 +152,8 @@ mod tests {
             ("a.yaml", YAML.replace("{KEY: 1.10}", "KEY=7654321")),
             ("a.yaml", YAML.replace("1.10", "*7654321")),
             ("a.yaml", YAML.replace("1.10}", "!7654321 }")),
+            ("a.yaml", YAML.replace("1.10", "!7654321 rest")),
+            ("a.yaml", YAML.replace("1.10", "! 7654321")),
             ("a.yaml", YAML.replace("1.10", "7654321, KEY: 7654321")),
         ] {
             let message = format!("{:#}", read_text(file_name, &text).unwrap_err());

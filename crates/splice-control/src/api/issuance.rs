@@ -87,7 +87,11 @@ pub(super) async fn renew_certificate(
     let identity = call.caller.get_identity()?;
     let map = call.consensus.read_map().await?;
     let is_registered = match identity {
-        Identity::Operator { .. } | Identity::Viewer { .. } | Identity::Matchmaker { .. } => true,
+        // A leaked key must expire, and must not certify further keys.
+        Identity::Operator { .. } | Identity::Viewer { .. } | Identity::Matchmaker { .. } => {
+            let message = format!("{identity} gets a new key only from `splice key issue`");
+            return Err(ApiError::new(ErrorCode::Forbidden, message));
+        }
         // Control nodes sign their own certificates.
         Identity::Control { .. } => false,
         Identity::Gateway { name } => map.get_gateway_group(name).is_ok(),

@@ -162,7 +162,9 @@ async fn certificate_is_issued_only_for_a_committed_launch_and_speaks_only_for_i
         assert_eq!(service.holder.is_some(), service.name == "own");
     }
     renew_certificate(&instance).await.unwrap();
-    for identity in [UNKNOWN_INSTANCE, "gateway/unregistered"] {
+    for identity in
+        [UNKNOWN_INSTANCE, "gateway/unregistered", "operator/a", "viewer/a", "matchmaker/a"]
+    {
         assert_eq!(
             get_error_code(renew_certificate(&cluster.create_client(identity)).await),
             ErrorCode::Forbidden
