@@ -22,6 +22,8 @@ class Room(Service):
             time.sleep(3600)
 
     def handle_data(self, stream: int, data: bytes) -> None:
+        if BUILD == "raising":
+            raise ValueError("faulty handler")
         self.request_count += 1
         self.context.send(stream, f"{BUILD} {self.request_count}\n".encode())
 

@@ -43,6 +43,30 @@ def test_dying_revision_costs_only_the_canary(rooms: Rooms, command: str) -> Non
     assert {service["revision"] for service in rooms.cluster.run_json("service", "list")} == {1}
 
 
+def test_revision_that_resets_a_client_is_rolled_back_and_stays_undeployed(rooms: Rooms) -> None:
+    cluster = rooms.cluster
+    rooms.update_commands("raising")
+    cluster.run_command("rollout", "start", "--no-wait")
+    wait_until(
+        lambda: any(service["is_on_trial"] for service in cluster.run_json("service", "list")),
+        "the canary",
+    )
+    assert rooms.query_builds() == ["first"] * (SERVICE_COUNT - 1)
+    assert "1 reset connections" in cluster.run_command("rollout", "status", check=False).stderr
+    assert "pending,failed" in cluster.run_command("rollout", "history", "room-0").stdout
+    cluster.run_command("reshuffle")
+    assert rooms.query_builds() == ["first"] * (SERVICE_COUNT - 1)
+    cluster.run_command("rollout", "undo", "--service=room-0", "--to-revision=1")
+    assert len(cluster.run_json("rollout", "history", "room-0")) == 1
+
+
+def test_update_names_the_variables_that_it_would_remove(rooms: Rooms) -> None:
+    update = ["service", "update", "room-0", "--env=RELEASE=2"]
+    assert "PYTHONPATH" in rooms.cluster.run_command(*update, check=False).stderr
+    assert rooms.cluster.run_json("service", "get", "room-0")["pending_revision"] is None
+    assert rooms.cluster.run_json(*update, "--force")["pending_revision"] == 2
+
+
 def test_incompatible_revision_blocks_no_evacuation(rooms: Rooms) -> None:
     rooms.update_commands("incompatible")
     rooms.cluster.run_command("rollout", "start", "--no-wait")

@@ -260,7 +260,7 @@ pub struct Operation {
     pub started_at_ms: u64,
     /// Set when every move is finished, and the targets have been watched.
     pub finished_at_ms: Option<u64>,
-    /// Targets that died or hung after their activation. `failures` lists them too.
+    /// Targets that died, hung or failed their clients after their activation. `failures` lists them too.
     #[serde(default)]
     pub lost_count: u32,
     /// Why the operation cancelled its remaining moves.

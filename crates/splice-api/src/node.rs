@@ -173,4 +173,8 @@ pub struct InstanceHeartbeat {
     pub unresponsive_ms: Option<u64>,
     /// The holder's minimum interval between checkpoints. `None` makes no statement.
     pub checkpoint_interval_ms: Option<u64>,
+    /// WebSockets that the service has closed with status 1011 since the last heartbeat.
+    pub failed_connection_count: u64,
+    /// HTTP requests that it has answered with a status from 500 since the last heartbeat.
+    pub failed_request_count: u64,
 }

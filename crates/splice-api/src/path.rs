@@ -35,6 +35,8 @@ pub const ENDPOINTS: &str = "/v1/endpoints";
 pub const SERVICE_LOADS: &str = "/v1/service-loads";
 /// GET: `Vec<Gateway>` of the service's group, with only what tells whether they serve it.
 pub const SERVICE_GATEWAYS: &str = "/v1/services/{name}/gateways";
+/// GET: `Vec<ServiceRevision>`, oldest first.
+pub const SERVICE_REVISIONS: &str = "/v1/services/{name}/revisions";
 /// POST `LogRequest`: `LogPage`. It changes nothing.
 pub const SERVICE_LOGS: &str = "/v1/services/{name}/logs";
 /// POST: `Service`. Fences the current generation and starts the next. Connections are reset.

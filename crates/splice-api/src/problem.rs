@@ -43,6 +43,8 @@ pub enum ProblemKind {
     BindError,
     ServiceUnavailable,
     ServiceUnreachable,
+    /// The service has a holder, but its last ones each ended soon after their start.
+    CrashLoop,
     ListenPending,
     ServiceUnprotected,
     SlowCheckpoints,

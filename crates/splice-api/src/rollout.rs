@@ -6,7 +6,8 @@ use crate::{Operation, Selection};
 
 /// Asks to deploy the pending revisions of the selected services.
 ///
-/// If none has one, it deploys the programs that were replaced at the same path.
+/// Revisions that have failed are deployed only if no other is pending. If none is pending, it
+/// deploys the programs that were replaced at the same path.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
 #[serde(default, deny_unknown_fields)]
@@ -35,6 +36,9 @@ pub struct RollbackRequest {
     pub max_concurrent_moves: Option<u32>,
     pub force: bool,
     pub dry_run: bool,
+    /// The number of a revision in each service's history. The default is the previous one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub to_revision: Option<u32>,
 }
 
 /// The state of deployment of a selection of services.
@@ -48,4 +52,22 @@ pub struct RolloutStatus {
     pub service_count: u32,
     /// The services that have a pending revision, ordered by name.
     pub pending_services: Vec<String>,
+    /// Those of `pending_services` whose pending revision has failed.
+    #[serde(default)]
+    pub failed_services: Vec<String>,
+}
+
+/// One revision in the history of a service.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ServiceRevision {
+    pub revision: u32,
+    pub is_running: bool,
+    /// It is the one in the service's definition.
+    pub is_latest: bool,
+    pub has_failed: bool,
+    pub command: Vec<String>,
+    /// The values may be secrets.
+    pub environment_names: Vec<String>,
+    pub working_directory: Option<String>,
 }

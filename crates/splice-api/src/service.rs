@@ -125,6 +125,9 @@ pub struct Service {
     pub replica_refusal: Option<String>,
     #[serde(default)]
     pub failover_count: u32,
+    /// The pending revision has failed a deployment, so only a rollout deploys it again.
+    #[serde(default)]
+    pub is_pending_revision_failed: bool,
 }
 
 /// One instance at one private address.

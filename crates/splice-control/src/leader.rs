@@ -157,6 +157,10 @@ impl Consensus {
                     scheduler.record_agent_heartbeat(&host, load, now_ms)
                 }
                 Heartbeat::Instance(id, load) => {
+                    if let Some(service_id) = self.replica.map.read().await.get_instance_service(id)
+                    {
+                        scheduler.record_instance_errors(service_id, &load, now_ms);
+                    }
                     scheduler.record_instance_heartbeat(id, load, now_ms)
                 }
             }

@@ -203,6 +203,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         unprotected_reason: describe_unprotected_reason(service),
         replica_refusal: get_replica_refusal(service).cloned(),
         failover_count: service.replication.failover_count,
+        is_pending_revision_failed: service.revisions.has_failed_pending(),
     }
 }
 

@@ -30,6 +30,7 @@
 //! ```
 
 mod context;
+mod error_counts;
 mod hold;
 mod http;
 // Public for the simulator.

@@ -93,7 +93,15 @@ fn parse_yaml(text: &str) -> Result<Vec<ServiceSpec>> {
         tag_policy: serde_saphyr::options::TagPolicy::Reject,
         budget: serde_saphyr::budget! { enforce_alias_anchor_ratio: false, max_documents: MAX_FILE_BYTES },
     };
-    let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)?;
+    let manifests: Vec<Manifest> = serde_saphyr::from_str_multiple_with_options(text, options)
+        .map_err(|error| {
+            match error.location().filter(|_| error.to_string().contains("YAML tag")) {
+                Some(location) => {
+                    anyhow!("line {}: quote a value that starts with '!'", location.line())
+                }
+                None => error.into(),
+            }
+        })?;
     Ok(manifests.into_iter().flat_map(|manifest| manifest.services).collect())
 }
 

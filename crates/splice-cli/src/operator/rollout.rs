@@ -4,12 +4,16 @@ use std::time::Duration;
 
 use anyhow::{Result, bail};
 use clap::{Args, Subcommand};
-use splice_api::{RollbackRequest, RolloutRequest, RolloutStatus, Selection, path};
+use splice_api::{
+    RollbackRequest, RolloutRequest, RolloutStatus, Selection, ServiceRevision, path,
+};
 
 use super::{
     operation::{OperationOptions, format_operation, start_operation, wait_for_result},
+    output::format_table,
     parse::{parse_seconds, to_milliseconds},
     reshuffle::Selectors,
+    service::ServiceName,
     session::Session,
 };
 
@@ -19,8 +23,8 @@ const MAX_LISTED_SERVICES: usize = 10;
 pub enum RolloutCommand {
     /// Deploy pending revisions: a canary, then growing batches. A failure halts and rolls back.
     ///
-    /// If no selected service has a pending revision, this deploys the programs that were replaced
-    /// at the same path.
+    /// A revision that has failed is deployed only if no other is pending, or if --service names its
+    /// service. If none is pending, this deploys the programs that were replaced at the same path.
     Start {
         #[command(flatten)]
         options: RolloutOptions,
@@ -44,8 +48,17 @@ pub enum RolloutCommand {
     },
     /// Discard the latest deployment's revisions, and move its services back to their previous ones.
     ///
-    /// With selectors, this undoes the last deployment of each selected service.
-    Undo(RolloutOptions),
+    /// With selectors, this undoes the last deployment of each selected service. Each further undo
+    /// goes back one more deployment.
+    Undo {
+        #[command(flatten)]
+        options: RolloutOptions,
+        /// Return to this revision of `rollout history`.
+        #[arg(long, value_name = "NUMBER", requires = "services")]
+        to_revision: Option<u32>,
+    },
+    /// List the revisions of a service that are running or pending, or that an undo can return to.
+    History(ServiceName),
 }
 
 #[derive(Args)]
@@ -81,8 +94,14 @@ pub async fn run_command(session: &Session, command: RolloutCommand) -> Result<(
         RolloutCommand::Status { selectors, no_wait } => {
             print_status(session, &selectors.into(), no_wait).await
         }
-        RolloutCommand::Undo(RolloutOptions { selectors, operation, no_wait }) => {
+        RolloutCommand::History(ServiceName { name }) => {
+            let request = session.client.get(path::fill_parameter(path::SERVICE_REVISIONS, name));
+            session.output.print_response(request, format_revisions).await
+        }
+        RolloutCommand::Undo { options, to_revision } => {
+            let RolloutOptions { selectors, operation, no_wait } = options;
             let body = RollbackRequest {
+                to_revision,
                 selection: selectors.into(),
                 max_concurrent_moves: operation.concurrency,
                 force: operation.force,
@@ -109,11 +128,31 @@ async fn print_status(session: &Session, selection: &Selection, no_wait: bool) -
 }
 
 fn format_status(status: &RolloutStatus) -> String {
-    let RolloutStatus { operation, rollback, service_count, pending_services } = status;
+    let RolloutStatus { operation, rollback, service_count, pending_services, failed_services } =
+        status;
     let mut lines: Vec<_> = operation.iter().chain(rollback).map(format_operation).collect();
     let pending_count = pending_services.len();
     lines.push(format!("{pending_count} of {service_count} services have a pending revision"));
-    lines.extend(pending_services.iter().take(MAX_LISTED_SERVICES).map(|name| format!("  {name}")));
+    lines.extend(pending_services.iter().take(MAX_LISTED_SERVICES).map(|name| {
+        format!("  {name}{}", if failed_services.contains(name) { " (failed)" } else { "" })
+    }));
     lines.extend((pending_count > MAX_LISTED_SERVICES).then(|| "  ...".to_owned()));
     lines.join("\n")
+}
+
+fn format_revisions(revisions: Vec<ServiceRevision>) -> String {
+    let rows = revisions.into_iter().map(|revision| {
+        let state = match (revision.is_running, revision.is_latest) {
+            (true, _) => "running",
+            (false, true) => "pending",
+            (false, false) => "previous",
+        };
+        [
+            revision.revision.to_string(),
+            format!("{state}{}", if revision.has_failed { ",failed" } else { "" }),
+            revision.environment_names.join(" "),
+            revision.command.join(" "),
+        ]
+    });
+    format_table(["REVISION", "STATE", "ENVIRONMENT", "COMMAND"], rows)
 }

@@ -5,8 +5,9 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use clap::{Args, Subcommand};
 use splice_api::{
-    Committed, CreatedService, Gateway, Instance, JoinToken, JoinTokenRequest, ListenUrl, Service,
-    ServiceSpec, ServiceUpdate, TemplateServiceRequest, VersionQuery,
+    Committed, CreatedService, ErrorCode, Gateway, Instance, JoinToken, JoinTokenRequest,
+    ListenUrl, Service, ServiceRevision, ServiceSpec, ServiceUpdate, TemplateServiceRequest,
+    VersionQuery,
     path::{self, fill_parameter},
 };
 use splice_proto::id::MapVersion;
@@ -133,6 +134,9 @@ pub struct UpdateArguments {
     /// Remove one environment variable.
     #[arg(long = "unset-env", value_name = "KEY")]
     unset_environment: Vec<String>,
+    /// Let --env remove the variables that it does not name.
+    #[arg(long)]
+    force: bool,
     /// Fail if the definition has changed since the service had this version.
     #[arg(long, value_name = "VERSION")]
     expected_version: Option<u64>,
@@ -244,7 +248,7 @@ async fn finish_creation(
 }
 
 async fn update_service(session: &Session, arguments: UpdateArguments) -> Result<()> {
-    let UpdateArguments { definition, set_environment, unset_environment, expected_version } =
+    let UpdateArguments { definition, set_environment, unset_environment, force, expected_version } =
         arguments;
     ensure!(
         !unset_environment.iter().any(|key| key.contains('=')),
@@ -266,8 +270,37 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
         update != ServiceUpdate { expected_version, ..ServiceUpdate::default() },
         "no change is given; see `splice service update --help`"
     );
+    if !force {
+        check_removed_variables(session, &definition.service.name, &update).await?;
+    }
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
     print_when_served(session, &request.json(&update).send().await?, path::GATEWAYS).await
+}
+
+/// Fails if `update` replaces the environment with one that lacks a variable which it does not unset.
+async fn check_removed_variables(
+    session: &Session,
+    name: &str,
+    update: &ServiceUpdate,
+) -> Result<()> {
+    let Some(environment) = &update.environment else { return Ok(()) };
+    let request = session.client.get(fill_parameter(path::SERVICE_REVISIONS, name));
+    let revisions: Vec<ServiceRevision> = match request.send().await {
+        // Control nodes of release 0.2.0 lack the call. The update reports an unknown service.
+        Err(error) if error.code() == Some(ErrorCode::NotFound) => return Ok(()),
+        result => result?,
+    };
+    let removed: Vec<_> = (revisions.into_iter().filter(|revision| revision.is_latest))
+        .flat_map(|revision| revision.environment_names)
+        .filter(|key| !environment.contains_key(key) && !update.set_environment.contains_key(key))
+        .filter(|key| !update.unset_environment.contains(key))
+        .collect();
+    ensure!(
+        removed.is_empty(),
+        "--env would remove the variables {removed:?} of service {name}: use --set-env to keep \
+         them, or pass --force"
+    );
+    Ok(())
 }
 
 async fn delete_service(
@@ -405,7 +438,8 @@ fn format_service(service: &Service) -> String {
 fn format_revision(service: &Service) -> String {
     let mut text = service.revision.to_string();
     text.extend(service.is_on_trial.then_some(", on trial"));
-    text.extend(service.pending_revision.map(|number| format!(" ({number} is pending)")));
+    let failure = if service.is_pending_revision_failed { ", and has failed" } else { "" };
+    text.extend(service.pending_revision.map(|number| format!(" ({number} is pending{failure})")));
     text
 }
 

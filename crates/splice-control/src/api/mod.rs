@@ -104,6 +104,7 @@ fn register_endpoints() -> Registry {
             Put RESHUFFLE_POLICY moves::set_policy, "Set or end the recurring reshuffle";
             Post ROLLOUTS rollouts::start_rollout, "Deploy pending revisions in stages";
             Post ROLLBACKS rollouts::start_rollback, "Undo a deployment";
+            Get SERVICE_REVISIONS rollouts::list_revisions, "List a service's revisions";
             Post OPERATION_CANCEL moves::cancel_operation, "Cancel an operation";
             Post HOST_EVACUATE moves::evacuate_host, "Cordon a host and move its services";
 

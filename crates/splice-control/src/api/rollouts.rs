@@ -1,10 +1,12 @@
 //! Operators' calls on rollouts.
 
-use splice_api::{OperationPlan, RollbackRequest, RolloutRequest, RolloutStatus, Selection};
+use splice_api::{
+    OperationPlan, RollbackRequest, RolloutRequest, RolloutStatus, Selection, ServiceRevision,
+};
 use splice_map::Command;
 
 use super::{
-    body::Json,
+    body::{Json, NoBody},
     call::{Call, JsonResult},
 };
 
@@ -24,4 +26,8 @@ pub(super) async fn start_rollback(
     request: RollbackRequest,
 ) -> JsonResult<OperationPlan> {
     call.write(Command::StartRollback(request)).await
+}
+
+pub(super) async fn list_revisions(call: Call, _: NoBody) -> JsonResult<Vec<ServiceRevision>> {
+    Ok(Json::new(&call.consensus.read_map().await?.list_revisions(&call.parameter)?))
 }

@@ -41,12 +41,14 @@ pub(crate) struct ResetCount {
 }
 
 impl EventHistory {
-    /// Records the events that are new, and returns the sequence number of the next.
+    /// Records the events that are new, passes each to `visit` with its time, and returns the
+    /// sequence number of the next.
     pub fn record_report(
         &mut self,
         gateway: String,
         report: GatewayEventReport,
         now_ms: u64,
+        mut visit: impl FnMut(&EventDetail, u64),
     ) -> u64 {
         let key = (gateway, report.log_id);
         if !self.cursors.contains_key(&key) {
@@ -56,7 +58,9 @@ impl EventHistory {
         // A report that starts after `sequence` was meant for an earlier leader.
         if let Some(known_count) = sequence.checked_sub(report.first_sequence) {
             for event in report.events.into_iter().skip(known_count as usize) {
-                self.record_event(event.detail, now_ms.saturating_sub(event.age_ms));
+                let time_ms = now_ms.saturating_sub(event.age_ms);
+                visit(&event.detail, time_ms);
+                self.record_event(event.detail, time_ms);
                 sequence = sequence.saturating_add(1);
             }
         }
@@ -160,7 +164,7 @@ mod tests {
             let events = vec![GatewayEvent { age_ms: 0, detail: detail.clone() }; event_count];
             let report =
                 GatewayEventReport { log_id: 1, oldest_sequence: 2, first_sequence, events };
-            assert_eq!(history.record_report("gateway".into(), report, 0), expected);
+            assert_eq!(history.record_report("gateway".into(), report, 0, |_, _| {}), expected);
         }
         let get_counts = |service, now_ms| {
             history

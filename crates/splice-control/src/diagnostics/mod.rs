@@ -5,9 +5,14 @@ mod logs;
 pub(crate) mod state;
 
 use serde::{Deserialize, Serialize};
-use splice_api::{ApiError, ErrorCode, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad};
+use splice_api::{
+    ApiError, ErrorCode, EventDetail, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad,
+};
 use splice_map::{FormatVersion, Scheduler};
-use splice_proto::id::{Epoch, InstanceId};
+use splice_proto::{
+    frame::AbortReason,
+    id::{Epoch, InstanceId},
+};
 use std::collections::BTreeMap;
 
 use self::{events::ResetCount, state::Diagnostics};
@@ -63,7 +68,22 @@ impl Consensus {
         let response = match serde_json::from_str(json).map_err(build_internal_error)? {
             DiagnosticRequest::RecordEvents { gateway, report } => {
                 let now_ms = self.leader_state.clock.get_time_ms();
-                serde_json::to_vec(&events.lock().record_report(gateway, report, now_ms))
+                let mut scheduler = self.lock_scheduler().await?;
+                let map = self.replica.map.read().await;
+                let record_resets = |detail: &EventDetail, at_ms| {
+                    if let EventDetail::Resets { service: Some(name), reason, connection_count } =
+                        detail
+                        && reason == AbortReason::Service(0).as_str()
+                    {
+                        scheduler.record_resets(&map, name, *connection_count, at_ms);
+                    }
+                };
+                serde_json::to_vec(&events.lock().record_report(
+                    gateway,
+                    report,
+                    now_ms,
+                    record_resets,
+                ))
             }
             DiagnosticRequest::Measure(query) => {
                 serde_json::to_vec(&self.collect_measurements(query).await?)

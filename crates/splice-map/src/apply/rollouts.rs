@@ -1,8 +1,10 @@
 //! Rollouts and rollbacks: the operations whose moves name the revision of their target.
 
+use std::collections::BTreeSet;
+
 use splice_api::{
     ApiError, ErrorCode, MoveRequest, OperationId, OperationKind, OperationPlan, RollbackRequest,
-    RolloutRequest, RolloutStatus, Selection,
+    RolloutRequest, RolloutStatus, Selection, ServiceRevision,
 };
 
 use super::{
@@ -11,8 +13,8 @@ use super::{
 };
 use crate::{
     Reply, RouteMap,
-    service::{Deployment, MoveGoal, ServiceRecord},
-    state::OperationWatch,
+    service::{Deployment, MoveGoal, Revisions, ServiceRecord},
+    state::{Cluster, OperationWatch},
 };
 
 impl RouteMap {
@@ -23,15 +25,23 @@ impl RouteMap {
         let get_operation = |id: Option<OperationId>| self.get_operation(id?).ok();
         let operation =
             get_operation(services.iter().filter_map(|it| it.revisions.rollout_id).max());
-        let pending = services.iter().filter(|it| it.revisions.get_pending_index().is_some());
-        let mut pending_services: Vec<_> = pending.map(|it| it.spec.name.clone()).collect();
-        pending_services.sort_unstable();
+        let list_names = |predicate: fn(&Revisions) -> bool| {
+            let matches = services.iter().filter(|service| predicate(&service.revisions));
+            Vec::from_iter(matches.map(|it| it.spec.name.clone()).collect::<BTreeSet<_>>())
+        };
         Ok(RolloutStatus {
             rollback: get_operation(operation.as_ref().and_then(|found| found.rollback_id)),
             operation,
             service_count: services.len() as u32,
-            pending_services,
+            pending_services: list_names(|revisions| revisions.get_pending_index().is_some()),
+            failed_services: list_names(Revisions::has_failed_pending),
         })
+    }
+
+    /// Returns the revisions of the service `name` that are in use, or that a rollback can restore.
+    pub fn list_revisions(&self, name: &str) -> Result<Vec<ServiceRevision>, ApiError> {
+        self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
+        self.find_service(name).map(ServiceRecord::list_revisions)
     }
 
     pub(super) fn start_rollout(&mut self, request: &RolloutRequest) -> Result<Reply, ApiError> {
@@ -52,9 +62,14 @@ impl RouteMap {
         let services = self.select_services(&request.selection);
         services.iter().try_for_each(|service| check_no_rollout(service))?;
         let has_pending = services.iter().any(|it| it.revisions.get_pending_index().is_some());
+        // A rollout of other changes must not bring a failed revision along.
+        let should_skip_failed = request.selection.services.is_empty()
+            && (services.iter().map(|it| &it.revisions))
+                .any(|it| it.get_pending_index().is_some() && !it.is_latest_failed);
         let requests = self.build_requests(&request.selection, |service| {
             let can_move = service.has_agent() && (force || service.get_move_refusal().is_none());
             let goal = match service.revisions.get_pending_index() {
+                Some(_) if should_skip_failed && service.revisions.is_latest_failed => return None,
                 Some(index) => MoveGoal::Deploy(index),
                 None if !has_pending && can_move => MoveGoal::ReplaceProgram,
                 None => return None,
@@ -62,12 +77,12 @@ impl RouteMap {
             Some((MoveRequest { force, ..MoveRequest::default() }, goal))
         });
         let plan = self.start_operation(requests, &options);
-        self.update_planned_services(&plan, |service, version| {
+        self.update_planned_services(&plan, |service, version, cluster| {
             if let Some(revision_index) = service.revisions.get_pending_index() {
                 let trial = service.get_open_trial();
                 let previous = trial.map_or(service.revisions.running, |trial| trial.previous);
-                service.revisions.last_deployment =
-                    Some(Deployment { version, previous, revision_index });
+                let deployment = Deployment { version, previous, revision_index };
+                service.revisions.record_deployment(deployment, cluster);
             }
         });
         Ok(Reply::Plan(plan))
@@ -77,15 +92,27 @@ impl RouteMap {
         let options = OperationOptions::new(OperationKind::Rollback, request.dry_run)
             .with_pacing(0, request.max_concurrent_moves)?;
         self.check_selection(&request.selection)?;
-        let deployments = self.list_reversible_deployments(&request.selection);
+        let (selection, to_revision) = (&request.selection, request.to_revision);
+        if to_revision.is_some() {
+            self.select_services(selection).into_iter().try_for_each(check_no_rollout)?;
+        }
+        let deployments = self.list_reversible_deployments(selection, to_revision);
         if deployments.is_empty() {
-            let message =
-                format!("found no deployment of a revision to undo among {}", request.selection);
+            let message = match to_revision {
+                Some(number) => format!("revision {number} is in no history among {selection}"),
+                None => format!("found no deployment of a revision to undo among {selection}"),
+            };
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
         for (name, deployment) in deployments.iter().filter(|_| !request.dry_run) {
             self.update_definition(self.index.names[name], |service, cluster| {
-                service.revert_definition(cluster);
+                // An update after the deployment stays, unless the operator names a revision.
+                if to_revision.is_some()
+                    || deployment.revision_index == service.revisions.latest_index
+                {
+                    service.revert_definition(deployment.previous.revision_index, cluster);
+                }
+                service.revisions.rewind_history(*deployment);
                 let mut moves = service.moves.iter();
                 if let Some(record) =
                     moves.find(|it| it.status.operation_id == Some(deployment.version))
@@ -95,13 +122,13 @@ impl RouteMap {
             });
         }
         let plan = self.restore_previous_builds(deployments, request.force, &options);
-        self.update_planned_services(&plan, |_, _| {});
+        self.update_planned_services(&plan, |_, _, _| {});
         Ok(Reply::Plan(plan))
     }
 
     /// Moves the services of a halted rollout back. Their new revision stays pending.
     pub(super) fn roll_back_halted_rollout(&mut self, id: OperationId) -> Option<()> {
-        let force = self.cluster.watches.get(&id).filter(|watch| watch.should_roll_back)?.force;
+        let force = self.cluster.get_watch(id).filter(|watch| watch.should_roll_back)?.force;
         let deployments: Vec<_> = (self.select_services(&Selection::default()).into_iter())
             .filter_map(|service| Some((service, service.revisions.last_deployment?)))
             .filter(|(service, deployment)| {
@@ -127,18 +154,23 @@ impl RouteMap {
         Some(())
     }
 
-    fn list_reversible_deployments(&self, selection: &Selection) -> Vec<(String, Deployment)> {
-        let deployments = (self.select_services(selection).into_iter())
-            .filter_map(|service| Some((service, service.revisions.last_deployment?)));
-        let latest_version = deployments.clone().map(|(_, deployment)| deployment.version).max();
+    fn list_reversible_deployments(
+        &self,
+        selection: &Selection,
+        to_revision: Option<u32>,
+    ) -> Vec<(String, Deployment)> {
+        let services = self.select_services(selection);
+        let find_deployment =
+            |it: &ServiceRecord| it.revisions.find_reversible_deployment(to_revision);
+        let candidates = services.iter().filter_map(|service| match self.cluster.is_version_3() {
+            true => find_deployment(service),
+            false => service.revisions.last_deployment,
+        });
+        let latest_version = candidates.map(|deployment| deployment.version).max();
         let required_version = latest_version.filter(|_| *selection == Selection::default());
-        deployments
-            .filter(|(ServiceRecord { revisions, .. }, deployment)| {
-                required_version.is_none_or(|version| version == deployment.version)
-                    && [revisions.running.revision_index, revisions.latest_index]
-                        .contains(&deployment.revision_index)
-            })
-            .map(|(service, deployment)| (service.spec.name.clone(), deployment))
+        (services.iter())
+            .filter_map(|service| Some((service.spec.name.clone(), find_deployment(service)?)))
+            .filter(|(_, it)| required_version.is_none_or(|version| version == it.version))
             .collect()
     }
 
@@ -159,13 +191,13 @@ impl RouteMap {
     fn update_planned_services(
         &mut self,
         plan: &OperationPlan,
-        update: impl Fn(&mut ServiceRecord, OperationId),
+        update: impl Fn(&mut ServiceRecord, OperationId, &Cluster),
     ) {
         let Some(id) = plan.operation_id else { return };
         for planned in &plan.moves {
-            self.update_service(self.index.names[&planned.service], |service, _| {
+            self.update_service(self.index.names[&planned.service], |service, cluster| {
                 service.revisions.rollout_id = Some(id);
-                update(service, id);
+                update(service, id, cluster);
             });
         }
     }

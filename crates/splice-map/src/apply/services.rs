@@ -11,7 +11,7 @@ use super::{check_range, check_version, listen::is_literal_conflict};
 use crate::{
     FormatVersion, Reply, RouteMap, Stored,
     query::describe_service,
-    service::{Revision, ServiceRecord},
+    service::{Deployment, Revision, ServiceRecord},
 };
 
 const MAX_LISTEN_URLS: usize = 64;
@@ -40,6 +40,9 @@ impl RouteMap {
         let service = self.find_service(name)?;
         self.check_definition_version(service, update.expected_version)?;
         let (service_id, current) = (service.id(), service.spec.clone());
+        let names_revision = update.command.is_some()
+            || update.environment.is_some()
+            || !update.set_environment.is_empty();
         let mut spec = ServiceSpec {
             listen: update.listen.unwrap_or(current.listen),
             command: update.command.unwrap_or(current.command),
@@ -62,6 +65,9 @@ impl RouteMap {
         self.check_spec(service_id, &spec)?;
         self.check_change(Some(&service.spec), &spec)?;
         self.replace_definition(service_id, spec);
+        if names_revision && let Some(service) = self.services.get_mut(&service_id) {
+            service.revisions.is_latest_failed = false;
+        }
         Ok(self.build_service_reply(service_id))
     }
 
@@ -99,8 +105,17 @@ impl RouteMap {
             if service.route.holder.is_some() {
                 service.take_over("restarted by an operator".to_owned(), cluster);
             }
-            if !is_latest_on_trial {
-                service.revisions.running.revision_index = service.revisions.latest_index;
+            let (previous, revisions) = (service.revisions.running, &mut service.revisions);
+            if let Some(revision_index) = revisions.get_pending_index()
+                && !is_latest_on_trial
+                && !revisions.is_latest_failed
+            {
+                revisions.running.revision_index = revision_index;
+                if cluster.is_version_3() {
+                    let deployment =
+                        Deployment { version: cluster.version, previous, revision_index };
+                    revisions.record_deployment(deployment, cluster);
+                }
             }
             (service.recovery.failure_count, service.recovery.launch_due_at_ms) = (0, 0);
         });
@@ -132,6 +147,9 @@ impl RouteMap {
                 if status.outcome.is_none() {
                     status.outcome = Some(MoveOutcome::Failed);
                     status.reason = Some("the service was deleted".to_owned());
+                    if cluster.is_version_3() {
+                        cluster.exclude_move(&mut status);
+                    }
                 }
                 cluster.archive_move(status);
             }

@@ -17,10 +17,14 @@ use crate::{
 pub enum WatchStep {
     /// The holder of `epoch` has been healthy for its minimum time.
     PassTrial { service_id: ServiceId, epoch: Epoch },
-    /// The holder of `epoch` does not serve, although it has not exited.
+    /// The holder of `epoch` hangs or fails its clients, although it has not exited.
     FailTrial { service_id: ServiceId, epoch: Epoch, reason: String },
     /// The operation has watched its last target for long enough.
     FinishOperation(OperationId),
+    /// The builds of the finished operation have been watched for long enough.
+    EndLateWatch(OperationId),
+    /// The holder of `epoch` runs a tried build, but has failed its clients since its activation.
+    FailActivation { service_id: ServiceId, epoch: Epoch, reason: String },
 }
 
 impl From<WatchStep> for Decision {
@@ -34,6 +38,7 @@ enum Withdrawal {
     AwaitBatch,
     Readdress,
     Skip { reason: &'static str },
+    RefuseFailedProgram,
 }
 
 impl RouteMap {
@@ -88,24 +93,59 @@ impl RouteMap {
     }
 
     pub(super) fn apply_watch_step(&mut self, step: WatchStep) {
-        let (service_id, epoch, failure) = match step {
-            WatchStep::PassTrial { service_id, epoch } => (service_id, epoch, None),
-            WatchStep::FailTrial { service_id, epoch, reason } => (service_id, epoch, Some(reason)),
-            WatchStep::FinishOperation(id) => return self.cluster.finish_operation(id),
-        };
-        self.update_service(service_id, |service, cluster| match failure {
-            _ if !service.has_holder_epoch(epoch) => {}
-            Some(reason) => service.fail_trial(&reason, cluster),
-            None => service.pass_trial(cluster),
-        });
+        match step {
+            WatchStep::PassTrial { service_id, epoch } => {
+                self.update_holder(service_id, epoch, ServiceRecord::pass_trial);
+            }
+            WatchStep::FailTrial { service_id, epoch, reason } => {
+                self.update_holder(service_id, epoch, |it, cluster| {
+                    it.fail_trial(&reason, cluster)
+                });
+            }
+            WatchStep::FailActivation { service_id, epoch, reason } => {
+                self.update_holder(service_id, epoch, |service, cluster| {
+                    service.fail_activation(&reason, cluster)
+                });
+            }
+            WatchStep::FinishOperation(id) => self.cluster.finish_operation(id),
+            WatchStep::EndLateWatch(id) => drop(self.cluster.late_watches.remove(&id)),
+        }
     }
 
     /// Cancels the moves of the operations that this proposal has halted, and starts rollbacks.
     pub(super) fn stop_halted_operations(&mut self) {
         while let Some(id) = self.cluster.halted_operations.pop() {
+            self.mark_failed_revisions(id);
             self.cancel_moves(|record| record.status.operation_id == Some(id));
             self.roll_back_halted_rollout(id);
             self.cluster.finish_unwatched_operation(id);
+        }
+    }
+
+    fn update_holder(
+        &mut self,
+        service_id: ServiceId,
+        epoch: Epoch,
+        update: impl FnOnce(&mut ServiceRecord, &mut Cluster),
+    ) {
+        self.update_service(service_id, |service, cluster| {
+            service.has_holder_epoch(epoch).then(|| update(service, cluster))
+        });
+    }
+
+    /// Marks every revision that the halted operation has deployed, or was going to.
+    fn mark_failed_revisions(&mut self, id: OperationId) {
+        for service in self.services.values_mut() {
+            let deployed = service.revisions.last_deployment.filter(|it| it.version == id);
+            let planned = (service.moves.iter().find(|it| it.status.operation_id == Some(id)))
+                .map(|record| service.plan_target_build(record).revision_index)
+                .filter(|&index| index != service.revisions.running.revision_index);
+            let is_rollback = self.cluster.operations[&id].kind == OperationKind::Rollback;
+            if let Some(index) = deployed.map(|it| it.revision_index).or(planned)
+                && !is_rollback
+            {
+                service.revisions.mark_failed(index, &self.cluster);
+            }
         }
     }
 
@@ -115,7 +155,16 @@ impl RouteMap {
         record: &MoveRecord,
         build: Build,
     ) -> Option<Withdrawal> {
-        let operation = self.cluster.operations.get(&record.status.operation_id?)?;
+        let is_failed = self.cluster.failed_programs.contains(&build.program_digest)
+            && build.program_digest != service.revisions.running.program_digest
+            && matches!(record.goal, MoveGoal::KeepRunning | MoveGoal::UseLatest)
+            && !record.request.force;
+        let Some(id) = record.status.operation_id else {
+            // A holder that asks for a move is about to end, so it has nothing to lose.
+            return (is_failed && record.goal == MoveGoal::UseLatest)
+                .then_some(Withdrawal::RefuseFailedProgram);
+        };
+        let operation = self.cluster.operations.get(&id)?;
         if build == service.revisions.running {
             (record.goal == MoveGoal::ReplaceProgram)
                 .then_some(Withdrawal::Skip { reason: "the service already runs this program" })
@@ -123,8 +172,17 @@ impl RouteMap {
             Some(Withdrawal::Skip { reason: "the program on the target is not the running one" })
         } else if operation.kind == OperationKind::PolicyRound {
             Some(Withdrawal::Readdress)
+        } else if is_failed {
+            Some(Withdrawal::RefuseFailedProgram)
         } else {
-            (!self.is_within_batch(service, record, build)).then_some(Withdrawal::AwaitBatch)
+            // The scheduler chooses the canary, and it admitted this move as one of a tried build.
+            let is_unexpected = self.cluster.is_version_3()
+                && service
+                    .list_trial_subjects(record, service.plan_target_build(record))
+                    .is_empty()
+                && !service.list_trial_subjects(record, build).is_empty();
+            (is_unexpected || !self.is_within_batch(service, record, build))
+                .then_some(Withdrawal::AwaitBatch)
         }
     }
 }
@@ -143,11 +201,13 @@ fn withdraw_target(
             (request.mode, status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
             status.reason = Some(format!("the program on host {host} is not the running one"));
         }
-        Withdrawal::Skip { reason } => {
-            let operation_id = status.operation_id.take()?;
-            service.finish_move(move_id, MoveOutcome::Cancelled, Some(reason.to_owned()), cluster);
-            cluster.operations.get_mut(&operation_id)?.total_count -= 1;
-            cluster.finish_unwatched_operation(operation_id);
+        Withdrawal::Skip { reason } => service.skip_move(move_id, reason, cluster)?,
+        Withdrawal::RefuseFailedProgram => {
+            let reason = format!(
+                "the program on host {host} has failed a trial: replace it, or deploy it with \
+                 `rollout start` or force"
+            );
+            service.finish_move(move_id, MoveOutcome::Refused, Some(reason), cluster)?;
         }
     }
     Some(())

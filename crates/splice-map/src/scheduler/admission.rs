@@ -12,6 +12,7 @@ use splice_proto::id::MoveId;
 
 use super::{
     Observation,
+    canaries::{CanarySelector, ProvenBatches},
     capacity::{Blocker, Capacity, RATE_WINDOW_MS, require},
     replicas::plan_replicas,
     reservations::Reservations,
@@ -36,6 +37,7 @@ const MAX_RATE_PERCENT: u64 = 125;
 /// Returns `false` if nothing was due, in which case no host was visited.
 pub(super) fn plan_admissions(
     observation: Observation,
+    proven: &ProvenBatches,
     random: &mut impl Rng,
     should_scan: bool,
     decisions: &mut Vec<Decision>,
@@ -57,6 +59,7 @@ pub(super) fn plan_admissions(
         observation,
         capacity,
         reservations,
+        canaries: CanarySelector::new(observation, proven),
         trial_counts: BTreeMap::new(),
         decisions,
     };
@@ -87,6 +90,7 @@ struct MovePlanner<'a, 'b> {
     observation: Observation<'a>,
     capacity: Capacity<'a>,
     reservations: Reservations<'a>,
+    canaries: CanarySelector<'a>,
     /// The moves that this plan adds to each batch of untried builds.
     trial_counts: BTreeMap<(OperationId, TrialSubject), usize>,
     decisions: &'b mut Vec<Decision>,
@@ -168,9 +172,9 @@ impl<'a> MovePlanner<'a, '_> {
         self.check_pacing(record)?;
         require(!service.recovery.is_holder_hung(), Blocker::HungHolder)?;
         for key in list_trial_batches(service, record) {
-            let free_count = self.observation.map.count_free_batch_slots(key, service.id());
+            let added_count = self.trial_counts.get(&key).copied().unwrap_or(0);
             require(
-                self.trial_counts.get(&key).copied().unwrap_or(0) < free_count,
+                self.canaries.can_join(key, service, record, added_count),
                 Blocker::TrialBatch,
             )?;
         }

@@ -51,6 +51,8 @@ pub struct SchedulerConfig {
     pub min_healthy_ms: u64,
     /// An operation finishes this long after its last activation, and fails if a target exits.
     pub target_watch_ms: u64,
+    /// After an operation has finished, a fault of its new builds halts it for this further time.
+    pub late_watch_ms: u64,
     /// A holder that leaves a health check unanswered for this time is hung.
     pub health_timeout_ms: u64,
     /// An agent or gateway without a heartbeat for this time is not live.
@@ -119,6 +121,7 @@ impl Default for SchedulerConfig {
             retire_timeout_ms: 30_000,
             min_healthy_ms: 10_000,
             target_watch_ms: 2_000,
+            late_watch_ms: 600_000,
             health_timeout_ms: 10_000,
             node_timeout_ms: 3_000,
             holder_timeout_ms: 3_000,

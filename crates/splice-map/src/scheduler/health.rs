@@ -37,6 +37,11 @@ impl Observation<'_> {
                 decisions.push(WatchStep::FinishOperation(*id).into());
             }
         }
+        for (id, watch) in &map.cluster.late_watches {
+            if self.has_elapsed(watch.activated_at_ms.unwrap_or(0), self.config.late_watch_ms) {
+                decisions.push(WatchStep::EndLateWatch(*id).into());
+            }
+        }
     }
 
     /// Returns whether the operation has a trial in progress, or has just allowed a further batch.

@@ -3,7 +3,9 @@
 mod admission;
 mod adoption;
 mod balance;
+mod canaries;
 mod capacity;
+mod client_errors;
 mod config;
 mod gateway_expiry;
 mod health;
@@ -32,6 +34,8 @@ use splice_proto::id::{InstanceId, ServiceId};
 
 pub use self::config::SchedulerConfig;
 use self::{
+    canaries::ProvenBatches,
+    client_errors::ErrorLog,
     gateway_expiry::GatewayExpiry,
     liveness::{Heartbeats, Observation, Received},
     load::LoadTable,
@@ -67,6 +71,8 @@ pub struct Scheduler {
     config: SchedulerConfig,
     heartbeats: Heartbeats,
     loads: LoadTable,
+    errors: ErrorLog,
+    proven_batches: ProvenBatches,
     monitors: Monitors,
     random: ChaCha12Rng,
     planned_at_ms: u64,
@@ -110,6 +116,8 @@ impl Scheduler {
             config,
             heartbeats: Heartbeats::new(now_ms),
             loads: LoadTable::default(),
+            errors: ErrorLog::default(),
+            proven_batches: ProvenBatches::default(),
             monitors: Monitors::default(),
             random: ChaCha12Rng::seed_from_u64(seed),
             planned_at_ms: now_ms,
@@ -207,8 +215,13 @@ impl Scheduler {
         }
         self.adoption_started_at_ms = now_ms;
         let mut decisions = Vec::new();
+        // This precedes the passing of trials, which would admit the next batch.
+        if should_balance {
+            self.errors.check_targets(observation, &mut decisions);
+        }
         if should_check_liveness {
             self.monitors.run_checks(observation, &mut decisions);
+            self.proven_batches.record_passes(observation, &decisions);
         }
         if should_balance {
             self.monitors.steering.plan_assignments(observation, &mut decisions);
@@ -221,6 +234,7 @@ impl Scheduler {
         if (should_scan || now_ms.abs_diff(self.admitted_at_ms) >= admission_interval_ms)
             && admission::plan_admissions(
                 observation,
+                &self.proven_batches,
                 &mut self.random,
                 should_scan,
                 &mut decisions,

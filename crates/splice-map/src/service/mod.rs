@@ -27,7 +27,7 @@ pub(crate) use self::{
     replica::Replication,
     revisions::{Build, Deployment, MoveGoal, Revision, Revisions},
     takeover::{ActivityQuery, Recovery},
-    trial::{Activation, Trial, TrialSubject},
+    trial::{ATTRIBUTION_PERIOD_MS, Activation, Trial, TrialSubject},
 };
 pub use self::{ownership::OwnershipStep, replica::ReplicaStep, takeover::HolderFault};
 use crate::{Since2, Since3, Stored, TokenHash, state::Cluster};

@@ -335,11 +335,21 @@ impl ServiceRecord {
         cluster: &mut Cluster,
     ) -> Option<()> {
         let index = self.moves.iter().position(|record| record.id() == move_id)?;
-        let record = self.moves.remove(index);
+        let mut record = self.moves.remove(index);
         self.moves.shrink_to_fit();
+        if self.recovery.is_finished && outcome != MoveOutcome::Completed && cluster.is_version_3()
+        {
+            cluster.exclude_move(&mut record.status);
+        }
         if outcome == MoveOutcome::Aborted {
-            let subjects = self.list_trial_subjects(&record, self.plan_target_build(&record));
-            cluster.record_abort(&record.status, &subjects);
+            let build = self.plan_target_build(&record);
+            let subjects = self.list_trial_subjects(&record, build);
+            let has_failed_to_start = !self.recovery.start_failure_hosts.is_empty();
+            if cluster.record_abort(&record.status, &subjects, has_failed_to_start)
+                && build.revision_index != self.revisions.running.revision_index
+            {
+                self.revisions.mark_failed(build.revision_index, cluster);
+            }
         }
         let status = record.status;
         if status.attempt_count > 0 && outcome != MoveOutcome::Completed {
@@ -350,11 +360,28 @@ impl ServiceRecord {
         Some(())
     }
 
+    /// Cancels a queued move, which then counts neither for nor against its operation.
+    pub fn skip_move(
+        &mut self,
+        move_id: MoveId,
+        reason: &str,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        cluster.exclude_move(&mut self.get_move_mut(move_id)?.status);
+        self.finish_move(move_id, MoveOutcome::Cancelled, Some(reason.to_owned()), cluster)
+    }
+
     /// Finishes the moves whose source is gone, and those whose aim another change has achieved.
     pub(super) fn finish_settled_moves(&mut self, cluster: &mut Cluster) {
         while let Some(index) = self.moves.iter().position(|record| self.is_settled(record)) {
-            self.moves[index].status.is_source_freed = self.moves[index].attempt.is_some();
-            self.finish_move(self.moves[index].id(), MoveOutcome::Completed, None, cluster);
+            let MoveRecord { status, attempt, evacuated_host, .. } = &mut self.moves[index];
+            let move_id = status.move_id;
+            status.is_source_freed = attempt.is_some();
+            if attempt.is_none() && evacuated_host.is_none() && cluster.is_version_3() {
+                self.skip_move(move_id, "the move is no longer needed", cluster);
+            } else {
+                self.finish_move(move_id, MoveOutcome::Completed, None, cluster);
+            }
         }
     }
 

@@ -1,16 +1,19 @@
 //! What the instances of a service run: its revisions, and the program files that they name.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use splice_api::{OperationId, ServiceSpec};
+use serde_with::As;
+use splice_api::{OperationId, ServiceRevision, ServiceSpec};
 use splice_proto::id::{Epoch, MapVersion};
 
 use super::{MoveRecord, ServiceRecord};
-use crate::{FormatVersion, state::Cluster};
+use crate::{FormatVersion, Since3, state::Cluster};
 
 /// The digest of program files that no agent has reported.
 pub(super) const UNKNOWN_PROGRAM: u64 = 0;
+/// The number of deployments before the last one that a service can undo.
+const MAX_EARLIER_DEPLOYMENTS: usize = 9;
 
 /// The part of a definition that only a new process can apply.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -39,10 +42,16 @@ pub(crate) struct Revisions {
     pub last_deployment: Option<Deployment>,
     /// The last rollout or rollback that an operator requested for the service.
     pub rollout_id: Option<OperationId>,
+    /// The deployments before `last_deployment`, oldest first.
+    #[serde(with = "As::<Since3>")]
+    earlier_deployments: Vec<Deployment>,
+    /// A deployment of the latest revision has failed.
+    #[serde(with = "As::<Since3>")]
+    pub is_latest_failed: bool,
 }
 
 /// A change of the running revision, which a rollback reverses.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deployment {
     /// The id of its operation, or the version that committed its single move.
     pub version: MapVersion,
@@ -55,7 +64,7 @@ pub(crate) struct Deployment {
 pub(crate) enum MoveGoal {
     #[default]
     KeepRunning,
-    /// The revision that is the latest at admission.
+    /// The revision that is the latest at admission, unless that has failed.
     UseLatest,
     /// The revision with this index. The move is needed only while another one runs.
     Deploy(u32),
@@ -86,7 +95,7 @@ impl Revision {
     /// Returns a value that is equal for services that get the same edit, whatever else differs.
     pub(super) fn compute_change_digest(&self, previous: &Self) -> u32 {
         let encode_additions = |new: &Self, old: &Self| {
-            let old_arguments: std::collections::BTreeSet<_> = old.command.iter().collect();
+            let old_arguments: BTreeSet<_> = old.command.iter().collect();
             let arguments = new.command.iter().filter(|it| !old_arguments.contains(it));
             let variables = new
                 .environment
@@ -107,6 +116,48 @@ impl Revision {
 impl Revisions {
     pub fn get_pending_index(&self) -> Option<u32> {
         (self.latest_index != self.running.revision_index).then_some(self.latest_index)
+    }
+
+    pub fn has_failed_pending(&self) -> bool {
+        self.is_latest_failed && self.get_pending_index().is_some()
+    }
+
+    /// Records that the revision `index` has failed, if a later deployment could start it again.
+    pub fn mark_failed(&mut self, index: u32, cluster: &Cluster) {
+        self.is_latest_failed |= cluster.is_version_3() && index == self.latest_index;
+    }
+
+    pub fn record_deployment(&mut self, deployment: Deployment, cluster: &Cluster) {
+        let replaced = self.last_deployment.replace(deployment);
+        let earlier = &mut self.earlier_deployments;
+        earlier.extend(replaced.filter(|_| cluster.is_version_3()));
+        // Those after the one that led to `deployment.previous` have failed, or were undone.
+        let is_base = |it: &Deployment| it.revision_index == deployment.previous.revision_index;
+        if let Some(index) = earlier.iter().rposition(is_base) {
+            earlier.truncate(index + 1);
+        }
+        earlier.drain(..earlier.len().saturating_sub(MAX_EARLIER_DEPLOYMENTS));
+    }
+
+    /// Returns the newest deployment that left the revision with the number `to_revision` or, by
+    /// default, whose revision is still running or pending.
+    pub fn find_reversible_deployment(&self, to_revision: Option<u32>) -> Option<Deployment> {
+        let current_indexes = [self.running.revision_index, self.latest_index];
+        self.iter_deployments().rev().find(|it| match to_revision {
+            Some(number) => it.previous.revision_index + 1 == number,
+            None => current_indexes.contains(&it.revision_index),
+        })
+    }
+
+    /// Forgets the deployments after `deployment`.
+    pub fn rewind_history(&mut self, deployment: Deployment) {
+        while self.last_deployment.is_some_and(|last| last != deployment) {
+            self.last_deployment = self.earlier_deployments.pop();
+        }
+    }
+
+    fn iter_deployments(&self) -> impl DoubleEndedIterator<Item = Deployment> + Clone {
+        self.earlier_deployments.iter().copied().chain(self.last_deployment)
     }
 
     /// Returns the index of a revision that is not the latest, and adds it if it is new.
@@ -134,6 +185,7 @@ impl ServiceRecord {
             return;
         }
         let revisions = &mut self.revisions;
+        revisions.is_latest_failed = false;
         revisions.others.insert(revisions.latest_index, previous);
         revisions.latest_index = revisions.insert_other(next);
         revisions.others.remove(&revisions.latest_index);
@@ -143,16 +195,31 @@ impl ServiceRecord {
         }
     }
 
-    /// Removes the revision of the last deployment from the definition. A later update stays.
-    pub fn revert_definition(&mut self, cluster: &Cluster) {
-        if let Some(deployment) = self.revisions.last_deployment
-            && deployment.revision_index == self.revisions.latest_index
-        {
-            let Revision { command, environment, working_directory } =
-                self.get_revision(deployment.previous.revision_index);
-            let spec = ServiceSpec { command, environment, working_directory, ..self.spec.clone() };
-            self.replace_spec(spec, cluster);
-        }
+    /// Makes the revision `index` the one in the definition.
+    pub fn revert_definition(&mut self, index: u32, cluster: &Cluster) {
+        let Revision { command, environment, working_directory } = self.get_revision(index);
+        let spec = ServiceSpec { command, environment, working_directory, ..self.spec.clone() };
+        self.replace_spec(spec, cluster);
+    }
+
+    /// Describes the revisions that are running or pending, or that a rollback can return to.
+    pub fn list_revisions(&self) -> Vec<ServiceRevision> {
+        let Revisions { running, latest_index, is_latest_failed, .. } = self.revisions;
+        let previous = self.revisions.iter_deployments().map(|it| it.previous.revision_index);
+        let indexes: BTreeSet<_> = previous.chain([running.revision_index, latest_index]).collect();
+        let describe_revision = |index| {
+            let Revision { command, environment, working_directory } = self.get_revision(index);
+            ServiceRevision {
+                revision: index + 1,
+                is_running: index == running.revision_index,
+                is_latest: index == latest_index,
+                has_failed: index == latest_index && is_latest_failed,
+                command,
+                environment_names: environment.into_keys().collect(),
+                working_directory,
+            }
+        };
+        indexes.into_iter().map(describe_revision).collect()
     }
 
     /// Returns the index of `revision`, which an instance from after a backup runs.
@@ -176,6 +243,7 @@ impl ServiceRecord {
         let mut build = self.get_tried_build(record);
         match record.goal {
             MoveGoal::KeepRunning | MoveGoal::Restore(_) => {}
+            MoveGoal::UseLatest if self.revisions.is_latest_failed => {}
             MoveGoal::UseLatest => build.revision_index = self.revisions.latest_index,
             MoveGoal::Deploy(index) => build.revision_index = index,
             MoveGoal::ReplaceProgram => build.program_digest = UNKNOWN_PROGRAM,
@@ -184,11 +252,12 @@ impl ServiceRecord {
     }
 
     pub(super) fn prune_revisions(&mut self) {
-        let Revisions { running, others, last_deployment, .. } = &mut self.revisions;
+        let Revisions { running, others, last_deployment, earlier_deployments, .. } =
+            &mut self.revisions;
         let builds = (self.instances.iter().map(|instance| instance.build))
             .chain([*running])
             .chain(self.trial.as_ref().map(|trial| trial.previous))
-            .chain(last_deployment.map(|deployment| deployment.previous));
+            .chain(earlier_deployments.iter().chain(&*last_deployment).map(|it| it.previous));
         let used_indexes = (builds.map(|build| build.revision_index))
             .chain(self.moves.iter().filter_map(|record| record.goal.get_revision_index()));
         others.retain(|&index, _| used_indexes.clone().any(|used_index| used_index == index));

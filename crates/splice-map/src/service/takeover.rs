@@ -93,6 +93,12 @@ impl Recovery {
         matches!(self.holder_fault, Some(HolderFault::Hung { .. }))
     }
 
+    /// Returns whether several generations in a row were short, and the current one still is.
+    pub fn is_crash_looping(&self, now_ms: u64) -> bool {
+        self.failure_count >= UNDELAYED_FAILURE_COUNT
+            && now_ms < self.generation_started_at_ms + STABLE_UPTIME_MS
+    }
+
     /// Forgets any doubt about the source.
     pub(super) fn reset_after_move(&mut self) {
         self.holder_loss = None;

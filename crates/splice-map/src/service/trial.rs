@@ -1,20 +1,20 @@
 //! Follows the target of a move after its activation, and charges its loss to the move's operation.
 
 use serde::{Deserialize, Serialize};
-use splice_api::{MoveMode, OperationId};
+use splice_api::{MoveMode, MoveOutcome, OperationId};
 
 use super::{Build, Deployment, MoveGoal, MoveRecord, ServiceRecord, revisions::UNKNOWN_PROGRAM};
 use crate::state::Cluster;
 
 /// The exit of a tried build counts against an operation for this time after its activation.
-const ATTRIBUTION_PERIOD_MS: u64 = 30_000;
+pub(crate) const ATTRIBUTION_PERIOD_MS: u64 = 30_000;
 
 /// The first run of an untried build.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Trial {
     /// `None` for a single move, and once the operation has counted the target as lost.
     pub operation_id: Option<OperationId>,
-    subjects: Vec<TrialSubject>,
+    pub subjects: Vec<TrialSubject>,
     /// The build with which the service restarts if the trial ends in a takeover.
     pub previous: Build,
     pub started_at_ms: u64,
@@ -33,7 +33,7 @@ pub(crate) enum TrialSubject {
 /// The activation of a tried build by an operation.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Activation {
-    operation_id: OperationId,
+    pub operation_id: OperationId,
     pub at_ms: u64,
 }
 
@@ -84,7 +84,13 @@ impl ServiceRecord {
         if goal == MoveGoal::UseLatest && build.revision_index != replaced.revision_index {
             let (version, revision_index) =
                 (operation_id.unwrap_or(cluster.version), build.revision_index);
-            self.revisions.last_deployment = Some(Deployment { version, previous, revision_index });
+            let deployment = Deployment { version, previous, revision_index };
+            self.revisions.record_deployment(deployment, cluster);
+        }
+        if goal == MoveGoal::Deploy(self.revisions.latest_index)
+            && operation_id.is_some_and(|id| !cluster.is_halted(id))
+        {
+            self.revisions.is_latest_failed = false;
         }
         let at_ms = cluster.time_ms;
         cluster.record_progress(operation_id, &[]);
@@ -93,7 +99,11 @@ impl ServiceRecord {
         if subjects.is_empty() {
             self.activation = operation_id.map(|operation_id| Activation { operation_id, at_ms });
             // A build may fail a fixed time after each start, so one process must last the trial.
-            self.trial.iter_mut().for_each(|trial| trial.started_at_ms = at_ms);
+            if let Some(trial) = &mut self.trial
+                && !(trial.has_passed && cluster.is_version_3())
+            {
+                trial.started_at_ms = at_ms;
+            }
         } else {
             let trial =
                 Trial { operation_id, subjects, previous, started_at_ms: at_ms, has_passed: false };
@@ -106,48 +116,100 @@ impl ServiceRecord {
         if let Some(trial) = self.trial.as_mut().filter(|trial| !trial.has_passed) {
             trial.has_passed = true;
             cluster.record_progress(trial.operation_id, &trial.subjects);
+            if trial.operation_id.is_some_and(|id| !cluster.is_halted(id)) {
+                cluster.failed_programs.remove(&self.revisions.running.program_digest);
+            }
         }
     }
 
-    /// Halts the trial's operation. The holder keeps the service, and may still pass the trial.
+    /// Halts the trial's operation for a fault of the build itself. The holder keeps the service,
+    /// and may still pass the trial.
     pub fn fail_trial(&mut self, reason: &str, cluster: &mut Cluster) {
-        if let Some(operation_id) = self.trial.as_mut().and_then(|it| it.operation_id.take()) {
-            cluster.record_untried_loss(operation_id, &self.spec.name, reason);
+        // With a new revision, the program may not be at fault.
+        if let Some([TrialSubject::Program { digest }, ..]) =
+            self.trial.as_ref().map(|trial| &trial.subjects[..])
+        {
+            cluster.record_failed_program(*digest);
         }
+        self.halt_trial_operation(reason, cluster);
     }
 
     /// Handles an exit that a replica of the same build has survived. The trial starts again.
     pub(super) fn fail_open_trial(&mut self, reason: &str, cluster: &mut Cluster) {
         if let Some(trial) = &mut self.trial
-            && (!trial.has_passed || trial.operation_id.is_some_and(|id| cluster.is_watching(id)))
+            && (!trial.has_passed
+                || trial
+                    .operation_id
+                    .is_some_and(|id| cluster.count_exit(id, &self.spec.name, reason)))
         {
             trial.started_at_ms = cluster.time_ms;
             self.fail_trial(reason, cluster);
         }
     }
 
-    /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback.
+    /// Returns to the previous build if the takeover interrupts a trial, its operation or a rollback,
+    /// or if the running build has failed.
     pub(super) fn end_trial_by_takeover(&mut self, reason: &str, cluster: &mut Cluster) {
-        if let Some(trial) = &self.trial
-            && (!trial.has_passed || trial.operation_id.is_some_and(|id| cluster.is_watching(id)))
+        if let Some(Trial { operation_id, previous, has_passed, .. }) = self.trial.as_deref()
+            && (!has_passed
+                || operation_id
+                    .is_some_and(|id| cluster.is_watching(id) || cluster.has_halted_watch(id))
+                || (self.revisions.is_latest_failed
+                    && self.revisions.get_pending_index().is_none()))
         {
-            self.revisions.running = trial.previous;
-            self.fail_trial(reason, cluster);
+            let previous = *previous;
+            self.halt_trial_operation(reason, cluster);
+            (self.revisions.running, self.trial) = (previous, None);
         }
-        for record in self.moves.iter().filter(|record| record.status.outcome.is_none()) {
-            if let MoveGoal::Restore(build) = record.goal {
-                self.revisions.running = build;
+        let rollbacks: Vec<_> = (self.moves.iter())
+            .filter_map(|record| match (record.goal, record.status.outcome) {
+                (MoveGoal::Restore(build), None) => Some((record.id(), record.is_active(), build)),
+                _ => None,
+            })
+            .collect();
+        for (move_id, is_active, build) in rollbacks {
+            self.revisions.running = build;
+            if cluster.is_version_3() && !is_active {
+                self.finish_move(move_id, MoveOutcome::Failed, Some(reason.to_owned()), cluster);
             }
         }
-        (self.trial, self.activation) = (None, None);
+        // A build that keeps exiting must reach the limit of its operation's late exits.
+        let running = self.revisions.running;
+        self.trial.take_if(|trial| {
+            trial.previous == running
+                || trial.operation_id.is_none_or(|id| !cluster.late_watches.contains_key(&id))
+        });
+        self.activation = None;
     }
 
-    /// Counts the exit of a tried build against the operation that has just activated it.
+    /// Counts the exit of the holder against the operation that has deployed or just activated it.
     pub(super) fn attribute_exit(&mut self, reason: &str, cluster: &mut Cluster) {
+        if let Some(trial) = self.trial.as_deref().filter(|_| cluster.is_version_3())
+            && trial.operation_id.is_some_and(|id| cluster.count_exit(id, &self.spec.name, reason))
+        {
+            self.fail_trial(reason, cluster);
+            self.trial.iter_mut().for_each(|trial| trial.has_passed = false);
+        }
+        self.fail_activation(reason, cluster);
+    }
+
+    /// Counts a fault of a tried build against the operation that has just activated it.
+    pub fn fail_activation(&mut self, reason: &str, cluster: &mut Cluster) {
         if let Some(Activation { operation_id, at_ms }) = self.activation.take()
             && cluster.time_ms.saturating_sub(at_ms) < ATTRIBUTION_PERIOD_MS
         {
             cluster.record_tried_loss(operation_id, &self.spec.name, reason);
+        }
+    }
+
+    fn halt_trial_operation(&mut self, reason: &str, cluster: &mut Cluster) {
+        let Some(trial) = &mut self.trial else { return };
+        let running_index = self.revisions.running.revision_index;
+        if running_index != trial.previous.revision_index {
+            self.revisions.mark_failed(running_index, cluster);
+        }
+        if let Some(operation_id) = trial.operation_id.take() {
+            cluster.record_untried_loss(operation_id, &self.spec.name, reason);
         }
     }
 }

@@ -73,6 +73,12 @@ pub(crate) struct Cluster {
     pub is_rebalancing_halted: bool,
     #[serde(with = "As::<Since3>")]
     pub failovers: failovers::Failovers,
+    /// Has an entry for each finished operation whose new builds may still turn out to be faulty.
+    #[serde(with = "As::<Since3>")]
+    pub late_watches: BTreeMap<OperationId, OperationWatch>,
+    /// The digests of replaced programs that have failed a trial, and passed none since.
+    #[serde(with = "As::<Since3>")]
+    pub failed_programs: BTreeSet<u64>,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,
@@ -105,7 +111,6 @@ impl Cluster {
     }
 
     /// Returns whether no node of release 0.2.0 applies, or has applied, the same proposals.
-    #[allow(dead_code)]
     pub fn is_version_3(&self) -> bool {
         self.format_version >= FormatVersion::V3
     }

@@ -3,10 +3,11 @@
 use std::{collections::BTreeMap, mem};
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_api::{Move, MoveFailure, Operation, OperationId, OperationKind, strip_process_output};
 
 use super::Cluster;
-use crate::{Topic, service::TrialSubject};
+use crate::{Since3, Topic, service::TrialSubject};
 
 const MAX_LISTED_FAILURES: usize = 100;
 /// Each target that has passed its trial allows this many further ones at a time.
@@ -18,8 +19,9 @@ const MIN_TRIED_LOSS_COUNT: u32 = 3;
 const COMPLETED_MOVES_PER_LOSS: u32 = 50;
 /// The policy adds up this many rounds, because each may move only one service.
 const COUNTED_POLICY_ROUNDS: usize = 10;
+const MAX_FAILED_PROGRAMS: usize = 64;
 
-/// The replicated state of an unfinished operation that its API document omits.
+/// The replicated state of a watched operation that its API document omits.
 #[derive(Default, Clone, Serialize, Deserialize)]
 pub(crate) struct OperationWatch {
     pub canary_count: Option<u32>,
@@ -28,10 +30,13 @@ pub(crate) struct OperationWatch {
     pub should_roll_back: bool,
     pub force: bool,
     pub passed_trial_counts: BTreeMap<TrialSubject, u32>,
-    /// When a target last became active.
+    /// When a target last became active or, in a late watch, when the operation finished.
     pub activated_at_ms: Option<u64>,
     /// When a target last passed its trial.
     pub passed_at_ms: Option<u64>,
+    /// The exits in a late watch that were too few to blame the build.
+    #[serde(with = "As::<Since3>")]
+    pub late_exits: Vec<(String, String)>,
 }
 
 impl OperationWatch {
@@ -48,6 +53,53 @@ impl Cluster {
         self.watches.contains_key(&id)
     }
 
+    /// Returns the watch of an operation that is unfinished, or whose builds are still watched.
+    pub fn get_watch(&self, id: OperationId) -> Option<&OperationWatch> {
+        self.watches.get(&id).or_else(|| self.late_watches.get(&id))
+    }
+
+    pub fn is_halted(&self, id: OperationId) -> bool {
+        self.operations.get(&id).is_some_and(|operation| operation.halt_reason.is_some())
+    }
+
+    pub fn has_halted_watch(&self, id: OperationId) -> bool {
+        self.get_watch(id).is_some() && self.is_halted(id)
+    }
+
+    /// Returns whether this exit of a new build counts as a loss. After the operation has finished,
+    /// a few do not, because a large fleet has unrelated exits all the time.
+    pub fn count_exit(&mut self, id: OperationId, service: &str, reason: &str) -> bool {
+        let Some((watch, operation)) = self.late_watches.get_mut(&id).zip(self.operations.get(&id))
+        else {
+            return self.is_watching(id);
+        };
+        let max_count = (operation.completed_count / COMPLETED_MOVES_PER_LOSS) as usize;
+        if operation.halt_reason.is_none() && watch.late_exits.len() < max_count {
+            watch.late_exits.push((service.to_owned(), strip_process_output(reason).to_owned()));
+            return false;
+        }
+        for (service, reason) in mem::take(&mut watch.late_exits) {
+            self.count_loss(id, &service, &reason);
+        }
+        true
+    }
+
+    pub fn record_failed_program(&mut self, digest: u64) {
+        if self.is_version_3() {
+            if self.failed_programs.len() >= MAX_FAILED_PROGRAMS {
+                self.failed_programs.pop_first();
+            }
+            self.failed_programs.insert(digest);
+        }
+    }
+
+    /// Removes a move that is not needed from the counts of its operation.
+    pub fn exclude_move(&mut self, status: &mut Move) {
+        let Some(id) = status.operation_id.take() else { return };
+        self.operations.entry(id).and_modify(|operation| operation.total_count -= 1);
+        self.finish_unwatched_operation(id);
+    }
+
     /// Records that a target has passed a trial of `subjects`, or without any, become active.
     pub fn record_progress(&mut self, id: Option<OperationId>, subjects: &[TrialSubject]) {
         let Some(watch) = id.and_then(|id| self.watches.get_mut(&id)) else { return };
@@ -60,16 +112,28 @@ impl Cluster {
         }
     }
 
-    /// Halts a rollout whose canary for one of `subjects` could not take over.
-    pub fn record_abort(&mut self, status: &Move, subjects: &[TrialSubject]) -> Option<()> {
-        let id = status.operation_id?;
-        let passed_counts = &self.watches.get(&id)?.passed_trial_counts;
-        if self.operations.get(&id)?.kind == OperationKind::Rollout
-            && subjects.iter().any(|subject| !passed_counts.contains_key(subject))
-        {
+    /// Halts an operation whose canary for one of `subjects` could not start or, in a rollout, could
+    /// not take over. Returns whether the move was that canary's.
+    pub fn record_abort(
+        &mut self,
+        status: &Move,
+        subjects: &[TrialSubject],
+        has_failed_to_start: bool,
+    ) -> bool {
+        let Some(id) = status.operation_id else { return false };
+        let is_canary = self.watches.get(&id).is_some_and(|watch| {
+            subjects.iter().any(|subject| !watch.passed_trial_counts.contains_key(subject))
+        });
+        let should_halt = is_canary
+            && match self.operations.get(&id).map(|operation| operation.kind) {
+                Some(OperationKind::Rollout) => true,
+                Some(OperationKind::Rollback) | None => false,
+                Some(_) => has_failed_to_start && self.is_version_3(),
+            };
+        if should_halt {
             self.halt_operation(id, format!("the move of canary {} was aborted", status.service));
         }
-        Some(())
+        should_halt
     }
 
     pub fn record_untried_loss(&mut self, id: OperationId, service: &str, reason: &str) {
@@ -85,6 +149,9 @@ impl Cluster {
         service: &str,
         reason: &str,
     ) -> Option<()> {
+        if self.late_watches.contains_key(&id) {
+            return None;
+        }
         let kind = self.count_loss(id, service, reason)?;
         let is_policy = kind == OperationKind::PolicyRound && id > self.policy.version;
         let counted: Vec<_> = match is_policy {
@@ -97,10 +164,11 @@ impl Cluster {
         let lost_count: u32 = counted.iter().map(|operation| operation.lost_count).sum();
         let completed_count = counted.iter().map(|operation| operation.completed_count).max()?;
         let min_loss_count = MIN_TRIED_LOSS_COUNT.max(completed_count / COMPLETED_MOVES_PER_LOSS);
+        let event = if self.is_version_3() { "failed" } else { "exited" };
         let reason = if kind == OperationKind::Rebalance {
-            format!("the target of service {service} exited soon after its activation")
+            format!("the target of service {service} {event} soon after its activation")
         } else if lost_count >= min_loss_count {
-            format!("{lost_count} targets exited soon after their activation")
+            format!("{lost_count} targets {event} soon after their activation")
         } else {
             return None;
         };
@@ -138,7 +206,15 @@ impl Cluster {
                 self.is_rebalancing_halted = false;
             }
             operation.finished_at_ms.get_or_insert(self.time_ms);
-            self.watches.remove(&id);
+            let has_halted = operation.halt_reason.is_some();
+            if let Some(watch) = self.watches.remove(&id)
+                && (has_halted || !watch.passed_trial_counts.is_empty())
+                && !is_automatic(operation.kind)
+                && self.is_version_3()
+            {
+                let activated_at_ms = Some(self.time_ms);
+                self.late_watches.insert(id, OperationWatch { activated_at_ms, ..watch });
+            }
             self.topics.push(Topic::Operation(id));
         }
     }
@@ -151,10 +227,8 @@ impl Cluster {
         service: &str,
         reason: &str,
     ) -> Option<OperationKind> {
-        let is_watching = self.is_watching(id);
+        let is_watching = self.get_watch(id).is_some();
         let is_version_1 = self.is_version_1();
-        let is_automatic =
-            |kind| matches!(kind, OperationKind::PolicyRound | OperationKind::Rebalance);
         let operation = (self.operations.get_mut(&id))
             .filter(|it| is_watching || (is_automatic(it.kind) && !is_version_1))?;
         operation.lost_count += 1;
@@ -164,7 +238,7 @@ impl Cluster {
     }
 
     fn halt_operation(&mut self, id: OperationId, reason: String) {
-        if self.is_watching(id)
+        if self.get_watch(id).is_some()
             && let Some(operation) = self.operations.get_mut(&id)
             && operation.halt_reason.is_none()
         {
@@ -174,6 +248,10 @@ impl Cluster {
             self.halted_operations.push(id);
         }
     }
+}
+
+fn is_automatic(kind: OperationKind) -> bool {
+    matches!(kind, OperationKind::PolicyRound | OperationKind::Rebalance)
 }
 
 pub(crate) fn count_failure(operation: &mut Operation, service: &str, reason: Option<&str>) {

@@ -3,7 +3,9 @@
 mod addresses;
 mod admission;
 mod affinity;
+mod client_errors;
 mod client_model;
+mod failed_builds;
 mod finish;
 mod fleet;
 mod formats;

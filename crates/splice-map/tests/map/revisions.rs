@@ -71,7 +71,7 @@ impl Fleet {
         operation
     }
 
-    fn set_policy(&mut self, interval_ms: u64) {
+    pub fn set_policy(&mut self, interval_ms: u64) {
         let policy = Some(ReshufflePolicy { interval_ms, ..ReshufflePolicy::default() });
         self.apply(Command::SetPolicy(PolicyUpdate { policy, expected_version: None })).unwrap();
     }
@@ -81,11 +81,11 @@ impl Fleet {
     }
 }
 
-fn build_evacuation() -> Command {
+pub fn build_evacuation() -> Command {
     Command::Evacuate { host: "h0".to_owned(), request: EvacuateRequest::default() }
 }
 
-fn build_reshuffle() -> Command {
+pub fn build_reshuffle() -> Command {
     Command::Reshuffle(ReshuffleRequest::default())
 }
 
@@ -93,7 +93,7 @@ pub fn is_bad_build(instance: &AgentInstance) -> bool {
     instance.command == ["bad"]
 }
 
-fn is_replaced(instance: &AgentInstance) -> bool {
+pub fn is_replaced(instance: &AgentInstance) -> bool {
     instance.program_digest == Some(2)
 }
 

@@ -9,7 +9,7 @@ pub fn build_rollout() -> Command {
     Command::StartRollout(RolloutRequest::default())
 }
 
-fn build_undo() -> Command {
+pub fn build_undo() -> Command {
     Command::StartRollback(RollbackRequest::default())
 }
 
@@ -139,12 +139,13 @@ fn undo_reverses_only_the_latest_deployment_even_in_progress() {
     assert!(fleet.run_operation(build_undo(), is_bad_build).has_succeeded());
     assert_eq!((fleet.count_holders("second"), fleet.count_holders("server")), (2, 10));
     assert!(fleet.map.list_services().iter().all(|service| service.pending_revision.is_none()));
-    assert_eq!(fleet.apply(build_undo()).unwrap_err().code, ErrorCode::Refused);
 
     let selection = Selection { services: vec!["s0".to_owned()], ..Selection::default() };
     let request = RollbackRequest { selection, ..RollbackRequest::default() };
     fleet.run_operation(Command::StartRollback(request), is_bad_build);
     assert_eq!((fleet.count_takeovers(), fleet.count_holders("server")), (0, 11));
+    assert_eq!(fleet.run_operation(build_undo(), is_bad_build).completed_count, 1);
+    assert_eq!(fleet.apply(build_undo()).unwrap_err().code, ErrorCode::Refused);
 }
 
 #[test]

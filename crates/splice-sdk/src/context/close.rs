@@ -9,6 +9,8 @@ use super::{
 };
 use crate::{
     ClientId, CloseReason, ConnectionId, StreamId,
+    error_counts::FAILED_CONNECTIONS,
+    websocket::frame::CLOSE_INTERNAL_ERROR,
     websocket::frame::{ABNORMAL_CLOSE, encode_close},
 };
 
@@ -35,6 +37,9 @@ impl Context {
     /// a code, send a frame without one. Any other code that RFC 6455 forbids is logged as an error
     /// and replaced by 1011.
     pub fn close_websocket(&mut self, stream: StreamId, code: u16, reason: &str) {
+        if code == CLOSE_INTERNAL_ERROR && self.find_stream(stream).is_some() {
+            FAILED_CONNECTIONS.add_errors(1);
+        }
         self.finish_response(stream);
         self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
     }

@@ -15,6 +15,8 @@ use tokio::{
     time::{sleep, timeout},
 };
 
+use crate::error_counts::{ErrorCount, FAILED_CONNECTIONS, FAILED_REQUESTS};
+
 /// The pause between two checks, unless the last one failed or control asks for heartbeats.
 const IDLE_CHECK_PAUSE: Duration = Duration::from_millis(1_500);
 
@@ -32,7 +34,7 @@ impl HealthCheck {
         }
     }
 
-    /// Reports each result while `should_send` is set, and otherwise only a failure and its end.
+    /// Reports each result while `should_send` is set, and otherwise only errors, a failure and its end.
     pub async fn run_checks(
         self,
         client: ControlClient,
@@ -49,8 +51,13 @@ impl HealthCheck {
             }
             let interval = sleep(HEARTBEAT_INTERVAL);
             has_reported_failure |= unresponsive_ms > 0;
-            if has_reported_failure || *should_send.borrow() {
+            let [failed_connection_count, failed_request_count] =
+                [&FAILED_CONNECTIONS, &FAILED_REQUESTS].map(ErrorCount::take_count);
+            let has_errors = failed_connection_count > 0 || failed_request_count > 0;
+            if has_reported_failure || has_errors || *should_send.borrow() {
                 let heartbeat = InstanceHeartbeat {
+                    failed_connection_count,
+                    failed_request_count,
                     unresponsive_ms: Some(unresponsive_ms),
                     ..Default::default()
                 };

@@ -14,7 +14,7 @@ import {
 } from "./elements.js";
 
 const MAX_MOVE_ROWS = 100;
-const SERVICE_KINDS = ["bind_error", "service_unavailable", "service_unreachable", "listen_pending"];
+const SERVICE_KINDS = ["bind_error", "service_unavailable", "service_unreachable", "crash_loop", "listen_pending"];
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const formatMebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;

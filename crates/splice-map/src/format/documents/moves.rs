@@ -8,7 +8,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, register_layout};
-use crate::Since2;
+use crate::{Since2, Since3};
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "MoveMode")]
@@ -273,5 +273,7 @@ struct StoredRollbackRequest {
     max_concurrent_moves: Option<u32>,
     force: bool,
     dry_run: bool,
+    #[serde(with = "As::<Since3>")]
+    to_revision: Option<u32>,
 }
 register_layout!(RollbackRequest, StoredRollbackRequest);

@@ -182,5 +182,9 @@ struct StoredInstanceHeartbeat {
     unresponsive_ms: Option<u64>,
     #[serde(with = "As::<Since3>")]
     checkpoint_interval_ms: Option<u64>,
+    #[serde(with = "As::<Since3>")]
+    failed_connection_count: u64,
+    #[serde(with = "As::<Since3>")]
+    failed_request_count: u64,
 }
 register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

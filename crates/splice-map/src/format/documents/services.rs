@@ -130,6 +130,8 @@ struct StoredService {
     replica_refusal: Option<String>,
     #[serde(with = "As::<Since3>")]
     failover_count: u32,
+    #[serde(with = "As::<Since3>")]
+    is_pending_revision_failed: bool,
 }
 register_layout!(Service, StoredService);
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splice_api::{
     Gateway, Host, Member, Operation, Problem, ProblemKind,
     Severity::{self, Critical, Warning},
-    Status,
+    Status, strip_process_output,
 };
 
 use crate::{RouteMap, query::describe_unprotected_reason, scheduler::Observation};
@@ -32,6 +32,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);
     list.check_replicas(observation);
+    list.check_crash_loops(map, now_ms);
     list.check_operations(map, now_ms);
     list.into_problems()
 }
@@ -221,6 +222,19 @@ impl ProblemList {
                      its state into parts"
                 );
                 self.add_problem(Warning, ProblemKind::SlowCheckpoints, name, message);
+            }
+        }
+    }
+
+    fn check_crash_loops(&mut self, map: &RouteMap, now_ms: u64) {
+        for service in map.services.values().filter(|it| it.recovery.is_crash_looping(now_ms)) {
+            let (name, recovery) = (&service.spec.name, &service.recovery);
+            if let Some(reason) =
+                recovery.last_failure.as_ref().filter(|_| !service.is_unavailable())
+            {
+                let (count, reason) = (recovery.failure_count, strip_process_output(reason));
+                let message = format!("service {name} has failed {count} times in a row: {reason}");
+                self.add_problem(Critical, ProblemKind::CrashLoop, name, message);
             }
         }
     }
