@@ -10,6 +10,7 @@ use std::{
 
 use parking_lot::Mutex;
 use splice_proto::{
+    budget::Pool,
     id::{Generation, ServiceId},
     listen::Refusals,
     route::{Placement, Route},
@@ -38,6 +39,8 @@ pub struct Service {
     /// Control asks whether the holder answers, so it needs a link even without clients.
     is_holder_suspected: AtomicBool,
     pub(crate) refusals: Mutex<Option<Box<Refusals>>>,
+    /// Counts what its HTTP exchanges hold.
+    pub(crate) http_bytes: Pool,
 }
 
 /// Counts the connections of each worker. Clones share the counts.
@@ -66,6 +69,7 @@ impl Service {
             last_holder_input: Mutex::default(),
             is_holder_suspected: AtomicBool::new(false),
             refusals: Mutex::default(),
+            http_bytes: Pool::new(usize::MAX),
         }
     }
 

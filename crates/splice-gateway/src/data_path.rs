@@ -12,7 +12,9 @@ use std::{
 
 use anyhow::Result;
 use mio::{Poll, Waker};
-use splice_gateway_core::{Admission, Balancer, Directory, WorkerCore, WorkerSettings};
+use splice_gateway_core::{
+    Admission, Balancer, Directory, WorkerCore, WorkerSettings, http::HttpBudget,
+};
 use splice_identity::Credentials;
 use splice_io::{Pacer, Poller, Ring};
 use splice_node::LogQueue;
@@ -89,6 +91,7 @@ impl DataPath {
                 tls_configs: tls_configs.clone(),
                 recorder: recorder.clone(),
                 mailboxes: Mailboxes::new(wakers.clone()),
+                http_budget: HttpBudget::new(&settings.tunnel.budget),
                 socket_buffer_pool: Pool::new(config.buffer_mib << 20),
             },
             quic: Arc::new(QuicResources {

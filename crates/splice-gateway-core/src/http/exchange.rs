@@ -1,31 +1,57 @@
 //! One request and its response, as they pass between a client and a tunnel stream.
 
-use std::{io, mem};
+use std::io;
 
 use splice_http::Body;
 
 use super::{
+    budget::{BASE_LEN, Charge},
     head::{HeadBuffer, Request},
     reader::RequestReader,
+    rejection::Rejection,
+    response::ResponseKind,
 };
 use crate::Destination;
 
+/// A head is collected in steps of this length, which bounds the copies of what follows it.
+const HEAD_STEP_LEN: usize = 2 << 10;
+/// Every response starts with it.
+pub(super) const RESPONSE_PREFIX: &[u8] = b"H";
+
 /// Lets one request through, and withholds what follows it unless the service switches protocols.
+/// It also withholds a response's head until that is complete, so a failure can still get a status.
 pub struct Exchange {
     /// Client bytes that the service has not been given.
     pub(super) input: Vec<u8>,
     /// Its `framing` counts down as the service is given the request.
     pub(super) request: Request,
     pub(super) response: Response,
+    pub(crate) half_close: HalfClose,
     /// What the client dialled before its first request.
     pub(super) destination: Box<Destination>,
+    charge: Charge,
 }
 
 pub(super) enum Response {
-    Head(HeadBuffer),
+    /// The client already has `sent`, with which the head must start.
+    Head {
+        buffer: HeadBuffer,
+        sent: Vec<u8>,
+    },
     Body(Body),
     /// The connection no longer carries HTTP.
     Upgraded,
+}
+
+/// A FIN after the request. A service takes it for a client that has left, so it is withheld.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum HalfClose {
+    None,
+    Received,
+    /// A client that has left answers the [`Exchange::take_probe`] with a reset.
+    Probed,
+    /// The service gets the FIN.
+    Released,
 }
 
 impl Exchange {
@@ -34,18 +60,20 @@ impl Exchange {
         request: Request,
         input: Vec<u8>,
         destination: Box<Destination>,
+        charge: Charge,
     ) -> Box<Self> {
-        Box::new(Self {
-            input,
-            request,
-            response: Response::Head(HeadBuffer::default()),
-            destination,
-        })
+        let (response, half_close) = (Response::await_head(), HalfClose::None);
+        Box::new(Self { input, request, response, half_close, destination, charge })
     }
 
-    /// Returns whether the client should be read. That bounds `input` to one read.
-    pub fn needs_input(&self) -> bool {
-        self.input.is_empty()
+    /// Returns how many bytes to read from the client. Few of them lie past the request.
+    pub(crate) fn get_read_len(&self) -> usize {
+        match self.request.framing.body {
+            _ if !self.input.is_empty() => 0,
+            Body::Length(len @ 1..) => len as usize,
+            Body::ChunkData(len) => BASE_LEN.saturating_add(len as usize),
+            _ => BASE_LEN,
+        }
     }
 
     pub fn push_input(&mut self, data: &[u8]) {
@@ -75,37 +103,93 @@ impl Exchange {
         Ok(())
     }
 
-    /// Follows the response through `data`, the next bytes from the service. Returns how many of
-    /// them lie past its end. A client would take those for the response to its next request.
-    pub fn record_output(&mut self, data: &[u8]) -> usize {
-        let surplus_len = match &mut self.response {
-            Response::Head(buffer) => {
-                buffer.push_bytes(data);
-                self.parse_response_heads().ok()
-            }
-            Response::Body(body) => body.consume_bytes(data).ok().map(|len| data.len() - len),
-            Response::Upgraded => Some(0),
+    /// Follows the response through `data`, the next bytes from the service. Appends the complete
+    /// heads to `heads`, and returns the part of the body. What it leaves in `data` lies past the
+    /// response's end: a client would take that for the response to its next request.
+    ///
+    /// With `is_draining`, the head announces the end of the connection. The error says why the
+    /// response is invalid.
+    pub fn filter_output<'a>(
+        &mut self,
+        data: &mut &'a [u8],
+        is_draining: bool,
+        heads: &mut Vec<u8>,
+    ) -> Result<&'a [u8], &'static str> {
+        while let Response::Head { buffer, sent } = &mut self.response
+            && !data.is_empty()
+        {
+            let step_len = data.len().min(HEAD_STEP_LEN);
+            buffer.push_bytes(&data[..step_len]);
+            let should_close = is_draining && RESPONSE_PREFIX.starts_with(sent);
+            let Some(head) = buffer.parse_response(&self.request, should_close)? else {
+                *data = &data[step_len..];
+                continue;
+            };
+            *data = &data[step_len - (buffer.bytes.len() - head.received_len)..];
+            heads.extend(head.bytes.strip_prefix(&sent[..]).ok_or("its head is ambiguous")?);
+            self.response = match head.kind {
+                ResponseKind::Interim => Response::await_head(),
+                ResponseKind::Upgrade => Response::Upgraded,
+                ResponseKind::Final { body, is_persistent } => {
+                    self.request.framing.is_persistent &= is_persistent;
+                    Response::Body(body)
+                }
+            };
+        }
+        let body_len = match &mut self.response {
+            Response::Body(body) => body.consume_bytes(data).map_err(|_| "a chunk is malformed")?,
+            _ => data.len(),
         };
-        surplus_len.unwrap_or_else(|| {
-            self.response = Response::Body(Body::UntilClose);
-            0
-        })
+        Ok(data.split_off(..body_len).unwrap_or_default())
+    }
+
+    /// Returns the start of the response ahead of time, unless the client has any of it.
+    pub(crate) fn take_probe(&mut self) -> Option<&'static [u8]> {
+        let Response::Head { sent, .. } = &mut self.response else { return None };
+        let probe = if sent.is_empty() { RESPONSE_PREFIX } else { &[] };
+        sent.extend(probe);
+        Some(probe)
+    }
+
+    /// Returns the rest of the gateway's own response, unless the service's has begun.
+    pub(crate) fn take_rejection(&mut self, rejection: &Rejection) -> Option<Vec<u8>> {
+        let Response::Head { sent, .. } = &self.response else { return None };
+        let rest = rejection.encode_response().as_bytes().strip_prefix(&sent[..])?.to_vec();
+        self.finish_output();
+        Some(rest)
     }
 
     /// Records that the service sends no more.
-    pub fn finish_output(&mut self) {
+    pub(crate) fn finish_output(&mut self) {
         if !self.is_complete() && !self.is_upgraded() {
             self.request.framing.is_persistent = false;
             self.response = Response::Body(Body::Length(0));
         }
     }
 
+    /// Charges what it holds to the budget. Returns false if the exchange must fail.
+    pub(crate) fn update_charge(&mut self) -> bool {
+        let get_line_len =
+            |body: &Body| if let Body::Line(_, line) = body { line.capacity() } else { 0 };
+        let response_len = match &self.response {
+            Response::Head { buffer, sent } => buffer.bytes.capacity() + sent.len(),
+            Response::Body(body) => get_line_len(body),
+            Response::Upgraded => 0,
+        };
+        self.charge
+            .resize(self.input.capacity() + get_line_len(&self.request.framing.body) + response_len)
+    }
+
     pub fn is_upgraded(&self) -> bool {
         matches!(self.response, Response::Upgraded)
     }
 
+    pub(crate) fn is_request_complete(&self) -> bool {
+        self.request.framing.head_len == 0 && self.request.framing.body.is_complete()
+    }
+
     /// Returns whether both the request and the response have ended.
-    pub fn is_complete(&self) -> bool {
+    pub(crate) fn is_complete(&self) -> bool {
         self.is_request_complete()
             && matches!(&self.response, Response::Body(body) if body.is_complete())
     }
@@ -117,35 +201,15 @@ impl Exchange {
 
     /// Returns the reader of the next request, if the connection can carry one.
     pub fn into_reader(self) -> Option<RequestReader> {
-        let head = self.is_reusable().then(|| HeadBuffer::from_bytes(&self.input))?;
-        Some(RequestReader { head, destination: self.destination, has_routed_request: true })
+        let is_reusable = self.is_reusable();
+        is_reusable.then(|| {
+            RequestReader::resume(self.destination, &self.input, true, &self.charge.budget)
+        })
     }
+}
 
-    fn is_request_complete(&self) -> bool {
-        self.request.framing.head_len == 0 && self.request.framing.body.is_complete()
-    }
-
-    /// Skips the interim responses, and starts the body of the final one (RFC 9112, section 6.3).
-    /// Returns what [`Self::record_output`] does.
-    fn parse_response_heads(&mut self) -> Result<usize, &'static str> {
-        while let Response::Head(buffer) = &mut self.response
-            && let Some((status, framing)) = buffer.parse_response()?
-        {
-            let rest = mem::take(buffer).bytes.split_off(framing.head_len);
-            self.response = match status {
-                101 if self.request.has_upgrade_header => Response::Upgraded,
-                100..200 => {
-                    buffer.push_bytes(&rest);
-                    continue;
-                }
-                200..300 if self.request.is_connect_method => Response::Upgraded,
-                204 | 304 => Response::Body(Body::Length(0)),
-                _ if self.request.is_head_method => Response::Body(Body::Length(0)),
-                _ => Response::Body(framing.body),
-            };
-            self.request.framing.is_persistent &= framing.is_persistent;
-            return Ok(self.record_output(&rest));
-        }
-        Ok(0)
+impl Response {
+    fn await_head() -> Self {
+        Self::Head { buffer: HeadBuffer::default(), sent: Vec::new() }
     }
 }

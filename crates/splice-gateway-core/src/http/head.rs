@@ -1,13 +1,9 @@
-//! Parses the heads of requests and responses.
+//! Collects a head, and parses that of a request.
 
-use std::fmt;
+use httparse::{EMPTY_HEADER, Header, Status};
+use splice_http::{Body, has_token, is_persistent, list_values, parse_request_body};
 
-use httparse::{EMPTY_HEADER, Header, ParserConfig, Status};
-use splice_http::{
-    Body, has_token, is_persistent, list_values, parse_body_headers, parse_request_body,
-};
-
-use crate::CloseReason;
+use super::rejection::Rejection;
 
 /// Limit on a head, whatever its number of headers.
 pub(super) const MAX_HEAD_LEN: usize = 64 << 10;
@@ -44,17 +40,6 @@ pub(super) struct Framing {
     pub(super) is_persistent: bool,
 }
 
-/// Why the gateway answers a request itself.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub enum Rejection {
-    Malformed(String),
-    NoService(String),
-    TargetTooLong,
-    HeadTooLarge,
-    OwnerPending(String),
-    Version,
-}
-
 impl HeadBuffer {
     pub(super) fn from_bytes(data: &[u8]) -> Self {
         let mut buffer = Self::default();
@@ -75,12 +60,10 @@ impl HeadBuffer {
 
     /// Returns the request at the start of the buffer, or `None` if its head is incomplete.
     pub(super) fn parse_request(&mut self) -> Result<Option<RequestHead>, Rejection> {
-        // The first bytes are always parsed, to refuse another protocol at once.
-        let is_start = self.scanned_len == 0;
-        let is_full = self.bytes.len() >= MAX_HEAD_LEN;
-        if !self.scan_for_end() && !is_start && !is_full {
+        if !self.should_parse() {
             return Ok(None);
         }
+        let is_full = self.bytes.len() >= MAX_HEAD_LEN;
         let (input, mut headers) = self.prepare_parse();
         let mut request = httparse::Request::new(&mut headers);
         let head_len = match request.parse(input) {
@@ -100,35 +83,19 @@ impl HeadBuffer {
             .map_err(|reason| Rejection::Malformed(reason.to_owned()))
     }
 
-    /// Returns the status and framing of the response at the start of the buffer, or `None` if
-    /// its head is incomplete. The body is the one that the headers describe.
-    pub(super) fn parse_response(&mut self) -> Result<Option<(u16, Framing)>, &'static str> {
-        if !self.scan_for_end() && self.bytes.len() < MAX_HEAD_LEN {
-            return Ok(None);
-        }
-        let (input, mut headers) = self.prepare_parse();
-        let mut response = httparse::Response::new(&mut headers);
-        let result = ParserConfig::default()
-            .allow_multiple_spaces_in_response_status_delimiters(true)
-            .allow_spaces_after_header_name_in_responses(true)
-            .allow_obsolete_multiline_headers_in_responses(true)
-            .ignore_invalid_headers_in_responses(true)
-            .parse_response(&mut response, input);
-        let Ok(Status::Complete(head_len)) = result else { return Err("invalid response head") };
-        let body = parse_body_headers(response.headers)?.unwrap_or(Body::UntilClose);
-        let is_persistent = is_persistent(response.version, response.headers);
-        Ok(response.code.map(|status| (status, Framing { head_len, body, is_persistent })))
-    }
-
-    /// Returns whether an empty line ends in the bytes that no earlier call has seen.
-    fn scan_for_end(&mut self) -> bool {
-        let unseen = &self.bytes[self.scanned_len.saturating_sub(2)..];
+    /// Returns whether the bytes that no earlier call has seen may decide the head.
+    pub(super) fn should_parse(&mut self) -> bool {
+        // The first bytes are always parsed, to refuse another protocol at once.
+        let (is_start, unseen) =
+            (self.scanned_len == 0, &self.bytes[self.scanned_len.saturating_sub(2)..]);
         self.scanned_len = self.bytes.len();
-        list_lines(unseen).skip(1).any(|line| matches!(line, b"\n" | b"\r\n"))
+        is_start
+            || self.bytes.len() >= MAX_HEAD_LEN
+            || list_lines(unseen).skip(1).any(|line| matches!(line, b"\n" | b"\r\n"))
     }
 
     /// Returns the bytes that may belong to the head, and space for each header in them.
-    fn prepare_parse(&self) -> (&[u8], Vec<Header<'_>>) {
+    pub(super) fn prepare_parse(&self) -> (&[u8], Vec<Header<'_>>) {
         let input = &self.bytes[..self.bytes.len().min(MAX_HEAD_LEN)];
         (input, vec![EMPTY_HEADER; list_lines(input).count()])
     }
@@ -139,44 +106,6 @@ impl HeadBuffer {
         let lines =
             list_lines(head).filter(|line| !line.to_ascii_lowercase().starts_with(b"upgrade:"));
         *self = Self { bytes: lines.chain([rest]).flatten().copied().collect(), scanned_len: 0 };
-    }
-}
-
-impl Rejection {
-    pub fn get_close_reason(&self) -> CloseReason {
-        match self {
-            Self::NoService(_) | Self::OwnerPending(_) => CloseReason::NoService,
-            _ => CloseReason::HandshakeFailed,
-        }
-    }
-
-    /// Returns the whole response. Its body is empty, so it also suits a `HEAD` request.
-    pub fn encode_response(&self) -> String {
-        let status = match self {
-            Self::Malformed(_) => "400 Bad Request",
-            Self::NoService(_) => "404 Not Found",
-            Self::TargetTooLong => "414 URI Too Long",
-            Self::HeadTooLarge => "431 Request Header Fields Too Large",
-            Self::OwnerPending(_) => "503 Service Unavailable\r\nRetry-After: 1",
-            Self::Version => "505 HTTP Version Not Supported",
-        };
-        format!("HTTP/1.1 {status}\r\nContent-Length: 0\r\nConnection: close\r\n\r\n")
-    }
-}
-
-impl fmt::Display for Rejection {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Malformed(reason) => write!(formatter, "invalid HTTP request: {reason}"),
-            Self::NoService(target) => write!(formatter, "{target}: no listen URL matches"),
-            Self::TargetTooLong | Self::HeadTooLarge => {
-                write!(formatter, "HTTP request head exceeds {MAX_HEAD_LEN} bytes")
-            }
-            Self::OwnerPending(target) => {
-                write!(formatter, "{target}: the listen URL is changing its owner")
-            }
-            Self::Version => write!(formatter, "the HTTP version is not 1.0 or 1.1"),
-        }
     }
 }
 
@@ -220,6 +149,6 @@ fn has_version(input: &[u8]) -> bool {
     input.split(|&byte| byte == b' ').nth(2).is_some_and(|word| word.starts_with(b"HTTP/"))
 }
 
-fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {
+pub(super) fn list_lines(input: &[u8]) -> impl Iterator<Item = &[u8]> {
     input.split_inclusive(|&byte| byte == b'\n')
 }

@@ -3,15 +3,20 @@
 //! A proxy reuses one connection for requests to different services. So each request is routed by
 //! itself, and a tunnel stream carries one [`Exchange`].
 
+mod budget;
 mod exchange;
 mod head;
 mod reader;
+mod rejection;
+mod response;
 mod socket;
 #[cfg(test)]
 mod tests;
 mod transfer;
 
+pub use budget::HttpBudget;
 pub use exchange::Exchange;
-pub use head::Rejection;
+pub(crate) use exchange::HalfClose;
 pub use reader::{RequestReader, RoutedRequest};
+pub use rejection::Rejection;
 pub(crate) use socket::ExchangeSocket;

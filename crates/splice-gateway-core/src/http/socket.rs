@@ -2,10 +2,10 @@
 
 use std::io::{self, IoSlice};
 
-use super::exchange::Exchange;
+use super::exchange::{Exchange, HalfClose};
 use crate::relay::{ClientSocket, InputEnd, TcpSocket};
 
-/// Bounds the bytes of later requests that one read can bring.
+/// Bounds the copy that a read of a body needs.
 const MAX_READ_LEN: usize = 32 << 10;
 
 /// Its input ends with the exchange, and its FIN leaves a reusable connection open.
@@ -24,11 +24,22 @@ impl<S: TcpSocket> ClientSocket for ExchangeSocket<'_, S> {
         if exchange.is_complete() {
             return Ok(Some(InputEnd::Finished));
         }
-        if exchange.needs_input()
-            && let Some(end) =
-                socket.read(limit.min(MAX_READ_LEN), |data| exchange.push_input(data))?
-        {
-            return Ok(Some(end));
+        // What follows a complete request needs no credit, since the service does not get it.
+        let credit = if exchange.is_request_complete() && !exchange.is_upgraded() {
+            usize::MAX
+        } else {
+            limit
+        };
+        let read_len = exchange.get_read_len().min(credit).min(MAX_READ_LEN);
+        if read_len > 0 && socket.read(read_len, |data| exchange.push_input(data))?.is_some() {
+            match exchange.half_close {
+                _ if exchange.is_upgraded() || !exchange.is_request_complete() => {
+                    return Ok(Some(InputEnd::Finished));
+                }
+                HalfClose::Released => return Ok(Some(InputEnd::Finished)),
+                HalfClose::None => exchange.half_close = HalfClose::Received,
+                HalfClose::Received | HalfClose::Probed => {}
+            }
         }
         exchange.take_input(limit, handle_data).map(|()| None)
     }

@@ -1,12 +1,13 @@
 //! Converts an HTTP connection to and from its layouts in an upgrade.
 
 use super::{
-    exchange::{Exchange, Response},
+    budget::HttpBudget,
+    exchange::{Exchange, RESPONSE_PREFIX, Response},
     head::{Framing, HeadBuffer, Request},
     reader::RequestReader,
 };
 use crate::{
-    Destination,
+    Destination, Service,
     upgrade::format::{ExchangeState, RequestReaderState, ResponseState},
 };
 
@@ -20,15 +21,19 @@ impl RequestReader {
         }
     }
 
-    pub fn import_state(state: RequestReaderState) -> Self {
-        let mut reader = Self::new(Destination::import_state(state.destination));
-        reader.head.push_bytes(&state.bytes);
-        reader.has_routed_request = state.has_routed_request;
-        reader
+    pub fn import_state(state: RequestReaderState, budget: &HttpBudget) -> Self {
+        let destination = Destination::import_state(state.destination);
+        Self::resume(destination, &state.bytes, state.has_routed_request, budget)
     }
 }
 
 impl Exchange {
+    /// Returns the part of the response's head that the layout counts as sent, and that is not.
+    pub(crate) fn get_withheld_output(&self) -> &[u8] {
+        let Response::Head { buffer, sent } = &self.response else { return &[] };
+        buffer.bytes.get(sent.len()..).unwrap_or_default()
+    }
+
     pub fn export_state(&self) -> ExchangeState {
         let Request { is_head_method, is_connect_method, has_upgrade_header, framing } =
             self.request.clone();
@@ -42,9 +47,10 @@ impl Exchange {
             body: framing.body,
             is_persistent: framing.is_persistent,
             response: match &self.response {
-                Response::Head(head) => {
-                    ResponseState::Head { bytes: head.bytes.clone().into(), scanned_len: 0 }
-                }
+                Response::Head { buffer, sent } => ResponseState::Head {
+                    bytes: buffer.bytes.clone().into(),
+                    scanned_len: usize::from(buffer.bytes.is_empty() && !sent.is_empty()),
+                },
                 Response::Body(body) => ResponseState::Body(body.clone()),
                 Response::Upgraded => ResponseState::Upgraded,
             },
@@ -53,18 +59,31 @@ impl Exchange {
         }
     }
 
-    pub fn import_state(state: ExchangeState) -> Box<Self> {
+    pub fn import_state(state: ExchangeState, service: &Service, budget: &HttpBudget) -> Box<Self> {
         let ExchangeState { is_head_method, is_connect_method, has_upgrade_header, .. } = state;
         let ExchangeState { head_len, body, is_persistent, .. } = state;
         let framing = Framing { head_len, body, is_persistent };
         let request = Request { is_head_method, is_connect_method, has_upgrade_header, framing };
         let destination = Destination::import_state(state.destination);
-        let mut exchange = Self::new(request, state.input.into_vec(), destination);
+        let mut exchange = Self::new(
+            request,
+            state.input.into_vec(),
+            destination,
+            budget.create_charge(Some(service)),
+        );
         exchange.response = match state.response {
-            ResponseState::Head { bytes, .. } => Response::Head(HeadBuffer::from_bytes(&bytes)),
+            ResponseState::Head { bytes, scanned_len } => Response::Head {
+                buffer: HeadBuffer::from_bytes(&bytes),
+                sent: if bytes.is_empty() && scanned_len > 0 {
+                    RESPONSE_PREFIX.into()
+                } else {
+                    bytes.into_vec()
+                },
+            },
             ResponseState::Body(body) => Response::Body(body),
             ResponseState::Upgraded => Response::Upgraded,
         };
+        exchange.update_charge();
         exchange
     }
 }

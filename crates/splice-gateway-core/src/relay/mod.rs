@@ -3,6 +3,7 @@
 //! [`TcpRelay`] and [`QuicRelay`] add only how their transport fails and closes.
 
 mod backlog;
+mod http;
 mod quic;
 mod tcp;
 mod transfer;

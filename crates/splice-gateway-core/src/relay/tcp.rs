@@ -8,10 +8,7 @@ use std::{
 use splice_proto::{frame::AbortReason, tunnel::Event};
 
 use super::{ClientSocket, Input, Output, Relay};
-use crate::{
-    ClientKey, CloseReason, Linger, StreamKey, WorkerCore,
-    http::{Exchange, ExchangeSocket},
-};
+use crate::{ClientKey, CloseReason, Linger, StreamKey, WorkerCore, http::Exchange};
 
 /// The most that one client is read in one turn, so that a busy client cannot starve the others.
 const READ_QUANTUM: usize = 256 << 10;
@@ -70,60 +67,28 @@ impl TcpRelay {
     }
 
     /// Writes the backlog and the service's new `payloads`, and reads once. Call it after each
-    /// event of the socket, the stream or the client `key`.
+    /// event of the socket, the stream or the client `key`. With `is_draining`, an HTTP response
+    /// is the last of its connection.
     #[inline]
     pub fn relay_bytes<L: Copy>(
         &mut self,
         key: ClientKey,
         socket: &mut impl TcpSocket,
         payloads: &mut [IoSlice],
+        is_draining: bool,
         core: &mut WorkerCore<L>,
     ) -> Progress {
         self.relay.withheld_len += payloads.iter().map(|slice| slice.len() as u32).sum::<u32>();
         match self.exchange.take() {
             None => self.run_turn(key, socket, payloads, core),
-            Some(exchange) => self.relay_exchange(exchange, key, socket, payloads, core),
-        }
-    }
-
-    #[inline(never)]
-    fn relay_exchange<L: Copy>(
-        &mut self,
-        mut exchange: Box<Exchange>,
-        key: ClientKey,
-        socket: &mut impl TcpSocket,
-        payloads: &[IoSlice],
-        core: &mut WorkerCore<L>,
-    ) -> Progress {
-        let (relay, mut slices) = (&mut self.relay, Vec::new());
-        for payload in payloads {
-            // Output past the end of a response ends the stream, which the service sees as a reset.
-            let admitted_len = payload.len() - exchange.record_output(payload);
-            if admitted_len < payload.len() && relay.output == Output::Open {
-                relay.output = Output::Finishing;
+            Some(exchange) => {
+                self.relay_exchange(exchange, key, socket, payloads, is_draining, core)
             }
-            slices.push(IoSlice::new(&payload[..admitted_len]));
         }
-        slices.retain(|slice| !slice.is_empty());
-        // A reset would destroy a whole response, and the next request, which may be another service's.
-        if matches!(relay.output, Output::Aborted(_)) && exchange.is_complete() {
-            (relay.input, relay.output) = (Input::Ended, Output::Finishing);
-        }
-        let socket = &mut ExchangeSocket { socket, exchange: &mut exchange };
-        let mut progress = self.run_turn(key, socket, &mut slices, core);
-        // The next request waits while a service that has answered does not close its stream.
-        if (self.relay.input, self.relay.output) == (Input::Ended, Output::Open)
-            && exchange.is_complete()
-            && core.check_linger_timeout(key, Linger::BeforeReset, false)
-        {
-            (self.relay.output, progress.has_more_work) = (Output::Finishing, true);
-        }
-        self.exchange = Some(exchange).filter(|it| !(it.is_upgraded() && it.needs_input()));
-        progress
     }
 
     #[inline]
-    fn run_turn<L: Copy>(
+    pub(super) fn run_turn<L: Copy>(
         &mut self,
         key: ClientKey,
         socket: &mut impl TcpSocket,

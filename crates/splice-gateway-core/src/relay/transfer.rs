@@ -13,8 +13,15 @@ impl TcpRelay {
     /// Copies everything but the exchange.
     pub fn export_state(&self) -> RelayState {
         let Relay { input, output, ref backlog, unflushed_len, withheld_len } = self.relay;
+        let head =
+            self.exchange.as_deref().map(Exchange::get_withheld_output).filter(|it| !it.is_empty());
         RelayState {
-            backlog: backlog.iter().flat_map(|it| it.list_chunks()).map(ByteBuf::from).collect(),
+            backlog: backlog
+                .iter()
+                .flat_map(|it| it.list_chunks())
+                .chain(head)
+                .map(ByteBuf::from)
+                .collect(),
             unflushed_len,
             withheld_len,
             undelivered_len: self.undelivered_len,

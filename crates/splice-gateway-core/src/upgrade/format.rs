@@ -60,7 +60,8 @@ pub struct ExchangeState {
 
 #[derive(Serialize, Deserialize)]
 pub(crate) enum ResponseState {
-    /// The client gets `bytes` before any later output of the service.
+    /// `bytes` are sent or in the backlog. Without any, a `scanned_len` of 1 means that the
+    /// response's first byte was sent ahead.
     Head {
         bytes: ByteBuf,
         scanned_len: usize,

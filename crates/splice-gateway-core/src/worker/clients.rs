@@ -24,12 +24,15 @@ use crate::{
 
 /// The longest that a client's reset waits for the service to take more of the input before it.
 const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
+const HALF_CLOSE_DELAY: Duration = Duration::from_secs(1);
 
 /// What the last bytes of a closing client precede.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Linger {
     BeforeCleanClose,
     BeforeReset,
+    /// The service gets the FIN of an HTTP client whose response has begun.
+    BeforeHalfClose,
 }
 
 /// The part of a client that no message needs. Its driver has the rest.
@@ -123,6 +126,7 @@ impl<L: Copy> WorkerCore<L> {
         let timeout = match linger {
             Linger::BeforeCleanClose => self.settings.linger_timeout,
             Linger::BeforeReset => self.settings.linger_timeout.min(MAX_RESET_DELAY),
+            Linger::BeforeHalfClose => HALF_CLOSE_DELAY,
         };
         self.set_client_timer(key, Some(timeout));
         false

@@ -11,8 +11,10 @@ use std::{
 use mio::{Registry, event::Event};
 use slotmap::SecondaryMap;
 use socket2::SockRef;
-use splice_gateway_core::{Admission, ClientEvent, ClientKey, CloseReason, relay::TcpRelay};
-use splice_io::{ReadBuffer, Ring, prefetch::prefetch_value};
+use splice_gateway_core::{
+    Admission, ClientEvent, ClientKey, CloseReason, http::HttpBudget, relay::TcpRelay,
+};
+use splice_io::{ReadBuffer, Ring, Stream, prefetch::prefetch_value};
 use splice_proto::tunnel;
 
 use super::{
@@ -41,6 +43,9 @@ pub(crate) struct Clients {
     queue: VecDeque<ClientKey>,
     read_buffer: ReadBuffer,
     pub(super) socket_buffers: SocketBuffers,
+    pub(super) http_budget: HttpBudget,
+    /// HTTP connections whose exchange has ended, on their way back to the handshakes.
+    unrouted_connections: Vec<UnroutedConnection>,
 }
 
 impl Clients {
@@ -49,9 +54,20 @@ impl Clients {
         ring: Option<Ring>,
         admission: Arc<Admission>,
         socket_buffers: SocketBuffers,
+        http_budget: HttpBudget,
     ) -> Self {
-        let (table, queue, read_buffer) = Default::default();
-        Self { registry, ring, admission, table, queue, read_buffer, socket_buffers }
+        let (table, queue, read_buffer, unrouted_connections) = Default::default();
+        Self {
+            registry,
+            ring,
+            admission,
+            table,
+            queue,
+            read_buffer,
+            socket_buffers,
+            http_budget,
+            unrouted_connections,
+        }
     }
 
     #[inline]
@@ -100,7 +116,7 @@ impl Clients {
                     self.close_client(key, CloseReason::DescriptorLimit, Some(error), core);
                 }
             }
-            ClientEvent::Failed(reason) => _ = self.close_client(key, reason, None, core),
+            ClientEvent::Failed(reason) => self.close_client(key, reason, None, core),
             ClientEvent::TunnelLost(reason) => client.relay.handle_tunnel_loss(reason),
             ClientEvent::LingerCheckDue => {}
         }
@@ -115,17 +131,17 @@ impl Clients {
     }
 
     pub(super) fn has_work(&self) -> bool {
-        !self.queue.is_empty()
+        !self.queue.is_empty() || !self.unrouted_connections.is_empty()
     }
 
-    /// Serves each queued client once. Returns the connections that can carry another HTTP request.
+    /// Serves each queued client once. Returns the connections that have ended an HTTP exchange.
     pub(super) fn serve_clients(
         &mut self,
         staging: &mut Staging,
         core: &mut Core,
     ) -> Vec<UnroutedConnection> {
         self.socket_buffers.shrink_idle_buffers(&self.table, core.now());
-        let (mut slices, mut reusable_connections) = (Vec::new(), Vec::new());
+        let (mut slices, is_draining) = (Vec::new(), !self.admission.is_accepting());
         self.chain_payloads(staging);
         for index in 0..self.queue.len() {
             if index % PREFETCH_BATCH_COUNT == 0 {
@@ -147,16 +163,16 @@ impl Clients {
                 buffer: &mut self.read_buffer,
                 has_error_event: mem::take(&mut client.has_error_event),
             };
-            let progress = client.relay.relay_bytes(key, socket, &mut slices, core);
+            let progress = client.relay.relay_bytes(key, socket, &mut slices, is_draining, core);
             client.relayed_len += progress.relayed_len;
             self.socket_buffers.record_traffic(key, client);
             if let Some(reason) = progress.close_reason {
-                reusable_connections.extend(self.close_client(key, reason, progress.error, core));
+                self.close_client(key, reason, progress.error, core);
             } else if progress.has_more_work {
                 self.queue_client(key);
             }
         }
-        reusable_connections
+        mem::take(&mut self.unrouted_connections)
     }
 
     /// Runs apart from the parsing of links, because a short loop overlaps its cache misses.
@@ -191,26 +207,37 @@ impl Clients {
         Some(client)
     }
 
-    /// Closes the connection too, unless it can carry another HTTP request.
+    /// Closes the connection too, unless it can carry another HTTP request or gets an error status.
     fn close_client(
         &mut self,
         key: ClientKey,
         reason: CloseReason,
         error: Option<io::Error>,
         core: &mut Core,
-    ) -> Option<UnroutedConnection> {
+    ) {
         core.close_client(key, reason, error.map(|error| error.to_string()));
-        let Client { stream, relay, mut origin, .. } = self.table.remove(key)?;
+        let Some(Client { mut stream, mut relay, mut origin, .. }) = self.table.remove(key) else {
+            return;
+        };
         self.socket_buffers.remove_client(key, stream.socket());
-        if reason != CloseReason::Finished {
-            stream.reset();
-            return None;
-        }
-        let mut connection = HttpConnection { stream, reader: relay.exchange?.into_reader()? };
         // If the process ends, the kernel must still deliver the end of the response.
-        SockRef::from(connection.stream.socket()).set_linger(None).ok()?;
-        self.registry.deregister(&mut connection.stream).ok()?;
+        let keep_output = |stream: &Stream| SockRef::from(stream.socket()).set_linger(None).is_ok();
         origin.is_reused = true;
-        Some(UnroutedConnection { phase: Box::new(Phase::Request(connection)), origin })
+        let mut phase = if reason == CloseReason::Finished {
+            let reader = relay.exchange.and_then(|exchange| exchange.into_reader());
+            let Some(reader) = reader.filter(|_| keep_output(&stream)) else { return };
+            Box::new(Phase::Request(HttpConnection { stream, reader }))
+        } else if let Some(response) = relay.take_failure_response(reason)
+            && stream.write(&response).is_ok_and(|len| len == response.len())
+            && stream.finish().is_ok()
+            && keep_output(&stream)
+        {
+            Box::new(Phase::Rejected(stream))
+        } else {
+            return stream.reset();
+        };
+        // It fails for a client without a stream, which is not registered.
+        let _ = self.registry.deregister(phase.get_source());
+        self.unrouted_connections.push(UnroutedConnection { phase, origin });
     }
 }

@@ -3,7 +3,7 @@
 use std::{rc::Rc, sync::Arc, time::Instant};
 
 use mio::Registry;
-use splice_gateway_core::{Admission, Directory};
+use splice_gateway_core::{Admission, Directory, http::HttpBudget};
 use splice_io::Ring;
 use splice_proto::budget::Pool;
 use tokio::sync::mpsc::UnboundedSender;
@@ -23,8 +23,6 @@ pub(crate) enum Message {
     AddListener(Arc<Listener>),
     RemoveListener(Arc<Listener>),
     Connection(Connection),
-    /// From a predecessor.
-    InheritedConnection(Connection),
 }
 
 /// What the TCP drivers of all workers share.
@@ -36,6 +34,7 @@ pub(crate) struct TcpResources {
     pub(crate) mailboxes: Arc<Mailboxes<Message>>,
     /// The kernel memory that client sockets may have beyond their base size.
     pub(crate) socket_buffer_pool: Pool,
+    pub(crate) http_budget: HttpBudget,
 }
 
 /// One worker's TCP and TLS client legs.
@@ -61,8 +60,11 @@ impl TcpDriver {
     ) -> Self {
         let TcpResources { admission, directory, tls_configs, recorder, .. } = resources;
         let buffer_size = config.limits.client_socket_buffer_bytes;
-        let selector =
-            ServiceSelector { directory: directory.clone(), tls_configs: tls_configs.clone() };
+        let selector = ServiceSelector {
+            directory: directory.clone(),
+            tls_configs: tls_configs.clone(),
+            http_budget: resources.http_budget.clone(),
+        };
         let socket_buffers = SocketBuffers::new(buffer_size, resources.socket_buffer_pool.clone());
         Self {
             acceptor: Acceptor::new(
@@ -79,7 +81,13 @@ impl TcpDriver {
                 admission.clone(),
                 recorder.clone(),
             ),
-            clients: Clients::new(registry, ring, admission.clone(), socket_buffers),
+            clients: Clients::new(
+                registry,
+                ring,
+                admission.clone(),
+                socket_buffers,
+                resources.http_budget.clone(),
+            ),
             worker_index,
             mailboxes: resources.mailboxes.clone(),
             next_worker_index: worker_index,
@@ -94,9 +102,7 @@ impl TcpDriver {
     pub(crate) fn handle_message(&mut self, message: Message, core: &mut Core) {
         match message {
             Message::AddListener(_) if self.successor.is_some() => {}
-            Message::Connection(connection) | Message::InheritedConnection(connection)
-                if self.successor.is_some() =>
-            {
+            Message::Connection(connection) if self.successor.is_some() => {
                 self.forward_connection(connection)
             }
             Message::AddListener(listener) => self.acceptor.add_listener(listener),
@@ -108,11 +114,7 @@ impl TcpDriver {
             Message::Connection(Connection::Unrouted(connection)) => {
                 self.handshakes.add_connection(connection, core.now());
             }
-            Message::InheritedConnection(Connection::Unrouted(connection)) => {
-                self.handshakes.inherit_connection(connection, core.now());
-            }
-            Message::Connection(Connection::Routed(connection))
-            | Message::InheritedConnection(Connection::Routed(connection)) => {
+            Message::Connection(Connection::Routed(connection)) => {
                 self.clients.add_client(connection, core);
             }
         }

@@ -11,7 +11,7 @@ use mio::{
     net::TcpStream,
 };
 use splice_api::Scheme;
-use splice_gateway_core::{CloseReason, Destination, Directory, Match};
+use splice_gateway_core::{CloseReason, Destination, Directory, Match, http::HttpBudget};
 use splice_io::{Read, Stream};
 use splice_proto::listen::Preamble;
 
@@ -26,6 +26,7 @@ use crate::hello::{MAX_HELLO_LEN, PreferredGroup, TlsConfigs, parse_hello};
 pub(super) struct ServiceSelector {
     pub(super) directory: Arc<Directory>,
     pub(super) tls_configs: Arc<TlsConfigs>,
+    pub(super) http_budget: HttpBudget,
 }
 
 /// What a connection without a service waits for.
@@ -122,7 +123,7 @@ impl Phase {
                 }
             },
             Self::Request(connection) => {
-                Ok(match connection.read_request(&selector.directory)? {
+                Ok(match connection.read_request(&selector.directory, &selector.http_budget)? {
                     Progress::Incomplete(connection) => Step::Pending(Self::Request(connection)),
                     Progress::Routed(stream, destination, found) => {
                         Step::Complete(stream, destination, found)

@@ -81,16 +81,6 @@ impl Handshakes {
         }
     }
 
-    pub(super) fn add_connection(&mut self, connection: UnroutedConnection, now: Instant) {
-        let is_draining = connection.origin.is_reused && !self.admission.is_accepting();
-        self.insert_connection(connection, is_draining, now);
-    }
-
-    /// Adds a predecessor's connection, which a drain does not close.
-    pub(super) fn inherit_connection(&mut self, connection: UnroutedConnection, now: Instant) {
-        self.insert_connection(connection, false, now);
-    }
-
     /// Returns the connections that a successor can take now. The rest follow from
     /// [`Self::advance_handshake`], because rustls cannot export an unfinished handshake.
     pub(super) fn release_connections(&mut self) -> Vec<Connection> {
@@ -108,23 +98,16 @@ impl Handshakes {
         Some(Connection::Unrouted(UnroutedConnection { phase, origin }))
     }
 
-    fn insert_connection(
-        &mut self,
-        connection: UnroutedConnection,
-        is_draining: bool,
-        now: Instant,
-    ) {
+    pub(super) fn add_connection(&mut self, connection: UnroutedConnection, now: Instant) {
         let UnroutedConnection { mut phase, origin } = connection;
-        let is_rejected = is_draining || matches!(*phase, Phase::Rejected(_));
+        let is_rejected = matches!(*phase, Phase::Rejected(_));
         let client_ip = origin.client_address.ip();
         let handshake = Handshake { phase: None, origin, permit: None, is_rejected };
         let key = self.queue.insert_idle(handshake, client_ip, now + IDLE_TIMEOUT);
         let registration =
             Source::Handshake(key).register_socket(&self.registry, phase.get_source());
         self.store_phase(key, *phase, now);
-        if is_draining {
-            self.fail_handshake(key, CloseReason::Finished, None);
-        } else if let Err(error) = registration {
+        if let Err(error) = registration {
             self.fail_handshake(key, CloseReason::DescriptorLimit, Some(error.to_string()));
         }
     }

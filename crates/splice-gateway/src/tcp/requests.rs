@@ -2,7 +2,10 @@
 
 use std::io;
 
-use splice_gateway_core::{CloseReason, Destination, Directory, Match, http::RoutedRequest};
+use splice_gateway_core::{
+    CloseReason, Destination, Directory, Match,
+    http::{HttpBudget, RoutedRequest},
+};
 use splice_io::{Read, Stream};
 
 use super::client_stream::{ClientStream, HttpConnection};
@@ -19,10 +22,17 @@ pub(super) enum Progress {
 
 impl HttpConnection {
     /// Reads at most once, so that a client cannot occupy its worker.
-    pub(super) fn read_request(mut self, directory: &Directory) -> io::Result<Progress> {
+    pub(super) fn read_request(
+        mut self,
+        directory: &Directory,
+        budget: &HttpBudget,
+    ) -> io::Result<Progress> {
         self.stream.flush()?;
         if !self.reader.has_unparsed_bytes() {
-            match self.stream.read_into(&mut [0; READ_LEN])? {
+            match self
+                .stream
+                .read_into(&mut [0; READ_LEN][..self.reader.get_read_len().min(READ_LEN)])?
+            {
                 Read::Data(data) => self.reader.push_bytes(data),
                 Read::Blocked => {}
                 Read::End => {
@@ -31,7 +41,7 @@ impl HttpConnection {
                 }
             }
         }
-        match self.reader.route_request(directory) {
+        match self.reader.route_request(directory, budget) {
             Ok(None) => Ok(Progress::Incomplete(self)),
             Ok(Some(RoutedRequest { exchange, destination, found })) => {
                 let stream = ClientStream { stream: self.stream, exchange: Some(exchange) };

@@ -5,8 +5,8 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, bail};
 use serde::{Deserialize, Serialize};
 use splice_gateway_core::{
-    Admission, ClientKey, Lease, StreamKey,
-    http::{Exchange, RequestReader},
+    Admission, ClientKey, Lease, Service, StreamKey,
+    http::{Exchange, HttpBudget, RequestReader},
     relay::TcpRelay,
     upgrade::format::{ExchangeState, RelayState, RequestReaderState},
 };
@@ -88,8 +88,12 @@ impl Clients {
         state: ClientState,
         descriptors: &mut ImportedDescriptors,
     ) -> Result<()> {
-        let ClientStream { stream, exchange } =
-            ClientStream::import_state(state.stream, descriptors)?;
+        let ClientStream { stream, exchange } = ClientStream::import_state(
+            state.stream,
+            &lease.service,
+            &self.http_budget,
+            descriptors,
+        )?;
         let relay = TcpRelay::import_state(state.relay, stream_key, exchange);
         let origin = Origin::import_state(state.origin, &self.admission);
         let mut client = Client::new(stream, relay, origin, lease);
@@ -129,23 +133,28 @@ impl TcpResources {
             }
             Stage::Request(stream, reader) => Phase::Request(HttpConnection {
                 stream: descriptors.take_stream(stream)?,
-                reader: RequestReader::import_state(reader),
+                reader: RequestReader::import_state(reader, &self.http_budget),
             }),
             Stage::Rejected(stream) => Phase::Rejected(descriptors.take_stream(stream)?),
             Stage::Routed(stream, info, stamp) => {
-                let stream = ClientStream::import_state(stream, descriptors)?;
                 let service = self.directory.get_service(stamp.service_id);
                 let lease = service.context("its service was deleted")?.assign_worker();
+                let stream = ClientStream::import_state(
+                    stream,
+                    &lease.service,
+                    &self.http_budget,
+                    descriptors,
+                )?;
                 let worker_index = lease.worker_index;
                 let connection = RoutedConnection { stream, origin, lease, info, stamp };
-                let message = Message::InheritedConnection(Connection::Routed(connection));
+                let message = Message::Connection(Connection::Routed(connection));
                 self.mailboxes.send(worker_index, message);
                 return Ok(());
             }
         });
         let connection = Connection::Unrouted(UnroutedConnection { phase, origin });
         let worker_index = rand::random_range(0..self.mailboxes.get_worker_count());
-        self.mailboxes.send(worker_index, Message::InheritedConnection(connection));
+        self.mailboxes.send(worker_index, Message::Connection(connection));
         Ok(())
     }
 }
@@ -213,11 +222,13 @@ impl ClientStreamState {
 impl ClientStream {
     fn import_state(
         state: ClientStreamState,
+        service: &Service,
+        budget: &HttpBudget,
         descriptors: &mut ImportedDescriptors,
     ) -> Result<Self> {
         Ok(Self {
             stream: descriptors.take_stream(state.stream)?,
-            exchange: state.exchange.map(Exchange::import_state),
+            exchange: state.exchange.map(|it| Exchange::import_state(it, service, budget)),
         })
     }
 }

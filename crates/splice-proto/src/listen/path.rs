@@ -22,6 +22,7 @@ impl RoutePath {
         let mut path = normalize_path(target.split(['?', '#']).next().unwrap_or_default());
         let prefix = list_prefixes(&path).find(|prefix| prefix.len() <= MAX_PATH_BYTES);
         path.truncate(prefix.map_or(0, str::len));
+        path.shrink_to_fit();
         Self(path)
     }
 
