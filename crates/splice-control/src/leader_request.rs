@@ -49,6 +49,7 @@ pub(crate) enum LeaderRequest {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "a batch lives for milliseconds")]
 pub(crate) enum Heartbeat {
     Gateway(String, #[serde(with = "As::<Stored>")] GatewayHeartbeat),
     Agent(String, #[serde(with = "As::<Stored>")] AgentHeartbeat),

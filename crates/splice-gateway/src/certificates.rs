@@ -15,10 +15,13 @@ use rustls::{
     server::{ClientHello, ParsedCertificate, ResolvesServerCert},
     sign::CertifiedKey,
 };
+use x509_parser::extensions::GeneralName;
 
 use crate::config::CertificateFiles;
 
 const MAX_FILE_BYTES: u64 = 1 << 20;
+/// Keeps a heartbeat small. Endpoints under further domains have no per-gateway host name.
+const MAX_REPORTED_DOMAIN_COUNT: usize = 64;
 
 /// The algorithms of client legs.
 pub(crate) static PROVIDER: LazyLock<Arc<CryptoProvider>> =
@@ -43,6 +46,7 @@ struct Certificate {
     key: Arc<CertifiedKey>,
     expiry_timestamp: i64,
     is_within_validity: bool,
+    wildcard_domains: Vec<String>,
 }
 
 impl Certificates {
@@ -73,6 +77,13 @@ impl Certificates {
             *last_error = error;
         }
         invalid_count
+    }
+
+    /// Returns each `DOMAIN` for which a certificate covers `*.DOMAIN`.
+    pub(crate) fn list_wildcard_domains(&self) -> Vec<String> {
+        let slots = self.0.read();
+        let domains = slots.iter().flat_map(|slot| slot.current.read().wildcard_domains.clone());
+        domains.take(MAX_REPORTED_DOMAIN_COUNT).collect()
     }
 
     /// Returns the Unix time at which the first certificate expires.
@@ -125,12 +136,17 @@ fn parse_certificate(chain_pem: &[u8], key_pem: &[u8]) -> Result<Certificate> {
     let chain = CertificateDer::pem_slice_iter(chain_pem).collect::<Result<Vec<_>, _>>()?;
     ensure!(!chain.is_empty(), "certificate_file contains no certificate");
     let key = CertifiedKey::from_der(chain, PrivateKeyDer::from_pem_slice(key_pem)?, &PROVIDER)?;
-    let validity =
-        x509_parser::parse_x509_certificate(key.end_entity_cert()?)?.1.validity().clone();
+    let (_, leaf) = x509_parser::parse_x509_certificate(key.end_entity_cert()?)?;
+    let names = leaf.subject_alternative_name()?.into_iter().flat_map(|it| &it.value.general_names);
+    let wildcard_domains = names.filter_map(|name| match name {
+        GeneralName::DNSName(name) => name.strip_prefix("*.").map(str::to_ascii_lowercase),
+        _ => None,
+    });
     Ok(Certificate {
+        wildcard_domains: wildcard_domains.collect(),
+        expiry_timestamp: leaf.validity().not_after.timestamp(),
+        is_within_validity: leaf.validity().is_valid(),
         key: Arc::new(key),
-        expiry_timestamp: validity.not_after.timestamp(),
-        is_within_validity: validity.is_valid(),
     })
 }
 

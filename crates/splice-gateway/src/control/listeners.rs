@@ -7,7 +7,7 @@ use std::{
 };
 
 use socket2::Socket;
-use splice_api::{ListenError, ListenUrl};
+use splice_api::{ListenError, ListenUrl, PublicSocket};
 use splice_gateway_core::{Admission, Directory, UrlChange};
 use splice_proto::{id::ServiceId, listen::to_wildcard};
 
@@ -221,6 +221,14 @@ impl Listeners {
                 .map(|&service_id| ListenError { service_id, message: message.clone() })
         });
         errors.take(MAX_REPORTED_ERROR_COUNT).collect()
+    }
+
+    pub(super) fn list_unbound_sockets(&self) -> Vec<PublicSocket> {
+        let has_failed = |key: &&SocketKey| {
+            self.sockets.get(key).is_some_and(|socket| matches!(socket.state, State::Failed(_)))
+        };
+        let keys = self.unsettled_keys.iter().filter(has_failed).take(MAX_REPORTED_ERROR_COUNT);
+        keys.map(|&SocketKey { is_udp, address, .. }| PublicSocket { is_udp, address }).collect()
     }
 
     fn list_covered_keys(&self, wildcard: SocketKey) -> Vec<SocketKey> {

@@ -27,6 +27,7 @@ pub(super) fn build_profile(config: &Config, is_refusing_clients: bool) -> Gatew
             .collect(),
         failure_domain: config.failure_domain.clone().or_else(|| BOOT_ID.clone()),
         is_refusing_clients,
+        ..GatewayProfile::default()
     }
 }
 

@@ -109,7 +109,13 @@ pub(crate) async fn run_control_thread(
     );
     tokio::spawn(ticketer.fetch_keys_periodically(client.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
-    let session = Session::new(data_path.clone(), client.clone(), readiness, authority.clone());
+    let session = Session::new(
+        data_path.clone(),
+        client.clone(),
+        readiness,
+        authority.clone(),
+        certificates.clone(),
+    );
     if let Some(upgrade) = &upgrade {
         upgrade
             .import_connections(&session, &data_path)

@@ -11,8 +11,8 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use splice_api::{
-    Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayRegistration, GatewayStop,
-    GatewayView, HEARTBEAT_INTERVAL, path,
+    Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayProfile, GatewayRegistration,
+    GatewayStop, GatewayView, HEARTBEAT_INTERVAL, path,
 };
 use splice_client::ControlClient;
 use splice_gateway_core::ServiceTable;
@@ -31,7 +31,10 @@ use super::{
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
     view_copy::ViewCopy,
 };
-use crate::{data_path::DataPath, dns::Authority, upgrade::messages::Directive, worker::Message};
+use crate::{
+    certificates::Certificates, data_path::DataPath, dns::Authority, upgrade::messages::Directive,
+    worker::Message,
+};
 
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for an election.
@@ -59,6 +62,7 @@ pub(super) struct Session {
     pub(super) predecessors: Predecessors,
     view_copy: RefCell<ViewCopy>,
     authority: Arc<Authority>,
+    certificates: Arc<Certificates>,
     /// The registration under which the current map was read.
     incarnation: Cell<Option<Incarnation>>,
     /// The latest registration.
@@ -76,6 +80,7 @@ impl Session {
         client: ControlClient,
         readiness: Readiness,
         authority: Arc<Authority>,
+        certificates: Arc<Certificates>,
     ) -> Self {
         let DataPath { config, admission, directory, balancer, tcp, quic, .. } = &*data_path;
         Self {
@@ -89,6 +94,7 @@ impl Session {
             )),
             view_copy: RefCell::default(),
             authority,
+            certificates,
             predecessors: Predecessors::new(data_path.clone()),
             data_path,
             client,
@@ -245,6 +251,7 @@ impl Session {
             }
             self.view_copy.borrow_mut().record_delta(&mut delta, version);
             self.apply_delta(delta, version, incarnation);
+            self.authority.confirm_map(Instant::now());
             self.incarnation.set(Some(incarnation));
             self.is_registered.set(true);
             self.update_admission();
@@ -347,10 +354,14 @@ impl Session {
             supports_extended_urls: true,
             release: Some(splice_api::Release::get_current()),
             supports_replicas: true,
-            profile: build_profile(
-                &data_path.config,
-                self.lifecycle.get() != Lifecycle::Running || data_path.admission.is_full(),
-            ),
+            profile: GatewayProfile {
+                wildcard_domains: Some(self.certificates.list_wildcard_domains()),
+                unbound_sockets: self.listeners.borrow().list_unbound_sockets(),
+                ..build_profile(
+                    &data_path.config,
+                    self.lifecycle.get() != Lifecycle::Running || data_path.admission.is_full(),
+                )
+            },
             relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
         })

@@ -1,5 +1,7 @@
 //! Turns one DNS query into its response, without I/O.
 
+use std::time::{Duration, Instant};
+
 use hickory_proto::{
     op::{Edns, Header, Message, MessageType, Metadata, OpCode, Query, ResponseCode},
     rr::{
@@ -8,9 +10,9 @@ use hickory_proto::{
     },
     serialize::binary::BinDecodable,
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use rand::seq::SliceRandom;
-use splice_api::GatewayView;
+use splice_api::{GatewayView, WATCH_KEEPALIVE_INTERVAL};
 
 use super::{DnsOptions, names::NameTable, options::ZoneSettings};
 
@@ -20,6 +22,9 @@ const MAX_ADDRESS_COUNT: usize = 8;
 const MAX_UDP_PAYLOAD_BYTES: u16 = 1232;
 /// The refresh, retry and expire fields of the SOA record. Only secondaries would use them.
 const SOA_INTERVAL_S: i32 = 3600;
+/// After this silence of control, the map may lack services whose creation has been acknowledged.
+const MAX_MAP_AGE: Duration =
+    Duration::from_millis(WATCH_KEEPALIVE_INTERVAL.as_millis() as u64 * 3 / 2);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Transport {
@@ -32,11 +37,18 @@ pub(crate) struct Authority {
     settings: ZoneSettings,
     /// `None` until the gateway has a map.
     names: RwLock<Option<NameTable>>,
+    map_confirmed_at: Mutex<Option<Instant>>,
 }
 
 impl Authority {
     pub(crate) fn new(options: &DnsOptions) -> anyhow::Result<Self> {
-        Ok(Self { settings: options.parse_settings()?, names: RwLock::default() })
+        let (names, map_confirmed_at) = Default::default();
+        Ok(Self { settings: options.parse_settings()?, names, map_confirmed_at })
+    }
+
+    /// Records that the map was current at `now`.
+    pub(crate) fn confirm_map(&self, now: Instant) {
+        *self.map_confirmed_at.lock() = Some(now);
     }
 
     pub(crate) fn apply_delta(&self, delta: &GatewayView) {
@@ -84,7 +96,11 @@ impl Authority {
             return ResponseCode::Refused;
         };
         let found = self.names.read().as_ref().map(|names| self.find_data(names, query, zone));
-        let Some(found) = found else { return ResponseCode::ServFail };
+        // A resolver takes NXDOMAIN as final, and asks another server after SERVFAIL.
+        let is_current = self.map_confirmed_at.lock().is_some_and(|it| it.elapsed() < MAX_MAP_AGE);
+        let Some(found) = found.filter(|found| found.is_some() || is_current) else {
+            return ResponseCode::ServFail;
+        };
         let code = if found.is_some() { ResponseCode::NoError } else { ResponseCode::NXDomain };
         let create_record =
             |name: &Name, data| Record::from_rdata(name.clone(), self.settings.ttl_s, data);
@@ -100,7 +116,8 @@ impl Authority {
 
     /// Returns `None` if the name does not exist.
     fn find_data(&self, names: &NameTable, query: &Query, zone: &Name) -> Option<Vec<RData>> {
-        let (name, ZoneSettings { aliases, name_servers, .. }) = (&query.name, &self.settings);
+        let (name, ZoneSettings { aliases, addresses, name_servers, .. }) =
+            (&query.name, &self.settings);
         if let Some(target) = aliases.get(name) {
             return Some(vec![RData::CNAME(CNAME(target.clone()))]);
         }
@@ -113,10 +130,15 @@ impl Authority {
             RecordType::ANY => RecordType::A,
             record_type => record_type,
         };
-        let Some(addresses) = names.resolve_name(name, zone) else {
-            return aliases.keys().any(|alias| name.zone_of(alias)).then(Vec::new);
+        let fixed_ips = addresses.get(name).map(|ips| ips.iter().copied().collect());
+        let Some(ips) = fixed_ips.or_else(|| names.resolve_name(name, zone)) else {
+            return aliases
+                .keys()
+                .chain(addresses.keys())
+                .any(|it| name.zone_of(it))
+                .then(Vec::new);
         };
-        let data = addresses.into_iter().map(RData::from);
+        let data = ips.into_iter().map(RData::from);
         let mut data: Vec<_> = data.filter(|data| data.record_type() == record_type).collect();
         // Most clients dial the first address.
         data.shuffle(&mut rand::rng());

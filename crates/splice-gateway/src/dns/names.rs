@@ -7,26 +7,37 @@ use std::{
 
 use hickory_proto::rr::Name;
 use rustc_hash::FxHashMap;
-use splice_api::{GatewayPool, GatewayService, GatewayView, PublicGateway};
+use splice_api::{
+    GatewayPool, GatewayService, GatewayView, ListenUrl, PublicGateway, PublicSocket,
+};
 use splice_proto::{
     id::ServiceId,
-    listen::{GATEWAY_LABEL_PREFIX, format_gateway_label},
+    listen::{format_gateway_label, split_gateway_label},
 };
 
 /// The services that have one name, by the IP of their listen URL.
 type Owners = BTreeMap<IpAddr, BTreeSet<ServiceId>>;
 
+/// Why a service has a name.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Claim {
+    ServerName,
+    /// `SERVICE.ZONE`, which control does not keep apart from the names of other services.
+    ServiceName,
+}
+
 pub(super) struct NameTable {
     /// In the canonical order of DNS, in which a name's descendants follow it.
-    owners: BTreeMap<Name, Owners>,
+    owners: BTreeMap<(Name, Claim), Owners>,
     services: FxHashMap<ServiceId, ServiceEntry>,
     pool: GatewayPool<PublicGateway>,
     /// The index in `pool` for the label of each gateway.
-    labels: FxHashMap<Vec<u8>, usize>,
+    labels: FxHashMap<String, usize>,
 }
 
 struct ServiceEntry {
-    names: BTreeSet<(Name, IpAddr)>,
+    names: BTreeSet<((Name, Claim), IpAddr)>,
+    sockets: Vec<PublicSocket>,
     preferred_gateways: Vec<String>,
 }
 
@@ -39,66 +50,103 @@ impl NameTable {
     pub fn apply_delta(&mut self, delta: &GatewayView, zones: &[Name]) {
         if let Some(group) = &delta.group {
             self.pool = build_pool(&group.public_gateways);
-            let labels = self.pool.iter().map(|it| format_gateway_label(&it.name).into_bytes());
+            let labels = self.pool.iter().map(|it| format_gateway_label(&it.name));
             self.labels = labels.zip(0..).collect();
         }
         delta.removed_services.iter().for_each(|&service_id| self.remove_service(service_id));
         for service in &delta.services {
             let (service_id, names) = (service.route.service_id, list_names(service, zones));
             self.remove_service(service_id);
-            for (name, ip) in names.clone() {
-                self.owners.entry(name).or_default().entry(ip).or_default().insert(service_id);
+            for (key, ip) in names.clone() {
+                self.owners.entry(key).or_default().entry(ip).or_default().insert(service_id);
             }
             let preferred_gateways = service.preferred_gateways.clone();
-            self.services.insert(service_id, ServiceEntry { names, preferred_gateways });
+            let sockets = service.listen.iter().map(PublicSocket::from).collect();
+            self.services.insert(service_id, ServiceEntry { names, sockets, preferred_gateways });
         }
     }
 
     /// Returns the addresses of `name`, which is in `zone`, or `None` if it does not exist.
     pub fn resolve_name(&self, name: &Name, zone: &Name) -> Option<BTreeSet<IpAddr>> {
-        let label = name.iter().next()?.to_ascii_lowercase();
-        if name == zone || !label.starts_with(GATEWAY_LABEL_PREFIX.as_bytes()) {
-            return self.resolve_shared_name(name, zone);
-        }
+        let text = name.to_lowercase().to_ascii();
+        let (label, name) = match split_gateway_label(&text).filter(|_| name != zone) {
+            Some((label, shared_name)) => (Some(label), &parse_name(&shared_name)?),
+            None => (None, name),
+        };
+        let gateway = label.and_then(|label| self.labels.get(label).copied());
+        let Some(owners) = self.find_owners(name) else {
+            // NXDOMAIN would deny its descendants too (RFC 8020).
+            let next = self.owners.range((name.clone(), Claim::ServerName)..).next();
+            let exists = name == zone || next.is_some_and(|((next, _), _)| name.zone_of(next));
+            let ips = gateway.into_iter().flat_map(|index| &self.pool[index].public_ips);
+            return exists.then(|| ips.copied().collect());
+        };
+        let resolve = |gateway| {
+            let ips = owners.iter().flat_map(|(it, ids)| self.list_addresses(*it, ids, gateway));
+            BTreeSet::from_iter(ips)
+        };
         // A URL that names a lost gateway keeps working, through the others.
-        let addresses = self.resolve_shared_name(&name.base_name(), zone)?;
-        let gateway = self.labels.get(&label).map(|&index| &self.pool[index]);
-        Some(gateway.map_or(addresses, |gateway| gateway.public_ips.iter().copied().collect()))
+        let ips = gateway.map(|index| resolve(Some(index))).filter(|ips| !ips.is_empty());
+        Some(ips.unwrap_or_else(|| resolve(None)))
     }
 
-    fn resolve_shared_name(&self, name: &Name, zone: &Name) -> Option<BTreeSet<IpAddr>> {
-        let wildcards = (1..=name.iter().len()).rev().map(|len| name.trim_to(len).into_wildcard());
-        let mut patterns = [name.clone()].into_iter().chain(wildcards);
-        if let Some(owners) = patterns.find_map(|pattern| self.owners.get(&pattern)) {
-            return Some(
-                owners.iter().flat_map(|(&ip, ids)| self.list_addresses(ip, ids)).collect(),
-            );
-        }
-        // NXDOMAIN would deny its descendants too (RFC 8020).
-        let next = self.owners.range(name..).next();
-        (name == zone || next.is_some_and(|(next, _)| name.zone_of(next))).then(BTreeSet::new)
+    /// Returns the owners of the most specific `server_name`. Those of `SERVICE.ZONE` count only
+    /// where they send no client of another service to another IP.
+    fn find_owners(&self, name: &Name) -> Option<&Owners> {
+        let get_owners = |name, claim| self.owners.get(&(name, claim));
+        let is_owned_by = |owners: &Owners, id| owners.values().flatten().all(|it| Some(it) == id);
+        let exact = get_owners(name.clone(), Claim::ServerName);
+        let mut wildcards =
+            (1..=name.iter().len()).rev().map(|it| name.trim_to(it).into_wildcard());
+        let claimed = exact.or_else(|| wildcards.find_map(|it| get_owners(it, Claim::ServerName)));
+        let implied = get_owners(name.clone(), Claim::ServiceName).filter(|implied| {
+            let id = implied.values().flatten().next();
+            // Service names that differ in letter case are one DNS name.
+            (is_owned_by(implied, id) || implied.keys().all(IpAddr::is_unspecified))
+                && claimed.is_none_or(|claimed| {
+                    is_owned_by(claimed, id)
+                        || (exact.is_none() && claimed.keys().eq(implied.keys()))
+                })
+        });
+        implied.or(claimed)
     }
 
-    fn list_addresses(&self, listen_ip: IpAddr, service_ids: &BTreeSet<ServiceId>) -> Vec<IpAddr> {
+    /// Returns the IPs that `listen_ip` stands for, on `gateway` or else on the preferred ones.
+    fn list_addresses(
+        &self,
+        listen_ip: IpAddr,
+        service_ids: &BTreeSet<ServiceId>,
+        gateway: Option<usize>,
+    ) -> Vec<IpAddr> {
         if !listen_ip.is_unspecified() {
             return vec![listen_ip];
         }
-        let set = match service_ids.first().filter(|_| service_ids.len() == 1) {
-            Some(id) => self.pool.resolve_set(*id, &self.services[id].preferred_gateways),
-            None => (0..self.pool.len()).collect(),
+        let only_id = service_ids.first().filter(|_| service_ids.len() == 1);
+        let set = match (gateway, only_id) {
+            (Some(index), _) => vec![index],
+            (_, Some(id)) => self.pool.resolve_set(*id, &self.services[id].preferred_gateways),
+            _ => (0..self.pool.len()).collect(),
         };
-        let ips = set.into_iter().flat_map(|index| self.pool[index].public_ips.iter().copied());
+        let sockets = only_id.map_or(&[][..], |id| &self.services[id].sockets);
+        let count_unbound = |gateway: &PublicGateway| {
+            sockets.iter().filter(|it| it.overlaps_any(&gateway.unbound_sockets)).count()
+        };
+        // A socket that no gateway can bind must not take the service's other URLs out of DNS.
+        let min_count = self.pool.iter().map(count_unbound).min().filter(|&it| it < sockets.len());
+        let gateways = set.into_iter().map(|index| &self.pool[index]);
+        let ips = (gateways.filter(|it| count_unbound(it) <= min_count.unwrap_or_default()))
+            .flat_map(|gateway| gateway.public_ips.iter().copied());
         ips.filter(|ip| ip.is_ipv4() == listen_ip.is_ipv4()).collect()
     }
 
     fn remove_service(&mut self, service_id: ServiceId) {
-        for (name, ip) in self.services.remove(&service_id).into_iter().flat_map(|it| it.names) {
-            let Some(owners) = self.owners.get_mut(&name) else { continue };
-            if owners.get_mut(&ip).is_some_and(|ids| ids.remove(&service_id) && ids.is_empty()) {
+        for (key, ip) in self.services.remove(&service_id).into_iter().flat_map(|it| it.names) {
+            let Some(owners) = self.owners.get_mut(&key) else { continue };
+            if owners.get_mut(&ip).is_some_and(|it| it.remove(&service_id) && it.is_empty()) {
                 owners.remove(&ip);
             }
             if owners.is_empty() {
-                self.owners.remove(&name);
+                self.owners.remove(&key);
             }
         }
     }
@@ -112,14 +160,18 @@ fn build_pool(gateways: &[PublicGateway]) -> GatewayPool<PublicGateway> {
 }
 
 /// Returns each listen IP of `service` with the URL's server name, and with `SERVICE.ZONE`.
-fn list_names(service: &GatewayService, zones: &[Name]) -> BTreeSet<(Name, IpAddr)> {
-    let parse_name =
-        |text: &str| Name::from_labels(text.split_terminator('.').map(str::as_bytes)).ok();
-    let own_names =
-        zones.iter().filter_map(|zone| parse_name(&service.name)?.append_domain(zone).ok());
-    let names = service.listen.iter().chain(&service.pending_listen).flat_map(|url| {
+fn list_names(service: &GatewayService, zones: &[Name]) -> BTreeSet<((Name, Claim), IpAddr)> {
+    let own_names = (zones.iter())
+        .filter_map(|zone| parse_name(&service.name)?.append_domain(zone).ok())
+        .map(|name| (name, Claim::ServiceName));
+    let list_url_names = |url: &ListenUrl| {
         let server_name = url.server_name.as_deref().and_then(parse_name);
-        own_names.clone().chain(server_name).map(|name| (name, url.get_address().ip()))
-    });
-    names.collect()
+        let keys = own_names.clone().chain(server_name.map(|name| (name, Claim::ServerName)));
+        keys.zip(std::iter::repeat(url.get_address().ip()))
+    };
+    service.listen.iter().chain(&service.pending_listen).flat_map(list_url_names).collect()
+}
+
+fn parse_name(text: &str) -> Option<Name> {
+    Name::from_labels(text.split_terminator('.').map(str::as_bytes)).ok()
 }

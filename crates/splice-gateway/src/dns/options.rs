@@ -1,6 +1,6 @@
 //! The `[dns]` table of the gateway's configuration.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, net::IpAddr};
 
 use anyhow::{Context, Result, ensure};
 use hickory_proto::rr::Name;
@@ -20,6 +20,8 @@ pub struct DnsOptions {
     pub ttl_s: u16,
     /// CNAME records, such as the one that delegates `_acme-challenge`.
     pub aliases: BTreeMap<String, String>,
+    /// Fixed A and AAAA records. Each of `name_servers` that is inside a zone needs some.
+    pub addresses: BTreeMap<String, Vec<IpAddr>>,
 }
 
 /// The parsed form of [`DnsOptions`].
@@ -28,13 +30,14 @@ pub(super) struct ZoneSettings {
     /// Not empty unless `zones` is.
     pub name_servers: Vec<Name>,
     pub aliases: BTreeMap<Name, Name>,
+    pub addresses: BTreeMap<Name, Vec<IpAddr>>,
     pub ttl_s: u32,
 }
 
 impl Default for DnsOptions {
     fn default() -> Self {
-        let (zones, name_servers, aliases) = Default::default();
-        Self { zones, name_servers, port: 53, ttl_s: 5, aliases }
+        let (zones, name_servers, aliases, addresses) = Default::default();
+        Self { zones, name_servers, port: 53, ttl_s: 5, aliases, addresses }
     }
 }
 
@@ -56,20 +59,33 @@ impl DnsOptions {
         let parse_names =
             |names: &[String]| names.iter().map(|it| parse_name(it)).collect::<Result<Vec<_>>>();
         let zones = parse_names(&self.zones)?;
+        let is_inside = |name: &Name| zones.iter().any(|zone| zone.zone_of(name));
         let aliases = self.aliases.iter().map(|(alias, target)| {
             let name = parse_name(alias)?;
             ensure!(
-                zones.iter().any(|zone| zone.zone_of(&name)) && !zones.contains(&name),
+                is_inside(&name) && !zones.contains(&name),
                 "dns.aliases has {alias:?}, which is not below one of dns.zones"
             );
             Ok((name, parse_name(target)?))
         });
-        Ok(ZoneSettings {
-            aliases: aliases.collect::<Result<_>>()?,
-            name_servers: parse_names(&self.name_servers)?,
-            ttl_s: self.ttl_s.into(),
-            zones,
-        })
+        let aliases: BTreeMap<_, _> = aliases.collect::<Result<_>>()?;
+        let addresses = self.addresses.iter().map(|(text, ips)| {
+            let name = parse_name(text)?;
+            ensure!(
+                is_inside(&name) && !aliases.contains_key(&name) && !ips.is_empty(),
+                "{text:?} in dns.addresses must be in one of dns.zones, have an IP, and be no alias"
+            );
+            Ok((name, ips.clone()))
+        });
+        let addresses: BTreeMap<_, _> = addresses.collect::<Result<_>>()?;
+        let name_servers = parse_names(&self.name_servers)?;
+        for name in name_servers.iter().filter(|name| is_inside(name)) {
+            ensure!(
+                addresses.contains_key(name),
+                "name server {name} is inside dns.zones, so list its IPs in dns.addresses"
+            );
+        }
+        Ok(ZoneSettings { zones, name_servers, aliases, addresses, ttl_s: self.ttl_s.into() })
     }
 }
 

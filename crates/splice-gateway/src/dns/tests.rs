@@ -1,11 +1,16 @@
-use std::{collections::BTreeSet, net, sync::Arc};
+use std::{
+    collections::BTreeSet,
+    net,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use hickory_proto::{
     op::{Message, Query, ResponseCode},
     rr::{Name, RecordType},
 };
 use proptest::prelude::*;
-use splice_api::{GatewayGroup, GatewayService, GatewayView, PublicGateway};
+use splice_api::{GatewayGroup, GatewayService, GatewayView, PublicGateway, PublicSocket};
 use splice_proto::id::ServiceId;
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -15,6 +20,8 @@ use tokio::{
 use super::{Authority, DnsOptions, MAX_TCP_CONNECTIONS, Transport, serve_sockets};
 
 const GATEWAY_COUNT: u8 = 12;
+/// Gateway 1 cannot bind this TCP port.
+const UNBOUND_PORT: u16 = 99;
 
 fn create_empty_authority() -> Authority {
     let name_servers = (0..30).map(|index| format!("name-server-{index}.test")).collect();
@@ -43,6 +50,7 @@ fn create_authority(urls: &[&str]) -> Authority {
     set_availability(&authority, |_| true);
     let services = (0..).zip(urls).map(create_service).collect();
     authority.apply_delta(&GatewayView { services, ..Default::default() });
+    authority.confirm_map(Instant::now() + Duration::from_hours(1));
     authority
 }
 
@@ -52,6 +60,10 @@ fn set_availability(authority: &Authority, is_available: fn(u8) -> bool) {
         public_ips: vec![[192, 0, 2, index].into(), format!("2001:db8::{index}").parse().unwrap()],
         failure_domain: None,
         is_available: is_available(index),
+        unbound_sockets: Vec::from_iter((index == 1).then(|| PublicSocket {
+            is_udp: false,
+            address: ([192, 0, 2, index], UNBOUND_PORT).into(),
+        })),
     };
     let group = serde_json::json!({
         "peers": [],
@@ -104,6 +116,9 @@ fn each_kind_of_name_resolves_to_its_gateways() {
         ("VIA--g9.a.rooms.play.test.", Ok(vec![9])),
         ("via--g9.play.test.", Ok(vec![9])),
         ("via--removed.s0.play.test.", Ok(vec![0, 1, 2, 3])),
+        ("chat--VIA--g9.eu.play.test.", Ok(vec![9])),
+        ("fixed--via--g9.play.test.", Ok(vec![99])),
+        ("via--g9.s6.play.test.", Ok(vec![])),
         ("s6.play.test.", Ok(vec![])),
         ("eu.play.test.", Ok(vec![])),
         ("rooms.play.test.", Ok(vec![])),
@@ -114,7 +129,12 @@ fn each_kind_of_name_resolves_to_its_gateways() {
     ] {
         assert_eq!(resolve_name(&authority, name), expected, "{name}");
     }
-    for (name, expected_count) in [("s6.play.test.", 4), ("s0.play.test.", 0)] {
+    for (name, expected_count) in [
+        ("s6.play.test.", 4),
+        ("s0.play.test.", 0),
+        ("via--g9.s6.play.test.", 1),
+        ("via--g9.s0.play.test.", 0),
+    ] {
         let response =
             send_query(&authority, &encode_query(name, RecordType::AAAA), Transport::Udp);
         assert_eq!(response.answers.len(), expected_count);
@@ -145,6 +165,52 @@ fn unavailable_gateway_is_omitted_unless_all_are() {
     }
     set_availability(&authority, |_| false);
     assert_eq!(resolve_name(&authority, "s0.play.test."), Ok(vec![0, 1, 2, 3]));
+}
+
+#[test]
+fn service_name_never_adds_an_address_to_the_server_name_of_another_service() {
+    let authority = create_authority(&[
+        "tls://198.51.100.20:1",
+        "tls://198.51.100.21:1?server_name=s0.play.test",
+        "tls://198.51.100.22:1",
+        "tls://0.0.0.0:2?server_name=*.play.test",
+        "tcp://0.0.0.0:3",
+    ]);
+    for (name, expected) in [("s0", vec![21]), ("s2", vec![3, 4, 5, 6]), ("s4", vec![4, 5, 6, 7])] {
+        assert_eq!(resolve_name(&authority, &format!("{name}.play.test.")), Ok(expected), "{name}");
+    }
+}
+
+#[test]
+fn gateway_that_cannot_bind_a_port_is_omitted() {
+    let authority = create_authority(&["tcp://0.0.0.0:99", "quic://0.0.0.0:99"]);
+    for name in ["s0.play.test.", "via--g1.s0.play.test."] {
+        assert_eq!(resolve_name(&authority, name), Ok(vec![0, 2, 3]));
+    }
+    assert_eq!(resolve_name(&authority, "s1.play.test."), Ok(vec![1, 2, 3, 4]));
+}
+
+#[test]
+fn name_server_inside_the_zone_needs_an_address() {
+    let mut options = DnsOptions {
+        zones: vec!["play.test".into()],
+        name_servers: vec!["NS1.dns.play.test".into()],
+        ..Default::default()
+    };
+    assert!(options.validate().unwrap_err().to_string().contains("dns.addresses"));
+    options.addresses.insert("ns1.dns.play.test".into(), vec![[192, 0, 2, 53].into()]);
+    let authority = Authority::new(&options).unwrap();
+    set_availability(&authority, |_| true);
+    assert_eq!(resolve_name(&authority, "ns1.dns.play.test."), Ok(vec![53]));
+    assert_eq!(resolve_name(&authority, "dns.play.test."), Ok(vec![]));
+}
+
+#[test]
+fn gateway_with_a_stale_map_answers_known_names_and_denies_none() {
+    let authority = create_authority(&["tcp://0.0.0.0:1"]);
+    authority.confirm_map(Instant::now() - Duration::from_secs(2));
+    assert_eq!(resolve_name(&authority, "s0.play.test."), Ok(vec![0, 1, 2, 3]));
+    assert_eq!(resolve_name(&authority, "s1.play.test."), Err(ResponseCode::ServFail));
 }
 
 #[test]

@@ -1,12 +1,13 @@
 //! Builds the documents that tell clients where to connect.
 
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 
 use rustc_hash::FxHashMap;
 use splice_api::{
-    ApiError, Endpoints, ErrorCode, GatewayEndpoint, GatewayProfile, ListenUrl, Scheme,
+    ApiError, Endpoints, ErrorCode, GatewayEndpoint, GatewayProfile, ListenUrl, PublicSocket,
+    Scheme,
 };
-use splice_proto::listen::format_gateway_label;
+use splice_proto::listen::{embed_gateway_label, format_gateway_label};
 
 use super::GatewayPool;
 use crate::{RouteMap, service::ServiceRecord, state::GatewayRecord};
@@ -35,30 +36,64 @@ impl RouteMap {
 fn describe_endpoints(service: &ServiceRecord, pool: &GatewayPool) -> Endpoints {
     let mut set = pool.resolve_set(service.id(), &service.preferred_gateways);
     set.sort_by_key(|&index| pool[index].steering.weight.load_percent);
-    let gateways = set.iter().map(|&index| describe_gateway(service, pool[index])).collect();
-    Endpoints { service: service.spec.name.clone(), gateways }
+    // Any gateway may get a per-gateway host name, and one of release 0.2.0 knows only one form.
+    let may_embed_label = pool.iter().all(|gateway| {
+        gateway.steering.profile.as_ref().is_some_and(|it| it.wildcard_domains.is_some())
+    });
+    let gateways =
+        set.iter().filter_map(|&index| describe_gateway(service, pool[index], may_embed_label));
+    Endpoints { service: service.spec.name.clone(), gateways: gateways.collect() }
 }
 
-fn describe_gateway(service: &ServiceRecord, gateway: &GatewayRecord) -> GatewayEndpoint {
-    let GatewayProfile { public_ips, failure_domain, .. } =
-        gateway.steering.profile.clone().unwrap_or_default();
+/// Returns `None` if the gateway could bind none of the service's URLs.
+fn describe_gateway(
+    service: &ServiceRecord,
+    gateway: &GatewayRecord,
+    may_embed_label: bool,
+) -> Option<GatewayEndpoint> {
+    let profile = gateway.steering.profile.clone().unwrap_or_default();
     let (name, host_label) = (gateway.peer.name.clone(), format_gateway_label(&gateway.peer.name));
-    let urls = service.spec.listen.iter().flat_map(|url| {
-        let authorities = list_authorities(url, &host_label, &public_ips).into_iter();
-        authorities.map(|authority| format_client_url(url, &authority))
+    let bound_urls = (service.spec.listen.iter())
+        .filter(|&url| !PublicSocket::from(url).overlaps_any(&profile.unbound_sockets));
+    if !service.spec.listen.is_empty() && bound_urls.clone().next().is_none() {
+        return None;
+    }
+    let urls = bound_urls.flat_map(|url| {
+        let authorities = list_authorities(url, &host_label, &profile, may_embed_label);
+        authorities.into_iter().map(|authority| format_client_url(url, &authority))
     });
-    GatewayEndpoint { urls: urls.collect(), name, public_ips, failure_domain, host_label }
+    let urls = urls.collect();
+    let GatewayProfile { public_ips, failure_domain, .. } = profile;
+    Some(GatewayEndpoint { urls, name, public_ips, failure_domain, host_label })
 }
 
 /// Returns each `HOST:PORT` by which a client reaches `url` on one gateway.
-fn list_authorities(url: &ListenUrl, host_label: &str, public_ips: &[IpAddr]) -> Vec<String> {
+fn list_authorities(
+    url: &ListenUrl,
+    host_label: &str,
+    profile: &GatewayProfile,
+    may_embed_label: bool,
+) -> Vec<String> {
     let address = url.get_address();
     let (port, is_steerable) = (address.port(), address.ip().is_unspecified());
+    let is_covered = |domain: &str| {
+        let domains = profile.wildcard_domains.as_ref().filter(|_| url.scheme.is_encrypted());
+        domains.is_none_or(|domains| domains.iter().any(|it| it == domain.trim_end_matches('.')))
+    };
     match url.server_name.as_deref() {
         Some(name) if name.starts_with('*') => Vec::new(),
-        Some(name) if is_steerable => vec![format!("{host_label}.{name}:{port}")],
-        Some(name) => vec![format!("{name}:{port}")],
-        None if is_steerable => (public_ips.iter().filter(|ip| ip.is_ipv4() == address.is_ipv4()))
+        Some(name) if is_steerable && is_covered(name) => {
+            vec![format!("{host_label}.{name}:{port}")]
+        }
+        Some(name) => {
+            let is_embeddable = is_steerable
+                && may_embed_label
+                && name.split_once('.').is_some_and(|(_, parent)| is_covered(parent));
+            let host = is_embeddable.then(|| embed_gateway_label(name, host_label)).flatten();
+            vec![format!("{}:{port}", host.as_deref().unwrap_or(name))]
+        }
+        None if is_steerable => (profile.public_ips.iter())
+            .filter(|ip| ip.is_ipv4() == address.is_ipv4())
             .map(|&ip| SocketAddr::new(ip, port).to_string())
             .collect(),
         None => vec![address.to_string()],

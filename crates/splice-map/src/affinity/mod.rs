@@ -51,9 +51,10 @@ pub enum AffinityStep {
 impl GatewayRecord {
     /// Returns what the name servers of its group need to know, once it has sent a profile.
     pub(crate) fn describe_publicly(&self) -> Option<PublicGateway> {
-        let GatewayProfile { public_ips, failure_domain, .. } = self.steering.profile.clone()?;
+        let GatewayProfile { public_ips, failure_domain, unbound_sockets, .. } =
+            self.steering.profile.clone()?;
         let (name, is_available) = (self.peer.name.clone(), self.is_available());
-        Some(PublicGateway { name, public_ips, failure_domain, is_available })
+        Some(PublicGateway { name, public_ips, failure_domain, is_available, unbound_sockets })
     }
 
     fn is_available(&self) -> bool {

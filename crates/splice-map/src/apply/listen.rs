@@ -19,6 +19,10 @@ impl RouteMap {
         for url in urls.iter().filter(|url| !self.cluster.is_version_1() && !previous.contains(url))
         {
             url.validate().map_err(|error| reject(error.to_string()))?;
+            if url.has_gateway_label() && self.cluster.is_version_3() {
+                let reason = "--via-- in the first label is reserved for per-gateway host names";
+                return Err(reject(format!("invalid listen URL \"{url}\": {reason}")));
+            }
             if let Some(other) =
                 urls.iter().find(|&other| other != url && url.conflicts_with(other))
             {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use rustc_hash::FxHashMap;
-use splice_api::MIN_SET_SIZE;
+use splice_api::{GatewayProfile, MIN_SET_SIZE};
 use splice_proto::id::ServiceId;
 
 use super::{
@@ -64,13 +64,21 @@ impl Observation<'_> {
         for (_, gateway) in self.map.cluster.iter_gateways() {
             let (incarnation, steering) = (gateway.peer.incarnation, &gateway.steering);
             let step = if self.is_gateway_reporting(gateway) {
-                (self.get_gateway_load(gateway).map(|heartbeat| &heartbeat.profile))
-                    .filter(|&it| steering.is_silent || steering.profile.as_ref() != Some(it))
-                    .map(|profile| AffinityStep::SetProfile(incarnation, profile.clone()))
+                (self.get_gateway_load(gateway).map(|it| self.restrict_profile(it.profile.clone())))
+                    .filter(|it| steering.is_silent || steering.profile.as_ref() != Some(it))
+                    .map(|profile| AffinityStep::SetProfile(incarnation, profile))
             } else {
                 (!steering.is_silent).then_some(AffinityStep::MarkSilent(incarnation))
             };
             decisions.extend(step.map(Decision::Steer));
+        }
+    }
+
+    /// Drops what the map's format cannot store, or the profile would be committed without end.
+    fn restrict_profile(&self, profile: GatewayProfile) -> GatewayProfile {
+        match self.map.cluster.is_version_3() {
+            true => profile,
+            false => GatewayProfile { wildcard_domains: None, unbound_sockets: vec![], ..profile },
         }
     }
 }

@@ -30,7 +30,7 @@ fn add_gateway(fleet: &mut Fleet, index: usize, domain: usize) {
     let profile = GatewayProfile {
         public_ips: vec![[192, 0, 2, index as u8].into()],
         failure_domain: Some(format!("zone-{domain}")),
-        is_refusing_clients: false,
+        ..GatewayProfile::default()
     };
     let applied_version = MapVersion(u64::MAX);
     fleet.register_gateway(&format!("g{index}"), index as u64);
@@ -167,4 +167,50 @@ fn urls_name_one_gateway() {
     let expected: Vec<_> = cases.iter().filter_map(|(_, url)| *url).collect();
     assert_eq!(fleet.map.get_endpoints("match").unwrap().gateways[0].urls, expected);
     assert_eq!(fleet.map.get_endpoints("other").unwrap_err().code, ErrorCode::NotFound);
+}
+
+/// Changes the profile of gateway `name`, and returns the URLs of service `match` on `g0`.
+fn list_urls_after(
+    fleet: &mut Fleet,
+    name: &str,
+    edit: impl FnOnce(&mut GatewayProfile),
+) -> Option<Vec<String>> {
+    edit(&mut fleet.gateway_loads.get_mut(name).unwrap().profile);
+    run_idle(fleet, 1_000);
+    let gateways = fleet.map.get_endpoints("match").unwrap().gateways;
+    gateways.into_iter().find(|gateway| gateway.name == "g0").map(|gateway| gateway.urls)
+}
+
+#[test]
+fn urls_have_only_names_that_the_gateway_has_a_certificate_for() {
+    let mut fleet = create_fleet(2, |index| index);
+    let long_name = format!("{}.play.test", "a".repeat(60));
+    let names = ["play.test", "m-1.play.test", "a.b.play.test", &long_name];
+    let urls = names.map(|name| format!("tls://0.0.0.0:1?server_name={name}"));
+    let plain_url = "ws://0.0.0.0:2?server_name=a.test";
+    create_service_at(&mut fleet, "match", &[&urls[0], &urls[1], &urls[2], &urls[3], plain_url]);
+    for (gateway, second_name) in [("g0", "m-1.play.test"), ("g1", "m-1--via--g0.play.test")] {
+        let set_domains =
+            |it: &mut GatewayProfile| it.wildcard_domains = Some(vec!["play.test".into()]);
+        let names = ["via--g0.play.test", second_name, "a.b.play.test", &long_name];
+        let mut expected = Vec::from(names.map(|name| format!("tls://{name}:1")));
+        expected.push("ws://via--g0.a.test:2".into());
+        assert_eq!(list_urls_after(&mut fleet, gateway, set_domains), Some(expected));
+    }
+    let listen = vec!["tls://0.0.0.0:1?server_name=a--via--b.test".parse().unwrap()];
+    let spec = ServiceSpec { name: "reserved".into(), listen, ..ServiceSpec::default() };
+    assert!(fleet.apply(Command::CreateService(spec)).unwrap_err().message.contains("reserved"));
+}
+
+#[test]
+fn urls_omit_a_port_that_the_gateway_could_not_bind() {
+    let mut fleet = create_fleet(2, |index| index);
+    create_service_at(&mut fleet, "match", &["tcp://0.0.0.0:1", "quic://0.0.0.0:1"]);
+    for (is_udp, expected) in [(true, Some(vec!["tcp://192.0.2.0:1".into()])), (false, None)] {
+        let socket = splice_api::PublicSocket { is_udp, address: "192.0.2.0:1".parse().unwrap() };
+        assert_eq!(
+            list_urls_after(&mut fleet, "g0", |it| it.unbound_sockets.push(socket)),
+            expected
+        );
+    }
 }

@@ -11,7 +11,7 @@ mod table;
 mod tests;
 mod url;
 
-pub use name::{GATEWAY_LABEL_PREFIX, HostName, format_gateway_label};
+pub use name::{HostName, embed_gateway_label, format_gateway_label, split_gateway_label};
 pub use path::RoutePath;
 pub use refusal::{Refusals, RouteStamp};
 pub use table::{Dial, ListenTable, Negotiation};

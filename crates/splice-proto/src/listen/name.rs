@@ -8,7 +8,11 @@ pub(super) const MAX_NAME_BYTES: usize = 253;
 const MAX_LABEL_BYTES: usize = 63;
 /// Starts the label that names one gateway. Hyphens in positions 3 and 4 would make it a reserved
 /// label (RFC 5890, section 2.3.1).
-pub const GATEWAY_LABEL_PREFIX: &str = "via--";
+const GATEWAY_LABEL_PREFIX: &str = "via--";
+/// Joins the first label of a name to the label of a gateway.
+const GATEWAY_LABEL_SEPARATOR: &str = "--";
+/// [`GATEWAY_LABEL_SEPARATOR`] and [`GATEWAY_LABEL_PREFIX`].
+const GATEWAY_LABEL_INFIX: &str = "--via--";
 
 /// The name that a client dialled, in the one spelling that routes. Empty if it sent none.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,15 +27,34 @@ impl HostName {
         if name.starts_with('[') || name.len() > MAX_NAME_BYTES {
             return Self::default();
         }
-        match name.strip_prefix(GATEWAY_LABEL_PREFIX).and_then(|rest| rest.split_once('.')) {
-            Some((_gateway, shared_name)) => Self(shared_name.to_owned()),
-            None => Self(name),
-        }
+        Self(split_gateway_label(&name).map(|(_label, shared_name)| shared_name).unwrap_or(name))
     }
 
     pub fn as_str(&self) -> &str {
         &self.0
     }
+}
+
+/// Splits `LABEL.NAME` or `FIRST--LABEL.REST`, in lower case, into the label of a gateway and the
+/// name like which it routes: `NAME` or `FIRST.REST`.
+pub fn split_gateway_label(name: &str) -> Option<(&str, String)> {
+    let (first_label, rest) = name.split_once('.')?;
+    if first_label.starts_with(GATEWAY_LABEL_PREFIX) {
+        return Some((first_label, rest.to_owned()));
+    }
+    let (stem, label) = first_label.split_at(first_label.find(GATEWAY_LABEL_INFIX)?);
+    Some((&label[GATEWAY_LABEL_SEPARATOR.len()..], format!("{stem}.{rest}")))
+}
+
+/// Returns `name` with a gateway's `label` inside its first label, so that the wildcard
+/// certificate of `name` covers it too. Returns `None` if the result would not route like `name`.
+pub fn embed_gateway_label(name: &str, label: &str) -> Option<String> {
+    let (first_label, rest) = name.split_once('.')?;
+    let first_label = format!("{first_label}{GATEWAY_LABEL_SEPARATOR}{label}");
+    let embedded = format!("{first_label}.{rest}");
+    let is_valid = first_label.len() <= MAX_LABEL_BYTES
+        && HostName::new(&embedded).as_str() == name.trim_end_matches('.');
+    is_valid.then_some(embedded)
 }
 
 /// Returns the DNS label of a gateway. `LABEL.NAME` routes like `NAME` on every gateway, and a

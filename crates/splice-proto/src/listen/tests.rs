@@ -85,6 +85,7 @@ impl Client {
             1 => format!("{}.:443", self.name.to_uppercase()),
             2 if self.name.is_empty() => "[::1]:443".to_owned(),
             2 => format!("{}.{}", format_gateway_label("Gateway_1.eu"), self.name),
+            3 => embed_gateway_label(self.name, "via--g--via--1").unwrap_or(self.name.to_owned()),
             _ => self.name.to_owned(),
         }
     }

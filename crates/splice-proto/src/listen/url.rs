@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{
     RoutePath,
-    name::{MAX_NAME_BYTES, list_covering_keys, validate_pattern},
+    name::{MAX_NAME_BYTES, list_covering_keys, split_gateway_label, validate_pattern},
 };
 use crate::protocol::Protocol as Scheme;
 
@@ -64,6 +64,12 @@ impl ListenUrl {
             name.map_or(Ok(()), |name| validate_pattern(name, self.scheme.is_encrypted()))
         };
         result.map_err(|reason| ParseListenUrlError { url: self.to_string(), reason })
+    }
+
+    /// Returns whether `server_name` is spelled like a per-gateway host name, which no client of
+    /// this URL can send.
+    pub fn has_gateway_label(&self) -> bool {
+        self.server_name.as_deref().and_then(split_gateway_label).is_some()
     }
 
     /// Returns whether some gateway could not tell the clients of the two URLs apart.

@@ -1,6 +1,6 @@
 //! The stored layouts of gateway profiles and load reports.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
@@ -8,6 +8,7 @@ use splice_api::*;
 use splice_proto::id::*;
 
 use super::{Stored, register_layout};
+use crate::Since3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "GatewayProfile")]
@@ -15,8 +16,20 @@ struct StoredGatewayProfile {
     public_ips: Vec<IpAddr>,
     failure_domain: Option<String>,
     is_refusing_clients: bool,
+    #[serde(with = "As::<Since3>")]
+    wildcard_domains: Option<Vec<String>>,
+    #[serde(with = "As::<Since3<Vec<Stored>>>")]
+    unbound_sockets: Vec<PublicSocket>,
 }
 register_layout!(GatewayProfile, StoredGatewayProfile);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "PublicSocket")]
+struct StoredPublicSocket {
+    is_udp: bool,
+    address: SocketAddr,
+}
+register_layout!(PublicSocket, StoredPublicSocket);
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "GatewayLoadReport")]
