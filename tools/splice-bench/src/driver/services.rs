@@ -4,7 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use splice_api::{Gateway, Service, ServiceSpec, path};
+use splice_api::{Gateway, ReplicaState, Service, ServiceSpec, path};
 use splice_init::topology::Role;
 use tokio::time::{Instant, sleep};
 
@@ -35,6 +35,7 @@ pub async fn create_services(scenario: &Scenario, coordinator_address: SocketAdd
             anyhow::Ok(())
         })
         .await?;
+    wait_for_replicas(scenario).await?;
     wait_for_gateways(scenario).await
 }
 
@@ -57,6 +58,7 @@ fn build_spec(
             format!("--index={index}"),
         ],
         host: Some(host),
+        replicas: scenario.get_group(index).replicas,
         ..ServiceSpec::default()
     })
 }
@@ -74,6 +76,22 @@ async fn create_service(scenario: &Scenario, index: usize, spec: &ServiceSpec) -
         );
         let request = client.get(scenario.get_service_path(index)).wait(Duration::from_secs(1));
         service = request.send().await?;
+    }
+    Ok(())
+}
+
+async fn wait_for_replicas(scenario: &Scenario) -> Result<()> {
+    let deadline = Instant::now() + CREATION_TIMEOUT;
+    for index in (0..scenario.plan.services.len()).filter(|&it| scenario.get_group(it).replicas > 0)
+    {
+        loop {
+            let service = scenario.read_service(index).await?;
+            if service.replicas.iter().any(|replica| replica.state == ReplicaState::InSync) {
+                break;
+            }
+            ensure!(Instant::now() < deadline, "no replica of {} is in sync", service.name);
+            sleep(Duration::from_millis(50)).await;
+        }
     }
     Ok(())
 }

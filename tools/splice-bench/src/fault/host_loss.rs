@@ -6,7 +6,7 @@ use std::{
 };
 
 use futures_util::{StreamExt, future::join_all, stream::FuturesUnordered};
-use splice_api::Service;
+use splice_api::{ReplicaState, Service};
 use tokio::time::{Instant, interval, sleep, timeout_at};
 
 use super::{FaultRunner, Targets};
@@ -122,12 +122,15 @@ impl<'a> HostLoss<'a> {
 /// Returns whether the holder or a replica in sync survives the loss of `hosts`, and no target is lost.
 fn is_protected(service: &Service, hosts: &[String]) -> bool {
     let holder_host = service.holder.iter().map(|holder| &holder.host);
-    holder_host.chain(None).any(|host| !hosts.contains(host))
+    let replicas = service.replicas.iter().filter(|it| it.state == ReplicaState::InSync);
+    holder_host.chain(replicas.map(|replica| &replica.host)).any(|host| !hosts.contains(host))
         && service.target.as_ref().is_none_or(|target| !hosts.contains(&target.host))
 }
 
 /// Returns whether `service` has a holder, and no instance whose host and process id `is_lost`.
 fn has_recovered(service: &Service, is_lost: impl Fn(&String, Option<u32>) -> bool) -> bool {
     let mut instances = service.holder.iter().chain(&service.target);
-    service.holder.is_some() && !instances.any(|it| is_lost(&it.host, it.pid))
+    service.holder.is_some()
+        && !instances.any(|it| is_lost(&it.host, it.pid))
+        && !service.replicas.iter().any(|it| is_lost(&it.host, it.pid))
 }

@@ -48,7 +48,7 @@ pub struct Group {
     pub zipf: f64,
     /// Omitted if 0, because the test service of release 0.2.0 refuses unknown fields.
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub replicas: u8,
+    pub replicas: u32,
 }
 
 /// One entry of `moves`.
@@ -214,7 +214,7 @@ pub enum HandoverPhase {
     Import,
 }
 
-fn is_zero(count: &u8) -> bool {
+fn is_zero(count: &u32) -> bool {
     *count == 0
 }
 
