@@ -192,9 +192,9 @@ class Cluster:
         return self.get_node(self.run_json("status")["leader"])
 
     def count_running_processes(self, pids: Iterable[int]) -> int:
-        """Count the `pids` that log to this cluster. Other processes may have reused the rest."""
-        log_files = (Path(os.path.realpath(f"/proc/{pid}/fd/2")) for pid in pids)
-        return sum(file.is_relative_to(self.directory.resolve()) for file in log_files)
+        """Count the `pids` that run in this cluster. Other processes may have reused the rest."""
+        directories = (Path(os.path.realpath(f"/proc/{pid}/cwd")) for pid in pids)
+        return sum(path.is_relative_to(self.directory.resolve()) for path in directories)
 
     def get_holder(self, service_name: str) -> Any:
         """Return the instance that holds the service, or None."""

@@ -39,7 +39,7 @@ def root() -> Iterator[Path]:
         root = Path(directory)
         root.chmod(0o755)
         subprocess.run(["install", "-D", SPLICE_BINARY, root / "usr/local/bin/splice"], check=True)
-        subprocess.run(["install", "-D", "-t", root / "bin", "/bin/sh", "/bin/kill"], check=True)
+        subprocess.run(["install", "-D", "-t", root / "bin", "/bin/sh"], check=True)
         options = [f"--{role}={IP}" for role in ("control", "gateway", "host")]
         options += [f"--directory={root}/cluster", "--set=control.mark_directory=run"]
         run_splice("init", *options)
@@ -75,7 +75,7 @@ def list_unit_errors(root: Path, unit: str) -> list[str]:
     return subprocess.run(command, capture_output=True, text=True).stderr.splitlines()
 
 
-@pytest.mark.parametrize("role", NODE_NAMES)
+@pytest.mark.parametrize("role", [*NODE_NAMES, "agent-shutdown"])
 def test_unit_is_valid_and_enabled(root: Path, role: str) -> None:
     unit = f"splice-{role}.service"
     assert list_unit_errors(root, unit) == []

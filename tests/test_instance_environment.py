@@ -9,7 +9,14 @@ from pathlib import Path
 
 import pytest
 
-from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
+from cluster import (
+    SPLICE_BINARY,
+    Cluster,
+    is_process_running,
+    run_dev_cluster,
+    run_splice,
+    wait_until,
+)
 
 # Records the paths among its arguments that it can open, and whether it can signal its parent.
 PROBE_SCRIPT = """
@@ -60,18 +67,24 @@ def wrap_ledger(script: str) -> list[str]:
 def test_working_directory_is_private_and_lasts_as_long_as_the_service(cluster: Cluster) -> None:
     command = wrap_ledger("echo start >> starts")
     first, second = (create_service(cluster, name, *command) for name in ["first", "second"])
-    cluster.run_command("move", "first", "--to=host-2")
     cluster.run_command("host", "cordon", "host-2")
     cluster.run_command("service", "restart", "first")
     cluster.run_command("host", "uncordon", "host-2")
-    assert (first / "starts").read_text() == "start\nstart\n"
+    cluster.run_command("move", "first", "--to=host-1")
+    assert (first / "starts").read_text() == "start\n" * 3
+    cluster.run_command("move", "first", "--to=host-2")
+    cluster.run_command("move", "first", "--to=host-1")
+    previous = first.with_name(first.name.replace(".", ".previous."))
+    assert (first / "starts").read_text() == "start\n", "the state is newer than those files"
+    assert (previous / "starts").read_text() == "start\n" * 3
     assert (second / "starts").read_text() == "start\n"
 
     cluster.run_command("move", "second", "--to=host-2")
     cluster.run_command("service", "delete", "first")
     assert (create_service(cluster, "first", *command) / "starts").read_text() == "start\n"
     wait_until(lambda: not first.exists(), "the removal of the deleted service's directory")
-    assert (second / "starts").exists()
+    wait_until(lambda: not previous.exists(), "the removal of its previous directory")
+    assert len(list(second.parent.glob("second.*/starts"))) == 1
 
 
 def test_working_directory_can_be_overridden(cluster: Cluster, tmp_path: Path) -> None:
@@ -179,3 +192,31 @@ def test_crash_output_reaches_no_audit_entry_log_or_dashboard(cluster: Cluster) 
     logs = [Path(node.log_file).read_text() for node in cluster.nodes]
     for text in [audit, overview, *logs]:
         assert not any(secret in text for secret in ["abc-123", "321-cba", "$PASSWORD"])
+
+
+@pytest.mark.parametrize("host", ["host-1", "host-2"])
+def test_output_survives_a_reopened_stream_and_a_stopped_agent(cluster: Cluster, host: str) -> None:
+    name, agent = f"reopener-{host}", cluster.get_node(host)
+    script = """
+        echo line-1; echo line-2 > /dev/stderr; echo line-3 > /dev/stdout
+        (until [ -e go ]; do sleep 0.01; done; seq 100000; touch done) &
+    """
+    directory = create_service(cluster, name, *wrap_ledger(script), host=host)
+    os.kill(agent.pid, signal.SIGSTOP)
+    try:
+        (directory / "go").touch()
+        wait_until((directory / "done").exists, "more output than a pipe holds")
+    finally:
+        os.kill(agent.pid, signal.SIGCONT)
+    (log_file,) = Path(agent.data_directory, "logs").glob(f"{name}.*.log")
+    wait_until(lambda: "\n100000\n" in log_file.read_text(), "the last line")
+    assert log_file.read_text().startswith("line-1\nline-2\nline-3\n")
+
+
+def test_stopping_the_instances_of_a_host_moves_their_services(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
+        create_service(cluster, "leaving", *wrap_ledger(""))
+        agent = cluster.get_node("host-1")
+        run_splice("agent", f"--config={agent.config_file}", "--stop-instances")
+        service = cluster.run_json("service", "get", "leaving")
+        assert (service["holder"]["host"], service["generation"]) == ("host-2", 1)

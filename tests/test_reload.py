@@ -42,7 +42,10 @@ def test_reload_applies_a_valid_file_and_refuses_others(isolated_cluster: Cluste
                 file.write_text(original.replace(old, new))
                 assert cause in reload_node(node)
                 assert node.read_metrics()["splice_config_reload_failed"] == 1
+                result = run_splice("reload", str(node.pid), check=False)
+                assert (result.returncode, "previous configuration" in result.stderr) == (1, True)
                 file.write_text(original)
+            run_splice("reload", str(node.pid))
             assert reload_node(node).startswith("reloaded")
             assert node.read_metrics()["splice_config_reload_failed"] == 0
         cluster.run_command("move", "ledger")

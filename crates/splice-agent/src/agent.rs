@@ -34,7 +34,7 @@ use crate::{
 
 /// The agent reports that it is not ready after this long without a watch event.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
-/// Descriptors kept for control connections and launches. Each instance takes one more.
+/// Descriptors kept for control connections and launches. Each instance takes two more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
 /// Runs the agent. It returns only with an error.
@@ -127,7 +127,8 @@ fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
 }
 
 async fn register_host(client: &ControlClient, config: &Config, origin: AgentOrigin) -> Result<()> {
-    let capacity = splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT);
+    let capacity =
+        splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 2;
     let max_instances = config.max_instances.or(capacity.try_into().ok());
     let failure_domain = config.failure_domain.clone().or_else(|| splice_node::read_boot_id().ok());
     let registration =

@@ -2,16 +2,25 @@
 
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Role};
-pub use splice_node::NodeArguments as AgentArguments;
-use splice_node::{ReloadSignal, ShutdownSignal};
+use splice_node::{NodeArguments, ReloadSignal, ShutdownSignal};
 
-use crate::{Config, agent, launcher::create_sandbox};
+use crate::{Config, agent, launcher::create_sandbox, shutdown};
 
 /// The threads that write launch files and start processes.
 const BLOCKING_THREAD_COUNT: usize = 8;
 
+/// Arguments of `splice agent`.
+#[derive(Debug, clap::Args)]
+pub struct AgentArguments {
+    #[command(flatten)]
+    node: NodeArguments,
+    /// Run no agent. Send SIGTERM to this host's instances, and wait until they have moved or exited.
+    #[arg(long, conflicts_with = "check")]
+    stop_instances: bool,
+}
+
 /// Runs an agent until SIGTERM or SIGINT. Its instances keep running afterwards.
-pub fn run_agent(arguments: AgentArguments) -> Result<()> {
+pub fn run_agent(AgentArguments { node: arguments, stop_instances }: AgentArguments) -> Result<()> {
     let config: Config = splice_node::load_config(&arguments.config)?;
     ensure!(!config.control_addresses.is_empty(), "control_addresses is empty");
     if let Some(domain) = &config.failure_domain {
@@ -20,14 +29,17 @@ pub fn run_agent(arguments: AgentArguments) -> Result<()> {
     let credentials = Credentials::load(&config.credentials)?;
     let identity = credentials.identity();
     ensure!(identity.role() == Role::Agent, "certificate_file names {identity}, expected an agent");
+    splice_node::init_logging(arguments.log_format);
     if arguments.check {
         return create_sandbox(&arguments.config, &config).map(drop);
     }
-    splice_node::init_logging(arguments.log_format);
     let runtime = tokio::runtime::Builder::new_current_thread()
         .max_blocking_threads(BLOCKING_THREAD_COUNT)
         .enable_all()
         .build()?;
+    if stop_instances {
+        return runtime.block_on(shutdown::stop_instances(&config));
+    }
     runtime.block_on(async {
         let mut shutdown = ShutdownSignal::install()?;
         let reload_signal = ReloadSignal::install(&arguments.config, &config)?;

@@ -22,7 +22,7 @@ use tracing::Instrument;
 use crate::{
     descendants::{ExitedInstance, kill_descendants},
     host::Host,
-    logs::InstanceLog,
+    logs::{InstanceLog, OutputRelay},
     process::Process,
     working_directories::WorkingDirectory,
 };
@@ -45,7 +45,10 @@ pub(crate) async fn supervise_instance(
     let instance_id = initial.instance_id;
     let span = tracing::info_span!("instance", service = initial.service_name, %instance_id);
     let log = host.logs.get_log(&initial);
-    let working_directory = host.working_directories.acquire_directory(&initial);
+    let working_directory =
+        host.working_directories.acquire_directory(&initial, matches!(origin, Origin::New));
+    let working_directory = Arc::new(working_directory);
+    let departure = mark_departure(assignment.clone(), working_directory.clone());
     let supervisor = Supervisor {
         host,
         working_directory,
@@ -54,7 +57,7 @@ pub(crate) async fn supervise_instance(
         log,
         addresses: BTreeMap::new(),
     };
-    supervisor.run(origin).instrument(span).await;
+    tokio::join!(supervisor.run(origin).instrument(span), departure);
 }
 
 struct Supervisor {
@@ -62,7 +65,7 @@ struct Supervisor {
     instance_id: InstanceId,
     assignment: watch::Receiver<AgentInstance>,
     log: InstanceLog,
-    working_directory: WorkingDirectory,
+    working_directory: Arc<WorkingDirectory>,
     /// Each address in the view, with the last state that was acted on.
     addresses: BTreeMap<Epoch, AssignedAddress>,
 }
@@ -73,10 +76,10 @@ impl Supervisor {
             Origin::Exited => "the process exited while the agent was not running".into(),
             Origin::Adopted(process) => {
                 tracing::info!(pid = process.record().pid, "adopted the instance");
-                self.supervise_process(process).await
+                self.supervise_process(process, None).await
             }
             Origin::New => match self.start_process().await {
-                Ok(Some(process)) => self.supervise_process(process).await,
+                Ok(Some((process, relay))) => self.supervise_process(process, Some(relay)).await,
                 Ok(None) => "stopped before it started".into(),
                 Err(error) => {
                     self.host.metrics.launch_failures.inc();
@@ -106,7 +109,7 @@ impl Supervisor {
     }
 
     /// Returns `None` if the instance is told to stop first.
-    async fn start_process(&mut self) -> Result<Option<Process>> {
+    async fn start_process(&mut self) -> Result<Option<(Process, OutputRelay)>> {
         let started_at = Instant::now();
         let stop =
             wait_for_directive(self.assignment.clone(), |directive| directive != Directive::Run);
@@ -124,11 +127,11 @@ impl Supervisor {
             ("SPLICE_RETIRE_TIMEOUT_MS".into(), config.retire_timeout_ms.to_string()),
         ]);
         let (log, directory) = (self.log.clone(), self.working_directory.path().to_owned());
-        let process =
+        let (process, relay) =
             self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
         self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
-        Ok(Some(process))
+        Ok(Some((process, relay)))
     }
 
     /// Returns at once if the program files are those that control expects.
@@ -151,7 +154,11 @@ impl Supervisor {
     }
 
     /// Follows the assignment until `process` exits, and returns the reason for the exit.
-    async fn supervise_process(&mut self, mut process: Process) -> String {
+    async fn supervise_process(
+        &mut self,
+        mut process: Process,
+        relay: Option<OutputRelay>,
+    ) -> String {
         let (host, log, assignment) =
             (self.host.clone(), self.log.clone(), self.assignment.clone());
         host.metrics.running_instances.inc();
@@ -178,6 +185,9 @@ impl Supervisor {
             return reason;
         }
         host.metrics.unexpected_exits.inc();
+        if let Some(relay) = relay {
+            relay.wait_for_exit().await;
+        }
         match log.read_tail(&self.assignment.borrow().environment) {
             Ok(output) if !output.is_empty() => format!("{reason}{OUTPUT_SEPARATOR}{output}"),
             _ => reason,
@@ -252,6 +262,16 @@ async fn enforce_directive(
     sleep(Duration::from_millis(host.get_config().stop_timeout_ms)).await;
     process.kill_group();
     pending().await
+}
+
+/// Marks `directory` once the instance has released its service.
+async fn mark_departure(
+    mut assignment: watch::Receiver<AgentInstance>,
+    directory: Arc<WorkingDirectory>,
+) {
+    if assignment.wait_for(|it| it.directive == Directive::Retire).await.is_ok() {
+        directory.mark_departure();
+    }
 }
 
 /// Waits until `predicate` accepts the directive, or the instance has left the view.

@@ -10,8 +10,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, FINISH_FILE_PATH, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile,
-    LaunchRequest, LaunchResponse, path,
+    AgentInstance, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchRequest,
+    LaunchResponse, REPORT_DIRECTORY_NAME, path,
 };
 use splice_client::ControlClient;
 use splice_identity::{CredentialFiles, Credentials, SigningRequest};
@@ -24,7 +24,7 @@ use crate::{
         DataDirectory, LAUNCH_FILE_NAME, MARKER_FILE_NAME, RECORD_FILE_NAME,
         create_private_directory,
     },
-    logs::InstanceLog,
+    logs::{InstanceLog, OutputRelay},
     process::Process,
     sandbox::Sandbox,
     syscalls::{attach_marker, enforce_ruleset},
@@ -83,7 +83,7 @@ impl Launcher {
         launch_file: LaunchFile,
         log: InstanceLog,
         service_directory: PathBuf,
-    ) -> Result<Process> {
+    ) -> Result<(Process, OutputRelay)> {
         let directory = self.directory.instance_path(assignment.instance_id);
         let paths = InstancePaths { directory, service_directory, log };
         let sandbox = self.sandbox.clone();
@@ -112,11 +112,11 @@ fn spawn_command(
     launch_file: &LaunchFile,
     InstancePaths { directory, service_directory, log }: &InstancePaths,
     sandbox: Option<Sandbox>,
-) -> Result<Process> {
+) -> Result<(Process, OutputRelay)> {
     let (program, arguments) = assignment.command.split_first().context("the command is empty")?;
     let marker = write_instance_files(directory, launch_file)
         .with_context(|| format!("cannot write to {}", directory.display()))?;
-    let output = log.open_for_append().context("cannot open the instance's log")?;
+    let log_file = log.open_for_append().context("cannot open the instance's log")?;
     create_private_directory(service_directory)
         .with_context(|| format!("cannot create {}", service_directory.display()))?;
     let working_directory =
@@ -129,14 +129,15 @@ fn spawn_command(
         let own_paths = [
             &directory.join(LAUNCH_FILE_NAME),
             &directory.join(MARKER_FILE_NAME),
-            &get_report_directory(directory),
+            &directory.join(REPORT_DIRECTORY_NAME),
             service_directory,
-            log.path(),
         ];
+        let sandbox = sandbox.resolve_paths()?;
         enforce_ruleset(&mut command, sandbox.build_ruleset(&own_paths)?);
         command.env("HOME", service_directory);
         command.envs(sandbox.find_temporary_directory().map(|path| ("TMPDIR", path)));
     }
+    let (reader, output) = io::pipe().context("cannot create a pipe for the output")?;
     command
         .args(arguments)
         .current_dir(working_directory)
@@ -146,24 +147,18 @@ fn spawn_command(
         .stdout(output.try_clone()?)
         .stderr(output);
     attach_marker(&mut command, marker);
+    let relay = OutputRelay::spawn(reader, log_file).context("cannot start the output relay")?;
     let process =
         Process::spawn(&mut command).with_context(|| format!("cannot run {program:?}"))?;
     if let Err(error) = process.record().save(&directory.join(RECORD_FILE_NAME)) {
         tracing::warn!(%error, "cannot record the process; only its marker identifies it");
     }
-    Ok(process)
-}
-
-/// Returns the directory of the instance's finish file.
-fn get_report_directory(instance_directory: &Path) -> PathBuf {
-    let mut path = instance_directory.join(FINISH_FILE_PATH);
-    path.pop();
-    path
+    Ok((process, relay))
 }
 
 /// Writes the launch file and the marker, and returns the marker, open for reading.
 fn write_instance_files(directory: &Path, launch_file: &LaunchFile) -> io::Result<File> {
-    create_private_directory(&get_report_directory(directory))?;
+    create_private_directory(&directory.join(REPORT_DIRECTORY_NAME))?;
     let mut file = File::options()
         .write(true)
         .create_new(true)

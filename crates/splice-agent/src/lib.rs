@@ -17,12 +17,15 @@ mod instance;
 mod launcher;
 mod logs;
 mod metrics;
+mod mounts;
 mod process;
 mod programs;
 mod sandbox;
+mod shutdown;
 mod syscalls;
 mod usage;
 mod working_directories;
 
 pub use config::Config;
 pub use directory::read_marker;
+pub use logs::{RELAY_COMMAND, relay_output};

@@ -1,13 +1,14 @@
-//! The output of instances. They write straight to files, because a pipe would break with the agent.
+//! The output of instances.
 
 mod queries;
+mod relay;
+mod secrets;
 
 use std::{
-    cmp::Reverse,
     collections::{BTreeMap, HashSet, VecDeque},
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
-    path::{Path, PathBuf},
+    path::PathBuf,
     sync::{Mutex, PoisonError},
     time::Duration,
 };
@@ -15,7 +16,9 @@ use std::{
 use splice_api::AgentInstance;
 use tokio::{task::spawn_blocking, time::sleep};
 
-pub(crate) use self::queries::answer_log_queries;
+pub use self::relay::{RELAY_COMMAND, relay_output};
+use self::secrets::{FRAGMENT_BYTES, mask_secrets};
+pub(crate) use self::{queries::answer_log_queries, relay::OutputRelay};
 use crate::{
     Config,
     directory::{DataDirectory, create_private_directory},
@@ -24,8 +27,6 @@ use crate::{
 const ROTATION_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// How much of the log an exit report quotes.
 const TAIL_BYTES: usize = 400;
-/// Shorter values, such as `1` or `off`, would mask unrelated text.
-const MIN_SECRET_BYTES: usize = 4;
 
 /// Keeps a reader from seeing a rotation half done.
 static ROTATION_LOCK: Mutex<()> = Mutex::new(());
@@ -87,10 +88,6 @@ impl Logs {
 pub(crate) struct InstanceLog(PathBuf);
 
 impl InstanceLog {
-    pub fn path(&self) -> &Path {
-        &self.0
-    }
-
     pub fn open_for_append(&self) -> io::Result<File> {
         self.0.parent().map(create_private_directory).transpose()?;
         File::options().create(true).append(true).open(&self.0)
@@ -98,18 +95,11 @@ impl InstanceLog {
 
     /// Returns the end of the log on one line, without the values of `environment`.
     pub fn read_tail(&self, environment: &BTreeMap<String, String>) -> io::Result<String> {
-        let mut secrets: Vec<_> =
-            environment.values().filter(|value| value.len() >= MIN_SECRET_BYTES).collect();
-        secrets.sort_by_key(|secret| Reverse(secret.len()));
-        // The margin holds the start of a secret that ends inside the tail.
-        let margin = secrets.first().map_or(0, |secret| secret.len());
+        // The margin holds the start of a fragment that ends inside the tail.
         let mut bytes = Vec::new();
-        self.open_tail((TAIL_BYTES + margin) as u64)?.read_to_end(&mut bytes)?;
-        let text =
-            secrets.iter().fold(String::from_utf8_lossy(&bytes).into_owned(), |text, secret| {
-                text.replace(*secret, &"*".repeat(secret.len()))
-            });
-        let tail = &text[text.ceil_char_boundary(text.len().saturating_sub(TAIL_BYTES))..];
+        self.open_tail((TAIL_BYTES + FRAGMENT_BYTES) as u64)?.read_to_end(&mut bytes)?;
+        let masked = mask_secrets(&bytes, environment.values());
+        let tail = String::from_utf8_lossy(&masked[masked.len().saturating_sub(TAIL_BYTES)..]);
         Ok(tail.split_whitespace().collect::<Vec<_>>().join(" "))
     }
 
@@ -184,7 +174,7 @@ mod tests {
             .map(|(key, value)| (key.into(), value.into()))
             .into();
         for suffix_length in 0..2 * TAIL_BYTES {
-            fs::write(log.path(), format!("éYZZZZ Y\nY{}", ".".repeat(suffix_length))).unwrap();
+            fs::write(&log.0, format!("éYZZZZ Y\nY{}", ".".repeat(suffix_length))).unwrap();
             let tail = log.read_tail(&environment).unwrap();
             assert!(!tail.contains(['Y', 'Z']) && !tail.is_empty(), "{tail}");
         }

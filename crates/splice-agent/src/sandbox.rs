@@ -13,9 +13,12 @@ use std::{
 
 use anyhow::{Context, Result};
 use landlock::{
-    ABI, AccessFs, BitFlags, PathBeneath, Ruleset, RulesetAttr, RulesetCreatedAttr, Scope,
+    ABI, AccessFs, BitFlags, CompatLevel, Compatible, PathBeneath, Ruleset, RulesetAttr,
+    RulesetCreatedAttr, Scope,
 };
 use rustix::fs::{Mode, OFlags};
+
+use crate::mounts::{list_aliases, read_mounts};
 
 /// The paths that no instance may open.
 #[derive(Clone)]
@@ -27,18 +30,38 @@ impl Sandbox {
     /// Fails if the kernel does not enforce Landlock.
     pub fn new(protected_paths: Vec<PathBuf>) -> Result<Self> {
         let sandbox = Self { protected_paths };
-        sandbox.build_ruleset(&[])?;
+        sandbox.resolve_paths()?.build_ruleset(&[])?;
+        let ruleset = Ruleset::default().set_compatibility(CompatLevel::HardRequirement);
+        if ruleset.handle_access(AccessFs::Refer).is_err() {
+            tracing::warn!(
+                "this kernel has Landlock ABI 1, so instances cannot rename or link a file into \
+                 another directory: use Linux 5.19, or set isolate_instances = false"
+            );
+        }
         Ok(sandbox)
     }
 
+    /// Returns a sandbox with every canonical path that the protected ones have now.
+    pub fn resolve_paths(&self) -> Result<Self> {
+        // A missing file has no target, and only its name needs protection.
+        let targets = self.protected_paths.iter().filter_map(|path| path.canonicalize().ok());
+        let names = (self.protected_paths.iter())
+            .filter_map(|path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
+        let mounts = read_mounts().context("cannot read the mounts")?;
+        let paths = targets
+            .chain(names)
+            .flat_map(|path| list_aliases(&mounts, &path).into_iter().chain([path]));
+        Ok(Self { protected_paths: paths.collect() })
+    }
+
     /// Returns a ruleset that withholds the protected paths, except `own_paths` below them.
-    pub fn build_ruleset(&self, own_paths: &[&Path]) -> Result<OwnedFd> {
+    pub fn build_ruleset(&self, own_paths: &[&PathBuf]) -> Result<OwnedFd> {
         // Listing stays allowed, or no instance could list `/`.
         let access: BitFlags<_> = AccessFs::from_write(ABI::V3) | AccessFs::ReadFile;
         let mut ruleset =
             Ruleset::default().handle_access(access)?.scope(Scope::Signal)?.create()?;
         let public_paths = self.list_public_paths().context("cannot list the instance's paths")?;
-        for path in public_paths.iter().map(PathBuf::as_path).chain(own_paths.iter().copied()) {
+        for path in public_paths.iter().chain(own_paths.iter().copied()) {
             // A symbolic link is not followed, because its target may contain a protected path.
             let flags = OFlags::PATH | OFlags::NOFOLLOW | OFlags::CLOEXEC;
             if let Ok(descriptor) = rustix::fs::open(path, flags, Mode::empty()) {
@@ -61,11 +84,7 @@ impl Sandbox {
     }
 
     fn list_public_paths(&self) -> io::Result<Vec<PathBuf>> {
-        // A missing file has no target, and only its name needs protection.
-        let targets = self.protected_paths.iter().filter_map(|path| path.canonicalize().ok());
-        let names = (self.protected_paths.iter())
-            .filter_map(|path| Some(path.parent()?.canonicalize().ok()?.join(path.file_name()?)));
-        let protected: BTreeSet<_> = targets.chain(names).collect();
+        let protected: BTreeSet<_> = self.protected_paths.iter().map(PathBuf::as_path).collect();
         let is_protected = |path: &Path| path.ancestors().any(|path| protected.contains(path));
         let ancestors: BTreeSet<_> = protected.iter().flat_map(|path| path.ancestors()).collect();
         let mut paths = Vec::new();

@@ -10,8 +10,9 @@ use splice_proto::{
 
 /// The environment variable that holds the path of an instance's [`LaunchFile`].
 pub const LAUNCH_FILE_VARIABLE: &str = "SPLICE_LAUNCH_FILE";
-/// An instance creates this file when its service finishes. The path is relative to the directory
-/// of its [`LaunchFile`], where a confined instance cannot create files.
+/// Beside an instance's [`LaunchFile`]: the only directory there in which it can create files.
+pub const REPORT_DIRECTORY_NAME: &str = "reports";
+/// An instance creates this file when its service finishes. It is in [`REPORT_DIRECTORY_NAME`].
 pub const FINISH_FILE_PATH: &str = "reports/finished";
 /// The current value of [`LaunchFile::format_version`].
 pub const LAUNCH_FILE_VERSION: u32 = 1;

@@ -51,6 +51,8 @@ enum Command {
     Control(splice_control::command::ControlArguments),
     /// Run a host agent.
     Agent(splice_agent::command::AgentArguments),
+    /// Make a node on this machine apply its configuration file again. Fails if the node refuses it.
+    Reload(splice_node::ReloadArguments),
     /// Run an example service.
     #[command(subcommand)]
     Example(splice_examples::command::ExampleArguments),
@@ -69,6 +71,10 @@ enum Command {
 }
 
 fn main() -> ExitCode {
+    // An agent starts this with each instance, so it skips the construction of the parser.
+    if std::env::args_os().nth(1).is_some_and(|it| it == splice_agent::RELAY_COMMAND) {
+        return splice_agent::relay_output().map_or(ExitCode::FAILURE, |()| ExitCode::SUCCESS);
+    }
     let matches = build_parser().get_matches();
     match run_command(Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit())) {
         Ok(()) => ExitCode::SUCCESS,
@@ -96,6 +102,7 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         Command::Lab(command) => splice_lab::command::run_lab(command),
         Command::Control(arguments) => splice_control::command::run_control(arguments),
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
+        Command::Reload(arguments) => splice_node::run_reload(arguments),
         Command::Example(arguments) => {
             splice_node::init_logging(splice_node::LogFormat::Text);
             splice_examples::command::run_example(arguments)

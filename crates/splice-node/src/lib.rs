@@ -8,6 +8,7 @@ mod monitoring;
 mod process;
 mod reactor;
 mod reload;
+mod reload_request;
 
 pub use config::{NodeArguments, NodeConfig, load_config, load_toml};
 pub use log_queue::LogQueue;
@@ -17,3 +18,4 @@ pub use monitoring::{Readiness, spawn_monitoring_server, spawn_monitoring_task};
 pub use process::{ShutdownSignal, raise_descriptor_limit, retry_while_in_use};
 pub use reactor::register_descriptor;
 pub use reload::{ReloadSignal, ReloadableConfig};
+pub use reload_request::{ReloadArguments, run_reload};

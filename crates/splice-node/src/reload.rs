@@ -13,7 +13,7 @@ use serde::Serialize;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 use toml::Value;
 
-use crate::{NodeConfig, load_config};
+use crate::{NodeConfig, load_config, reload_request::ReloadRequests};
 
 /// 1 if the last reload failed. Like the signal, it belongs to the process.
 pub(crate) static RELOAD_FAILED: LazyLock<Gauge> = LazyLock::new(Gauge::default);
@@ -29,6 +29,8 @@ pub trait ReloadableConfig: NodeConfig + Serialize {
 /// Receives SIGHUP.
 pub struct ReloadSignal {
     signal: Signal,
+    /// `None` if a node in another PID namespace has the same process id.
+    requests: Option<ReloadRequests>,
     config_file: PathBuf,
     initial_config: Value,
 }
@@ -38,6 +40,7 @@ impl ReloadSignal {
     pub fn install(config_file: &Path, config: &impl ReloadableConfig) -> io::Result<Self> {
         Ok(Self {
             signal: signal(SignalKind::hangup())?,
+            requests: ReloadRequests::bind().ok(),
             config_file: config_file.to_owned(),
             initial_config: Value::try_from(config).map_err(io::Error::other)?,
         })
@@ -50,18 +53,20 @@ impl ReloadSignal {
         mut apply: impl AsyncFnMut(T) -> Result<()>,
     ) {
         while self.signal.recv().await.is_some() {
+            let requesters = self.requests.as_ref().map(ReloadRequests::take_requesters);
             let result = match self.load_changes() {
                 Ok(config) => apply(config).await,
                 Err(error) => Err(error),
             };
             RELOAD_FAILED.set(result.is_err().into());
-            match result {
+            match &result {
                 Ok(()) => tracing::info!("reloaded the configuration"),
                 Err(error) => tracing::error!(
                     error = format!("{error:#}"),
                     "keeping the previous configuration"
                 ),
             }
+            requesters.into_iter().for_each(|it| it.send_result(result.is_ok()));
         }
         std::future::pending().await
     }
