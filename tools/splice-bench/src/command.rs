@@ -29,6 +29,7 @@ use crate::{
     peers::command::{PeersArguments, run_peers},
     report::{Report, RunReport, text},
     role_command::{RoleCommand, run_role},
+    wave::{WaveArguments, run_wave},
     workload::{SizeName, Workload},
 };
 
@@ -55,6 +56,8 @@ pub enum BenchCommand {
     Baselines(BaselineArguments),
     /// Measure how soon new matches accept clients, while others finish.
     Matches(MatchesArguments),
+    /// Measure new connections on one gateway worker, at a steady rate and in a reconnect wave.
+    Wave(WaveArguments),
     #[command(flatten)]
     Role(RoleCommand),
 }
@@ -146,6 +149,9 @@ pub fn run_bench(command: BenchCommand) -> Result<()> {
         BenchCommand::Matches(arguments) => arguments
             .work
             .run_task(|directory| run_until_interrupted(run_matches(&arguments, directory))),
+        BenchCommand::Wave(arguments) => arguments
+            .work
+            .run_task(|directory| run_until_interrupted(run_wave(&arguments, directory))),
         BenchCommand::Role(command) => run_role(command),
     }
 }

@@ -42,4 +42,5 @@ mod telemetry;
 mod test_support;
 mod time;
 mod transport;
+mod wave;
 mod workload;

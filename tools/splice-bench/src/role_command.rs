@@ -30,6 +30,12 @@ pub enum RoleCommand {
     /// Runs one match of `bench matches`.
     #[command(hide = true)]
     MatchService,
+    /// Runs the service of `bench wave`.
+    #[command(hide = true)]
+    WaveService,
+    /// Runs one client process of `bench wave`.
+    #[command(hide = true)]
+    WaveClients { load: String },
     /// Runs one gateway of the redial baseline.
     #[command(hide = true)]
     BaselineRelay {
@@ -62,6 +68,8 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
             baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
         }
         RoleCommand::MatchService => crate::matches::service::run_match_service(),
+        RoleCommand::WaveService => crate::wave::run_echo_service(),
+        RoleCommand::WaveClients { load } => crate::wave::run_clients(&load),
         RoleCommand::Client { coordinator } => crate::client::run_client(coordinator),
         RoleCommand::Service { coordinator, index } => {
             crate::service::run_service(coordinator, index)

@@ -14,7 +14,7 @@ use std::{
 use anyhow::Result;
 use connection::Connection;
 use population::{Dial, Population};
-use quic_config::build_transport_config;
+pub use quic_config::build_transport_config;
 use slab::Slab;
 use splice_io::Pacer;
 

@@ -16,3 +16,5 @@ mod report;
 mod room_schedule;
 mod testbed;
 mod usage;
+
+pub use usage::sum_cpu_time;

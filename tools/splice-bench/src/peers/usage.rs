@@ -85,7 +85,7 @@ fn list_child_pids(pid: u32) -> Result<impl Iterator<Item = u32>> {
     list_children(&Process::new(pid as i32)?)
 }
 
-fn sum_cpu_time(pids: impl Iterator<Item = u32>) -> Result<Micros> {
+pub fn sum_cpu_time(pids: impl Iterator<Item = u32>) -> Result<Micros> {
     let mut total_ns = 0;
     for pid in pids {
         let tasks = Process::new(pid as i32)?.tasks()?.flatten();

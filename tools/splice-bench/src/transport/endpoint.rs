@@ -39,10 +39,14 @@ pub struct ClientConnection {
 }
 
 impl ClientEndpoint {
-    /// Binds and registers one socket on `local_ip` for each of `tokens`.
-    pub fn bind(local_ip: IpAddr, registry: &Registry, tokens: Range<usize>) -> io::Result<Self> {
-        let address = SocketAddr::new(local_ip, 0);
+    /// Binds and registers one socket for each of `tokens`.
+    pub fn bind(
+        mut select_ip: impl FnMut() -> IpAddr,
+        registry: &Registry,
+        tokens: Range<usize>,
+    ) -> io::Result<Self> {
         let bind_socket = |token| {
+            let address = SocketAddr::new(select_ip(), 0);
             let socket = QuicSocket::bind(create_udp_socket(address)?, address)?;
             socket.register(registry, Token(token)).map(|()| socket)
         };

@@ -4,6 +4,7 @@ use std::{
     collections::VecDeque,
     io,
     net::{IpAddr, Ipv4Addr, Ipv6Addr},
+    ops::Range,
     sync::Arc,
     time::Duration,
 };
@@ -15,17 +16,20 @@ use quinn_proto::{
     crypto::rustls::QuicClientConfig,
 };
 use rustc_hash::FxHashMap;
+use rustls::client::Resumption;
 
 use super::{
     ConnectOptions,
     endpoint::{ClientConnection, ClientEndpoint},
     tls::build_client_config,
 };
+use crate::random::Random;
 
 /// The token of the first UDP socket. Lower tokens are connection keys.
 const UDP_TOKEN_BASE: usize = usize::MAX / 2;
 /// QUIC connections share this many sockets, so descriptors and ports do not limit their number.
 pub const UDP_SOCKET_COUNT: usize = 32;
+const UDP_TOKENS: Range<usize> = UDP_TOKEN_BASE..UDP_TOKEN_BASE + UDP_SOCKET_COUNT;
 /// Small batches keep input from delaying scheduled sends, and the reverse.
 pub const BATCH_LEN: usize = 64;
 
@@ -33,6 +37,8 @@ pub struct Network {
     pub(super) poll: Poll,
     pub(super) tls_config: Arc<rustls::ClientConfig>,
     pub(super) udp: UdpEndpoint,
+    /// Each TCP connection binds one of them, unless there is none.
+    pub(super) source_ips: Vec<IpAddr>,
     events: Events,
 }
 
@@ -65,9 +71,8 @@ impl Network {
         };
         let mut quic_tls_config = tls_config.clone();
         quic_tls_config.alpn_protocols.extend(quic_alpn.map(Vec::from));
-        let tokens = UDP_TOKEN_BASE..UDP_TOKEN_BASE + UDP_SOCKET_COUNT;
         let udp = UdpEndpoint {
-            endpoint: ClientEndpoint::bind(local_ip, poll.registry(), tokens)?,
+            endpoint: ClientEndpoint::bind(|| local_ip, poll.registry(), UDP_TOKENS)?,
             crypto: Arc::new(quic_tls_config.try_into()?),
             build_transport_config,
             configs: FxHashMap::default(),
@@ -75,7 +80,26 @@ impl Network {
             readable_sockets: VecDeque::new(),
         };
         let events = Events::with_capacity(BATCH_LEN);
-        Ok(Self { poll, tls_config: tls_config.into(), udp, events })
+        Ok(Self { poll, tls_config: tls_config.into(), udp, source_ips: Vec::new(), events })
+    }
+
+    /// Spreads the connections over local addresses. Call it before the first one.
+    pub fn set_source_ips(&mut self, ips: Vec<IpAddr>, random: &mut Random) -> io::Result<()> {
+        let select_ip = || ips[random.draw_below(ips.len() as u64) as usize];
+        self.udp.endpoint = ClientEndpoint::bind(select_ip, self.poll.registry(), UDP_TOKENS)?;
+        self.source_ips = ips;
+        Ok(())
+    }
+
+    /// Keeps the tickets of `name_count` server names. Call it before the first connection.
+    pub fn enable_resumption(&mut self, name_count: usize, quic_alpn: &str) -> Result<()> {
+        let config = Arc::make_mut(&mut self.tls_config);
+        // rustls counts 8 tickets for each name, and evicts a name when the cache becomes full.
+        config.resumption = Resumption::in_memory_sessions(16 * name_count);
+        let mut quic_config = config.clone();
+        quic_config.alpn_protocols.push(quic_alpn.into());
+        self.udp.crypto = Arc::new(quic_config.try_into()?);
+        Ok(())
     }
 
     /// Waits up to `timeout` for input, and returns the number of readiness events.

@@ -33,6 +33,10 @@ impl NetworkPath {
         })
     }
 
+    pub fn from_round_trip(round_trip: Micros) -> Self {
+        Self { round_trip, jitter: 0, loss: 0.0, random: Random::new(0, Domain::Client, &[]) }
+    }
+
     /// Returns the one-way delay of a packet, or `None` if it is lost.
     pub fn draw_packet_delay(&mut self) -> Option<Micros> {
         let delay = (self.round_trip + self.random.draw_below(self.jitter)) / 2;

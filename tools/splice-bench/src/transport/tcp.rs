@@ -1,6 +1,10 @@
 //! The transport of tcp, tls, ws and wss clients.
 
-use std::{io::ErrorKind, time::Duration};
+use std::{
+    io::ErrorKind,
+    net::{IpAddr, SocketAddr},
+    time::Duration,
+};
 
 use bytes::{Buf, BytesMut};
 use mio::{Interest, Token};
@@ -59,7 +63,10 @@ impl TcpTransport {
         random: &mut Random,
     ) -> anyhow::Result<Self> {
         let protocol = options.protocol;
-        let socket = mio::net::TcpStream::from_std(open_socket(&options)?.into());
+        let ips = &network.source_ips;
+        let source_ip =
+            (!ips.is_empty()).then(|| ips[random.draw_below(ips.len() as u64) as usize]);
+        let socket = mio::net::TcpStream::from_std(open_socket(&options, source_ip)?.into());
         let mut stream = if protocol.is_encrypted() {
             let server_name = ServerName::try_from(options.server_name.to_owned())?;
             Stream::connect_tls(socket, network.tls_config.clone(), server_name)?
@@ -255,13 +262,16 @@ impl Output for TcpTransport {
     }
 }
 
-fn open_socket(options: &ConnectOptions) -> std::io::Result<Socket> {
+fn open_socket(options: &ConnectOptions, source_ip: Option<IpAddr>) -> std::io::Result<Socket> {
     let socket =
         Socket::new(Domain::for_address(options.address), Type::STREAM.nonblocking(), None)?;
     socket.set_tcp_nodelay(true)?;
     socket.set_linger(Some(Duration::ZERO))?;
     if let Some(len) = options.receive_window {
         socket.set_recv_buffer_size(len as usize)?;
+    }
+    if let Some(ip) = source_ip {
+        socket.bind(&SocketAddr::new(ip, 0).into())?;
     }
     let in_progress = rustix::io::Errno::INPROGRESS.raw_os_error();
     match socket.connect(&options.address.into()) {

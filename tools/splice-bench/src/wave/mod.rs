@@ -1,0 +1,247 @@
+//! `splice bench wave`: new connections on one gateway, at a steady rate and in a reconnect wave.
+//!
+//! The first phase measures the gateway's handshake rate with clients that reconnect at once. In
+//! the second, a wave of clients arrives and retries until each has had one echo. Established TLS
+//! and QUIC clients exchange messages before and during the wave.
+
+mod generator;
+mod report;
+
+use std::{
+    net::SocketAddr,
+    num::NonZeroUsize,
+    path::Path,
+    process::{Command, Stdio},
+    sync::atomic::{AtomicBool, Ordering},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use splice_api::{Service, ServiceSpec, path};
+use splice_init::{
+    create_operator_client,
+    layout::DEVELOPMENT_CA_FILE,
+    setting::SettingArguments,
+    topology::{NodeCounts, Role},
+};
+use splice_lab::{
+    cleanup::ClusterGuard,
+    local_cluster::LocalCluster,
+    loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
+    process::get_binary_path,
+};
+use splice_sdk::StreamId;
+
+use self::{
+    generator::{Behavior, Load, Outcome, read_clock, run_load},
+    report::{HandshakeRate, Report, Wave},
+};
+use crate::{
+    binaries::Binaries,
+    command::WorkDirectory,
+    peers::sum_cpu_time,
+    time::{Interval, MILLISECOND, Micros, SECOND},
+    workload::Protocol,
+};
+
+const PUBLIC_PORT: u16 = 8443;
+/// For processes to start, and for clients to connect before their echoes count.
+const START_DELAY: Micros = SECOND;
+const RATE_DURATION: Micros = 3 * SECOND;
+const RATE_CLIENTS_PER_PROCESS: usize = 32;
+const ESTABLISHED_COUNT: usize = 100;
+const QUIET_DURATION: Micros = 2 * SECOND;
+const ARRIVAL_DURATION: Micros = SECOND;
+const WAVE_TIMEOUT: Micros = 60 * SECOND;
+
+/// Arguments of `splice bench wave`.
+#[derive(Debug, clap::Args)]
+pub struct WaveArguments {
+    /// Use QUIC instead of TLS.
+    #[arg(long)]
+    quic: bool,
+    /// Resume sessions while the handshake rate is measured.
+    #[arg(long, conflicts_with = "clients")]
+    resume: bool,
+    /// The size of the wave, which arrives within one second. Without it, only the rate is measured.
+    #[arg(long, value_name = "N")]
+    clients: Option<NonZeroUsize>,
+    /// The mean delay before a client retries.
+    #[arg(long, value_name = "MS", default_value_t = 200)]
+    backoff_ms: u32,
+    /// When a client abandons an attempt.
+    #[arg(long, value_name = "MS", default_value_t = 10_000)]
+    timeout_ms: u32,
+    /// The round trip of the wave's QUIC clients.
+    #[arg(long, value_name = "MS", default_value_t = 0, requires = "quic")]
+    round_trip_ms: u32,
+    /// The number of client addresses. QUIC uses at most 32 in each process.
+    #[arg(long, value_name = "N", default_value_t = 2000, value_parser = 1..=60_000)]
+    sources: i64,
+    /// The number of client processes. Each needs a descriptor for each of its TLS clients.
+    #[arg(long, value_name = "N", default_value = "6")]
+    client_processes: NonZeroUsize,
+    /// Print the report as one JSON document.
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    overrides: SettingArguments,
+    #[command(flatten)]
+    binaries: Binaries,
+    #[command(flatten)]
+    pub(crate) work: WorkDirectory,
+}
+
+struct EchoService;
+
+/// Runs the benchmark in `directory`. Fails on a wrong byte.
+pub async fn run_wave(arguments: &WaveArguments, directory: &Path) -> Result<()> {
+    let (guard, block) = (ClusterGuard::acquire(directory)?, LoopbackBlock::reserve_any()?);
+    let counts = NodeCounts { gateways: 1, hosts: 1, control_nodes: 1 };
+    let mut topology = block.create_topology(counts, DEFAULT_POOL_SIZE)?;
+    topology.apply_settings(&["gateway.worker_count=1".parse()?])?;
+    topology.apply_settings(&arguments.overrides.settings)?;
+    arguments.binaries.initialize_cluster(directory, &topology)?;
+    let mut cluster =
+        LocalCluster::start(guard, &topology.nodes, &arguments.binaries.get_node_binary()?)?;
+    cluster.wait_until_ready().await?;
+    create_service(directory, arguments.binaries.get_service_binary()?).await?;
+    let gateway = cluster.list_running_nodes().into_iter().find(|it| it.role == Role::Gateway);
+    let gateway = gateway.context("the gateway exited")?;
+    let load = Load {
+        address: SocketAddr::new(gateway.public_ip.context("no public_ip")?, PUBLIC_PORT),
+        ca_pem: std::fs::read_to_string(directory.join(DEVELOPMENT_CA_FILE))?,
+        protocol: if arguments.quic { Protocol::Quic } else { Protocol::Tls },
+        behavior: Behavior::Reconnect,
+        client_count: RATE_CLIENTS_PER_PROCESS * arguments.client_processes.get(),
+        source_count: arguments.sources as u32,
+        is_resuming: arguments.resume,
+        round_trip: 0,
+        backoff: MILLISECOND * Micros::from(arguments.backoff_ms),
+        attempt_timeout: MILLISECOND * Micros::from(arguments.timeout_ms),
+        arrivals: Interval { start: 0, end: 0 },
+        window: Interval { start: 0, end: 0 },
+        seed: 0,
+    };
+    let rate = measure_rate(&load, arguments, gateway.pid)?;
+    let wave = arguments.clients.map(|count| measure_wave(&load, arguments, count.get(), &rate));
+    Report { rate, wave: wave.transpose()? }.print(arguments.json)
+}
+
+/// Runs one client process, whose `load` is JSON, and prints its outcome.
+pub fn run_clients(load: &str) -> Result<()> {
+    splice_node::raise_descriptor_limit();
+    let outcome = run_load(&serde_json::from_str(load)?, || false)?;
+    Ok(serde_json::to_writer(std::io::stdout(), &outcome)?)
+}
+
+pub fn run_echo_service() -> Result<()> {
+    Ok(splice_sdk::run(EchoService)?)
+}
+
+async fn create_service(directory: &Path, binary: String) -> Result<()> {
+    let urls = ["tls", "quic"].map(|scheme| format!("{scheme}://0.0.0.0:{PUBLIC_PORT}").parse());
+    let spec = ServiceSpec {
+        name: "echo".into(),
+        listen: urls.into_iter().collect::<Result<_, _>>()?,
+        command: vec![binary, "bench".into(), "wave-service".into()],
+        ..ServiceSpec::default()
+    };
+    let client = create_operator_client(directory)?;
+    let mut service: Service = client.post(path::SERVICES).json(&spec).send().await?;
+    while service.holder.is_none() {
+        ensure!(service.failure_count == 0, "the start failed: {:?}", service.last_failure);
+        let request = client.get(path::fill_parameter(path::SERVICE, &spec.name));
+        service = request.wait(Duration::from_secs(1)).send().await?;
+    }
+    Ok(())
+}
+
+fn measure_rate(load: &Load, arguments: &WaveArguments, pid: u32) -> Result<HandshakeRate> {
+    let start = read_clock() + START_DELAY;
+    let window = Interval { start, end: start + RATE_DURATION };
+    thread::scope(|scope| {
+        let clients = scope.spawn(|| run_processes(&Load { window, ..load.clone() }, arguments));
+        let [first_time, last_time] = [window.start, window.end].map(|time| {
+            thread::sleep(Duration::from_micros(time.saturating_sub(read_clock())));
+            sum_cpu_time([pid].into_iter())
+        });
+        let outcome = clients.join().expect("a panic ends the process")?;
+        HandshakeRate::new(&outcome, RATE_DURATION, last_time? - first_time?, load.is_resuming)
+    })
+}
+
+fn measure_wave(
+    load: &Load,
+    arguments: &WaveArguments,
+    client_count: usize,
+    rate: &HandshakeRate,
+) -> Result<Wave> {
+    let quiet_start = read_clock() + START_DELAY;
+    let start = quiet_start + QUIET_DURATION;
+    let window = Interval { start, end: start + WAVE_TIMEOUT };
+    let wave = Load {
+        behavior: Behavior::Leave,
+        client_count,
+        round_trip: MILLISECOND * Micros::from(arguments.round_trip_ms),
+        arrivals: Interval { start, end: start + ARRIVAL_DURATION },
+        window,
+        ..load.clone()
+    };
+    let is_over = AtomicBool::new(false);
+    let run_established = |protocol, window| {
+        let (behavior, client_count) = (Behavior::Stay, ESTABLISHED_COUNT);
+        let load = Load { protocol, behavior, client_count, window, ..load.clone() };
+        run_load(&load, || is_over.load(Ordering::Relaxed))
+    };
+    thread::scope(|scope| {
+        let quiet_window = Interval { start: quiet_start, end: start };
+        let threads = [Protocol::Tls, Protocol::Quic].map(|protocol| {
+            [quiet_window, window].map(|it| scope.spawn(move || run_established(protocol, it)))
+        });
+        let outcome = run_processes(&wave, arguments);
+        is_over.store(true, Ordering::Relaxed);
+        let [tls, quic] =
+            threads.map(|pair| pair.map(|it| it.join().expect("a panic ends the process")));
+        let ([quiet_tls, busy_tls], [quiet_quic, busy_quic]) = (tls, quic);
+        let established = [[quiet_tls?, busy_tls?], [quiet_quic?, busy_quic?]];
+        Ok(Wave::new(&wave, outcome?, rate, &established))
+    })
+}
+
+/// Divides `load` among the client processes, and merges their outcomes.
+fn run_processes(load: &Load, arguments: &WaveArguments) -> Result<Outcome> {
+    let (process_count, mut children) = (arguments.client_processes.get(), Vec::new());
+    for index in 0..process_count {
+        let client_count = (load.client_count + index) / process_count;
+        let share = Load { client_count, seed: 1 + index as u64, ..load.clone() };
+        let mut command = Command::new(get_binary_path()?);
+        command.args(["bench", "wave-clients", &serde_json::to_string(&share)?]);
+        children.push(command.stdout(Stdio::piped()).spawn()?);
+    }
+    let mut total = Outcome::default();
+    for output in Vec::from_iter(children.into_iter().map(|child| child.wait_with_output())) {
+        let output = output?;
+        ensure!(output.status.success(), "a client process failed ({})", output.status);
+        let outcome: Outcome = serde_json::from_slice(&output.stdout)?;
+        total.completion_times.extend(outcome.completion_times);
+        total.latencies.merge(&outcome.latencies);
+        total.failure_count += outcome.failure_count;
+    }
+    Ok(total)
+}
+
+impl splice_sdk::Service for EchoService {
+    fn handle_data(&mut self, context: &mut splice_sdk::Context, stream: StreamId, data: &[u8]) {
+        context.send(stream, data);
+    }
+
+    fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
+        Ok(Vec::new())
+    }
+
+    fn restore(&mut self, _: &[u8]) -> splice_sdk::Result {
+        Ok(())
+    }
+}
