@@ -29,6 +29,8 @@ const IPV6_SOURCE_PREFIX_LEN: u32 = 48;
 pub struct Admission {
     pub tcp_handshakes: Counter,
     pub quic_handshakes: SourceCounter,
+    /// The QUIC handshakes that wait for their signature.
+    pub quic_attempts: Counter,
     /// Links and dials in progress. Their descriptors may come from the reserve.
     pub links: Counter,
     /// Listening sockets. Their descriptors may come from the reserve.
@@ -97,7 +99,15 @@ impl Admission {
 
     /// Counts the descriptor of a TCP client that connects from `ip`.
     pub fn admit_client(&self, ip: IpAddr) -> Result<SourcePermit, Refusal> {
-        let held_count = self.tcp_clients.get_source_count(ip);
+        self.admit_descriptor(ip, self.tcp_clients.get_source_count(ip))
+    }
+
+    /// Counts the descriptor of a load balancer's connection, whose client is not known yet.
+    pub fn admit_balancer(&self, ip: IpAddr) -> Result<SourcePermit, Refusal> {
+        self.admit_descriptor(ip, 0)
+    }
+
+    fn admit_descriptor(&self, ip: IpAddr, held_count: usize) -> Result<SourcePermit, Refusal> {
         // Counting first keeps two workers from taking the same last descriptor.
         let permit = self.tcp_clients.acquire_permit(ip);
         let free_count = (self.client_descriptor_limit.checked_sub(self.count_used_descriptors()))
@@ -263,6 +273,7 @@ mod tests {
             assert_eq!(permits.len(), 7000);
             let other_permits = admit_clients(&admission, |_| [192, 0, 2, 2].into());
             assert_eq!(other_permits.len(), 112);
+            assert!(admission.admit_balancer(create_ip(0)).is_ok());
             assert!(admission.admit_client([192, 0, 2, 3].into()).is_ok());
         }
     }

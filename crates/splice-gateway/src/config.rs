@@ -110,8 +110,8 @@ pub struct CertificateFiles {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Limits {
-    /// Unfinished client TLS handshakes. Past it, each new client displaces the oldest handshake.
-    pub max_handshakes: usize,
+    /// Unfinished TLS handshakes, and separately QUIC ones. Default: 2,048 a worker, at least 4,096.
+    pub max_handshakes: Option<usize>,
     /// QUIC and WebTransport connections. They need no descriptor, so nothing else bounds them.
     pub max_quic_connections: usize,
     /// Descriptors that clients cannot use, so that links can. Default: 1/16 of the limit.
@@ -195,6 +195,11 @@ impl Config {
         }
     }
 
+    /// A handshake holds its slot for a round trip, so a worker's rate needs slots of its own.
+    pub(crate) fn get_max_handshakes(&self) -> usize {
+        self.limits.max_handshakes.unwrap_or_else(|| 2048 * self.get_worker_count().max(2))
+    }
+
     /// Checks the value ranges that the types do not express.
     pub fn validate(&self) -> anyhow::Result<()> {
         ensure!(!self.control_addresses.is_empty(), "control_addresses is empty");
@@ -207,7 +212,7 @@ impl Config {
         for (key, value, range) in [
             ("worker_count", self.get_worker_count() as u64, 1..=MAX_WORKER_COUNT as u64),
             ("buffer_mib", self.buffer_mib as u64, 1..=1 << 20),
-            ("limits.max_handshakes", limits.max_handshakes as u64, 1..=1 << 24),
+            ("limits.max_handshakes", self.get_max_handshakes() as u64, 1..=1 << 24),
             ("limits.max_quic_connections", limits.max_quic_connections as u64, 1..=1 << 24),
             (
                 "limits.client_socket_buffer_bytes",
@@ -258,7 +263,7 @@ impl NodeConfig for Config {
 impl Default for Limits {
     fn default() -> Self {
         Self {
-            max_handshakes: 4096,
+            max_handshakes: None,
             max_quic_connections: 200_000,
             reserved_descriptors: None,
             client_socket_buffer_bytes: 64 * 1024,

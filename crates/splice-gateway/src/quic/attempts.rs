@@ -1,5 +1,7 @@
 //! Turns Initial packets into connections: flood limits, routing and the start of the handshake.
 
+use std::sync::atomic::Ordering;
+
 use quinn_proto::{ConnectionHandle, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
 use splice_gateway_core::{CloseReason, CloseRecord, SourcePermit};
@@ -11,8 +13,8 @@ use super::{
     connection::Connection,
     hello::Hello,
     ingress::Datagram,
-    listener::Path,
-    message::{Attempt, Message},
+    listener::{Listener, Path},
+    message::{Attempt, Hop, Message},
     session::Session,
     table::Entry,
     window::FlowControl,
@@ -21,28 +23,94 @@ use crate::leg::Core;
 
 /// Past this fraction of `limits.max_handshakes`, a client must first prove its address.
 const RETRY_THRESHOLD_DIVISOR: usize = 8;
+/// Deferred attempts wait while this many others wait for a signature, in the whole process.
+const MAX_QUEUED_COUNT: usize = 1024;
+/// Retry packets for each signature. More than one refills the queue, and allows for lost clients.
+const RETRY_BATCH_COUNT: usize = 2;
 
 impl QuicDriver {
     pub(crate) fn has_due_handshakes(&self) -> bool {
         !self.attempts.is_empty()
+            || !self.readable_attempt_sockets.is_empty()
+            || self.is_retry_due()
     }
 
-    /// Starts the next queued handshake. Returns whether more are due.
+    /// Reads a few attempts, and starts the next handshake. Returns whether more is due.
     pub(crate) fn advance_handshake(&mut self, core: &mut Core) -> bool {
+        self.read_attempt_socket(core);
+        self.deferred_attempts.remove_expired(self.now);
+        for _ in 0..RETRY_BATCH_COUNT {
+            if self.is_retry_due() {
+                self.answer_deferred_attempt();
+            }
+        }
         if let Some(attempt) = self.attempts.pop_front() {
             self.start_handshake(*attempt, core);
         }
         self.has_due_handshakes()
     }
 
+    /// Defers a client's first Initial, if that needs a Retry.
+    pub(super) fn try_defer_attempt(&mut self, datagram: &Datagram) -> bool {
+        (self.needs_retry() || !self.deferred_attempts.is_empty())
+            && datagram.hop != Hop::Final
+            && self.successor_socket.is_none()
+            && self.deferred_attempts.try_insert(datagram, self.now)
+    }
+
+    fn needs_retry(&self) -> bool {
+        self.resources.admission.quic_handshakes.get_count() + self.router.count_incomplete_hellos()
+            >= self.max_handshakes / RETRY_THRESHOLD_DIVISOR
+    }
+
+    fn is_retry_due(&self) -> bool {
+        !self.deferred_attempts.is_empty()
+            && self.retry_pacer.is_due(self.is_queue_long(), self.now)
+    }
+
+    fn is_queue_long(&self) -> bool {
+        let admission = &self.resources.admission;
+        let queue_limit =
+            self.max_handshakes.div_ceil(RETRY_THRESHOLD_DIVISOR).min(MAX_QUEUED_COUNT);
+        admission.quic_attempts.get_count() >= queue_limit
+            || admission.quic_handshakes.get_count() >= self.max_handshakes
+    }
+
+    fn answer_deferred_attempt(&mut self) {
+        let Some(attempt) = self.deferred_attempts.pop_attempt(self.now) else { return };
+        self.retry_pacer.record_retry(self.is_queue_long(), self.now);
+        self.settings.set_saturated(&mut self.endpoint, false);
+        match self.decode_packet(&attempt.path, &attempt.build_packet(), self.now).0 {
+            Some(DatagramEvent::NewConnection(incoming)) => {
+                self.send_retry(incoming, &attempt.listener)
+            }
+            Some(DatagramEvent::Response(response)) => {
+                self.send_transmit(&attempt.listener, &response)
+            }
+            _ => {}
+        }
+    }
+
+    fn send_retry(&mut self, incoming: Incoming, listener: &Listener) {
+        let is_retrying = &self.settings.id_codec.is_retrying;
+        is_retrying.store(true, Ordering::Relaxed);
+        let result = self.endpoint.retry(incoming, &mut self.send_buffer);
+        is_retrying.store(false, Ordering::Relaxed);
+        match result {
+            Ok(retry) => {
+                self.send_transmit(listener, &retry);
+                self.resources.recorder.metrics.quic_retries.inc();
+            }
+            // It carries a valid token under an ID that no gateway issued.
+            Err(error) => self.endpoint.ignore(error.into_incoming()),
+        }
+    }
+
     /// At the limit, has the endpoint drop new attempts. Their clients retransmit, so a drop must
     /// cost far less than a handshake.
     pub(super) fn enforce_handshake_limit(&mut self) {
         let handshake_count = self.resources.admission.quic_handshakes.get_count();
-        self.settings.set_saturated(
-            &mut self.endpoint,
-            handshake_count >= self.resources.config.limits.max_handshakes,
-        );
+        self.settings.set_saturated(&mut self.endpoint, handshake_count >= self.max_handshakes);
     }
 
     /// Handles an Initial for the unknown connection `id`.
@@ -107,6 +175,7 @@ impl QuicDriver {
             group: hello.group,
             destination: destination.into(),
             lease: found.ok().map(|found| found.service.assign_worker()),
+            _queue_permit: self.resources.admission.quic_attempts.acquire_permit(),
             handshake_permit: handshakes.acquire_permit(client_address.ip()),
             connection_permit,
         })
@@ -114,9 +183,7 @@ impl QuicDriver {
 
     /// Returns `incoming` if the attempt may proceed.
     fn enforce_limits(&mut self, incoming: Incoming, datagram: &Datagram) -> Option<Incoming> {
-        let limit = self.resources.config.limits.max_handshakes;
         let handshake_count = self.resources.admission.quic_handshakes.get_count();
-        let attempt_count = handshake_count + self.router.count_incomplete_hellos();
         let address_count = self
             .resources
             .admission
@@ -124,16 +191,9 @@ impl QuicDriver {
             .get_source_count(datagram.path.client_address.ip());
         if !self.resources.admission.is_accepting() {
             self.refuse_attempt(incoming, datagram);
-        } else if attempt_count >= limit / RETRY_THRESHOLD_DIVISOR
-            && !incoming.remote_address_validated()
-        {
-            let retry = self.endpoint.retry(incoming, &mut self.send_buffer);
-            self.send_transmit(
-                datagram.listener,
-                &retry.expect("an unvalidated attempt had no Retry"),
-            );
-            self.resources.recorder.metrics.quic_retries.inc();
-        } else if address_count + handshake_count >= limit {
+        } else if self.needs_retry() && !incoming.remote_address_validated() {
+            self.send_retry(incoming, datagram.listener);
+        } else if address_count + handshake_count >= self.max_handshakes {
             // An address never holds more handshakes than it leaves free. Its clients retransmit.
             self.endpoint.ignore(incoming);
         } else {

@@ -12,7 +12,7 @@
 use std::{
     sync::{
         Arc,
-        atomic::{AtomicU32, Ordering},
+        atomic::{AtomicBool, AtomicU32, Ordering},
     },
     time::Duration,
 };
@@ -23,6 +23,8 @@ use quinn_proto::{ConnectionId, ConnectionIdGenerator};
 const PROCESS_INDEX_OFFSET: usize = 7;
 const PREFIX_LEN: usize = PROCESS_INDEX_OFFSET + 1;
 pub(super) const CONNECTION_ID_LEN: usize = PREFIX_LEN + size_of::<GatewayId>();
+/// The ID of a Retry is longer, so that the kernel can tell its answer from a signed handshake.
+pub(super) const RETRY_ID_LEN: usize = CONNECTION_ID_LEN + 1;
 
 pub(super) const LONG_HEADER_BIT: u8 = 0x80;
 /// Offsets of the destination connection ID in a packet (RFC 8999).
@@ -38,6 +40,8 @@ pub(super) struct IdCodec {
     pub(super) key: hmac::Key,
     /// It changes when the gateway registers again.
     pub(super) gateway_id: Arc<AtomicU32>,
+    /// Set while the endpoint builds a Retry.
+    pub(super) is_retrying: Arc<AtomicBool>,
     pub(super) process_index: u8,
     pub(super) worker_index: usize,
     pub(super) worker_count: usize,
@@ -71,7 +75,9 @@ impl ConnectionIdGenerator for IdCodec {
         prefix[PROCESS_INDEX_OFFSET] =
             self.process_index ^ self.compute_mask(&prefix[..PROCESS_INDEX_OFFSET]) as u8;
         let masked_id = self.gateway_id.load(Ordering::Relaxed) ^ self.compute_mask(&prefix);
-        ConnectionId::new(&[&prefix[..], &masked_id.to_be_bytes()].concat())
+        let is_retrying = self.is_retrying.load(Ordering::Relaxed);
+        let id_len = if is_retrying { RETRY_ID_LEN } else { CONNECTION_ID_LEN };
+        ConnectionId::new(&[&prefix[..], &masked_id.to_be_bytes(), &[0]].concat()[..id_len])
     }
 
     fn cid_len(&self) -> usize {
@@ -113,6 +119,7 @@ mod tests {
         IdCodec {
             key,
             gateway_id: Arc::new(gateway_id.into()),
+            is_retrying: Arc::default(),
             process_index: gateway_id as u8,
             worker_index,
             worker_count,

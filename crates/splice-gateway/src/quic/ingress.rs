@@ -60,8 +60,18 @@ impl QuicDriver {
         let mut keys = mem::take(&mut self.readable_listeners);
         keys.sort_unstable();
         keys.dedup();
-        keys.retain(|&key| self.read_listener(key, &mut batch, core));
+        keys.retain(|&key| self.read_listener(key, MAX_BATCH_COUNT, &mut batch, core));
         (self.batch, self.readable_listeners) = (Some(batch), keys);
+    }
+
+    /// Reads one batch of connection attempts.
+    pub(super) fn read_attempt_socket(&mut self, core: &mut Core) {
+        let Some(key) = self.readable_attempt_sockets.pop_front() else { return };
+        let mut batch = self.batch.take().unwrap_or_default();
+        if self.read_listener(key, 1, &mut batch, core) {
+            self.readable_attempt_sockets.push_back(key);
+        }
+        self.batch = Some(batch);
     }
 
     pub(super) fn handle_owned_datagram(&mut self, datagram: &OwnedDatagram) {
@@ -131,12 +141,13 @@ impl QuicDriver {
     fn read_listener(
         &mut self,
         key: ListenerKey,
+        max_batch_count: usize,
         batch: &mut ReceiveBatch,
         core: &mut Core,
     ) -> bool {
         let Some(&(ref listener, socket_index)) = self.listeners.get(key) else { return false };
         let Some(listener) = listener.upgrade() else { return false };
-        let has_more = (0..MAX_BATCH_COUNT).all(|_| {
+        let has_more = (0..max_batch_count).all(|_| {
             let is_full = listener.get_socket(socket_index).receive_batch(batch);
             let mut unrelayed_len = 0;
             for (path, packet) in listener.iter_datagrams(batch) {
@@ -218,6 +229,9 @@ impl QuicDriver {
             }
             if let Some(worker_index) = worker_index.filter(|&index| index != self.worker_index) {
                 return transfer_to_worker(worker_index, &datagram, &self.resources);
+            }
+            if has_long_header(packet) && self.try_defer_attempt(&datagram) {
+                return;
             }
         }
         match self.decode_packet(&datagram.path, packet, self.now) {

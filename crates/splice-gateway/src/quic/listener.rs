@@ -2,7 +2,9 @@
 
 use std::{io, net::SocketAddr, os::fd::AsFd, sync::OnceLock};
 
-use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_JA, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET};
+use libc::{
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET,
+};
 use quinn_proto::{EcnCodepoint, Transmit};
 use serde::{Deserialize, Serialize};
 use socket2::{SockRef, Socket};
@@ -10,7 +12,9 @@ use splice_gateway_core::{Counter, Permit};
 use splice_io::socket::attach_steering_program;
 use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
 
-use super::connection_id::{LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET};
+use super::connection_id::{
+    CONNECTION_ID_LEN, LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET,
+};
 use crate::metrics::Metrics;
 
 /// Where a datagram came from and how it arrived.
@@ -32,8 +36,11 @@ impl Path {
 /// connection has ended, because closing one would renumber the others.
 pub(crate) struct Listener {
     pub(crate) address: SocketAddr,
-    /// At least one for each worker, or one that a single worker reads and all write.
+    /// `shard_count` for connections, and as many for attempts, so that a wave of those cannot
+    /// overflow the buffers of connections. A predecessor may have left more.
     sockets: Vec<(QuicSocket, Permit)>,
+    /// The number of workers, or 1 if a single worker reads and all write.
+    pub(super) shard_count: usize,
     /// The worker of the first connection. It usually carries all connections of the address.
     pub(super) first_worker_index: OnceLock<usize>,
 }
@@ -41,39 +48,36 @@ pub(crate) struct Listener {
 impl Listener {
     pub(super) fn bind(
         address: SocketAddr,
-        socket_count: usize,
+        shard_count: usize,
         is_port_shared: bool,
         descriptors: &Counter,
     ) -> io::Result<Self> {
-        let reuse_port = is_port_shared || socket_count > 1;
         let mut sockets = Vec::new();
-        for index in 0..socket_count {
-            let socket = if reuse_port && index == 0 {
-                bind_first_socket(address, socket_count, is_port_shared)?
-            } else {
-                bind_socket(address, reuse_port)?
+        // The kernel cannot steer among the sockets of several processes.
+        for index in 0..if is_port_shared { shard_count } else { 2 * shard_count } {
+            let socket = match index {
+                0 => bind_first_socket(address, shard_count, is_port_shared)?,
+                _ => bind_socket(address)?,
             };
             sockets.push((socket, descriptors.acquire_permit()));
         }
-        Ok(Self { address, sockets, first_worker_index: OnceLock::new() })
+        Ok(Self { address, sockets, shard_count, first_worker_index: OnceLock::new() })
     }
 
-    /// Continues a predecessor's `sockets`, and steers packets to `socket_count` of them if it can.
+    /// Continues a predecessor's `sockets`, and steers packets to `shard_count` workers if it can.
     pub(super) fn inherit(
         address: SocketAddr,
         sockets: Vec<Socket>,
-        socket_count: usize,
+        shard_count: usize,
         is_port_shared: bool,
         descriptors: &Counter,
     ) -> io::Result<Self> {
         let wrap_socket =
             |socket| Ok((QuicSocket::new(socket, address)?, descriptors.acquire_permit()));
         let sockets = sockets.into_iter().map(wrap_socket).collect::<io::Result<_>>()?;
-        let mut listener = Self { address, sockets, first_worker_index: OnceLock::new() };
-        if !is_port_shared
-            && socket_count.max(listener.sockets.len()) > 1
-            && let Err(error) = listener.resize_group(socket_count, descriptors)
-        {
+        let mut listener =
+            Self { address, sockets, shard_count, first_worker_index: OnceLock::new() };
+        if !is_port_shared && let Err(error) = listener.resize_group(shard_count, descriptors) {
             tracing::warn!(%address, %error, "cannot steer QUIC packets in the kernel");
         }
         Ok(listener)
@@ -83,18 +87,18 @@ impl Listener {
         self.sockets.iter().map(|(socket, _)| socket)
     }
 
-    fn resize_group(&mut self, socket_count: usize, descriptors: &Counter) -> io::Result<()> {
+    fn resize_group(&mut self, shard_count: usize, descriptors: &Counter) -> io::Result<()> {
         SockRef::from(self.get_socket(0)).set_reuse_port(true)?;
-        while self.sockets.len() < socket_count {
-            self.sockets.push((bind_socket(self.address, true)?, descriptors.acquire_permit()));
+        while self.sockets.len() < 2 * shard_count {
+            self.sockets.push((bind_socket(self.address)?, descriptors.acquire_permit()));
         }
-        attach_steering_program(self.get_socket(0).as_fd(), &build_steering_program(socket_count))
+        attach_steering_program(self.get_socket(0).as_fd(), &build_steering_program(shard_count))
     }
 
     /// Returns the worker that should read a single socket instead of `reader_index`, if any.
     pub(super) fn find_better_reader(&self, reader_index: usize) -> Option<usize> {
         let first_index = *self.first_worker_index.get()?;
-        (self.sockets.len() == 1 && first_index != reader_index).then_some(first_index)
+        (self.shard_count == 1 && first_index != reader_index).then_some(first_index)
     }
 
     /// Returns the datagrams of `batch`, which one of this listener's sockets has filled.
@@ -126,15 +130,20 @@ impl Listener {
         }
     }
 
-    pub(super) fn get_socket(&self, worker_index: usize) -> &QuicSocket {
-        &self.sockets.get(worker_index).unwrap_or(&self.sockets[0]).0
+    pub(super) fn is_attempt_socket(&self, socket_index: usize) -> bool {
+        socket_index >= self.shard_count
+    }
+
+    /// A worker sends through the socket with its own index.
+    pub(super) fn get_socket(&self, index: usize) -> &QuicSocket {
+        &self.sockets.get(index).unwrap_or(&self.sockets[0]).0
     }
 }
 
-/// Binds the first of `socket_count` sockets with `SO_REUSEPORT`, and sets their group's steering.
+/// Binds the first socket with `SO_REUSEPORT`, and sets their group's steering.
 fn bind_first_socket(
     address: SocketAddr,
-    socket_count: usize,
+    shard_count: usize,
     is_port_shared: bool,
 ) -> io::Result<QuicSocket> {
     let attach_program = |socket: &dyn AsFd, program: &[libc::sock_filter]| {
@@ -144,15 +153,15 @@ fn bind_first_socket(
     };
     // A socket that has a program joins no existing group. So its bind detects another process on
     // the address, even one that binds at the same time.
-    let socket = create_public_socket(address, true)?;
-    attach_program(&socket, &build_steering_program(socket_count));
+    let socket = create_public_socket(address)?;
+    attach_program(&socket, &build_steering_program(shard_count));
     match QuicSocket::bind(socket, address) {
         Err(error) if is_port_shared && error.kind() == io::ErrorKind::AddrInUse => {}
         result => return result,
     }
     // The other process's sockets make the indexes unpredictable. An index out of range selects
     // the kernel's hash, and workers then pass misdirected packets to each other.
-    let socket = bind_socket(address, true)?;
+    let socket = bind_socket(address)?;
     attach_program(
         &socket,
         &[libc::sock_filter { code: BPF_RET as u16, jt: 0, jf: 0, k: u32::MAX }],
@@ -160,14 +169,14 @@ fn bind_first_socket(
     Ok(socket)
 }
 
-fn bind_socket(address: SocketAddr, reuse_port: bool) -> io::Result<QuicSocket> {
-    let socket = create_public_socket(address, reuse_port)?;
+fn bind_socket(address: SocketAddr) -> io::Result<QuicSocket> {
+    let socket = create_public_socket(address)?;
     QuicSocket::bind(socket, address)
 }
 
-fn create_public_socket(address: SocketAddr, reuse_port: bool) -> io::Result<Socket> {
+fn create_public_socket(address: SocketAddr) -> io::Result<Socket> {
     let socket = create_udp_socket(address)?;
-    socket.set_reuse_port(reuse_port)?;
+    socket.set_reuse_port(true)?;
     if address.is_ipv6() {
         socket.set_only_v6(true)?;
         // Allows replies from an AnyIP address. IPv4 needs no option for that.
@@ -183,13 +192,21 @@ fn create_public_socket(address: SocketAddr, reuse_port: bool) -> io::Result<Soc
     Ok(socket)
 }
 
-/// Returns a classic BPF program that computes `connection_id::decode_worker_index`.
-fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 7] {
+/// Returns a classic BPF program that computes `connection_id::decode_worker_index`. It adds
+/// `worker_count` for a long header whose ID does not have the length of a connection's.
+fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 14] {
     let instructions = [
         (BPF_LD | BPF_B | BPF_ABS, 0, 0),
-        (BPF_JMP | BPF_JSET, 2, LONG_HEADER_BIT.into()),
+        (BPF_JMP | BPF_JSET, 3, LONG_HEADER_BIT.into()),
         (BPF_LD | BPF_B | BPF_ABS, 0, SHORT_HEADER_ID_OFFSET),
-        (BPF_JMP | BPF_JA, 0, 1),
+        (BPF_ALU | BPF_MOD, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0),
+        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET - 1),
+        (BPF_JMP | BPF_JEQ, 4, CONNECTION_ID_LEN),
+        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET),
+        (BPF_ALU | BPF_MOD, 0, worker_count),
+        (BPF_ALU | BPF_ADD, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0),
         (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET),
         (BPF_ALU | BPF_MOD, 0, worker_count),
         (BPF_RET | BPF_A, 0, 0),
@@ -206,7 +223,10 @@ fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 7] {
 mod tests {
     use std::{net::UdpSocket, time::Duration};
 
-    use super::{super::connection_id::decode_worker_index, *};
+    use super::{
+        super::connection_id::{RETRY_ID_LEN, decode_worker_index},
+        *,
+    };
 
     #[test]
     fn kernel_steers_packets_to_the_worker_in_their_connection_id() {
@@ -233,18 +253,24 @@ mod tests {
 
     fn assert_steering(listener: &Listener, worker_count: usize) {
         let (mut poll, mut events) = (mio::Poll::new().unwrap(), mio::Events::with_capacity(1));
-        (0..worker_count).for_each(|index| {
+        (0..2 * worker_count).for_each(|index| {
             listener.get_socket(index).register(poll.registry(), mio::Token(index)).unwrap()
         });
         let (client, mut batch) =
             (UdpSocket::bind("127.0.0.1:0").unwrap(), ReceiveBatch::default());
-        for header in [&[0x40][..], &[0xc0, 0, 0, 0, 1, 8]] {
+        let create_long_header = |id_len| vec![0xc0, 0, 0, 0, 1, id_len as u8];
+        for (header, first_index) in [
+            (vec![0x40], 0),
+            (create_long_header(CONNECTION_ID_LEN), 0),
+            (create_long_header(RETRY_ID_LEN), worker_count),
+            (create_long_header(8), worker_count),
+        ] {
             for id_byte in 0..=255 {
-                let packet = [header, &[id_byte; 20]].concat();
+                let packet = [&header[..], &[id_byte; 20]].concat();
                 client.send_to(&packet, listener.address).unwrap();
                 poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
                 listener
-                    .get_socket(decode_worker_index(&packet, worker_count).unwrap())
+                    .get_socket(first_index + decode_worker_index(&packet, worker_count).unwrap())
                     .receive_batch(&mut batch);
                 assert_eq!(listener.iter_datagrams(&batch).next().unwrap().1, packet);
             }

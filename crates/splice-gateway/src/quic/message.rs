@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Weak};
 
-use splice_gateway_core::{Destination, Lease, SourcePermit};
+use splice_gateway_core::{Destination, Lease, Permit, SourcePermit};
 use splice_proto::budget::Reservation;
 
 use super::{
@@ -32,6 +32,7 @@ pub(crate) struct Attempt {
     pub(super) destination: Box<Destination>,
     /// `None` if only the path of a WebTransport request can select a service.
     pub(super) lease: Option<Lease>,
+    pub(super) _queue_permit: Permit,
     pub(super) handshake_permit: SourcePermit,
     pub(super) connection_permit: SourcePermit,
 }

@@ -9,6 +9,7 @@ mod client;
 mod connect_request;
 mod connection;
 mod connection_id;
+mod deferred;
 mod forwarding;
 mod frame_scan;
 mod hello;
@@ -22,6 +23,7 @@ mod packet_pool;
 mod pause_recovery;
 mod predecessors;
 mod resources;
+mod retry_pacer;
 mod router;
 mod send_queue;
 mod session;
@@ -48,6 +50,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+use deferred::DeferredAttempts;
 use forwarding::{Roster, to_gateway_id};
 pub(crate) use listener::Listener;
 use message::{Attempt, Message};
@@ -57,6 +60,7 @@ use pause_recovery::PauseRecovery;
 pub(crate) use predecessors::ForwardingTarget;
 use quinn_proto::{ConnectionHandle, Endpoint, EndpointEvent, Transmit};
 pub(crate) use resources::QuicResources;
+use retry_pacer::RetryPacer;
 use router::Router;
 use send_queue::SendQueue;
 use settings::Settings;
@@ -83,6 +87,12 @@ const MAX_TIMER_COUNT_WITH_BACKLOG: usize = 8;
 /// Failed retries per service and turn, so that the clients of a frozen service cost little.
 const MAX_REFUSAL_COUNT: usize = 8;
 const XDP_SEND_RETRY_INTERVAL: Duration = Duration::from_millis(1);
+/// Deferred attempts for each of `limits.max_handshakes`. One takes about 400 bytes.
+const DEFERRED_PER_HANDSHAKE: usize = 16;
+/// The first interval of Retry packets invites this fraction of `limits.max_handshakes`.
+const BASE_RETRY_DIVISOR: usize = 4;
+/// Other workers shorten the signature queue without waking this one.
+const DEFERRED_CHECK_INTERVAL: Duration = Duration::from_millis(2);
 
 /// One worker's QUIC endpoint and clients.
 pub(crate) struct QuicDriver {
@@ -97,12 +107,17 @@ pub(crate) struct QuicDriver {
     /// Each with the index of the socket that this worker reads.
     listeners: SlotMap<ListenerKey, (Weak<Listener>, usize)>,
     readable_listeners: Vec<ListenerKey>,
+    /// They are read in the handshakes' time slice.
+    readable_attempt_sockets: VecDeque<ListenerKey>,
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
     xdp_port: Option<Box<splice_xdp::Port>>,
     is_xdp_port_readable: bool,
     router: Router,
+    max_handshakes: usize,
+    deferred_attempts: DeferredAttempts,
+    retry_pacer: RetryPacer,
     attempts: VecDeque<Box<Attempt>>,
     clients: ClientTable,
     pause_recovery: PauseRecovery,
@@ -133,6 +148,9 @@ impl QuicDriver {
         // The group's secret replaces this one before the first listener is bound.
         let settings =
             Settings::new(rand::random(), worker_index, &resources.config, &resources.tls_configs);
+        let max_handshakes = resources.config.get_max_handshakes();
+        let worker_share = max_handshakes.div_ceil(resources.mailboxes.get_worker_count());
+        let handshake_timeout = Duration::from_millis(resources.config.timeouts.handshake_ms);
         Ok(Self {
             worker_index,
             now: Instant::now(),
@@ -141,11 +159,18 @@ impl QuicDriver {
             roster: Arc::default(),
             listeners: SlotMap::with_key(),
             readable_listeners: Vec::new(),
+            readable_attempt_sockets: VecDeque::new(),
             is_forwarding_socket_readable: false,
             successor_socket: None,
             xdp_port: None,
             is_xdp_port_readable: false,
-            router: Router::new(Duration::from_millis(resources.config.timeouts.handshake_ms)),
+            router: Router::new(handshake_timeout),
+            max_handshakes,
+            deferred_attempts: DeferredAttempts::new(
+                DEFERRED_PER_HANDSHAKE * worker_share,
+                handshake_timeout,
+            ),
+            retry_pacer: RetryPacer::new(worker_share.div_ceil(BASE_RETRY_DIVISOR), Instant::now()),
             attempts: VecDeque::new(),
             clients: ClientTable::default(),
             pause_recovery: PauseRecovery::default(),
@@ -167,7 +192,12 @@ impl QuicDriver {
     }
 
     pub(crate) fn handle_listener_event(&mut self, key: ListenerKey) {
-        self.readable_listeners.push(key);
+        let Some((listener, socket_index)) = self.listeners.get(key) else { return };
+        if !listener.upgrade().is_some_and(|it| it.is_attempt_socket(*socket_index)) {
+            self.readable_listeners.push(key);
+        } else if !self.readable_attempt_sockets.contains(&key) {
+            self.readable_attempt_sockets.push_back(key);
+        }
     }
 
     pub(crate) fn handle_forwarding_event(&mut self) {
@@ -247,6 +277,7 @@ impl QuicDriver {
                 .get_deadline(now)
                 .into_iter()
                 .chain(self.pause_recovery.get_deadline())
+                .chain((!self.deferred_attempts.is_empty()).then(|| now + DEFERRED_CHECK_INTERVAL))
                 .chain(has_unsent_packets.then(|| now + XDP_SEND_RETRY_INTERVAL))
                 .min()
         }

@@ -35,6 +35,7 @@ impl QuicDriver {
         let shared_descriptor = self.resources.sockets.forwarding_socket.as_raw_fd();
         let _ = self.registry.deregister(&mut SourceFd(&shared_descriptor));
         self.readable_listeners.clear();
+        self.readable_attempt_sockets.clear();
         let (source, token) = (&mut SourceFd(&socket.as_raw_fd()), Source::QuicForwarding.into());
         if let Err(error) = self.registry.register(source, token, Interest::READABLE) {
             tracing::error!(%error, "cannot poll the successor's QUIC packets");
@@ -50,7 +51,7 @@ impl QuicDriver {
 
     fn find_predecessor(&self, id: GatewayId, packet: &[u8]) -> Option<SocketAddr> {
         // The ID may be that of an earlier registration of this gateway.
-        if self.roster.find_owner(id) != Owner::Nobody {
+        if matches!(self.roster.find_owner(id), Owner::Peer(_)) {
             return None;
         }
         let process_index = self.settings.id_codec.decode_process_index(packet)?;

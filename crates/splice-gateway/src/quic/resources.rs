@@ -18,7 +18,7 @@ use super::{
 };
 use crate::{config::Config, hello::TlsConfigs, mailbox::Mailboxes, recorder::Recorder};
 
-/// Further addresses get one socket instead of one for each worker, to save descriptors.
+/// Further addresses get one pair of sockets instead of one for each worker, to save descriptors.
 const MAX_SHARDED_LISTENER_COUNT: usize = 16;
 
 pub(crate) struct QuicResources {
@@ -62,7 +62,8 @@ impl QuicResources {
         let first_worker_index = if socket_count == 1 { listeners.len() } else { 0 };
         for socket_index in 0..listener.iter_sockets().len() {
             let message = Message::Listen(Arc::downgrade(&listener), socket_index);
-            self.mailboxes.send((first_worker_index + socket_index) % worker_count, message);
+            self.mailboxes
+                .send((first_worker_index + socket_index % socket_count) % worker_count, message);
         }
         listeners.insert(address, Arc::downgrade(&listener));
         Ok(listener)

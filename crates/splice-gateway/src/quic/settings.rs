@@ -68,6 +68,7 @@ impl Settings {
         let id_codec = IdCodec {
             key: derive_hmac_key("connection-id"),
             gateway_id: Arc::default(),
+            is_retrying: Arc::default(),
             process_index: 0,
             worker_index,
             worker_count: config.get_worker_count(),

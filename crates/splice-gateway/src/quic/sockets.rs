@@ -49,7 +49,7 @@ impl Sockets {
         let mut listeners: Vec<_> =
             self.listeners.read().values().filter_map(Weak::upgrade).collect();
         // Only the first few get one socket for each worker.
-        listeners.sort_by_key(|listener| listener.iter_sockets().len() == 1);
+        listeners.sort_by_key(|listener| listener.shard_count == 1);
         listeners
     }
 

@@ -147,7 +147,11 @@ impl Acceptor {
                 .record_close(CloseRecord::new(reason, client_address).with_detail(detail));
             Ok(None)
         };
-        let _permit = match self.admission.admit_client(client_address.ip()) {
+        let source_ip = client_address.ip().to_canonical();
+        let is_balancer = self.proxy_protocol_sources.iter().any(|it| it.contains(&source_ip));
+        let admit_source =
+            if is_balancer { Admission::admit_balancer } else { Admission::admit_client };
+        let _permit = match admit_source(&self.admission, source_ip) {
             Ok(permit) => permit,
             Err(refusal) => {
                 return refuse_client(CloseReason::DescriptorLimit, refusal.to_string());
@@ -157,12 +161,10 @@ impl Acceptor {
         let public_address = if is_wildcard { socket.local_addr()? } else { listener.address };
         set_buffer_size(&socket, self.socket_buffer_size)?;
         let origin = Box::new(Origin { client_address, public_address, _permit, is_reused: false });
-        let source_ip = client_address.ip().to_canonical();
-        let step =
-            match self.proxy_protocol_sources.iter().any(|network| network.contains(&source_ip)) {
-                true => Step::Pending(Phase::ProxyHeader { socket, is_closed: false }),
-                false => begin_routing(socket, public_address, &self.directory),
-            };
+        let step = match is_balancer {
+            true => Step::Pending(Phase::ProxyHeader { socket, is_closed: false }),
+            false => begin_routing(socket, public_address, &self.directory),
+        };
         Ok(Some(match step {
             Step::Pending(phase) => {
                 Connection::Unrouted(UnroutedConnection { phase: phase.into(), origin })

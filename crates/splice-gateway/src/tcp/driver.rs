@@ -1,6 +1,10 @@
 //! Passes each connection to its next stage, on this worker or on another.
 
-use std::{rc::Rc, sync::Arc, time::Instant};
+use std::{
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use mio::Registry;
 use splice_gateway_core::{Admission, Directory, http::HttpBudget};
@@ -17,6 +21,9 @@ use crate::{config::Config, hello::TlsConfigs, leg::Core, mailbox::Mailboxes, re
 /// Accepting costs a fraction of a TLS handshake, and connections that wait in the kernel cannot be
 /// ordered fairly. So each handshake step follows up to this many accepts.
 const ACCEPT_BATCH_COUNT: usize = 8;
+/// Refusing a client that retries at once gains nothing. So while handshakes wait, accepts past the
+/// limit get this fraction of their time, and the kernel holds or drops the other connections.
+const REFUSAL_TIME_DIVISOR: u32 = 16;
 
 /// Work for a [`TcpDriver`] from another thread.
 pub(crate) enum Message {
@@ -46,6 +53,8 @@ pub(crate) struct TcpDriver {
     mailboxes: Arc<Mailboxes<Message>>,
     /// Spreads handshakes round-robin over the workers.
     next_worker_index: usize,
+    /// The time of accepts past the limit, less their share of the handshakes' time.
+    refusal_debt: Duration,
     /// After an upgrade, it takes each connection that leaves a stage.
     successor: Option<UnboundedSender<Connection>>,
 }
@@ -91,6 +100,7 @@ impl TcpDriver {
             worker_index,
             mailboxes: resources.mailboxes.clone(),
             next_worker_index: worker_index,
+            refusal_debt: Duration::ZERO,
             successor: None,
         }
     }
@@ -141,13 +151,25 @@ impl TcpDriver {
     /// Accepts a few connections, and runs one handshake step. Returns whether more is due.
     pub(crate) fn advance_handshake(&mut self, core: &mut Core) -> bool {
         for _ in 0..ACCEPT_BATCH_COUNT {
+            // Only accepting finds other clients behind one source's flood, so that is not limited.
+            let is_limited = self.handshakes.is_full()
+                && self.handshakes.has_due_handshakes()
+                && !self.handshakes.is_contended(core.now());
+            if !self.acceptor.is_due(core.now()) || (is_limited && !self.refusal_debt.is_zero()) {
+                break;
+            }
+            let start_time = is_limited.then(Instant::now);
             if let Some(connection) = self.acceptor.accept_next(core.now()) {
                 self.dispatch_connection(connection, core);
             }
+            self.refusal_debt += start_time.map_or(Duration::ZERO, |time| time.elapsed());
         }
+        let start_time = Instant::now();
         if let Some(connection) = self.handshakes.advance_handshake(core.now()) {
             self.dispatch_connection(connection, core);
         }
+        self.refusal_debt =
+            self.refusal_debt.saturating_sub(start_time.elapsed() / REFUSAL_TIME_DIVISOR);
         self.has_due_handshakes(core.now())
     }
 

@@ -172,10 +172,12 @@ fn read_hello(
 ) -> io::Result<Step> {
     let mut buffer = [0; MAX_HELLO_LEN];
     let peeked_len = peek_input(&socket, &mut buffer)?;
-    let Some(accepted) = parse_hello(&buffer[..peeked_len])? else {
-        if is_closed {
-            return Err(io::Error::other("the client closed before its ClientHello"));
-        }
+    let accepted = parse_hello(&buffer[..peeked_len])?;
+    // A client that gave up while it waited must not cost a signature.
+    if is_closed {
+        return Err(io::Error::other("the client closed before the ServerHello"));
+    }
+    let Some(accepted) = accepted else {
         return Ok(Step::Pending(Phase::Hello { socket, is_closed }));
     };
     let (hello, directory) = (accepted.client_hello(), &selector.directory);

@@ -23,11 +23,13 @@ use crate::{config::Config, recorder::Recorder, token::Source};
 /// How long an HTTP connection may wait for its next request. It exceeds the 60 s of nginx's
 /// upstream pool, so that the proxy closes first and no request meets a closing connection.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+/// A client that waits for its signature needs only a descriptor. So unless `limits.max_handshakes`
+/// is set, this multiple of its default may wait, which costs less than refusing them.
+const DEFAULT_QUEUE_FACTOR: usize = 16;
 
 /// The unfinished handshakes of one worker.
 pub(crate) struct Handshakes {
     registry: Rc<Registry>,
-    timeout: Duration,
     selector: ServiceSelector,
     admission: Arc<Admission>,
     recorder: Arc<Recorder>,
@@ -54,15 +56,16 @@ impl Handshakes {
         admission: Arc<Admission>,
         recorder: Arc<Recorder>,
     ) -> Self {
-        let max_count = config.limits.max_handshakes.div_ceil(config.get_worker_count());
+        let max_signed_count = config.get_max_handshakes().div_ceil(config.get_worker_count());
+        let max_count =
+            max_signed_count * config.limits.max_handshakes.map_or(DEFAULT_QUEUE_FACTOR, |_| 1);
         let timeout = Duration::from_millis(config.timeouts.handshake_ms);
         Self {
             registry,
-            timeout,
             selector,
             admission,
             recorder,
-            queue: HandshakeQueue::new(max_count),
+            queue: HandshakeQueue::new(max_count, timeout).limit_signed_count(max_signed_count),
             has_successor: false,
         }
     }
@@ -101,7 +104,8 @@ impl Handshakes {
     pub(super) fn add_connection(&mut self, connection: UnroutedConnection, now: Instant) {
         let UnroutedConnection { mut phase, origin } = connection;
         let is_rejected = matches!(*phase, Phase::Rejected(_));
-        let client_ip = origin.client_address.ip();
+        let is_proxied = matches!(*phase, Phase::ProxyHeader { .. });
+        let client_ip = (!is_proxied).then(|| origin.client_address.ip());
         let handshake = Handshake { phase: None, origin, permit: None, is_rejected };
         let key = self.queue.insert_idle(handshake, client_ip, now + IDLE_TIMEOUT);
         let registration =
@@ -116,6 +120,14 @@ impl Handshakes {
         self.queue.has_due_handshakes()
     }
 
+    pub(super) fn is_full(&self) -> bool {
+        self.queue.is_full() || self.admission.is_full()
+    }
+
+    pub(super) fn is_contended(&self, now: Instant) -> bool {
+        self.queue.is_contended(now)
+    }
+
     pub(super) fn get_deadline(&self, now: Instant) -> Option<Instant> {
         let (deadline, _) = self.queue.find_next_timer()?;
         Some(if self.has_due_handshakes() { now } else { deadline })
@@ -123,7 +135,7 @@ impl Handshakes {
 
     /// Runs the next step that is due, and returns the connection if that was its last here.
     pub(super) fn advance_handshake(&mut self, now: Instant) -> Option<Connection> {
-        let key = self.queue.pop_due()?;
+        let key = self.queue.pop_due(now)?;
         let handshake = self.queue.get_mut(key)?;
         let step =
             handshake.phase.take()?.run_step(handshake.origin.public_address, &self.selector);
@@ -181,17 +193,24 @@ impl Handshakes {
     }
 
     fn store_phase(&mut self, key: HandshakeKey, phase: Phase, now: Instant) {
-        if !phase.is_idle()
-            && let Some(displaced) = self.queue.start_handshake(key, now + self.timeout)
-        {
-            self.fail_handshake(displaced, CloseReason::HandshakeLimit, None);
-        }
         let Some(handshake) = self.queue.get_mut(key) else { return };
-        if !phase.is_idle() {
+        let (is_idle, client_ip) = (phase.is_idle(), handshake.origin.client_address.ip());
+        let has_source = !matches!(phase, Phase::ProxyHeader { .. });
+        let is_signed = matches!(phase, Phase::Tls { .. });
+        if !is_idle {
             handshake.permit.get_or_insert_with(|| self.admission.tcp_handshakes.acquire_permit());
         }
         if handshake.phase.insert(phase).has_input() {
             self.queue.requeue_last(key);
+        }
+        if !is_idle && let Some(displaced) = self.queue.start_handshake(key, now) {
+            self.fail_handshake(displaced, CloseReason::HandshakeLimit, None);
+        }
+        if has_source {
+            self.queue.set_source(key, client_ip);
+        }
+        if is_signed {
+            self.queue.mark_signed(key, now);
         }
     }
 
