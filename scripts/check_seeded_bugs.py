@@ -62,8 +62,8 @@ BUGS = [
     Bug(
         "resume one byte off",
         "splice-proto/src/tunnel/checkpoint.rs",
-        "std::mem::take(&mut start_index)",
-        "std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into())",
+        "let start_index = std::mem::take(&mut start_index);",
+        "let start_index = std::mem::take(&mut start_index).saturating_sub(IS_ENABLED.into());",
         "P2",
     ),
     # The wrong service refuses the stream, so its client is reset instead of misrouted.

@@ -30,9 +30,9 @@ impl<K: Copy + Eq + Hash, V> ChangeMap<K, V> {
         self.entries.entry(key).or_default()
     }
 
-    pub fn insert(&mut self, key: K, value: V) {
+    pub fn insert(&mut self, key: K, value: V) -> Option<V> {
         mark_changed(&mut self.changed_keys, key);
-        self.entries.insert(key, value);
+        self.entries.insert(key, value)
     }
 
     pub fn remove(&mut self, key: &K) -> Option<V> {

@@ -95,6 +95,7 @@ impl Context {
         let was_held = self.move_holds.is_pause_waiting && self.move_holds.is_held();
         for _ in 0..tasks.len() {
             let Ok(task) = tasks.try_recv() else { break };
+            self.request_checkpoint();
             task(service, self);
             self.dispatch_notifications(service);
         }

@@ -47,6 +47,8 @@ pub struct Options {
     /// Refuses moves with this reason. A forced move resets every stream and starts the target
     /// without state. Readdressing is not affected.
     pub move_refusal: Option<String>,
+    /// Refuses a replica with this reason. `move_refusal` implies it.
+    pub replica_refusal: Option<String>,
     /// Sends one snapshot ahead of the pause, and in the pause only the chunks that changed.
     ///
     /// That takes the network's bandwidth out of the pause with no change to the service. It is
@@ -84,6 +86,7 @@ impl Default for Options {
             ping_handling: PingHandling::Hidden,
             raw_websocket: false,
             move_refusal: None,
+            replica_refusal: None,
             chunk_differences: false,
         }
     }

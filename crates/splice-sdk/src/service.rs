@@ -19,6 +19,8 @@ use crate::{
 pub trait Service {
     /// Serializes all state that is not in [parts](Self::list_parts). Clients are stalled
     /// meanwhile. The move may still be aborted, so the service must remain usable.
+    ///
+    /// With a replica it runs up to 500 times a second, so keep large state in parts.
     fn snapshot(&mut self) -> Result<Vec<u8>>;
 
     /// Loads a [`snapshot`](Self::snapshot) on the target, after all parts. An error aborts the
@@ -166,4 +168,14 @@ pub trait Service {
 
     /// The move that [`handle_prepare`](Self::handle_prepare) announced was aborted.
     fn handle_abort(&mut self, context: &mut Context) {}
+
+    /// Replication to a replica starts or ends. In between, [`Context::copy_part`] works, and
+    /// [`poll_prepare`](Self::poll_prepare) is polled until the service has copied enough ahead.
+    fn handle_replication(&mut self, context: &mut Context, is_on: bool) {}
+
+    /// Like [`poll_freeze`](Self::poll_freeze), before each checkpoint for a replica. The service
+    /// goes on afterwards. An error drops the replica.
+    fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
+        Poll::Ready(Ok(()))
+    }
 }

@@ -6,6 +6,7 @@ use std::{
 };
 
 use rustc_hash::FxHashMap;
+use splice_proto::change_map::ChangeMap;
 
 /// Longer delays are shortened to this, so that deadline arithmetic cannot overflow.
 pub(crate) const MAX_DELAY: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
@@ -16,7 +17,7 @@ pub(crate) type TimerSnapshot = Vec<(u64, Duration)>;
 
 #[derive(Default)]
 pub(crate) struct Timers {
-    deadlines: FxHashMap<u64, Instant>,
+    deadlines: ChangeMap<u64, Instant>,
     queue: BTreeSet<(Instant, u64)>,
 }
 
@@ -52,10 +53,34 @@ impl Timers {
         self.queue.iter().map(|&(deadline, key)| (key, deadline.duration_since(now))).collect()
     }
 
+    pub(crate) fn has_changes(&self) -> bool {
+        self.deadlines.has_changes()
+    }
+
+    /// Returns the timers that were set since the last call, and the keys of those that are gone.
+    pub(crate) fn take_changes(&mut self, now: Instant) -> (TimerSnapshot, Vec<u64>) {
+        let (mut timers, mut removed_keys) = (Vec::new(), Vec::new());
+        for key in self.deadlines.take_changed_keys() {
+            match self.deadlines.get(&key) {
+                Some(deadline) => timers.push((key, deadline.duration_since(now))),
+                None => removed_keys.push(key),
+            }
+        }
+        (timers, removed_keys)
+    }
+
+    pub(crate) fn stop_tracking(&mut self) {
+        self.deadlines.stop_tracking();
+    }
+
     pub(crate) fn restore(snapshot: TimerSnapshot, now: Instant) -> Self {
         let entries = snapshot.iter().map(|&(key, delay)| (now + delay.min(MAX_DELAY), key));
         Self {
-            deadlines: entries.clone().map(|(deadline, key)| (key, deadline)).collect(),
+            deadlines: entries
+                .clone()
+                .map(|(deadline, key)| (key, deadline))
+                .collect::<FxHashMap<_, _>>()
+                .into(),
             queue: entries.collect(),
         }
     }

@@ -110,7 +110,7 @@ pub struct CloseStatus {
 pub enum Activation {
     /// It starts without state or streams.
     Fresh,
-    /// It continues from the restored state of the previous holder.
+    /// It continues from the restored state of the previous holder, after a move or a failover.
     Moved,
 }
 
@@ -133,7 +133,8 @@ pub struct InstanceInfo {
     pub host: String,
     pub instance_id: InstanceId,
     pub generation: u64,
-    /// The epoch of the instance's first placement.
+    /// The epoch of the instance's first placement. Each later holder has a higher one, so it is the
+    /// fencing token for external effects.
     pub epoch: u64,
 }
 

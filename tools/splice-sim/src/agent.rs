@@ -2,7 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use splice_api::{AddressState, AgentInstance, AgentReport, AgentView, Directive};
+use splice_api::{
+    AddressState, AgentHeartbeat, AgentInstance, AgentReport, AgentView, Directive, Release,
+};
 use splice_map::Command;
 use splice_proto::id::InstanceId;
 
@@ -32,7 +34,9 @@ impl Agent {
         }
         self.update_view(environment);
         let Environment { control, now_ms, .. } = environment;
-        control.scheduler.record_agent_heartbeat(&self.host, Default::default(), *now_ms);
+        let heartbeat =
+            AgentHeartbeat { release: Some(Release::get_current()), ..Default::default() };
+        control.scheduler.record_agent_heartbeat(&self.host, heartbeat, *now_ms);
         let mut reports = Vec::new();
         for (&instance_id, entry) in &self.view {
             if self.started.insert(instance_id)

@@ -4,7 +4,12 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use splice_proto::id::{Epoch, Generation, ServiceId};
+use splice_proto::{
+    id::{Epoch, Generation, ServiceId},
+    route::Placement,
+};
+
+use crate::history::History;
 
 /// The sender of one direction of a connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -16,6 +21,7 @@ pub enum Side {
 #[derive(Default)]
 pub struct Checker {
     pub connections: Vec<Connection>,
+    pub history: History,
     /// Each generation that has been active, with the epoch that it is released to, if any.
     generations: BTreeMap<(ServiceId, Generation), Option<Epoch>>,
     /// The epoch at which the instance that holds each generation was activated.
@@ -38,7 +44,9 @@ pub struct Direction {
     pub sent: Vec<u8>,
     pub received_count: usize,
     pub datagrams: VecDeque<Vec<u8>>,
+    pub received_datagram_count: usize,
     pub is_finished: bool,
+    pub is_end_received: bool,
 }
 
 impl Connection {
@@ -59,15 +67,22 @@ impl Connection {
     }
 
     pub fn check_datagram(&mut self, sender: Side, data: &[u8]) {
-        let expected = self.direction_from(sender).datagrams.pop_front();
-        assert_eq!(expected.as_deref(), Some(data), "P2: a logged datagram was lost or repeated");
+        let direction = self.direction_from(sender);
+        let expected = direction.datagrams.get(direction.received_datagram_count);
+        assert!(
+            expected.is_some_and(|it| it == data),
+            "P2: a logged datagram was lost or repeated"
+        );
+        direction.received_datagram_count += 1;
     }
 
     pub fn check_end(&mut self, sender: Side) {
         let direction = self.direction_from(sender);
         let is_complete = direction.received_count == direction.sent.len();
         assert!(direction.is_finished && is_complete, "P2: early end of stream");
-        assert!(direction.datagrams.is_empty(), "P2: a logged datagram was lost");
+        let has_all_datagrams = direction.received_datagram_count == direction.datagrams.len();
+        assert!(has_all_datagrams, "P2: a logged datagram was lost");
+        direction.is_end_received = true;
     }
 }
 
@@ -107,6 +122,14 @@ impl Checker {
             "P1: a target is active before release"
         );
         previous.is_none()
+    }
+
+    /// Checks that control has promoted the replica `instance_id`, and nothing else may activate.
+    pub fn check_promotion(&mut self, lineage: (ServiceId, Generation), placement: &Placement) {
+        let is_named = self.history.named_holders.contains(&placement.instance_id);
+        assert!(is_named, "P9: a replica is active without its promotion");
+        let released_epoch = self.generations.insert(lineage, Some(placement.epoch)).flatten();
+        assert!(released_epoch.is_none(), "P9: a replica and a move's target both hold a service");
     }
 
     pub fn record_release(&mut self, lineage: (ServiceId, Generation), epoch: Epoch) {

@@ -28,6 +28,9 @@ pub struct Options {
     /// Also change listen URLs, delete services and restore backups.
     #[arg(long = "change-routes")]
     pub has_route_changes: bool,
+    /// Give each service a replica, and also fail single hosts while the replicas are in sync.
+    #[arg(long = "replicas")]
+    pub has_replicas: bool,
 }
 
 pub struct Environment {
@@ -146,6 +149,9 @@ impl Environment {
         let reply = self.control.apply_command(command, self.now_ms, self.random.random());
         if self.options.has_route_changes {
             self.routes.record_services(&self.control.map.list_services());
+        }
+        if self.options.has_replicas {
+            self.checker.record_holders(&self.control.map.list_services());
         }
         reply
     }

@@ -10,6 +10,16 @@ pub struct Health {
     pub data_cut_until_ms: u64,
     /// Its private connections are reset in its next step.
     pub should_break_links: bool,
+    /// An instance's event loop is in a slow handler, while its other threads run.
+    pub busy_until_ms: u64,
+    /// The direction that an instance's cuts leave open.
+    pub open_direction: Option<Direction>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Direction {
+    Inbound,
+    Outbound,
 }
 
 impl World {

@@ -138,6 +138,7 @@ impl Gateway {
             supports_extended_urls: true,
             relayed_refusals: self.services.fences.list_acknowledged_versions(),
             budget_limit_bytes: self.settings.budget.limit() as u64,
+            supports_replicas: true,
             ..GatewayHeartbeat::default()
         };
         environment.control.scheduler.record_gateway_heartbeat(

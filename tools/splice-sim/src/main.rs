@@ -6,8 +6,10 @@ mod checker;
 mod clients;
 mod control;
 mod environment;
+mod failover;
 mod fault;
 mod gateway;
+mod history;
 mod instance;
 mod loss_oracle;
 mod network;
@@ -105,6 +107,23 @@ mod tests {
         let options = Options { has_route_changes: true, ..Options::default() };
         let coverage = run_seeds(0..500, options).expect("seed failed");
         for name in ["deletions", "relayed refusals", "refused stale clients", "releases"] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn loss_of_one_host_costs_a_replicated_service_nothing() {
+        let options = Options { has_replicas: true, ..Options::default() };
+        let coverage = run_seeds(0..300, options).expect("seed failed");
+        for name in [
+            "host failures in sync",
+            "failovers that undo steps",
+            "slow handlers",
+            "blocked holders",
+            "repeated crashes",
+            "releases",
+            "readdresses",
+        ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
     }

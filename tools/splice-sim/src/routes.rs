@@ -189,7 +189,8 @@ impl World {
 
 /// Returns the definition of service `index`, with some of the URLs that no other service has.
 fn draw_spec(index: usize, environment: &mut Environment) -> ServiceSpec {
-    let (mut spec, services) = (build_service_spec(index), environment.control.map.list_services());
+    let (mut spec, services) =
+        (build_service_spec(index, environment.options), environment.control.map.list_services());
     for url in URLS.map(parse_url) {
         let is_free = services.iter().all(|it| it.name == spec.name || !it.listen.contains(&url));
         if is_free && environment.draw_bool(0.5) {

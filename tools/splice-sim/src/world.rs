@@ -11,6 +11,7 @@ use splice_proto::id::{Generation, InstanceId, ServiceId};
 use crate::{
     agent::Agent,
     environment::{Coverage, Environment, Options},
+    failover,
     fault::Health,
     gateway::Gateway,
     instance::Instance,
@@ -55,6 +56,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         }
         world.run_step(max_step_ms);
     }
+    if options.has_replicas {
+        world.run_failover_rounds();
+    }
     world.end_faults();
     let has_lost_host = world.environment.draw_bool(0.15);
     if has_lost_host {
@@ -71,7 +75,7 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         if has_lost_host {
             world.cancel_queued_moves();
         }
-        world.run_step(40);
+        world.run_step(if options.has_replicas { failover::MAX_STEP_MS } else { 40 });
     }
     for service in world.environment.control.map.list_services() {
         let is_disturbed = world.disturbed_services.contains(&service.service_id);
@@ -80,20 +84,26 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
     world.environment.coverage
 }
 
-pub fn build_service_spec(index: usize) -> ServiceSpec {
+pub fn build_service_spec(index: usize, options: Options) -> ServiceSpec {
     ServiceSpec {
         name: format!("service{index}"),
         listen: vec![format!("tcp://127.0.0.1:{}", 80 + index).parse().expect("valid URL")],
         command: vec!["simulated".into()],
+        replicas: options.has_replicas.into(),
         ..ServiceSpec::default()
     }
 }
 
 impl World {
     fn new(mut environment: Environment) -> Self {
-        let agents: Vec<_> = (0..3).map(|index| Agent::new(format!("host{index}"))).collect();
+        let options = environment.options;
+        let host_count = 3 + usize::from(options.has_replicas);
+        let agents: Vec<_> =
+            (0..host_count).map(|index| Agent::new(format!("host{index}"))).collect();
         // One or two spare addresses, shared by all hosts, force immediate reuse.
-        let last_port = 7000 + SERVICE_COUNT + environment.draw_index(2);
+        // A lost host may keep an address of each service, which its next replica then needs.
+        let lost_count = count_instances(options) - SERVICE_COUNT;
+        let last_port = 7000 + count_instances(options) + lost_count + environment.draw_index(2);
         let pool = format!("127.0.0.1:7000-{last_port}").parse().expect("valid pool");
         let hosts = agents.iter().map(|agent| Command::RegisterHost {
             name: agent.host.clone(),
@@ -104,7 +114,9 @@ impl World {
                 origin: None,
             },
         });
-        let services = (0..SERVICE_COUNT).map(build_service_spec).map(Command::CreateService);
+        let services = (0..SERVICE_COUNT)
+            .map(|index| build_service_spec(index, options))
+            .map(Command::CreateService);
         for command in hosts.chain(services) {
             environment.commit_command(command).expect("the set-up is valid");
         }
@@ -115,7 +127,7 @@ impl World {
         Self { environment, gateways, agents, instances, disturbed_services, loss_oracle }
     }
 
-    fn run_step(&mut self, max_step_ms: usize) {
+    pub fn run_step(&mut self, max_step_ms: usize) {
         let Self { environment, instances, .. } = self;
         environment.now_ms += 1 + environment.draw_index(max_step_ms) as u64;
         instances.retain(|_, instance| !instance.has_exited);
@@ -147,7 +159,7 @@ impl World {
         }
     }
 
-    fn request_move(&mut self) {
+    pub fn request_move(&mut self) {
         let unfinished = self.list_unfinished_moves();
         let environment = &mut self.environment;
         let command = match unfinished.first() {
@@ -177,6 +189,10 @@ impl World {
 
     fn end_faults(&mut self) {
         self.environment.is_draining = true;
+        self.heal_faults();
+    }
+
+    pub fn heal_faults(&mut self) {
         self.environment.control.replace_leader(self.environment.now_ms);
         self.gateways.iter_mut().for_each(|gateway| gateway.health = Health::default());
         self.agents.iter_mut().for_each(|agent| agent.health = Health::default());
@@ -186,7 +202,8 @@ impl World {
     fn is_drained(&self) -> bool {
         self.gateways.iter().all(|gateway| gateway.is_drained(SERVICE_COUNT))
             && self.instances.values().all(Instance::is_drained)
-            && self.environment.network.len() == SERVICE_COUNT
+            && self.environment.network.len() == count_instances(self.environment.options)
+            && (!self.environment.options.has_replicas || self.list_protected_instances().is_some())
             && self.list_unfinished_moves().is_empty()
             && self
                 .environment
@@ -197,10 +214,14 @@ impl World {
                 .all(|it| it.pending_listen.is_empty())
     }
 
-    fn list_unfinished_moves(&self) -> Vec<Move> {
+    pub fn list_unfinished_moves(&self) -> Vec<Move> {
         let query = MoveQuery { is_finished: Some(false), ..MoveQuery::default() };
         self.environment.control.map.list_moves(&query)
     }
+}
+
+fn count_instances(options: Options) -> usize {
+    SERVICE_COUNT * (1 + usize::from(options.has_replicas))
 }
 
 /// Returns whether a process runs in this step.

@@ -6,7 +6,7 @@ use std::collections::VecDeque;
 
 use indexmap::IndexSet;
 use rustc_hash::FxHashMap;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use splice_proto::{id::Epoch, version::deserialize_since};
 
 use super::{
@@ -21,7 +21,7 @@ use crate::{
     transfer::{Result, TransferError, record::Kind},
 };
 
-type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState)>);
+pub(super) type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, ConnectionState)>);
 
 /// The last id, removed copies, undelivered notifications, and streams with waiting input.
 type Queues = (u64, Vec<u64>, VecDeque<Notification>, IndexSet<StreamId>);
@@ -32,6 +32,49 @@ struct Undelivered(
     #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>, KeepaliveSnapshot),
 );
+
+impl StreamTable {
+    /// Appends a `Streams` record with the table's other fields and the given entries, removed ids,
+    /// timers, client queues and keepalive.
+    pub(super) fn write_record(
+        &self,
+        fields: (impl Serialize, &[u64], TimerSnapshot, impl Serialize, KeepaliveSnapshot),
+        output: &mut Vec<u8>,
+    ) -> Result {
+        let (entries, removed_ids, timers, client_queues, keepalive) = fields;
+        let Self {
+            last_id,
+            streams: _,
+            connections: _,
+            notifications,
+            waiting_streams,
+            pending_failures,
+            close_statuses,
+            removed_copies: _,
+        } = self;
+        let queues = (last_id, removed_ids, notifications, waiting_streams);
+        let undelivered = (client_queues, pending_failures, close_statuses, keepalive);
+        postcard::to_extend(&(entries, queues, timers, undelivered), output)?;
+        Ok(())
+    }
+
+    /// Applies the table's own fields and the removals of a `Streams` record, and returns the rest.
+    pub(super) fn read_record(
+        &mut self,
+        record: &[u8],
+    ) -> Result<(Entries, TimerSnapshot, QueueSnapshot, KeepaliveSnapshot)> {
+        let (entries, queues, timers, undelivered): (Entries, Queues, TimerSnapshot, Undelivered) =
+            postcard::from_bytes_exact(record)?;
+        let (removed_ids, client_queues, keepalive);
+        (self.last_id, removed_ids, self.notifications, self.waiting_streams) = queues;
+        (client_queues, self.pending_failures, self.close_statuses, keepalive) = undelivered.0;
+        for id in removed_ids {
+            self.streams.remove(&StreamId(id));
+            self.connections.remove(&ConnectionId(id));
+        }
+        Ok((entries, timers, client_queues, keepalive))
+    }
+}
 
 impl Context {
     /// Stops all events, and returns the checkpoint of the tunnels.
@@ -48,8 +91,8 @@ impl Context {
     pub(crate) fn start_table_copy(&mut self) -> Vec<u64> {
         let StreamTable { streams, connections, removed_copies, .. } = &mut self.table;
         removed_copies.clear();
-        streams.values_mut().for_each(|state| state.is_copied = false);
-        connections.values_mut().for_each(|state| state.is_copied = false);
+        streams.iter_mut().for_each(|(_, state)| state.is_copied = false);
+        connections.iter_mut().for_each(|(_, state)| state.is_copied = false);
         streams.keys().map(|id| id.0).chain(connections.keys().map(|id| id.0)).collect()
     }
 
@@ -76,39 +119,23 @@ impl Context {
 
     /// Encodes everything that the target does not have yet.
     pub(crate) fn encode_streams(&self) -> Result<Vec<u8>> {
-        let StreamTable {
-            last_id,
-            streams,
-            connections,
-            notifications,
-            waiting_streams,
-            pending_failures,
-            close_statuses,
-            removed_copies,
-        } = &self.table;
+        let StreamTable { streams, connections, removed_copies, .. } = &self.table;
         let entries: (Vec<_>, Vec<_>) = (
             streams.iter().filter(|(_, state)| !state.is_copied || !state.is_steady()).collect(),
             connections.iter().filter(|(_, state)| !state.is_copied || state.is_dirty).collect(),
         );
-        let queues = (last_id, removed_copies, notifications, waiting_streams);
-        let keepalive = self.keepalive.create_snapshot(self.now);
-        let undelivered = (self.queues.get_snapshot(), pending_failures, close_statuses, keepalive);
-        Ok(postcard::to_vec(&(entries, queues, self.timers.snapshot(self.now), undelivered))?)
+        let (timers, keepalive) =
+            (self.timers.snapshot(self.now), self.keepalive.create_snapshot(self.now));
+        let fields = (entries, &removed_copies[..], timers, self.queues.get_snapshot(), keepalive);
+        let mut output = Vec::new();
+        self.table.write_record(fields, &mut output)?;
+        Ok(output)
     }
 
     pub(crate) fn restore_streams(&mut self, record: &[u8]) -> Result {
-        let (entries, queues, timers, undelivered): (Entries, Queues, TimerSnapshot, Undelivered) =
-            postcard::from_bytes_exact(record)?;
-        let (removed_copies, client_queues, keepalive);
-        let table = &mut self.table;
-        (table.last_id, removed_copies, table.notifications, table.waiting_streams) = queues;
-        (client_queues, table.pending_failures, table.close_statuses, keepalive) = undelivered.0;
+        let (entries, timers, client_queues, keepalive) = self.table.read_record(record)?;
         self.keepalive.restore_snapshot(keepalive, self.now);
         self.queues.restore_snapshot(client_queues);
-        for id in removed_copies {
-            table.streams.remove(&StreamId(id));
-            table.connections.remove(&ConnectionId(id));
-        }
         self.timers = Timers::restore(timers, self.now);
         self.insert_entries(entries)
     }

@@ -20,6 +20,7 @@ impl Context {
     /// Runs service code. Returns `None`, and logs an error, if it panics.
     #[inline]
     pub(crate) fn call_service<R>(&mut self, function: impl FnOnce(&mut Self) -> R) -> Option<R> {
+        self.request_checkpoint();
         catch_panic(|| Ok(function(self)))
             .inspect_err(|error| tracing::error!(%error, "a handler failed"))
             .ok()

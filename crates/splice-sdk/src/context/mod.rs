@@ -2,6 +2,7 @@
 
 mod accept;
 pub(crate) mod blockers;
+mod changes;
 mod checkpoint;
 mod close;
 mod dispatch;
@@ -24,6 +25,7 @@ use std::{
     time::{Duration, Instant},
 };
 
+pub(crate) use changes::StreamCopies;
 use keepalive::Keepalive;
 use mio::{Interest, Registry, unix::SourceFd};
 use queues::ClientQueues;
@@ -58,11 +60,13 @@ pub struct Context {
     pub(crate) holder: Holder<u64>,
     pub(crate) now: Instant,
     pub(crate) resumption: Option<Resumption>,
-    /// `Some` from the start of a move until its checkpoint is taken.
+    /// `Some` from the start of a move until its checkpoint is taken, and while there is a replica.
     pub(crate) part_copier: Option<PartCopier>,
     /// Control asks that the next move copy its parts at full speed.
     pub(crate) is_move_urgent: bool,
-    /// Records for the other instance of a move.
+    /// The service may have changed its state since its last snapshot for a replica.
+    pub(crate) has_service_changes: bool,
+    /// Records for the other instance of a move, or for the replica.
     pub(crate) record_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
     pub(crate) finish: Option<finish::Finish>,
@@ -173,6 +177,8 @@ impl Context {
     /// Makes a move wait with its snapshot until the result is dropped, which any thread may do.
     /// [`Mailbox`](crate::Mailbox) closures still run meanwhile, and clients are stalled. A hold
     /// that outlasts [`Options::freeze_timeout`] aborts the move.
+    ///
+    /// With a replica, a hold defers the next checkpoint in the same way, and with it all output.
     pub fn hold_move(&self) -> MoveHold {
         self.assert_active();
         self.move_holds.create_hold()
@@ -195,16 +201,19 @@ impl Context {
     pub fn mark_dirty(&mut self, part_key: u64) {
         if let Some(copier) = &mut self.part_copier {
             copier.mark_dirty(part_key);
+            self.has_service_changes = true;
         }
     }
 
-    /// Sends a part, or its removal, to the target of the move that is being prepared.
+    /// Sends a part, or its removal, to the target of the move that is being prepared, or to the
+    /// replica.
     ///
     /// It replaces `list_parts` and `snapshot_part` for state that lives outside the event loop.
     pub fn copy_part(&mut self, key: u64, part: Option<&[u8]>) {
         if let Some(copier) = &mut self.part_copier {
             copier.external_rounds.record_part();
             push_part(&mut self.record_writer, key, part);
+            self.has_service_changes = true;
         }
     }
 
@@ -256,12 +265,16 @@ impl Context {
         let Launch { generation, placement, is_move_target, .. } = *launch;
         let mut holder = Holder::new(settings, generation, placement, is_move_target, now);
         holder.handle_roster(&launch.roster);
+        if launch.is_replica {
+            holder.become_replica();
+        }
         Self {
             holder,
             now,
             resumption: (!is_move_target).then_some(Resumption::Activate(Activation::Fresh)),
             part_copier: None,
             is_move_urgent: false,
+            has_service_changes: false,
             record_writer: RecordWriter::default(),
             failure: None,
             finish: None,

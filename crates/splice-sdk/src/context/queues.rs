@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use splice_proto::tunnel::PausedEvents;
+use splice_proto::{change_map::ChangeMap, tunnel::PausedEvents};
 
 use crate::{ClientId, StreamId};
 
@@ -44,7 +44,7 @@ pub(super) struct ClientQueues {
     /// No client's events are delivered.
     pub(super) is_paused: bool,
     /// Has only clients that are paused, or have events or retained streams.
-    queues: FxHashMap<ClientId, Queue>,
+    queues: ChangeMap<ClientId, Queue>,
     /// The order of service. It may name clients that are gone.
     ready_clients: VecDeque<ClientId>,
     /// A direct-mapped cache. Eviction forgets a count, but a busy client soon counts up again.
@@ -101,7 +101,7 @@ impl ClientQueues {
     pub(super) fn new(limit_bytes: usize) -> Self {
         Self {
             is_paused: false,
-            queues: FxHashMap::default(),
+            queues: ChangeMap::default(),
             ready_clients: VecDeque::new(),
             bursts: Box::new([Burst::default(); BURST_SLOT_COUNT]),
             turn_index: 0,
@@ -137,7 +137,7 @@ impl ClientQueues {
 
     /// Returns `false` if the queue has passed its hard limit.
     pub(super) fn push_event(&mut self, client: ClientId, event: ClientEvent) -> bool {
-        let queue = self.queues.entry(client).or_default();
+        let queue = self.queues.get_or_insert_default(client);
         let byte_count = event.count_retained_bytes();
         queue.byte_count += byte_count;
         queue.datagram_bytes += event.count_datagram_bytes();
@@ -150,7 +150,7 @@ impl ClientQueues {
     }
 
     pub(super) fn add_retained_stream(&mut self, client: ClientId) {
-        self.queues.entry(client).or_default().byte_count += RETAINED_STREAM_BYTES;
+        self.queues.get_or_insert_default(client).byte_count += RETAINED_STREAM_BYTES;
     }
 
     pub(super) fn remove_retained_stream(&mut self, client: ClientId) {
@@ -194,7 +194,7 @@ impl ClientQueues {
     }
 
     pub(super) fn set_client_paused(&mut self, client: ClientId, is_paused: bool) {
-        let queue = self.queues.entry(client).or_default();
+        let queue = self.queues.get_or_insert_default(client);
         (queue.is_paused, queue.allowance) = (is_paused, 0);
         self.schedule_client(client);
     }
@@ -235,6 +235,10 @@ impl ClientQueues {
 
     pub(super) fn get_snapshot(&self) -> &QueueSnapshot {
         &self.queues
+    }
+
+    pub(super) fn get_snapshot_mut(&mut self) -> &mut ChangeMap<ClientId, Queue> {
+        &mut self.queues
     }
 
     pub(super) fn restore_snapshot(&mut self, snapshot: QueueSnapshot) {

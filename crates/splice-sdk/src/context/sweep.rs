@@ -60,7 +60,7 @@ impl Context {
     fn end_overdue_streams(&mut self) {
         let waiting_streams = &self.table.waiting_streams;
         let mut overdue_streams = Vec::new();
-        for (&stream, state) in &mut self.table.streams {
+        for (&stream, state) in self.table.streams.iter_mut() {
             let is_closing = matches!(state.framing, Framing::WebSocket { .. })
                 && !state.is_sending
                 && state.input_state == InputState::Open
@@ -89,7 +89,7 @@ impl Context {
     fn abort_stalled_messages(&mut self) {
         let waiting_streams = &self.table.waiting_streams;
         let mut stalled_streams = Vec::new();
-        for (&stream, state) in &mut self.table.streams {
+        for (&stream, state) in self.table.streams.iter_mut() {
             let is_waiting_for_client = state.is_waiting_for_client();
             if let Framing::WebSocket { decoder, .. } = &mut state.framing
                 && decoder.reserved_bytes() > 0

@@ -8,6 +8,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use splice_proto::{
+    change_map::ChangeMap,
     holder::Holder,
     id::{self, TunnelId},
     tunnel::Tunnel,
@@ -27,8 +28,8 @@ use crate::{
 #[derive(Default)]
 pub(super) struct StreamTable {
     pub(super) last_id: u64,
-    pub(super) streams: FxHashMap<StreamId, StreamState>,
-    pub(super) connections: FxHashMap<ConnectionId, ConnectionState>,
+    pub(super) streams: ChangeMap<StreamId, StreamState>,
+    pub(super) connections: ChangeMap<ConnectionId, ConnectionState>,
     /// Events that arose inside a handler, or while the service took none.
     pub(super) notifications: VecDeque<Notification>,
     /// Streams whose input waits for reassembly space, oldest first.

@@ -1,6 +1,6 @@
 //! What an [`Instance`](super::Instance) needs from the outside. No call blocks.
 
-use std::io;
+use std::{io, time::Duration};
 
 use splice_api::InstanceReport;
 use splice_proto::{
@@ -19,6 +19,16 @@ pub trait Driver {
 
     /// Returns a socket that carries bytes only once it has authenticated `target`.
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
+
+    /// Connects to `replica` as [`Self::connect_target`] does, and writes
+    /// [`encode_heartbeat`](super::encode_heartbeat) to it each
+    /// [`HEARTBEAT_INTERVAL`](super::HEARTBEAT_INTERVAL), even while a turn blocks.
+    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()>;
+
+    fn stop_heartbeats(&mut self);
+
+    /// Tells control the least time between two checkpoints for the replica.
+    fn report_checkpoint_interval(&mut self, _interval: Duration) {}
 
     fn queue_report(&mut self, report: InstanceReport);
 

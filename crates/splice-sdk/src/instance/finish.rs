@@ -27,7 +27,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether output must wait, so that no client sees the end of a service that a crash
     /// could still restart.
     pub(super) fn is_finish_unrecorded(&self) -> bool {
-        self.context.is_finishing() && !self.finish.is_recorded_on_host
+        self.context.is_finishing() && !self.finish.is_recorded_on_host && !self.is_gated()
     }
 
     pub(super) fn get_finish_deadline(&self) -> Option<Instant> {
@@ -39,7 +39,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if !self.context.is_finishing() {
             return;
         }
-        if !mem::replace(&mut self.finish.is_recorded_on_host, true) {
+        // Until the replica is dropped, a crash is a failover to the state before the finish.
+        if !self.is_gated() && !mem::replace(&mut self.finish.is_recorded_on_host, true) {
             driver.record_finish();
         }
         if self.finish.can_report && !mem::replace(&mut self.finish.is_reported, true) {

@@ -29,7 +29,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.context.holder.handover_step(self.source.as_ref()?.epoch)
     }
 
-    /// Returns whether the service must get no events although the holder still runs.
+    /// Returns whether a move waits for the service to finish its work.
     pub(super) fn is_quiescing(&self) -> bool {
         matches!(self.handover_step(), Some(HandoverStep::Quiescing { .. }))
     }
@@ -107,7 +107,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub(super) fn handle_aborted(&mut self, epoch: Epoch, failure: &MoveFailure) -> InstanceReport {
         tracing::warn!(%epoch, %failure, "aborted the handover");
         self.context.dispatch_resumption(&mut self.service);
-        self.end_transfer();
+        if !self.has_replica() {
+            self.end_transfer();
+        }
         let (reason, is_retryable) = (failure.to_string(), failure.is_retryable());
         InstanceReport::Aborted { epoch, reason, is_retryable }
     }

@@ -50,6 +50,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.context.is_move_urgent = view.is_move_urgent;
         self.context.holder.handle_roster(&view.roster);
         self.context.holder.handle_refusals(&view.refusals);
+        self.handle_replica_view(view, driver);
         self.context.holder.handle_route(route);
         self.context.holder.handle_route_propagated(view.propagated_epoch);
         self.apply_actions(driver);
@@ -76,8 +77,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Asks for a move, and stops once that is done or has timed out. A second call ends the wait.
     pub fn handle_sigterm(&mut self, driver: &mut impl Driver) {
         let (now, options) = (self.context.now, &self.context.options);
-        let can_move =
-            options.move_refusal.is_none() && self.target.as_ref().is_none_or(Target::is_staged);
+        let can_move = options.move_refusal.is_none()
+            && !self.is_replica()
+            && self.target.as_ref().is_none_or(Target::is_staged);
         let should_wait = can_move && self.lifecycle.termination_deadline.is_none();
         tracing::info!(should_wait, "received SIGTERM");
         self.lifecycle.termination_deadline =
@@ -95,7 +97,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// After a deletion, the agent's SIGTERM may overtake the view that gives the reason. Then
     /// `query_deletion` is called to learn whether the service is deleted.
     pub fn shut_down(&mut self, reason: StopReason, query_deletion: impl FnOnce() -> bool) {
-        if self.context.is_active() {
+        // A replica may continue the streams of a gated holder.
+        if self.context.is_active() && !self.is_gated() {
             let known_deletion = (self.context.is_finishing()
                 || self.context.holder.refusals().is_service_deleted)
                 .then_some(true);
@@ -111,7 +114,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.write_links();
         }
         self.stop_service(reason);
-        (self.links, self.channel) = (Links::new(), None);
+        (self.links, self.channel, self.replica) = (Links::new(), None, None);
     }
 
     pub(super) fn request_exit(&mut self, reason: StopReason) {

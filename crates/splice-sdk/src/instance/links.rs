@@ -1,8 +1,13 @@
 //! Moves bytes between the holder and the sockets of its links.
 
-use std::io;
+use std::{collections::VecDeque, io};
 
-use splice_proto::{holder::Holder, id::LinkId, tracked_map::TrackedMap};
+use splice_proto::{
+    frame::{LinkMessage, Message},
+    holder::Holder,
+    id::LinkId,
+    tracked_map::TrackedMap,
+};
 
 use super::Socket;
 use crate::{Context, Service};
@@ -14,6 +19,12 @@ pub(super) struct Links<K> {
     /// A socket is dirty from a readiness event until it has no input or output left.
     sockets: TrackedMap<LinkId, LinkSocket<K>>,
     write_buffer: Vec<u8>,
+    /// Output leaves the holder only through [`Self::hold_output`].
+    is_gated: bool,
+    /// The sequence number of the last checkpoint, of any replica.
+    sequence: u64,
+    /// Held output up to this sequence number may be sent.
+    released_sequence: u64,
 }
 
 struct LinkSocket<K> {
@@ -22,15 +33,20 @@ struct LinkSocket<K> {
     partial_input: Vec<u8>,
     /// Output that the socket did not accept.
     blocked_output: Vec<u8>,
+    /// Whole messages, each batch with the sequence number of the checkpoint that covers it. The
+    /// tunnel's log bounds them, because the gateway acknowledges no frame that is still here.
+    held_output: VecDeque<(u64, Vec<u8>)>,
 }
 
 impl<K: Socket> Links<K> {
     pub(super) fn new() -> Self {
-        Self { sockets: TrackedMap::default(), write_buffer: Vec::new() }
+        let (sockets, write_buffer) = Default::default();
+        Self { sockets, write_buffer, is_gated: false, sequence: 0, released_sequence: 0 }
     }
 
     pub(super) fn insert(&mut self, link: LinkId, stream: K) {
-        let socket = LinkSocket { stream, partial_input: Vec::new(), blocked_output: Vec::new() };
+        let (partial_input, blocked_output, held_output) = Default::default();
+        let socket = LinkSocket { stream, partial_input, blocked_output, held_output };
         self.sockets.insert(link, socket);
     }
 
@@ -61,15 +77,63 @@ impl<K: Socket> Links<K> {
 
     /// Writes until each link has no output or a full socket.
     pub(super) fn write_output(&mut self, holder: &mut Holder<u64>) {
-        holder.links_with_output().for_each(|link| _ = self.sockets.get_mut(&link));
+        let (is_gated, released_sequence) = (self.is_gated, self.released_sequence);
+        if !is_gated {
+            holder.links_with_output().for_each(|link| _ = self.sockets.get_mut(&link));
+        }
         let mut buffer = std::mem::take(&mut self.write_buffer);
         self.visit_dirty_sockets(|link, socket| {
-            let result = socket.write_output(link, &mut buffer, holder);
+            let result = socket.write_output(&mut buffer, released_sequence, |output| {
+                if !is_gated && holder.has_output(link) {
+                    holder.write_output(link, output, BATCH_BYTES);
+                }
+            });
             let is_flushed = result.inspect_err(|_| holder.handle_link_closed(link))?;
-            Ok(!is_flushed || socket.stream.is_readable())
+            Ok(!is_flushed || socket.stream.is_readable() || !socket.held_output.is_empty())
         });
         self.write_buffer = buffer;
         holder.end_turn();
+    }
+
+    pub(super) fn is_gated(&self) -> bool {
+        self.is_gated
+    }
+
+    pub(super) fn next_sequence(&self) -> u64 {
+        self.sequence + 1
+    }
+
+    /// Closes the gate, and holds all output that is due until the checkpoint of
+    /// [`Self::next_sequence`], which was just taken, is acknowledged.
+    ///
+    /// Holding bytes instead of log positions covers every message, whatever it reveals.
+    pub(super) fn hold_output(&mut self, holder: &mut Holder<u64>) {
+        (self.is_gated, self.sequence) = (true, self.next_sequence());
+        for link in holder.links_with_output().collect::<Vec<_>>() {
+            let Some(socket) = self.sockets.get_mut(&link) else { continue };
+            while holder.has_output(link) {
+                let mut output = Vec::new();
+                holder.write_output(link, &mut output, BATCH_BYTES);
+                socket.held_output.push_back((self.sequence, output));
+            }
+        }
+    }
+
+    pub(super) fn release_output(&mut self, sequence: u64) {
+        self.released_sequence = sequence;
+    }
+
+    pub(super) fn open_gate(&mut self) {
+        (self.is_gated, self.released_sequence) = (false, self.sequence);
+    }
+
+    /// Sends a message that passes the gate because it reveals nothing.
+    pub(super) fn send_keepalives(&mut self, links: &[LinkId]) {
+        for link in links {
+            if let Some(socket) = self.sockets.get_mut(link) {
+                Message::Link(LinkMessage::Acknowledge(0)).encode(&[], &mut socket.blocked_output);
+            }
+        }
     }
 
     /// `visit` returns whether a socket stays dirty. An error closes the socket.
@@ -115,21 +179,27 @@ impl<K: Socket> LinkSocket<K> {
         Ok(())
     }
 
-    /// Returns whether the kernel has all output.
+    /// Returns whether the kernel has all output that may be sent. `write_new_output` appends what
+    /// follows the held output.
     fn write_output(
         &mut self,
-        link: LinkId,
         buffer: &mut Vec<u8>,
-        holder: &mut Holder<u64>,
+        released_sequence: u64,
+        mut write_new_output: impl FnMut(&mut Vec<u8>),
     ) -> io::Result<bool> {
         while self.stream.is_writable() && self.stream.flush()? {
-            if self.blocked_output.is_empty() && !holder.has_output(link) {
-                return Ok(true);
-            }
             buffer.clear();
             buffer.extend(std::mem::take(&mut self.blocked_output));
+            while let Some((_, output)) = self.held_output.pop_front_if(|(sequence, _)| {
+                *sequence <= released_sequence && buffer.len() < BATCH_BYTES
+            }) {
+                buffer.extend(output);
+            }
             if buffer.is_empty() {
-                holder.write_output(link, buffer, BATCH_BYTES);
+                write_new_output(buffer);
+            }
+            if buffer.is_empty() {
+                return Ok(true);
             }
             let written_bytes = self.stream.write(buffer)?;
             self.blocked_output = buffer[written_bytes..].to_vec();

@@ -5,6 +5,8 @@ mod finish;
 mod handover;
 mod lifecycle;
 mod links;
+mod promotion;
+mod replication;
 
 use std::{sync::Arc, task::Poll, time::Instant};
 
@@ -12,18 +14,21 @@ pub use driver::{Driver, Socket};
 use finish::FinishProgress;
 use lifecycle::Lifecycle;
 use links::Links;
+use replication::Replication;
 use splice_api::{InstanceReport, Launch};
 use splice_proto::{
     holder::{Action, ExitReason},
     id::LinkId,
+    route::Grant,
     settings::Settings,
 };
 use tokio::sync::mpsc;
 
+pub use crate::transfer::replica::{HEARTBEAT_INTERVAL, encode_heartbeat};
 use crate::{
     Context, Options, Service, StopReason,
     mailbox::Task,
-    transfer::{Channel, source::Source, target::Target},
+    transfer::{Channel, replica::Replica, source::Source, target::Target},
 };
 
 /// A service with its links, its moves and its view of control.
@@ -41,7 +46,10 @@ pub struct Instance<S, K: Socket> {
     source: Option<Source>,
     /// Set from the start of a move's target until its activation.
     target: Option<Target>,
-    /// The connection to the other instance of `source` or `target`.
+    /// Set from the start of a replica until its promotion.
+    replica: Option<Replica<K>>,
+    replication: Replication,
+    /// The connection to the other instance of `source`, `target` or `replication`.
     channel: Option<Channel<K>>,
     lifecycle: Lifecycle,
     finish: FinishProgress,
@@ -62,7 +70,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
             tasks: Some(mpsc::channel(1).1),
             links: Links::new(),
             source: None,
-            target: launch.is_move_target.then(Target::default),
+            target: (launch.is_move_target && !launch.is_replica).then(Target::default),
+            replica: launch.is_replica.then(|| Replica::new(now)),
+            replication: Replication::default(),
             channel: None,
             lifecycle: Lifecycle::new(launch.roster.version),
             finish: FinishProgress::default(),
@@ -86,7 +96,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Takes the connection of a move's authenticated source, if this instance waits for one.
     pub fn accept_source(&mut self, socket: K) -> Option<&mut K> {
-        let is_expected = self.target.is_some() && self.channel.is_none();
+        let is_expected =
+            self.target.is_some() && self.channel.is_none() && !self.context.holder.is_promoted();
         is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
     }
 
@@ -108,7 +119,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Passes a health check to the service. A move has its own timeouts, so it needs none.
     pub fn poll_health(&mut self) -> Poll<()> {
-        match self.is_delivering() {
+        match self.is_delivering() || self.is_checkpoint_pending() {
             true => self.service.poll_health(&mut self.context),
             false => Poll::Ready(()),
         }
@@ -125,8 +136,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
     pub fn run_turn(&mut self, driver: &mut impl Driver<Socket = K>) {
         // During a pause, every client waits for the channel.
         self.read_channel();
+        self.read_acknowledgements(driver);
+        self.advance_replica(driver);
         self.apply_actions(driver);
-        if !self.is_quiescing() {
+        if !self.is_paused() {
             self.links.read_input(&mut self.read_buffer, &mut self.service, &mut self.context);
             self.apply_actions(driver);
         }
@@ -141,6 +154,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.advance_source();
             self.apply_actions(driver);
         }
+        self.advance_replication(driver);
         if self.tasks.is_some() {
             self.service.handle_turn_end(&mut self.context);
         }
@@ -156,6 +170,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         [
             local_deadline,
             self.next_transfer_deadline(),
+            self.next_replication_deadline(),
+            self.replica.as_ref().and_then(|replica| replica.next_deadline(self.context.now)),
             self.lifecycle.termination_deadline,
             self.get_finish_deadline(),
         ]
@@ -167,19 +183,25 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether the driver may delay the next turn to batch its input.
     pub fn can_delay_turn(&self) -> bool {
         let is_copy_due = self.next_transfer_deadline().is_some_and(|it| it <= self.context.now);
-        self.is_delivering() && !is_copy_due && !self.has_work()
+        self.is_delivering() && !is_copy_due && !self.has_work() && !self.is_awaiting_replica()
     }
 
     /// Returns whether the service takes client events and timers now.
     pub fn is_delivering(&self) -> bool {
-        self.context.is_active() && !self.is_quiescing() && self.tasks.is_some()
+        self.context.is_active() && !self.is_paused() && self.tasks.is_some()
+    }
+
+    /// Returns whether the service must get no events although the holder still runs.
+    fn is_paused(&self) -> bool {
+        self.is_quiescing() || self.is_checkpoint_pending() || self.is_blocked()
     }
 
     fn has_work(&self) -> bool {
         let has_tasks = self.tasks.as_ref().is_some_and(|tasks| !tasks.is_empty());
         self.exit_reason().is_some()
             || (has_tasks || self.context.has_queued_events()) && self.is_delivering()
-            || self.links.has_input() && !self.is_quiescing()
+            || self.links.has_input() && !self.is_paused()
+            || self.is_replica() && self.context.holder.is_promoted()
     }
 
     fn run_mailbox_tasks(&mut self) {
@@ -212,6 +234,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     for (_, id) in streams {
                         self.context.abort_by_number(id, reason);
                     }
+                }
+                Action::StartTransfer(Grant { target, .. }) | Action::Bind(target)
+                    if self.has_replica() =>
+                {
+                    self.fail_move(target.epoch, "control has not dropped the replica");
                 }
                 Action::StartTransfer(grant) => self.start_source(&grant, driver),
                 Action::Bind(placement) => match driver.bind_address(&placement) {

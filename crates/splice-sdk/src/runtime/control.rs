@@ -116,15 +116,17 @@ impl Control {
     }
 
     pub(super) fn report_linked_gateways(&self, linked_gateways: Vec<Incarnation>) {
-        if linked_gateways.is_empty() {
-            return;
+        if !linked_gateways.is_empty() {
+            self.send_heartbeat(InstanceHeartbeat { linked_gateways, ..Default::default() });
         }
+    }
+
+    pub(super) fn send_heartbeat(&self, heartbeat: InstanceHeartbeat) {
         let client = self.client.clone();
-        let heartbeat = InstanceHeartbeat { linked_gateways, ..InstanceHeartbeat::default() };
         self.runtime.spawn(async move {
             let request = client.post(path::INSTANCE_HEARTBEAT).json(&heartbeat);
             if let Err(error) = request.send_until_served::<()>().await {
-                tracing::debug!(%error, "cannot report the linked gateways");
+                tracing::debug!(%error, "cannot send a heartbeat");
             }
         });
     }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use mio::{Events, Interest, Poll, event::Event, net::TcpStream};
-use splice_api::InstanceReport;
+use splice_api::{InstanceHeartbeat, InstanceReport};
 use splice_identity::Identity;
 use splice_io::{Pacer, Stream, socket::configure_link};
 use splice_proto::{id::Incarnation, route::Placement};
@@ -16,6 +16,7 @@ use super::{
     RunError, Runtime,
     acceptor::{Acceptor, bind_listener},
     control::{Control, ControlEvent},
+    heartbeats::Heartbeats,
     socket::TlsSocket,
     token::EventSource,
 };
@@ -32,6 +33,7 @@ struct EventLoop {
     control: Control,
     acceptor: Acceptor,
     finish_file: Option<PathBuf>,
+    heartbeats: Option<Heartbeats>,
 }
 
 pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Result<(), RunError> {
@@ -54,11 +56,13 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     instance.context.clock = Some(Instant::now);
     instance.context.registry = Some(poll.registry().try_clone()?);
 
-    let mut event_loop = EventLoop { poll, control, acceptor, finish_file: startup.finish_file };
+    let mut event_loop =
+        EventLoop { poll, control, acceptor, finish_file: startup.finish_file, heartbeats: None };
     let outcome = match startup.is_terminated {
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
     };
+    event_loop.stop_heartbeats();
     let EventLoop { mut control, acceptor, .. } = event_loop;
     instance.shut_down(*outcome.as_ref().unwrap_or(&StopReason::Terminated), || {
         control.fetch_view().is_some_and(|view| view.is_service_deleted)
@@ -115,7 +119,11 @@ impl EventLoop {
             }
             let mut timeout = Duration::ZERO;
             if !self.acceptor.has_work() {
-                if instance.can_delay_turn() {
+                if let Some(end_time) = instance.get_batch_end_time() {
+                    // Unlike `poll`, this does not round up to a millisecond.
+                    let delay = end_time.saturating_duration_since(Instant::now());
+                    std::thread::sleep(delay.min(instance.context.options.max_batching_delay));
+                } else if instance.can_delay_turn() {
                     pacer.wait_for_next_turn(turn_time);
                 }
                 timeout = instance.next_deadline().saturating_duration_since(Instant::now());
@@ -131,6 +139,7 @@ impl EventLoop {
         let socket = match event.token().into() {
             EventSource::Link(link) => instance.link_socket_mut(link),
             EventSource::Channel => instance.channel_socket_mut(),
+            EventSource::Holder(index) => instance.holder_socket_mut(index),
             EventSource::Service(key) => return instance.handle_service_io(key),
             EventSource::Handshake(key) => return self.acceptor.handle_event(key, event),
             EventSource::Listener => {
@@ -156,6 +165,12 @@ impl EventLoop {
                 instance.link_socket_mut(link).zip(Some(EventSource::Link(link)))
             }
             // The handshake has checked the service, and the server name from the source's grant.
+            Identity::Instance { .. } if instance.is_replica() => {
+                let index = instance.accept_holder(socket);
+                index
+                    .and_then(|it| instance.holder_socket_mut(it))
+                    .zip(index.map(EventSource::Holder))
+            }
             Identity::Instance { .. } => {
                 instance.accept_source(socket).zip(Some(EventSource::Channel))
             }
@@ -190,6 +205,21 @@ impl Driver for EventLoop {
         let mut stream = Stream::connect_tls(socket, config, server_name)?;
         self.poll.registry().register(&mut stream, EventSource::Channel.into(), SOCKET_INTEREST)?;
         Ok(TlsSocket { stream, is_established: false })
+    }
+
+    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()> {
+        self.heartbeats = Some(Heartbeats::start(replica, &self.control.credentials)?);
+        Ok(())
+    }
+
+    fn stop_heartbeats(&mut self) {
+        self.heartbeats = None;
+    }
+
+    fn report_checkpoint_interval(&mut self, interval: Duration) {
+        let checkpoint_interval_ms = Some(interval.as_millis() as u64);
+        self.control
+            .send_heartbeat(InstanceHeartbeat { checkpoint_interval_ms, ..Default::default() });
     }
 
     fn queue_report(&mut self, report: InstanceReport) {

@@ -4,6 +4,7 @@ mod acceptor;
 mod control;
 mod event_loop;
 mod health;
+mod heartbeats;
 mod launch;
 mod socket;
 pub(crate) mod token;

@@ -187,8 +187,12 @@ impl<S: Service> Harness<S> {
     }
 
     pub(crate) fn activate_target(&mut self, service: S, target: Context) {
-        (self.service, self.context) = (service, target);
-        self.route.holder = self.route.pending.take().map(|grant| grant.target);
+        let grant = self.route.pending.take().expect("the source is frozen");
+        self.activate_instance(service, target, grant.target);
+    }
+
+    pub(super) fn activate_instance(&mut self, service: S, context: Context, holder: Placement) {
+        (self.service, self.context, self.route.holder) = (service, context, Some(holder));
         self.context.holder.handle_route(&self.route);
         self.upstream.handle_route(&self.route, self.context.now);
         self.exchange_frames();
@@ -236,7 +240,7 @@ pub(crate) fn create_upstream(boot_id: u64, route: &Route, context: &Context) ->
     Upstream::new(settings, gateway, Arc::new([]), route, context.now)
 }
 
-fn create_placement(epoch: u64) -> Placement {
+pub(super) fn create_placement(epoch: u64) -> Placement {
     Placement {
         epoch: Epoch(epoch),
         instance_id: InstanceId(epoch.into()),
@@ -245,7 +249,7 @@ fn create_placement(epoch: u64) -> Placement {
     }
 }
 
-fn create_context(epoch: u64, options: Options, now: Instant) -> Context {
+pub(super) fn create_context(epoch: u64, options: Options, now: Instant) -> Context {
     let launch = Launch {
         service_name: "test".into(),
         service_id: ServiceId(1),

@@ -1,8 +1,9 @@
-//! Runs a service without a cluster, and moves it after every event.
+//! Runs a service without a cluster, and moves it or fails it over after every event.
 //!
 //! The service runs on the SDK's own event dispatch and checkpoints, with a simulated clock.
 
 pub(crate) mod harness;
+mod replica;
 #[cfg(test)]
 mod tests;
 
@@ -21,6 +22,8 @@ use crate::{
 const MIN_CLOCK_STEP: Duration = Duration::from_micros(100);
 const MAX_CLOCK_STEP: Duration = Duration::from_secs(1);
 
+type Parts = BTreeMap<u64, Vec<u8>>;
+
 /// The client's end of a stream or QUIC connection.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Client(id::StreamId);
@@ -35,6 +38,7 @@ pub struct ServiceTester<S> {
     create_service: Box<dyn FnMut() -> S>,
     moving: Harness<S>,
     reference: Option<Harness<S>>,
+    has_replica: bool,
 }
 
 impl<S: Service> ServiceTester<S> {
@@ -48,7 +52,19 @@ impl<S: Service> ServiceTester<S> {
     /// Runs no second instance, for a service that depends on randomness or external systems.
     pub fn without_comparison(mut create_service: impl FnMut() -> S + 'static) -> Self {
         let moving = start_harness(create_service());
-        Self { create_service: Box::new(create_service), moving, reference: None }
+        Self {
+            create_service: Box::new(create_service),
+            moving,
+            reference: None,
+            has_replica: false,
+        }
+    }
+
+    /// Fails over to a replica after every event, instead of moving. A checkpoint precedes the
+    /// event and another follows it, and no move hook or `handle_stop` runs.
+    #[must_use]
+    pub fn with_replica(self) -> Self {
+        Self { has_replica: true, ..self }
     }
 
     /// Returns the instance that holds the service now.
@@ -158,6 +174,7 @@ impl<S: Service> ServiceTester<S> {
     fn move_around<R>(&mut self, deliver_event: impl Fn(&mut Harness<S>) -> R) -> R {
         let copied_parts = read_parts(&mut self.moving.service);
         self.moving.context.part_copier = Some(PartCopier::new(Vec::new(), Duration::ZERO, 0));
+        let replica = self.has_replica.then(|| self.moving.start_replica());
         if let Some(reference) = &mut self.reference {
             // Only the output of this event is compared, and not that of `handle_activate`.
             reference.clients.clone_from(&self.moving.clients);
@@ -172,20 +189,33 @@ impl<S: Service> ServiceTester<S> {
                 "the snapshot is incomplete: the moved service (left) differs from one that never moved"
             );
         }
-        self.complete_move(&copied_parts);
+        if self.moving.context.is_finishing() {
+            return result;
+        }
+        let parts = self.check_dirty_marks(&copied_parts);
+        match replica {
+            Some(mut replica) => {
+                self.moving.send_checkpoint(&mut replica);
+                self.moving.fail_over(replica, (self.create_service)());
+            }
+            None => self.complete_move(&copied_parts, parts),
+        }
         result
     }
 
-    fn complete_move(&mut self, copied_parts: &BTreeMap<u64, Vec<u8>>) {
-        let copier = self.moving.context.part_copier.take().expect("the move has started");
-        if self.moving.context.is_finishing() {
-            return;
-        }
-        let mut parts = read_parts(&mut self.moving.service);
+    /// Returns the current parts.
+    fn check_dirty_marks(&mut self, copied_parts: &Parts) -> Parts {
+        let copier = self.moving.context.part_copier.as_ref().expect("the copy has started");
+        let parts = read_parts(&mut self.moving.service);
         for key in copied_parts.keys().chain(parts.keys()) {
             let is_current = copier.is_dirty(*key) || copied_parts.get(key) == parts.get(key);
             assert!(is_current, "part {key} has changed without mark_dirty({key})");
         }
+        parts
+    }
+
+    fn complete_move(&mut self, copied_parts: &Parts, mut parts: Parts) {
+        let copier = self.moving.context.part_copier.take().expect("the copy has started");
         let (checkpoint, mut context) = self.moving.freeze_source();
         let mut service = (self.create_service)();
         service.handle_start(&mut context).expect("handle_start failed");
@@ -240,7 +270,7 @@ fn start_harness<S: Service>(service: S) -> Harness<S> {
     )
 }
 
-fn read_parts(service: &mut impl Service) -> BTreeMap<u64, Vec<u8>> {
+fn read_parts(service: &mut impl Service) -> Parts {
     let keys = service.list_parts().into_iter();
     keys.filter_map(|key| {
         let mut part = Vec::new();

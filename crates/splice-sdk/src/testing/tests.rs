@@ -11,6 +11,8 @@ enum Bug {
     None,
     MissedMarkDirty,
     IncompleteSnapshot,
+    /// Only a replica makes the service go on after a snapshot.
+    DestructiveSnapshot,
 }
 
 /// Keeps `message_count` in a part, and `tick_count` in the snapshot.
@@ -23,6 +25,9 @@ struct Counter {
 
 impl Service for Counter {
     fn snapshot(&mut self) -> Result<Vec<u8>> {
+        if self.bug == Bug::DestructiveSnapshot {
+            return Ok(vec![std::mem::take(&mut self.tick_count)]);
+        }
         Ok(vec![if self.bug == Bug::IncompleteSnapshot { 0 } else { self.tick_count }])
     }
 
@@ -73,8 +78,11 @@ impl Service for Counter {
     }
 }
 
-fn run_scenario(bug: Bug) {
-    let mut tester = ServiceTester::new(move || Counter { bug, ..Counter::default() });
+fn create_tester(bug: Bug) -> ServiceTester<Counter> {
+    ServiceTester::new(move || Counter { bug, ..Counter::default() })
+}
+
+fn run_scenario(mut tester: ServiceTester<Counter>) {
     let client = tester.connect_websocket("/", &[]).unwrap();
     tester.send_message(client, Message::Text("a"));
     tester.advance_time(Duration::from_millis(350));
@@ -84,19 +92,32 @@ fn run_scenario(bug: Bug) {
 
 #[test]
 fn correct_service_passes() {
-    run_scenario(Bug::None);
+    run_scenario(create_tester(Bug::None));
+    run_scenario(create_tester(Bug::None).with_replica());
 }
 
 #[test]
 #[should_panic(expected = "part 7 has changed without mark_dirty(7)")]
 fn missed_mark_dirty_fails() {
-    run_scenario(Bug::MissedMarkDirty);
+    run_scenario(create_tester(Bug::MissedMarkDirty));
 }
 
 #[test]
 #[should_panic(expected = "the snapshot is incomplete")]
 fn incomplete_snapshot_fails() {
-    run_scenario(Bug::IncompleteSnapshot);
+    run_scenario(create_tester(Bug::IncompleteSnapshot));
+}
+
+#[test]
+#[should_panic(expected = "part 7 has changed without mark_dirty(7)")]
+fn missed_mark_dirty_fails_with_a_replica() {
+    run_scenario(create_tester(Bug::MissedMarkDirty).with_replica());
+}
+
+#[test]
+#[should_panic(expected = "the snapshot is incomplete")]
+fn destructive_snapshot_fails_with_a_replica() {
+    run_scenario(create_tester(Bug::DestructiveSnapshot).with_replica());
 }
 
 #[test]

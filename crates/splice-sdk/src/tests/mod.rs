@@ -9,4 +9,5 @@ mod http;
 mod isolation;
 mod pings;
 mod released_formats;
+mod replicas;
 mod streams;

@@ -38,4 +38,8 @@ pub(crate) enum TransferError {
     /// Has the reason of the target's `Failed` record.
     #[error("the target cannot restore the checkpoint: {0}")]
     Rejected(String),
+    #[error("a MoveHold deferred a checkpoint for more than the freeze timeout of {0:?}")]
+    HoldTimeout(Duration),
+    #[error("no checkpoint was complete at the promotion")]
+    NoCheckpoint,
 }

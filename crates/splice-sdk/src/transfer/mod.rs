@@ -1,4 +1,5 @@
-//! The channel on which the source of a move sends its state to the target.
+//! The channel on which the source of a move sends its state to the target, and a holder its
+//! checkpoints to a replica.
 
 mod channel;
 mod difference;
@@ -7,7 +8,10 @@ mod heap;
 pub(crate) mod parts;
 mod queue_probe;
 pub(crate) mod record;
+pub(crate) mod replica;
+pub(crate) mod replicator;
 mod rounds;
+pub(crate) mod silence;
 pub(crate) mod source;
 pub(crate) mod target;
 

@@ -47,11 +47,22 @@ pub(crate) enum Kind {
     SizeHint,
     /// Entries of the stream table, ahead of the pause.
     SteadyStreams,
-    /// Ignored. It opens the TCP windows for the checkpoint.
+    /// Ignored. It opens the TCP windows for the checkpoint, or is a heartbeat to a replica.
     Padding,
     /// Output that waits for slow clients, ahead of the pause.
     Backlogs,
+    /// For a replica: the changes of the tunnels since its previous checkpoint.
+    TunnelChanges,
+    /// For a replica: the changes of the SDK's streams, queues and timers.
+    StreamChanges,
+    /// Completes a replica's checkpoint. The key is its sequence number, from 1.
+    Commit,
+    /// The replica has the checkpoint whose sequence number is the key, or none if that is 0.
+    Committed,
 }
+
+/// The kind, key and payload of a record.
+pub(crate) type OwnedRecord = (Kind, u64, Vec<u8>);
 
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) struct Record<'a> {

@@ -1,5 +1,7 @@
 //! The target's steps of a state transfer: receive, restore, stage.
 
+use std::collections::VecDeque;
+
 use splice_proto::{tunnel::CheckpointError, version::CheckpointVersion};
 
 use super::{
@@ -8,7 +10,7 @@ use super::{
     heap::prefault_heap,
     parts::SLICE_BYTES,
     queue_probe::PROBE_KEY,
-    record::{Kind, MAX_PAYLOAD_BYTES, Record},
+    record::{Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
 };
 use crate::{Activation, Context, Service, context::Resumption, instance::Socket};
 
@@ -26,6 +28,8 @@ pub(crate) struct Target {
     expected_stream_count: Option<usize>,
     /// Keeps the prefaulted heap resident.
     heap_anchor: Vec<u8>,
+    /// The records that a promoted replica has yet to apply.
+    stored_records: VecDeque<OwnedRecord>,
 }
 
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq)]
@@ -42,6 +46,25 @@ enum Step {
 }
 
 impl Target {
+    pub(crate) fn from_records(stored_records: VecDeque<OwnedRecord>) -> Self {
+        Self { stored_records, ..Self::default() }
+    }
+
+    /// Applies the records of [`Self::from_records`] until the service is busy. Returns whether the
+    /// checkpoint is restored.
+    pub(crate) fn apply_stored_records(
+        &mut self,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        loop {
+            self.poll_service(service, context)?;
+            let record = self.stored_records.pop_front_if(|_| !self.is_service_busy);
+            let Some((kind, key, payload)) = record else { return Ok(self.is_staged()) };
+            self.apply_record(Record { kind, key, payload: &payload }, service, context)?;
+        }
+    }
+
     pub(crate) fn is_staged(&self) -> bool {
         self.step == Step::Staged
     }

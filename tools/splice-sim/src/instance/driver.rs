@@ -12,7 +12,7 @@ use splice_sdk::instance::{self, Driver};
 use super::Outbox;
 use crate::{
     environment::Environment,
-    fault::Health,
+    fault::{Direction, Health},
     network::{Listener, Socket},
 };
 
@@ -49,6 +49,15 @@ impl Driver for InstanceDriver<'_> {
         Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
     }
 
+    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()> {
+        self.outbox.heartbeat_socket = Some(self.connect_target(replica)?);
+        Ok(())
+    }
+
+    fn stop_heartbeats(&mut self) {
+        self.outbox.heartbeat_socket = None;
+    }
+
     fn record_protocol_failure(&mut self, tunnel: TunnelId, _: usize) {
         panic!("P2: tunnel {tunnel} broke the protocol");
     }
@@ -65,6 +74,9 @@ impl Driver for InstanceDriver<'_> {
             }
             InstanceReport::Released { epoch, .. } => {
                 let lineage = (self.launch.service_id, self.launch.generation);
+                let is_deposed =
+                    self.environment.checker.is_deposed(lineage, self.launch.placement.epoch);
+                assert!(!is_deposed, "P9: a deposed holder released the service");
                 self.environment.checker.record_release(lineage, *epoch);
                 self.environment.count_event("releases");
             }
@@ -85,9 +97,18 @@ pub(super) struct InstanceSocket {
 }
 
 impl InstanceSocket {
+    /// Writes all of `data`, or none if the buffer is full.
+    pub fn write_whole(&mut self, data: &[u8]) {
+        self.socket.write_if_ready(|output, _| output.extend_from_slice(data));
+    }
+
     pub fn poll_network(&mut self, health: &Health, environment: &mut Environment) {
-        self.is_cut_off = environment.now_ms < health.data_cut_until_ms;
-        if self.is_open && !self.is_cut_off {
+        let is_cut = |direction| {
+            environment.now_ms < health.data_cut_until_ms
+                && health.open_direction != Some(direction)
+        };
+        self.is_cut_off = is_cut(Direction::Outbound);
+        if self.is_open && !is_cut(Direction::Inbound) {
             self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;
         }
     }

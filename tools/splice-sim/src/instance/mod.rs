@@ -8,9 +8,16 @@ use service::RandomService;
 use splice_api::{InstanceHeartbeat, InstanceReport, InstanceView, Launch};
 use splice_map::Command;
 use splice_proto::{budget::Budget, holder::HandoverStep, id::LinkId};
-use splice_sdk::{Options, instance::Driver};
+use splice_sdk::{
+    Options,
+    instance::{Driver, HEARTBEAT_INTERVAL, Socket, encode_heartbeat},
+};
 
-use crate::{control::Watch, environment::Environment, fault::Health};
+use crate::{
+    control::Watch,
+    environment::Environment,
+    fault::{Direction, Health},
+};
 
 pub struct Instance {
     pub health: Health,
@@ -28,6 +35,9 @@ pub struct Instance {
 struct Outbox {
     reports: Vec<InstanceReport>,
     heartbeat: InstanceHeartbeat,
+    /// Carries heartbeats to the replica.
+    heartbeat_socket: Option<InstanceSocket>,
+    next_heartbeat_ms: u64,
 }
 
 impl Instance {
@@ -59,14 +69,28 @@ impl Instance {
         matches!(self.core.handover_step(), Some(HandoverStep::Frozen { .. }))
     }
 
+    pub fn is_active(&self) -> bool {
+        !self.has_exited && self.core.service.is_active
+    }
+
+    pub fn is_gated(&self) -> bool {
+        self.is_active() && self.core.is_gated()
+    }
+
     /// Returns whether it runs, has no connections, and has all memory back in its budget.
     pub fn is_drained(&self) -> bool {
-        self.core.is_delivering() && self.core.service.is_idle() && self.budget.used() == 0
+        (self.core.is_delivering() || self.core.is_replica() || self.is_gated())
+            && self.core.service.is_idle()
+            && self.budget.used() == 0
     }
 
     pub fn run_step(&mut self, environment: &mut Environment) {
-        let can_reach_control = environment.can_reach_control(&self.health);
-        let view = can_reach_control.then(|| self.exchange_with_control(environment)).flatten();
+        self.send_replica_heartbeat(environment);
+        if environment.now_ms < self.health.busy_until_ms {
+            return;
+        }
+        self.core.service.is_busy = environment.draw_bool(0.3);
+        let view = self.exchange_with_control(environment);
         let driver =
             &mut InstanceDriver { launch: &self.launch, outbox: &mut self.outbox, environment };
         self.core.handle_time(driver.environment.now(), driver);
@@ -82,7 +106,9 @@ impl Instance {
             self.has_exited = true;
             return self.core.shut_down(reason, || false);
         }
-        self.core.run_task(|service, context| service.run_connections(context, environment));
+        let launch = &self.launch;
+        self.core
+            .run_task(|service, context| service.run_connections(launch, context, environment));
         self.core.run_turn(&mut InstanceDriver {
             launch: &self.launch,
             outbox: &mut self.outbox,
@@ -91,21 +117,43 @@ impl Instance {
         self.core.service.check_calls(&self.launch, environment);
     }
 
+    fn send_replica_heartbeat(&mut self, environment: &mut Environment) {
+        let Outbox { heartbeat_socket: Some(socket), next_heartbeat_ms, .. } = &mut self.outbox
+        else {
+            return;
+        };
+        socket.poll_network(&self.health, environment);
+        if *next_heartbeat_ms <= environment.now_ms && socket.is_writable() {
+            *next_heartbeat_ms = environment.now_ms + HEARTBEAT_INTERVAL.as_millis() as u64;
+            socket.write_whole(&encode_heartbeat());
+        }
+    }
+
     fn exchange_with_control(&mut self, environment: &mut Environment) -> Option<InstanceView> {
+        let is_cut = environment.now_ms < self.health.control_cut_until_ms;
+        let open_direction = self.health.open_direction.filter(|_| is_cut);
+        let health = if open_direction.is_some() { Health::default() } else { self.health };
+        if !environment.can_reach_control(&health) {
+            return None;
+        }
         let instance_id = self.launch.placement.instance_id;
-        let Outbox { reports, heartbeat } = &mut self.outbox;
-        if !reports.is_empty() {
+        let Outbox { reports, heartbeat, .. } = &mut self.outbox;
+        if !reports.is_empty() && open_direction != Some(Direction::Inbound) {
             // A report whose reply is lost is sent again.
             let reports =
                 if environment.draw_bool(0.1) { reports.clone() } else { reports.split_off(0) };
             let _ = environment.commit_command(Command::InstanceReports { instance_id, reports });
         }
         let Environment { control, now_ms, .. } = environment;
-        control.scheduler.record_instance_heartbeat(
-            instance_id,
-            std::mem::take(heartbeat),
-            *now_ms,
-        );
+        match open_direction {
+            None => control.scheduler.record_instance_heartbeat(
+                instance_id,
+                std::mem::take(heartbeat),
+                *now_ms,
+            ),
+            Some(Direction::Outbound) => return None,
+            Some(Direction::Inbound) => {}
+        }
         let view = self.watch.poll_view(|since| control.map.watch_instance(instance_id, since));
         view.expect("an instance's watch does not fail").map(|(view, _)| view)
     }
@@ -119,6 +167,7 @@ impl Instance {
             for (gateway_name, socket) in listeners.flat_map(|it| it.accept_queue.drain(..)) {
                 match gateway_name {
                     Some(name) => self.links.push(self.core.accept_link(name, socket.into())),
+                    None if self.core.is_replica() => _ = self.core.accept_holder(socket.into()),
                     None => _ = self.core.accept_source(socket.into()),
                 }
             }
@@ -127,6 +176,11 @@ impl Instance {
             let socket = self.core.link_socket_mut(link);
             socket.map(|socket| socket.poll_network(&health, environment)).is_some()
         });
+        for index in 0..2 {
+            if let Some(socket) = self.core.holder_socket_mut(index) {
+                socket.poll_network(&health, environment);
+            }
+        }
         if let Some(socket) = self.core.channel_socket_mut() {
             socket.poll_network(&health, environment);
         }

@@ -14,11 +14,15 @@ use crate::{checker::Side, environment::Environment};
 pub(super) struct RandomService {
     /// By stream or connection id. They travel as keyed parts, or else in the snapshot.
     endpoints: BTreeMap<u64, Endpoint>,
+    /// The events and actions of this service's lineage that its state covers.
+    step_count: usize,
     has_parts: bool,
-    /// The pause of a move waits while this is set.
-    is_busy: bool,
+    /// The pause of a move or a checkpoint, and a restore, wait while this is set.
+    pub is_busy: bool,
+    /// A checkpoint waits for the service, so it must get no event.
+    is_quiescing: bool,
     /// True from activation or abort until the freeze, according to the checked calls.
-    is_active: bool,
+    pub is_active: bool,
     /// The SDK contains a handler's panic, so handlers only record what the checker must see.
     calls: Vec<Call>,
 }
@@ -33,7 +37,11 @@ struct Endpoint {
 }
 
 enum Call {
-    Activate,
+    Activate {
+        step_count: usize,
+    },
+    /// Whether a checkpoint waits for the service.
+    Quiesce(bool),
     Freeze,
     Abort,
     Client(Option<Endpoint>, ClientEvent),
@@ -61,8 +69,17 @@ impl RandomService {
         let lineage = (launch.service_id, launch.generation);
         for call in self.calls.drain(..) {
             match call {
-                Call::Activate => {
+                _ if environment.checker.is_deposed(lineage, launch.placement.epoch) => {}
+                Call::Activate { step_count } => {
                     self.is_active = true;
+                    if launch.is_replica {
+                        let checker = &mut environment.checker;
+                        checker.check_promotion(lineage, &launch.placement);
+                        if checker.check_failover(lineage, launch.placement.epoch, step_count) > 0 {
+                            environment.count_event("failovers that undo steps");
+                        }
+                        environment.count_event("failovers");
+                    }
                     let is_first =
                         environment.checker.check_activation(lineage, launch.placement.epoch);
                     if is_first && launch.generation.0 > 1 {
@@ -70,18 +87,34 @@ impl RandomService {
                     }
                 }
                 Call::Freeze => self.is_active = false,
+                Call::Quiesce(is_quiescing) => self.is_quiescing = is_quiescing,
                 Call::Abort => self.is_active = true,
                 Call::Client(endpoint, event) => {
                     assert!(self.is_active, "P1: an inactive or frozen service got an event");
+                    assert!(!self.is_quiescing, "P9: a service got an event inside a checkpoint");
                     let endpoint = endpoint.expect("P2: an event for a client that is not open");
+                    environment.checker.record_step(lineage, endpoint.connection_index);
+                    environment.checker.history.event_times_ms.insert(lineage, environment.now_ms);
                     check_event(endpoint, event, launch, environment);
                 }
             }
         }
     }
 
-    pub fn run_connections(&mut self, context: &mut Context, environment: &mut Environment) {
-        self.is_busy = environment.draw_bool(0.3);
+    pub fn run_connections(
+        &mut self,
+        launch: &Launch,
+        context: &mut Context,
+        environment: &mut Environment,
+    ) {
+        let lineage = (launch.service_id, launch.generation);
+        if environment.checker.is_deposed(lineage, launch.placement.epoch) {
+            return context.broadcast(self.endpoints.keys().copied().map(StreamId), "deposed");
+        }
+        for endpoint in self.endpoints.values() {
+            self.step_count += 1;
+            environment.checker.record_step(lineage, endpoint.connection_index);
+        }
         if environment.draw_bool(0.05) {
             let data = environment.draw_payload(usize::MAX);
             context.broadcast(self.endpoints.keys().copied().map(StreamId), &data);
@@ -98,6 +131,7 @@ impl RandomService {
     }
 
     fn record_event(&mut self, id: u64, event: ClientEvent) {
+        self.step_count += 1;
         self.calls.push(Call::Client(self.endpoints.get(&id).copied(), event));
     }
 
@@ -150,11 +184,13 @@ impl Endpoint {
 
 impl Service for RandomService {
     fn snapshot(&mut self) -> Result<Vec<u8>> {
-        Ok(postcard::to_vec(&(!self.has_parts).then_some(&self.endpoints))?)
+        Ok(postcard::to_vec(&(self.step_count, (!self.has_parts).then_some(&self.endpoints)))?)
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result {
-        if let Some(endpoints) = postcard::from_bytes(snapshot)? {
+        let endpoints;
+        (self.step_count, endpoints) = postcard::from_bytes(snapshot)?;
+        if let Some(endpoints) = endpoints {
             self.endpoints = endpoints;
         }
         Ok(())
@@ -186,8 +222,21 @@ impl Service for RandomService {
         Poll::Ready(Ok(()))
     }
 
+    fn poll_checkpoint(&mut self, _: &mut Context) -> Poll<Result> {
+        self.calls.push(Call::Quiesce(self.is_busy));
+        if self.is_busy { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
+        if self.is_busy { Poll::Pending } else { Poll::Ready(Ok(())) }
+    }
+
+    fn handle_replication(&mut self, _: &mut Context, _: bool) {
+        self.calls.push(Call::Quiesce(false));
+    }
+
     fn handle_activate(&mut self, _: &mut Context, _: Activation) {
-        self.calls.push(Call::Activate);
+        self.calls.push(Call::Activate { step_count: self.step_count });
     }
 
     fn handle_abort(&mut self, _: &mut Context) {

@@ -1,0 +1,107 @@
+//! What has changed in the streams, queues and timers since a replica's last checkpoint, and the
+//! replica's copy of them.
+
+use std::{hash::Hash, time::Instant};
+
+use rustc_hash::FxHashMap;
+use splice_proto::change_map::ChangeMap;
+
+use super::{Context, keepalive::KeepaliveSnapshot, queues::QueueSnapshot, table::StreamTable};
+use crate::{ClientId, timers::Timers, transfer::Result};
+
+/// The keys of the timers and of the queues that are gone. A `Streams` record follows them.
+type Removals = (Vec<u64>, Vec<ClientId>);
+
+/// The holder's state as of the last checkpoint that a replica has applied.
+#[derive(Default)]
+pub(crate) struct StreamCopies {
+    table: StreamTable,
+    /// Delays become deadlines on receipt, so a timer also runs down while no checkpoint names it.
+    timers: Timers,
+    queues: QueueSnapshot,
+    keepalive: KeepaliveSnapshot,
+}
+
+impl Context {
+    /// Asks for a checkpoint within about 100 ms, if the service has a replica.
+    ///
+    /// Handlers, mailbox closures, output and [`mark_dirty`](Self::mark_dirty) imply it. Call it for
+    /// state that changes elsewhere, such as in [`handle_io`](crate::Service::handle_io).
+    #[inline]
+    pub fn request_checkpoint(&mut self) {
+        self.has_service_changes = true;
+    }
+
+    /// Returns whether the replica's snapshot may no longer match the streams and timers.
+    pub(crate) fn has_changes(&self) -> bool {
+        self.has_service_changes
+            || self.table.streams.has_changes()
+            || self.table.connections.has_changes()
+            || self.timers.has_changes()
+            || self.holder.has_stream_changes()
+    }
+
+    /// Encodes the changes since the last call, or everything on the first.
+    pub(crate) fn encode_stream_changes(&mut self) -> Result<Vec<u8>> {
+        let (stream_ids, removed_streams) = split_changed_keys(&mut self.table.streams);
+        let (connection_ids, removed_connections) = split_changed_keys(&mut self.table.connections);
+        let (client_ids, removed_queues) = split_changed_keys(self.queues.get_snapshot_mut());
+        let (timers, removed_timers) = self.timers.take_changes(self.now);
+        let removed_ids = removed_streams.iter().map(|id| id.0);
+        let removed_ids: Vec<_> =
+            removed_ids.chain(removed_connections.iter().map(|id| id.0)).collect();
+        let entries = (
+            select_entries(&self.table.streams, &stream_ids),
+            select_entries(&self.table.connections, &connection_ids),
+        );
+        let queues = select_entries(self.queues.get_snapshot(), &client_ids);
+        let keepalive = self.keepalive.create_snapshot(self.now);
+        let mut output = postcard::to_vec::<Removals>(&(removed_timers, removed_queues))?;
+        self.table.write_record((entries, &removed_ids, timers, queues, keepalive), &mut output)?;
+        Ok(output)
+    }
+
+    pub(crate) fn stop_tracking(&mut self) {
+        self.holder.stop_tracking();
+        self.table.streams.stop_tracking();
+        self.table.connections.stop_tracking();
+        self.queues.get_snapshot_mut().stop_tracking();
+        self.timers.stop_tracking();
+    }
+}
+
+impl StreamCopies {
+    pub(crate) fn apply_changes(&mut self, input: &[u8], now: Instant) -> Result {
+        let ((removed_timers, removed_queues), record): (Removals, _) =
+            postcard::take_from_bytes(input)?;
+        let ((streams, connections), timers, queues, keepalive) = self.table.read_record(record)?;
+        self.table.streams.extend(streams);
+        self.table.connections.extend(connections);
+        removed_timers.into_iter().for_each(|key| self.timers.cancel(key));
+        timers.into_iter().for_each(|(key, delay)| self.timers.set(key, now, delay));
+        removed_queues.iter().for_each(|client| drop(self.queues.remove(client)));
+        self.queues.extend(queues);
+        self.keepalive = keepalive;
+        Ok(())
+    }
+
+    /// Returns the `Streams` record of a move that has copied nothing ahead.
+    pub(crate) fn into_record(self, now: Instant) -> Result<Vec<u8>> {
+        let (entries, mut output) = ((&*self.table.streams, &*self.table.connections), Vec::new());
+        let fields = (entries, &[][..], self.timers.snapshot(now), self.queues, self.keepalive);
+        self.table.write_record(fields, &mut output)?;
+        Ok(output)
+    }
+}
+
+/// Returns the changed keys that have an entry, and those that have none.
+fn split_changed_keys<K: Copy + Eq + Hash, V>(map: &mut ChangeMap<K, V>) -> (Vec<K>, Vec<K>) {
+    map.take_changed_keys().into_iter().partition(|key| map.contains_key(key))
+}
+
+fn select_entries<'a, K: Eq + Hash, V>(
+    map: &'a FxHashMap<K, V>,
+    keys: &[K],
+) -> Vec<(&'a K, &'a V)> {
+    keys.iter().filter_map(|key| map.get_key_value(key)).collect()
+}

@@ -1,0 +1,230 @@
+//! Connects a holder's [`Replicator`] to the gate of its links and to control.
+//!
+//! The first checkpoint closes the gate. From then on output leaves only after the replica has
+//! acknowledged a checkpoint that covers it, until control records that the replica is dropped.
+
+use std::time::{Duration, Instant};
+
+use splice_api::{InstanceReport, InstanceView, SLOW_CHECKPOINT_INTERVAL_MS};
+use splice_proto::{
+    id::{Epoch, MapVersion},
+    route::Placement,
+};
+
+use super::{Driver, Instance, Socket};
+use crate::{
+    Service,
+    transfer::{Channel, Result, TransferError, replicator::Replicator, silence::REQUEST_INTERVAL},
+};
+
+/// While it reads no link, a holder shows its gateways this often that it is alive.
+const KEEPALIVE_INTERVAL: Duration = Duration::from_millis(250);
+const SLOW_INTERVAL: Duration = Duration::from_millis(SLOW_CHECKPOINT_INTERVAL_MS);
+/// A slow checkpoint interval is reported this often, because a new leader does not know it.
+const INTERVAL_REPORT_PERIOD: Duration = Duration::from_secs(5);
+
+/// A holder's relation to its replicas.
+#[derive(Default)]
+pub(super) struct Replication {
+    /// The replica in control's view, until replication to it starts.
+    next_replica: Option<Placement>,
+    /// The epoch of the last replica to which replication has started.
+    epoch: Epoch,
+    /// `None` without a replica, and after a failure.
+    replicator: Option<Replicator>,
+    /// Why the replica of `epoch` failed, until it is dropped.
+    failure: Option<String>,
+    next_request_time: Option<Instant>,
+    /// When the pause began, or the last keepalive was sent.
+    keepalive_time: Option<Instant>,
+    is_in_sync: bool,
+    is_interval_slow: bool,
+    next_interval_report_time: Option<Instant>,
+    /// The last view asked whether the service supports replicas.
+    is_support_requested: bool,
+    answered_query: Option<MapVersion>,
+}
+
+impl<S: Service, K: Socket> Instance<S, K> {
+    /// Returns whether output waits for a replica.
+    pub fn is_gated(&self) -> bool {
+        self.links.is_gated()
+    }
+
+    /// Returns until when the driver may sleep at no cost in latency: output waits for the next
+    /// checkpoint, and so would that of any input.
+    pub fn get_batch_end_time(&self) -> Option<Instant> {
+        let replicator = self.replication.replicator.as_ref()?;
+        let is_waiting = self.context.holder.links_with_output().next().is_some();
+        replicator.get_due_time(&self.context).filter(|_| is_waiting && !self.is_awaiting_replica())
+    }
+
+    pub(super) fn is_awaiting_replica(&self) -> bool {
+        self.replication.replicator.as_ref().is_some_and(|it| it.get_block_time().is_some())
+    }
+
+    /// Returns whether the replica is so late that the service must get no events.
+    pub(super) fn is_blocked(&self) -> bool {
+        match &self.replication.replicator {
+            Some(replicator) => {
+                replicator.get_block_time().is_some_and(|it| it <= self.context.now)
+            }
+            None => self.is_gated(),
+        }
+    }
+
+    pub(super) fn is_checkpoint_pending(&self) -> bool {
+        self.replication.replicator.as_ref().is_some_and(Replicator::is_quiescing)
+    }
+
+    /// Call it before the view's route, whose move needs the gate open.
+    pub(super) fn handle_replica_view(&mut self, view: &InstanceView, driver: &mut impl Driver) {
+        if let Some(query) = view.replica_query
+            && self.replication.answered_query.replace(query) != Some(query)
+        {
+            driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
+        }
+        let was_requested = self.replication.is_support_requested;
+        self.replication.is_support_requested = view.should_report_replica_support;
+        if view.should_report_replica_support && !was_requested {
+            let options = &self.context.options;
+            let refusal = options.replica_refusal.clone().or_else(|| options.move_refusal.clone());
+            driver.queue_report(InstanceReport::ReplicaSupport { refusal });
+        }
+        let instance_id = self.context.holder.placement().instance_id;
+        let holder = view.route.as_ref().and_then(|route| route.holder);
+        if holder.is_none_or(|holder| holder.instance_id != instance_id) {
+            return;
+        }
+        let replication = &mut self.replication;
+        replication.next_replica = view.replica.filter(|it| it.epoch > replication.epoch);
+        // Control has no way to promote a replica for which the gate has never closed.
+        let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
+        if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
+            self.stop_replicator(driver);
+            self.replication.failure = None;
+            self.links.open_gate();
+        }
+    }
+
+    /// Sends the output that the replica's acknowledgements release.
+    pub(super) fn read_acknowledgements(&mut self, driver: &mut impl Driver) {
+        let Self { replication, context, read_buffer, channel: Some(channel), .. } = self else {
+            return;
+        };
+        let Some(replicator) = &mut replication.replicator else { return };
+        match replicator.read_answers(channel, read_buffer, context) {
+            Ok(None) => {}
+            Ok(Some(sequence)) => {
+                if !std::mem::replace(&mut replication.is_in_sync, true) {
+                    driver.queue_report(InstanceReport::ReplicaInSync { epoch: replication.epoch });
+                }
+                self.links.release_output(sequence);
+                self.write_links();
+            }
+            Err(error) => self.fail_replication(error, driver),
+        }
+    }
+
+    /// Starts replication, takes a checkpoint if one is due, and reports a lost replica.
+    pub(super) fn advance_replication(&mut self, driver: &mut impl Driver<Socket = K>) {
+        let result = self.start_replicator(driver).and_then(|()| self.advance_replicator(driver));
+        result.unwrap_or_else(|error| self.fail_replication(error, driver));
+
+        let (now, is_gated) = (self.context.now, self.is_gated());
+        let Replication { replicator, failure, next_request_time, epoch, .. } =
+            &mut self.replication;
+        let silence = replicator.as_mut().and_then(|replicator| replicator.poll_silence(now));
+        if failure.is_none() && silence.is_none() {
+            *next_request_time = None;
+        } else if *next_request_time <= Some(now) {
+            *next_request_time = Some(now + REQUEST_INTERVAL);
+            let silence = silence.map(|timeout| format!("the replica was silent for {timeout:?}"));
+            let reason = failure.clone().or(silence).unwrap_or_default();
+            tracing::warn!(%epoch, reason, is_gated, "asking control to drop the replica");
+            driver.queue_report(InstanceReport::ReplicaLost { epoch: *epoch, reason });
+        }
+
+        if !self.is_blocked() && !self.is_checkpoint_pending() {
+            self.replication.keepalive_time = None;
+        } else if *self.replication.keepalive_time.get_or_insert(now) + KEEPALIVE_INTERVAL <= now {
+            self.replication.keepalive_time = Some(now);
+            self.links.send_keepalives(&self.context.holder.extend_link_timeouts());
+        }
+    }
+
+    pub(super) fn next_replication_deadline(&self) -> Option<Instant> {
+        let Replication { replicator, next_request_time, keepalive_time, .. } = &self.replication;
+        let channel = replicator.as_ref().zip(self.channel.as_ref());
+        let deadline =
+            channel.map(|(it, channel)| it.next_deadline(&channel.socket, &self.context));
+        let keepalive_time = keepalive_time.map(|time| time + KEEPALIVE_INTERVAL);
+        [deadline, *next_request_time, keepalive_time].into_iter().flatten().min()
+    }
+
+    /// Returns whether a move or readdress must wait, because a replica could still be promoted.
+    pub(super) fn has_replica(&self) -> bool {
+        self.is_gated() || self.replication.replicator.is_some()
+    }
+
+    fn start_replicator(&mut self, driver: &mut impl Driver<Socket = K>) -> Result {
+        if self.replication.next_replica.is_none() || self.has_replica() {
+            return Ok(());
+        }
+        let can_start = self.is_delivering() && self.source.is_none();
+        let Some(replica) = self.replication.next_replica.take_if(|_| can_start) else {
+            return Ok(());
+        };
+        (self.replication.epoch, self.replication.is_in_sync) = (replica.epoch, false);
+        self.channel = Some(Channel::new(driver.connect_target(&replica)?));
+        driver.start_heartbeats(&replica)?;
+        self.replication.replicator =
+            Some(Replicator::start(replica, &mut self.service, &mut self.context)?);
+        Ok(())
+    }
+
+    fn advance_replicator(&mut self, driver: &mut impl Driver<Socket = K>) -> Result {
+        let Self { replication, service, context, tasks, links, channel: Some(channel), .. } = self
+        else {
+            return Ok(());
+        };
+        let Some(replicator) = &mut replication.replicator else { return Ok(()) };
+        // No checkpoint can represent a finish, so its output waits until the replica is dropped.
+        let tasks = tasks.as_mut().filter(|_| !context.is_finishing());
+        let tasks = tasks.ok_or(TransferError::Finished)?;
+        if !replicator.advance(channel, service, context)? {
+            return Ok(());
+        }
+        if replicator.is_quiescing() {
+            context.move_holds.is_pause_waiting = true;
+            context.run_tasks(service, tasks);
+        }
+        if replicator.poll_checkpoint(links.next_sequence(), channel, service, context)? {
+            links.hold_output(&mut context.holder);
+            let (is_slow, now) = (replicator.interval() > SLOW_INTERVAL, context.now);
+            if (is_slow || replication.is_interval_slow)
+                && replication.next_interval_report_time <= Some(now)
+            {
+                replication.is_interval_slow = is_slow;
+                replication.next_interval_report_time = Some(now + INTERVAL_REPORT_PERIOD);
+                driver.report_checkpoint_interval(replicator.interval());
+            }
+        }
+        Ok(())
+    }
+
+    /// Leaves the gate as it is: only control's view opens it.
+    fn fail_replication(&mut self, error: TransferError, driver: &mut impl Driver) {
+        self.replication.failure = Some(error.to_string());
+        self.channel = None;
+        driver.stop_heartbeats();
+        self.replication.replicator = None;
+        Replicator::stop(&mut self.service, &mut self.context);
+    }
+
+    fn stop_replicator(&mut self, driver: &mut impl Driver) {
+        if self.replication.replicator.is_some() {
+            self.fail_replication(TransferError::Finished, driver);
+        }
+    }
+}

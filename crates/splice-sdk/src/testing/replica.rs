@@ -1,0 +1,66 @@
+//! Gives a harness a replica, and fails over to it.
+
+use std::time::Duration;
+
+use splice_proto::route::Placement;
+
+use super::harness::{Harness, create_context, create_placement};
+use crate::{
+    Service,
+    transfer::{
+        parts::PartCopier,
+        record::{FORMAT_VERSION, Kind, RecordReader, RecordWriter},
+        replica::CheckpointStore,
+        replicator::write_own_changes,
+        target::Target,
+    },
+};
+
+pub(crate) struct TestReplica {
+    placement: Placement,
+    store: CheckpointStore,
+}
+
+impl<S: Service> Harness<S> {
+    /// Returns a replica that has a first checkpoint.
+    pub(crate) fn start_replica(&mut self) -> TestReplica {
+        let placement = create_placement(self.context.holder.placement().epoch.0 + 1);
+        let mut replica = TestReplica { placement, store: CheckpointStore::default() };
+        let epoch_bytes = placement.epoch.0.to_le_bytes();
+        self.context.record_writer = RecordWriter::default();
+        self.context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch_bytes);
+        let keys = self.service.list_parts();
+        self.context.part_copier = Some(PartCopier::new(keys, Duration::ZERO, 0));
+        self.send_checkpoint(&mut replica);
+        replica
+    }
+
+    /// Sends what has changed, and returns its size in bytes.
+    pub(crate) fn send_checkpoint(&mut self, replica: &mut TestReplica) -> usize {
+        let Self { service, context, .. } = self;
+        let copier = context.part_copier.as_mut().expect("the replica has started");
+        let writer = &mut context.record_writer;
+        while copier.copy_next_part(service, writer).expect("snapshot_part failed") {}
+        writer.push(Kind::Snapshot, 0, &service.snapshot().expect("snapshot failed"));
+        write_own_changes(&replica.placement, context).expect("the SDK's state has an encoding");
+        context.record_writer.push(Kind::Commit, 1, &[]);
+        let writer = std::mem::take(&mut context.record_writer);
+        let (mut reader, mut input) = (RecordReader::default(), writer.peek_output());
+        while let Some(record) = reader.read_record(&mut input).expect("the records are intact") {
+            let result = replica.store.handle_record(record, replica.placement.epoch, context.now);
+            result.expect("the replica refused a record");
+        }
+        writer.backlog_bytes()
+    }
+
+    /// Discards the holder, and continues with `service` from the replica's last checkpoint.
+    pub(crate) fn fail_over(&mut self, replica: TestReplica, mut service: S) {
+        let (epoch, now) = (replica.placement.epoch, self.context.now);
+        let mut context = create_context(epoch.0, self.context.options.clone(), now);
+        service.handle_start(&mut context).expect("handle_start failed");
+        let records = replica.store.into_records(epoch, now).expect("a checkpoint is complete");
+        let result = Target::from_records(records).apply_stored_records(&mut service, &mut context);
+        assert!(result.expect("restore failed"), "poll_restore is pending");
+        self.activate_instance(service, context, replica.placement);
+    }
+}

@@ -1,0 +1,282 @@
+//! What a holder sends to its replica: parts ahead, and then pipelined, incremental checkpoints.
+//!
+//! See `journal/replica-data-path.md`.
+
+use std::{
+    collections::VecDeque,
+    mem,
+    time::{Duration, Instant},
+};
+
+use splice_proto::route::Placement;
+
+use super::{
+    Channel, Result, TransferError,
+    parts::{PartCopier, SLICE_BYTES},
+    record::{FORMAT_VERSION, Kind, RecordWriter},
+    silence::SilenceTimer,
+    source::read_service_state,
+};
+use crate::{Context, Service, instance::Socket};
+
+const MIN_INTERVAL: Duration = Duration::from_millis(2);
+/// The interval is at least this many times the duration of a snapshot.
+const SNAPSHOT_DURATION_MULTIPLE: u32 = 5;
+/// The interval is at least the time to send a snapshot and the stream table's changes at this rate.
+const SNAPSHOT_BYTES_PER_SECOND: f64 = 25e6;
+/// The interval while the service changes its state and no output waits.
+const LAZY_INTERVAL: Duration = Duration::from_millis(100);
+/// The holder delivers no events once it has waited this long for an acknowledgement.
+const BLOCK_DELAY: Duration = Duration::from_millis(50);
+/// The replica counts as lost after this silence while a checkpoint is unacknowledged.
+const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(200);
+/// The same, while no client waits for it.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// An error from any method means that the replica must be dropped.
+pub(crate) struct Replicator {
+    replica: Placement,
+    step: Step,
+    /// The sequence number and send time of each unacknowledged checkpoint.
+    unacknowledged: VecDeque<(u64, Instant)>,
+    acknowledgement_time: Instant,
+    silence_timer: SilenceTimer,
+    /// `None` until the first checkpoint.
+    checkpoint_time: Option<Instant>,
+    interval: Duration,
+    /// The shortest one counts, so that a preemption does not lengthen the interval.
+    snapshot_durations: [Duration; 4],
+    /// The snapshot that the replica has.
+    snapshot: Option<Vec<u8>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Step {
+    AwaitingService,
+    CopyingParts,
+    Running,
+    /// The service gets no events until it has no work in progress.
+    Quiescing {
+        pause_time: Instant,
+    },
+}
+
+impl Replicator {
+    pub(crate) fn start(
+        replica: Placement,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<Self> {
+        let keys = read_service_state(|| Ok(service.list_parts()))?;
+        context.record_writer.push(Kind::Hello, FORMAT_VERSION, &replica.epoch.0.to_le_bytes());
+        context.part_copier = Some(PartCopier::new(keys, context.options.copy_ahead_duration, 0));
+        let replicator = Self {
+            replica,
+            step: Step::AwaitingService,
+            unacknowledged: VecDeque::new(),
+            acknowledgement_time: context.now,
+            silence_timer: SilenceTimer::new(context.now),
+            checkpoint_time: None,
+            interval: MIN_INTERVAL,
+            snapshot_durations: [Duration::ZERO; 4],
+            snapshot: None,
+        };
+        // Backlogs can be large, so they too are copied before any client waits.
+        write_own_changes(&replica, context)?;
+        service.handle_replication(context, true);
+        Ok(replicator)
+    }
+
+    /// Returns the least time between two checkpoints.
+    pub(crate) fn interval(&self) -> Duration {
+        self.interval
+    }
+
+    pub(crate) fn is_quiescing(&self) -> bool {
+        matches!(self.step, Step::Quiescing { .. })
+    }
+
+    /// Returns from when the service must get no events, unless an acknowledgement arrives.
+    pub(crate) fn get_block_time(&self) -> Option<Instant> {
+        let &(_, send_time) = self.unacknowledged.front()?;
+        Some(send_time.max(self.acknowledgement_time) + BLOCK_DELAY)
+    }
+
+    /// Returns when the next checkpoint is due, if it waits only for time to pass.
+    pub(crate) fn get_due_time(&self, context: &Context) -> Option<Instant> {
+        if self.step != Step::Running || context.record_writer.backlog_bytes() > 0 {
+            return None;
+        }
+        let Some(checkpoint_time) = self.checkpoint_time else { return Some(context.now) };
+        if context.holder.links_with_output().next().is_some() {
+            return Some(checkpoint_time + self.interval);
+        }
+        context.has_service_changes.then(|| checkpoint_time + self.interval.max(LAZY_INTERVAL))
+    }
+
+    pub(crate) fn next_deadline(&self, socket: &impl Socket, context: &Context) -> Instant {
+        if socket.is_readable() || socket.is_writable() && context.record_writer.backlog_bytes() > 0
+        {
+            return context.now;
+        }
+        let step_deadline = match (self.step, &context.part_copier) {
+            (Step::CopyingParts, Some(copier)) if socket.is_writable() => {
+                copier.next_slice_time(context.now)
+            }
+            (Step::Quiescing { .. }, _) => {
+                context.move_holds.get_poll_delay().map(|delay| context.now + delay)
+            }
+            _ => self.get_due_time(context),
+        };
+        let silence_deadline = self.silence_timer.next_deadline(self.get_timeout());
+        step_deadline.map_or(silence_deadline, |deadline| deadline.min(silence_deadline))
+    }
+
+    /// Reads the replica's answers, and returns the newest checkpoint that they acknowledge.
+    pub(crate) fn read_answers<K: Socket>(
+        &mut self,
+        channel: &mut Channel<K>,
+        buffer: &mut K::Buffer,
+        context: &mut Context,
+    ) -> Result<Option<u64>> {
+        let (now, mut committed_sequence) = (context.now, None);
+        channel.read_records(buffer, |record| {
+            self.silence_timer = SilenceTimer::new(now);
+            match (record.kind, &mut context.part_copier) {
+                (Kind::Committed, _) => {
+                    while let Some((sequence, _)) =
+                        self.unacknowledged.pop_front_if(|(sequence, _)| *sequence <= record.key)
+                    {
+                        (committed_sequence, self.acknowledgement_time) = (Some(sequence), now);
+                    }
+                }
+                (Kind::Synced, Some(copier)) => copier.handle_synced(now),
+                (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
+            }
+            Ok(())
+        })?;
+        Ok(committed_sequence)
+    }
+
+    /// Returns the timeout if the replica has been silent for it. It may still recover.
+    pub(crate) fn poll_silence(&mut self, now: Instant) -> Option<Duration> {
+        let timeout = self.get_timeout();
+        self.silence_timer.update(now, timeout).then_some(timeout)
+    }
+
+    /// Writes waiting records and copies one slice ahead. Returns whether a checkpoint is due.
+    pub(crate) fn advance(
+        &mut self,
+        channel: &mut Channel<impl Socket>,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        if self.step == Step::AwaitingService
+            && service.poll_prepare(context).map_err(TransferError::Snapshot)?.is_ready()
+        {
+            self.step = Step::CopyingParts;
+        }
+        channel.write_records(&mut context.record_writer)?;
+        if self.step == Step::CopyingParts && context.record_writer.backlog_bytes() == 0 {
+            let read_clock = context.get_clock();
+            match context.part_copier.as_mut().filter(|copier| !copier.is_ready()) {
+                Some(copier) => {
+                    copier.copy_slice(service, &mut context.record_writer, read_clock)?
+                }
+                None => self.step = Step::Running,
+            }
+            channel.write_records(&mut context.record_writer)?;
+        }
+        let Some(due_time) = self.get_due_time(context) else { return Ok(self.is_quiescing()) };
+        let now = context.read_clock();
+        // An answer to a ping needs a checkpoint too, but no new snapshot.
+        if due_time <= now && (self.snapshot.is_none() || context.has_changes()) {
+            self.step = Step::Quiescing { pause_time: now };
+        }
+        Ok(due_time <= now)
+    }
+
+    /// Takes the checkpoint that is due, unless the service has work in progress. Returns whether
+    /// it did. The checkpoint covers all output so far.
+    pub(crate) fn poll_checkpoint(
+        &mut self,
+        sequence: u64,
+        channel: &mut Channel<impl Socket>,
+        service: &mut impl Service,
+        context: &mut Context,
+    ) -> Result<bool> {
+        let (mut start_time, mut snapshot_bytes) = (context.read_clock(), 0);
+        if let Step::Quiescing { pause_time } = self.step {
+            if context.move_holds.is_pause_waiting {
+                let timeout = context.options.freeze_timeout;
+                let is_expired = context.now >= pause_time + timeout;
+                return if is_expired {
+                    Err(TransferError::HoldTimeout(timeout))
+                } else {
+                    Ok(false)
+                };
+            }
+            if read_service_state(|| Ok(service.poll_checkpoint(context)?.is_pending()))? {
+                return Ok(false);
+            }
+            let snapshot = read_service_state(|| service.snapshot())?;
+            self.snapshot_durations.rotate_right(1);
+            self.snapshot_durations[0] = context.read_clock() - pause_time;
+            if self.snapshot.as_ref() != Some(&snapshot) {
+                snapshot_bytes = snapshot.len();
+                context.record_writer.push(Kind::Snapshot, 0, self.snapshot.insert(snapshot));
+            }
+            if let Some(copier) = &mut context.part_copier {
+                while copier.copy_next_part(service, &mut context.record_writer)? {
+                    if context.record_writer.backlog_bytes() >= SLICE_BYTES {
+                        channel.write_records(&mut context.record_writer)?;
+                    }
+                }
+            }
+            (self.step, start_time, context.has_service_changes) =
+                (Step::Running, pause_time, false);
+        }
+        if context.is_finishing() {
+            return Err(TransferError::Finished);
+        }
+        let state_bytes = snapshot_bytes + write_own_changes(&self.replica, context)?;
+        context.record_writer.push(Kind::Commit, sequence, &[]);
+        channel.write_records(&mut context.record_writer)?;
+
+        let snapshot_duration = self.snapshot_durations.into_iter().min().unwrap_or_default();
+        self.interval = Duration::from_secs_f64(state_bytes as f64 / SNAPSHOT_BYTES_PER_SECOND)
+            .max(SNAPSHOT_DURATION_MULTIPLE * snapshot_duration)
+            .max(MIN_INTERVAL);
+        self.checkpoint_time = Some(start_time);
+        let now = context.read_clock();
+        if self.unacknowledged.is_empty() {
+            self.silence_timer = SilenceTimer::new(now);
+        }
+        self.unacknowledged.push_back((sequence, now));
+        Ok(true)
+    }
+
+    /// Ends the tracking of changes, and tells the service.
+    pub(crate) fn stop(service: &mut impl Service, context: &mut Context) {
+        context.stop_tracking();
+        context.move_holds.is_pause_waiting = false;
+        context.record_writer = RecordWriter::default();
+        if mem::take(&mut context.part_copier).is_some() {
+            service.handle_replication(context, false);
+        }
+    }
+
+    fn get_timeout(&self) -> Duration {
+        if self.unacknowledged.is_empty() { IDLE_TIMEOUT } else { ACKNOWLEDGEMENT_TIMEOUT }
+    }
+}
+
+/// Writes the changes of the tunnels and of the stream table, and returns the size of the latter.
+pub(crate) fn write_own_changes(replica: &Placement, context: &mut Context) -> Result<usize> {
+    let mut tunnels = Vec::with_capacity(4096);
+    context.holder.write_changes(replica, &mut tunnels);
+    context.record_writer.push(Kind::TunnelChanges, 0, &tunnels);
+    let streams = context.encode_stream_changes()?;
+    context.record_writer.push(Kind::StreamChanges, 0, &streams);
+    Ok(streams.len())
+}

@@ -1,0 +1,196 @@
+//! Fails one host at a time while every replica is in sync, which must cost no service its state.
+
+use splice_api::{ReplicaState, Service};
+use splice_proto::id::{InstanceId, ServiceId};
+
+use crate::{
+    fault::{Direction, Health},
+    world::World,
+};
+
+const ROUND_COUNT: usize = 3;
+/// Steps are short against the timeouts of replicas.
+pub const MAX_STEP_MS: usize = 12;
+/// Every replica is in sync within this time after the last fault.
+const PROTECTION_TIMEOUT_MS: u64 = 30_000;
+/// After this long with the same instances, no earlier fault still has an effect.
+const SETTLE_TIME_MS: u64 = 300;
+/// Every service runs outside a failed host within this time after control is available.
+const FAILOVER_TIMEOUT_MS: u64 = 1_500;
+/// A holder without acknowledgements handles events for at most this long.
+const MAX_UNACKNOWLEDGED_MS: u64 = 350;
+
+impl World {
+    pub fn run_failover_rounds(&mut self) {
+        for _ in 0..ROUND_COUNT {
+            self.run_moves_and_gateway_faults();
+            let services = self.wait_for_protection();
+            let service = &services[self.environment.draw_index(services.len())];
+            match self.environment.draw_index(10) {
+                0 => self.block_event_loop(service),
+                1 => self.lose_replica_without_quorum(service),
+                2 => self.crash_holder_twice(service.service_id),
+                _ => self.fail_host(&services),
+            }
+        }
+    }
+
+    /// Returns the holder and the replica of each service, if all run and are in sync.
+    pub fn list_protected_instances(&self) -> Option<Vec<[InstanceId; 2]>> {
+        let list_instances = |service: &Service| {
+            let replica = service.replicas.first().filter(|it| it.state == ReplicaState::InSync)?;
+            let holder_id = service.holder.as_ref()?.instance_id;
+            let is_running = self.instances.get(&holder_id)?.is_gated()
+                && !self.instances.get(&replica.instance_id)?.has_exited;
+            is_running.then_some([holder_id, replica.instance_id])
+        };
+        self.environment.control.map.list_services().iter().map(list_instances).collect()
+    }
+
+    fn run_moves_and_gateway_faults(&mut self) {
+        self.heal_faults();
+        for _ in 0..30 {
+            if self.environment.draw_bool(0.04) {
+                self.request_move();
+            }
+            if self.environment.draw_bool(0.02) {
+                self.inject_gateway_fault();
+            }
+            self.run_step(MAX_STEP_MS);
+        }
+    }
+
+    fn inject_gateway_fault(&mut self) {
+        let environment = &mut self.environment;
+        let index = environment.draw_index(self.gateways.len());
+        let (gateway, until_ms) =
+            (&mut self.gateways[index], environment.now_ms + environment.draw_index(1_500) as u64);
+        match environment.draw_index(5) {
+            0 => gateway.health.paused_until_ms = until_ms,
+            1 => gateway.health.control_cut_until_ms = until_ms,
+            2 => gateway.health.data_cut_until_ms = until_ms,
+            3 => gateway.health.should_break_links = true,
+            _ => gateway.restart_process(environment),
+        }
+    }
+
+    fn wait_for_protection(&mut self) -> Vec<Service> {
+        let start_ms = self.environment.now_ms;
+        let (mut instance_ids, mut change_ms) = (None, start_ms);
+        while instance_ids.is_none() || self.environment.now_ms < change_ms + SETTLE_TIME_MS {
+            let is_on_time = self.environment.now_ms < start_ms + PROTECTION_TIMEOUT_MS;
+            assert!(is_on_time, "P9: a service stays unprotected");
+            self.run_step(MAX_STEP_MS);
+            let is_idle = self.list_unfinished_moves().is_empty();
+            let current_ids = self.list_protected_instances().filter(|_| is_idle);
+            if std::mem::replace(&mut instance_ids, current_ids.clone()) != current_ids {
+                change_ms = self.environment.now_ms;
+            }
+        }
+        self.environment.control.map.list_services()
+    }
+
+    fn fail_host(&mut self, services: &[Service]) {
+        let Self { environment, agents, instances, .. } = self;
+        let leader_delay_ms =
+            if environment.draw_bool(0.2) { environment.draw_index(1_000) } else { 0 };
+        let available_ms = environment.now_ms + leader_delay_ms as u64;
+        if leader_delay_ms > 0 {
+            environment.control.replace_leader(available_ms);
+        }
+        // A short pause or cut may end before any timeout. A killed host stays away for longer.
+        let kind = environment.draw_index(5);
+        let extra_ms = environment.draw_index(2_000) as u64;
+        let until_ms = available_ms + extra_ms + if kind == 0 { FAILOVER_TIMEOUT_MS } else { 0 };
+        let cut = |open_direction| Health {
+            control_cut_until_ms: until_ms,
+            data_cut_until_ms: until_ms,
+            open_direction,
+            ..Health::default()
+        };
+        let health = match kind {
+            0 | 1 => Health { paused_until_ms: until_ms, ..Health::default() },
+            2 => cut(None),
+            3 => cut(Some(Direction::Inbound)),
+            _ => cut(Some(Direction::Outbound)),
+        };
+        let index = environment.draw_index(agents.len());
+        let host = agents[index].host.clone();
+        environment.print_trace("host failure", (&host, kind, health));
+        agents[index].health = health;
+        for instance in instances.values_mut().filter(|it| it.launch.host == host) {
+            (instance.health, instance.has_exited) = (health, instance.has_exited || kind == 0);
+        }
+        let deadline_ms = available_ms + FAILOVER_TIMEOUT_MS;
+        self.run_until(deadline_ms.min(until_ms));
+        for service in services.iter().filter(|_| deadline_ms <= until_ms) {
+            let holder = self.get_service(service.service_id).holder;
+            let holder = holder.and_then(|holder| self.instances.get(&holder.instance_id));
+            let is_running = holder.is_some_and(|it| it.launch.host != host && it.is_active());
+            assert!(is_running, "P9: {} has no holder outside the failed {host}", service.name);
+        }
+        self.run_until(until_ms);
+        self.wait_for_protection();
+        for service in services {
+            let generation = self.get_service(service.service_id).generation;
+            assert_eq!(generation, service.generation, "P9: the loss of one host cost the state");
+        }
+        self.environment.count_event("host failures in sync");
+    }
+
+    fn block_event_loop(&mut self, service: &Service) {
+        let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
+        let until_ms = self.environment.now_ms + 1_000;
+        self.instances.get_mut(&holder_id).expect("the holder runs").health.busy_until_ms =
+            until_ms;
+        self.run_until(until_ms);
+        let failover_count = self.get_service(service.service_id).failover_count;
+        assert_eq!(failover_count, service.failover_count, "P9: a slow handler caused a failover");
+        self.environment.count_event("slow handlers");
+    }
+
+    fn lose_replica_without_quorum(&mut self, service: &Service) {
+        let until_ms = self.environment.now_ms + 1_500;
+        self.environment.control.replace_leader(until_ms);
+        let replica = self.instances.get_mut(&service.replicas[0].instance_id);
+        replica.expect("the replica runs").health.paused_until_ms = until_ms;
+        let (lineage, mut first_event_ms) = ((service.service_id, service.generation), None);
+        let start_ms = self.environment.now_ms;
+        while self.environment.now_ms + (MAX_STEP_MS as u64) < until_ms {
+            self.run_step(MAX_STEP_MS);
+            let event_ms = self.environment.checker.history.event_times_ms.get(&lineage);
+            if let Some(&event_ms) = event_ms.filter(|&&time_ms| time_ms > start_ms) {
+                let duration_ms = event_ms - *first_event_ms.get_or_insert(event_ms);
+                assert!(
+                    duration_ms <= MAX_UNACKNOWLEDGED_MS,
+                    "P9: a blocked holder handles events"
+                );
+            }
+        }
+        self.environment.count_event("blocked holders");
+    }
+
+    /// Stands for input that crashes every instance that handles it.
+    fn crash_holder_twice(&mut self, service_id: ServiceId) {
+        let generation = self.get_service(service_id).generation;
+        self.disturbed_services.insert(service_id);
+        for _ in 0..2 {
+            let holder = self.get_service(service_id).holder.expect("the service is protected");
+            self.instances.get_mut(&holder.instance_id).expect("the holder runs").has_exited = true;
+            self.wait_for_protection();
+        }
+        assert!(self.get_service(service_id).generation > generation, "P9: failovers can loop");
+        self.environment.count_event("repeated crashes");
+    }
+
+    fn get_service(&self, service_id: ServiceId) -> Service {
+        let mut services = self.environment.control.map.list_services().into_iter();
+        services.find(|service| service.service_id == service_id).expect("no round deletes one")
+    }
+
+    fn run_until(&mut self, time_ms: u64) {
+        while self.environment.now_ms < time_ms {
+            self.run_step(MAX_STEP_MS);
+        }
+    }
+}
