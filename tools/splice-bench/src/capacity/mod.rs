@@ -1,7 +1,7 @@
 //! `splice bench capacity`: how many connections a gateway core carries before the stall grows.
 //!
 //! The gateways get cores of their own, and everything else shares the rest. Each step is a whole
-//! workload run on a new cluster, with a multiple of the connections and the same services.
+//! workload run on a new cluster, with a multiple of the connections.
 
 mod report;
 mod search;
@@ -23,12 +23,14 @@ use crate::{
     driver::{RunKind, Steering},
     local_run::LocalBenchmark,
     peers::cores::{list_allowed_cores, run_on_cores},
-    workload::{Size, SizeName, Workload},
+    workload::{Selection, Size, SizeName, Workload},
 };
 
 /// Instances and clients together need about three cores for each saturated gateway core. They get
 /// twice that, so that they do not set the stall.
 const CORES_PER_GATEWAY_CORE: usize = 8;
+/// Of a service that is not among the busiest.
+const PREFERRED_GATEWAY_COUNT: f64 = 4.0;
 
 /// Arguments of `splice bench capacity`.
 #[derive(Debug, clap::Args)]
@@ -101,11 +103,12 @@ async fn run_search(
 ) -> Result<Vec<Step>> {
     let file_size = workload.get_size(SizeName::Small)?;
     let gateway_cores = divide_cores(cores, file_size.gateways);
+    let reduced_size = reduce_cluster(file_size, gateway_cores.len(), arguments.steering);
     let default_start = cores.len() as f64 / file_size.gateways as f64;
     let mut next_multiple = Some(arguments.start.unwrap_or(default_start));
     let (mut search, mut steps) = (Search::default(), Vec::<Step>::new());
     while let Some(multiple) = next_multiple.filter(|_| steps.len() < arguments.max_runs.get()) {
-        let size = scale_size(file_size, multiple, gateway_cores.len());
+        let size = scale_size(&reduced_size, multiple);
         let benchmark = LocalBenchmark {
             workload: Workload { small: Some(size.clone()), ..workload.clone() },
             size_name: SizeName::Small,
@@ -140,9 +143,25 @@ fn divide_cores(cores: &[usize], max_gateway_count: usize) -> Vec<Vec<usize>> {
     cores.chunks(cores.len() / gateway_count.unwrap_or(1)).map(Vec::from).collect()
 }
 
-fn scale_size(size: &Size, multiple: f64, gateway_count: usize) -> Size {
+/// Returns `size` with `gateway_count` gateways, each of which has links to as many services as before.
+fn reduce_cluster(size: &Size, gateway_count: usize, steering: Steering) -> Size {
+    let get_linked_share = |gateway_count: usize| match steering {
+        Steering::Spread => 1.0,
+        Steering::Affinity => (PREFERRED_GATEWAY_COUNT / gateway_count as f64).min(1.0),
+    };
+    let factor = get_linked_share(size.gateways) / get_linked_share(gateway_count);
+    let scale_count = |count: &mut usize| *count = (*count as f64 * factor).ceil() as usize;
+    let mut size = Size { gateways: gateway_count, instances: None, ..size.clone() };
+    size.groups.iter_mut().for_each(|group| scale_count(&mut group.services));
+    let moves = size.moves.iter_mut().filter(|entry| entry.select != Selection::Hosts);
+    moves.flat_map(|entry| &mut entry.count).for_each(scale_count);
+    size.services = size.groups.iter().map(|group| group.services).sum();
+    size
+}
+
+fn scale_size(size: &Size, multiple: f64) -> Size {
     let scale_count = |count: &mut usize| *count = (*count as f64 * multiple).ceil() as usize;
-    let mut size = Size { gateways: gateway_count, ..size.clone() };
+    let mut size = size.clone();
     size.groups.iter_mut().for_each(|group| scale_count(&mut group.connections));
     size.surges.iter_mut().flat_map(|surge| &mut surge.connections).for_each(scale_count);
     size.connections = size.groups.iter().map(|group| group.connections).sum();
@@ -158,6 +177,21 @@ fn parse_positive(text: &str) -> Result<f64> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn smaller_cluster_keeps_the_links_of_each_gateway() {
+        let workload = Workload::parse(include_str!("../../../../workloads/storm.toml")).unwrap();
+        let size = Size { gateways: 16, ..workload.small.unwrap() };
+        for (gateway_count, steering, expected_services) in [
+            (4, Steering::Spread, [25, 175]),
+            (16, Steering::Affinity, [25, 175]),
+            (4, Steering::Affinity, [7, 44]),
+            (1, Steering::Affinity, [7, 44]),
+        ] {
+            let groups = reduce_cluster(&size, gateway_count, steering).groups;
+            assert_eq!(Vec::from_iter(groups.iter().map(|it| it.services)), expected_services);
+        }
+    }
 
     #[test]
     fn each_gateway_gets_the_same_number_of_cores() {
