@@ -147,6 +147,12 @@ impl<L: Copy> Backend<L> {
         self.pending_stall = Some((now, freeze_duration));
     }
 
+    pub(crate) fn record_reset(&mut self, reason: AbortReason) {
+        self.reset_count += 1;
+        // The target never answered, and a later holder's input ends no stall of these clients.
+        self.pending_stall.take_if(|_| reason != AbortReason::UnknownTunnel);
+    }
+
     /// Returns the stall that this input ends, if any.
     pub(crate) fn record_holder_input(&mut self, now: Instant) -> Option<crate::Stall> {
         self.failure_count = 0;

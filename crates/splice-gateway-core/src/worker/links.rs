@@ -59,7 +59,10 @@ impl<L: Copy> WorkerCore<L> {
             backend.dispatch_event(event, &mut handle_event);
         }
         backend.traffic.record_link_transfer(input_bytes - input.len());
-        if backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
+        // The target's first input can both announce the move and end its stall.
+        self.run_upstream_actions(link.service);
+        if let Some(backend) = self.backends.get_mut(link.service)
+            && backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
             && let Some(stall) = backend.record_holder_input(now)
         {
             self.actions.push_back(Action::Record(Observation::Stalled(stall.into())));
@@ -134,7 +137,7 @@ impl<L: Copy> WorkerCore<L> {
                     }
                 }
                 upstream::Action::Reset { reason, streams } => {
-                    backend.reset_count += 1;
+                    backend.record_reset(reason);
                     let event = ClientEvent::TunnelLost(reason);
                     self.actions.extend(streams.iter().map(|&(_, leg)| Action::Client(leg, event)));
                 }

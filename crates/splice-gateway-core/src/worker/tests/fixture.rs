@@ -11,14 +11,14 @@ use splice_api::Scheme;
 use splice_proto::{
     budget::Budget,
     holder::Holder,
-    id::{Incarnation, InstanceId, LinkId, ServiceId},
-    route::Route,
+    id::{Incarnation, InstanceId, LinkId, MoveId, ServiceId},
+    route::{Grant, Route},
     settings::Settings,
     tunnel::Event,
 };
 
 use crate::{
-    test_support::{create_route, get_start_time},
+    test_support::{create_placement, create_route, get_start_time},
     *,
 };
 
@@ -85,6 +85,27 @@ impl Fixture {
         holder.handle_route(&route);
         self.holders.insert(placement.instance_id, holder);
         route
+    }
+
+    /// Moves `service` to the instance `epoch`, whose answer reaches the core before any release.
+    pub(super) fn move_service(&mut self, service: &Service, epoch: u64) {
+        let (route, target) = (service.get_route().unwrap(), create_placement(epoch));
+        let grant = Grant { move_id: MoveId(1), target, force: false, cancel_requested: false };
+        let (route, source_id) =
+            (Route { pending: Some(grant), ..route }, route.holder.unwrap().instance_id);
+        let settings = Arc::new(Settings::new(Budget::for_instance(1 << 20)));
+        let holder = Holder::new(settings, route.generation, target, true, self.now);
+        self.holders.insert(target.instance_id, holder);
+        self.publish_route(service, Some(route.clone()));
+        self.holders.get_mut(&source_id).unwrap().handle_route(&route);
+        (0..4).for_each(|_| self.run_turn());
+        let (source, mut checkpoint) = (self.holders.get_mut(&source_id).unwrap(), Vec::new());
+        source.start_pause(target.epoch, self.now);
+        assert!(source.freeze(target.epoch, &mut checkpoint));
+        let holder = self.holders.get_mut(&target.instance_id).unwrap();
+        holder.restore_checkpoint(&checkpoint).unwrap();
+        holder.handle_release(target.epoch);
+        self.run_turn();
     }
 
     pub(super) fn publish_route(&mut self, service: &Service, route: Option<Route>) {

@@ -39,6 +39,18 @@ fn stall_is_recorded_when_the_route_overtakes_the_release() {
 }
 
 #[test]
+fn stall_excludes_the_silence_after_a_move() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let client = fixture.connect_client(&service);
+    fixture.expect_stream(client);
+    fixture.move_service(&service, 2);
+    fixture.advance_time(10);
+    let stalls = fixture.stalls.iter().map(|stall| (stall.instance_id, stall.duration.as_millis()));
+    assert_eq!(Vec::from_iter(stalls), [(InstanceId(2), 0)]);
+}
+
+#[test]
 fn clients_wait_for_a_link_and_open_in_order() {
     let mut fixture = Fixture::new();
     let service = fixture.create_service(1, 1);
