@@ -167,6 +167,24 @@ def test_unanswered_replies_return_to_the_kernel_route(direct_lab: Lab) -> None:
     check_xdp_use(lab, stream)
 
 
+def test_lost_replies_end_the_use_of_xdp_for_sending(direct_lab: Lab) -> None:
+    lab = direct_lab
+    stream = LedgerStream(client := QuicClient(lab, ANYCAST_ADDRESS))
+    check_xdp_use(lab, stream)
+    # Only the kernel's packets get this TTL, so the path drops exactly those of AF_XDP.
+    with lab.enter_namespace("gateway-1"):
+        Path("/proc/sys/net/ipv4/ip_default_ttl").write_text("99")
+    rules = "table ip path { chain input { type filter hook input priority 0; %s; }; }"
+    with lab.enter_namespace("operator"):
+        subprocess.run(["nft", rules % "udp sport 443 ip ttl != 99 drop"], check=True)
+    # This client never pauses, so its packets alone must not count as answers.
+    repeat_until_echoed(client, b"first")
+    stream.exchange_requests(2, 60_000)
+    received_count, sent_count = count_xdp_packets(lab, lambda: stream.exchange_requests(2, 60_000))
+    assert received_count > 60
+    assert sent_count == 0
+
+
 def test_crash_and_exit_detach_the_program(direct_lab: Lab) -> None:
     lab, gateway = direct_lab, direct_lab.gateways[0]
     assert is_program_attached(lab)

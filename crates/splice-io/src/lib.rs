@@ -10,6 +10,7 @@ mod key_cache;
 mod pacer;
 mod poller;
 pub mod prefetch;
+#[cfg_attr(not(feature = "io-uring"), path = "ring/disabled.rs")]
 mod ring;
 pub mod socket;
 mod stream;

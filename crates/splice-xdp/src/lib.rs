@@ -5,6 +5,7 @@
 //! See `journal/quic-xdp.md`.
 
 mod bpf;
+mod device;
 mod frame;
 mod next_hop;
 mod program;
@@ -17,7 +18,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, anyhow, ensure};
 use aya::maps::IterableMap;
 use bpf::FlowMap;
 pub use frame::{CONNECTION_ID_LEN, Datagram, Flow, MacAddresses};
@@ -51,13 +52,22 @@ pub struct Port {
 pub fn attach_interface(name: &str, worker_count: usize) -> Result<(Attachment, Vec<Port>)> {
     let interface_index = s2n_quic_xdp::syscall::if_nametoindex(&CString::new(name)?)
         .context("cannot find the interface")?;
-    let queues = queue::open_queues(name, interface_index, worker_count as u32)
-        .context("cannot bind an AF_XDP socket")?;
+    ensure!(
+        device::read_driver_name(name) != "bonding",
+        "a bond receives no frames itself; only its ports do"
+    );
+    let queues =
+        queue::open_queues(device::count_queues(name), interface_index, worker_count as u32)
+            .context("cannot bind an AF_XDP socket")?;
     let (senders, mut receivers): (Vec<_>, Vec<_>) = queues.into_iter().unzip();
     let descriptors: Vec<_> = receivers.iter().flatten().map(Receiver::get_descriptor).collect();
     let (flows, sockets) = bpf::create_maps(&descriptors).context("cannot create a BPF map")?;
-    let instructions =
-        program::build_program(flows.map().fd().as_fd(), sockets.as_fd(), worker_count);
+    let instructions = program::build_program(
+        flows.map().fd().as_fd(),
+        sockets.as_fd(),
+        interface_index,
+        worker_count,
+    );
     let program = bpf::load_program(&instructions).context("cannot load the XDP program")?;
     let flows = Arc::new(Mutex::new(flows));
     let senders: Vec<_> = senders.into_iter().flatten().map(Mutex::new).map(Arc::new).collect();

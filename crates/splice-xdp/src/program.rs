@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! for family in [IPv4, IPv6]:
-//!     if the frame is unfragmented UDP of the family, with a QUIC short header:
+//!     if the interface itself received the frame, as unfragmented UDP with a QUIC short header:
 //!         if worker = flows[connection ID, IPs, ports]:
 //!             return redirect(sockets[queue * worker_count + worker])
 //! return XDP_PASS
@@ -25,7 +25,8 @@ const BPF_JNE: u32 = 0x50;
 const BPF_EXIT: u32 = 0x90;
 const BPF_MOV: u32 = 0xb0;
 const XDP_PASS: i32 = 2;
-/// Of `rx_queue_index` in `struct xdp_md`.
+/// Of `ingress_ifindex` and `rx_queue_index` in `struct xdp_md`.
+const INTERFACE_INDEX_OFFSET: i16 = 12;
 const QUEUE_INDEX_OFFSET: i16 = 16;
 
 /// Register 0 holds a helper's result, and 1 to 4 its arguments.
@@ -79,11 +80,13 @@ struct Assembler {
 pub(crate) fn build_program(
     flows: BorrowedFd,
     sockets: BorrowedFd,
+    interface_index: u32,
     worker_count: usize,
 ) -> Vec<bpf_insn> {
     let mut assembler = Assembler::default();
     assembler.copy_register(CONTEXT_REGISTER, 1);
     for layout in &LAYOUTS {
+        assembler.check_interface(interface_index);
         assembler.clear_stack();
         assembler.check_headers(layout);
         assembler.find_worker(layout, flows);
@@ -96,6 +99,14 @@ pub(crate) fn build_program(
 }
 
 impl Assembler {
+    /// A stacked device, such as a bond or Hyper-V's netvsc, runs its program on its lower devices.
+    /// The kernel drops a frame that is redirected from there to a socket of the upper one.
+    fn check_interface(&mut self, interface_index: u32) {
+        let load_word = BPF_LDX | BPF_MEM | BPF_W;
+        self.add_instruction(load_word, 0, CONTEXT_REGISTER, INTERFACE_INDEX_OFFSET, 0);
+        self.leave_block_if(BPF_JNE, interface_index as i32);
+    }
+
     /// Pads the key. Without `CAP_PERFMON`, the verifier also refuses an uninitialized buffer.
     fn clear_stack(&mut self) {
         for offset in (HEADERS_STACK_OFFSET..0).step_by(8) {
@@ -194,5 +205,69 @@ impl Assembler {
             off: offset,
             imm: value,
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        net::{Ipv4Addr, UdpSocket},
+        os::fd::AsFd,
+        process::Command,
+        time::Duration,
+    };
+
+    use s2n_quic_core::inet::ethernet::MacAddress;
+
+    use super::*;
+    use crate::{Flow, attach_interface, bpf, device};
+
+    fn run_ip(arguments: &str) {
+        assert!(Command::new("ip").args(arguments.split(' ')).status().unwrap().success());
+    }
+
+    /// Runs the program of one device on another, as the bonding driver does.
+    #[test]
+    #[allow(unsafe_code)]
+    fn frame_of_a_lower_device_reaches_the_udp_socket() {
+        // SAFETY: the call takes no pointer, and changes only this thread's network namespace.
+        if unsafe { libc::unshare(libc::CLONE_NEWNET) } != 0 {
+            return assert!(std::env::var("CI").is_err(), "this test needs root");
+        }
+        run_ip("link add name upper index 10 up type veth");
+        run_ip("link add name lower index 20 address 02:00:00:00:00:01 type veth peer name peer");
+        run_ip("address add 192.0.2.1/24 dev lower");
+        run_ip("link set lower up");
+        run_ip("link set peer up");
+        assert_eq!(device::read_driver_name("upper"), "veth");
+        let (_attachment, ports) = attach_interface("upper", 1).unwrap();
+        let (mut flows, sockets) =
+            bpf::create_maps(&Vec::from_iter(ports[0].list_descriptors())).unwrap();
+        let server = UdpSocket::bind((Ipv4Addr::new(192, 0, 2, 1), 443)).unwrap();
+        let flow = Flow {
+            client_address: ([192, 0, 2, 2], 1000).into(),
+            public_address: server.local_addr().unwrap(),
+            connection_id: [0; _],
+        };
+        flows.insert(flow.to_key(), 0, 0).unwrap();
+        let flow_map = aya::maps::IterableMap::map(&flows).fd().as_fd();
+        let program = bpf::load_program(&build_program(flow_map, sockets.as_fd(), 10, 1)).unwrap();
+        let _link = bpf::attach_program(program.as_fd(), 20).unwrap();
+
+        let (_peer_attachment, mut peer_ports) = attach_interface("peer", 1).unwrap();
+        let reverse_flow = Flow {
+            client_address: flow.public_address,
+            public_address: flow.client_address,
+            ..flow
+        };
+        let [local, remote] = [2, 1].map(|last_byte| MacAddress::new([2, 0, 0, 0, 0, last_byte]));
+        let mac_addresses = crate::MacAddresses { local, remote };
+        server.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+        // The devices drop frames until the kernel has noticed their carrier.
+        assert!((0..100).any(|_| {
+            assert!(peer_ports[0].queue_packet(&reverse_flow, mac_addresses, 0, &[0; 40]));
+            peer_ports[0].flush_packets();
+            server.recv(&mut [0; 64]).is_ok()
+        }));
     }
 }

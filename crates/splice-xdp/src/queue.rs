@@ -49,36 +49,16 @@ pub(crate) struct Sender {
 type Queue = (Option<Sender>, Vec<Receiver>);
 
 pub(crate) fn open_queues(
-    interface_name: &str,
+    queue_count: u32,
     interface_index: u32,
     worker_count: u32,
 ) -> io::Result<Vec<Queue>> {
-    let queue_count = count_queues(interface_name)?;
     let frame_count = (RECEIVE_FRAMES_PER_WORKER * worker_count / queue_count)
         .max(MIN_RECEIVE_FRAME_COUNT)
         .next_power_of_two();
     (0..queue_count)
         .map(|index| open_queue(interface_index, index, worker_count, frame_count))
         .collect()
-}
-
-/// Returns the number of active queues. The library reports only the driver's maximum.
-fn count_queues(interface_name: &str) -> io::Result<u32> {
-    const ETHTOOL_GCHANNELS: u32 = 0x3c;
-    // `struct ethtool_channels`.
-    let mut channels = [ETHTOOL_GCHANNELS, 0, 0, 0, 0, 0, 0, 0, 0];
-    let socket = std::os::unix::net::UnixDatagram::unbound()?;
-    // SAFETY: zero is valid for `ifreq`, and the kernel writes at most `channels` through it.
-    unsafe {
-        let mut request: libc::ifreq = std::mem::zeroed();
-        let name_bytes = request.ifr_name.iter_mut().zip(interface_name.bytes());
-        name_bytes.for_each(|(slot, byte)| *slot = byte as libc::c_char);
-        request.ifr_ifru.ifru_data = channels.as_mut_ptr().cast();
-        // After a failure only the first queue is used. The packets of others reach the sockets.
-        libc::ioctl(socket.as_raw_fd(), libc::SIOCETHTOOL as _, &raw mut request);
-    }
-    let [.., receive_count, _, _, combined_count] = channels;
-    Ok((receive_count + combined_count).max(1))
 }
 
 fn open_queue(

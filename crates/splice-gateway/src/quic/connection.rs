@@ -24,6 +24,8 @@ pub(super) struct Connection {
     stream_ends: FxHashMap<StreamId, StreamEnds>,
     /// When quinn would acknowledge the data that arrived since the last sent packet.
     ack_deadline: Option<Instant>,
+    /// The highest number of a 1-RTT packet that the client has acknowledged.
+    pub(super) largest_acknowledged: u64,
 }
 
 /// A client may reset a stream after its FIN, instead of retransmitting what was lost.
@@ -39,6 +41,7 @@ impl Connection {
             limits: InputLimits::new(now),
             stream_ends: FxHashMap::default(),
             ack_deadline: None,
+            largest_acknowledged: 0,
         }
     }
 
@@ -50,6 +53,7 @@ impl Connection {
         let handle_event = || self.inner.handle_event(event);
         let (scan, is_accepted) = scan_decrypted_packets(self.limits.is_memory_full, handle_event);
         self.limits.record_packet(&scan, is_accepted, now);
+        self.largest_acknowledged = self.largest_acknowledged.max(scan.largest_acknowledged);
         if is_accepted && (scan.data_len > 0 || scan.has_datagram) {
             self.ack_deadline.get_or_insert(now + QUINN_ACK_DELAY);
         }

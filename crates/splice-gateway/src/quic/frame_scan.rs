@@ -30,6 +30,8 @@ pub(super) struct FrameScan {
     /// Bytes of stream data and of datagrams.
     pub(super) data_len: usize,
     pub(super) has_datagram: bool,
+    /// The highest packet number in an `ACK` frame.
+    pub(super) largest_acknowledged: u64,
     pub(super) stream_ends: Vec<(StreamId, InputEnd)>,
 }
 
@@ -69,7 +71,8 @@ impl FrameScan {
                 self.has_datagram = true;
             }
             frame_type @ (ACK | ACK_WITH_ECN) => {
-                skip_varints(input, 2)?;
+                self.largest_acknowledged = self.largest_acknowledged.max(read_varint(input)?);
+                skip_varints(input, 1)?;
                 let range_count = read_varint(input)?;
                 skip_varints(input, 1 + 2 * range_count + 3 * (frame_type - ACK))?;
             }

@@ -17,7 +17,8 @@ pub(crate) enum Message {
     },
     /// Read the listener's socket with this index.
     Listen(Weak<Listener>, usize),
-    XdpPort(Box<splice_xdp::Port>),
+    #[cfg_attr(not(feature = "xdp"), expect(dead_code))]
+    XdpPort(Box<super::xdp::Port>),
     Attempt(Box<Attempt>),
     Datagram(Box<OwnedDatagram>),
 }

@@ -17,7 +17,6 @@ mod ingress;
 mod input_limits;
 mod listener;
 mod message;
-mod offload;
 mod packet_key;
 mod packet_pool;
 mod pause_recovery;
@@ -37,8 +36,8 @@ mod timers;
 mod tls;
 mod webtransport;
 mod window;
-mod xdp_attachment;
-mod xdp_path;
+#[cfg_attr(not(feature = "xdp"), path = "xdp/disabled.rs")]
+mod xdp;
 
 use std::{
     collections::VecDeque,
@@ -112,7 +111,7 @@ pub(crate) struct QuicDriver {
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
-    xdp_port: Option<Box<splice_xdp::Port>>,
+    xdp_port: Option<Box<xdp::Port>>,
     is_xdp_port_readable: bool,
     router: Router,
     max_handshakes: usize,
@@ -143,7 +142,7 @@ impl QuicDriver {
                 Source::QuicForwarding.into(),
                 Interest::READABLE,
             )?;
-            xdp_attachment::spawn_xdp_thread(resources.clone())?;
+            xdp::spawn_xdp_thread(resources.clone())?;
         }
         // The group's secret replaces this one before the first listener is bound.
         let settings =
@@ -363,7 +362,9 @@ impl QuicDriver {
             {
                 let mut contents = &self.send_buffer[..];
                 if let (Some(port), Some(offload)) = (&mut self.xdp_port, &mut entry.offload) {
-                    let queued_len = offload.queue_packets(port, &transmit, contents, self.now);
+                    let quic = &client.session.quic;
+                    let queued_len =
+                        offload.queue_packets(port, quic, &transmit, contents, self.now);
                     (contents, transmit.size) =
                         (&contents[queued_len..], transmit.size - queued_len);
                 }
@@ -384,7 +385,7 @@ impl QuicDriver {
         }
         if is_done {
             if let (Some(offload), Some(port)) = (self.clients.remove(index), &self.xdp_port) {
-                port.remove_flow(&offload.flow);
+                offload.remove_flow(port);
             }
             self.endpoint.handle_event(handle, EndpointEvent::drained());
         }

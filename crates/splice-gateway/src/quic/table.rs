@@ -11,7 +11,7 @@ use rustc_hash::FxHashMap;
 use splice_gateway_core::TunnelKey;
 use splice_io::{huge_pages::HeapRegions, prefetch::prefetch_unless_repeated};
 
-use super::{client::Client, listener::Listener, offload::Offload, timers::Timers};
+use super::{client::Client, listener::Listener, timers::Timers, xdp::Offload};
 use crate::leg::QuicClientKey;
 
 /// Other workers free budget without waking this one, so blocked clients are also polled.

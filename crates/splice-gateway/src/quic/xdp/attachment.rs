@@ -7,12 +7,12 @@ use std::{io, mem, sync::Arc, thread, time::Duration};
 
 use splice_xdp::{Port, attach_interface};
 
-use super::{message::Message, resources::QuicResources};
+use crate::quic::{message::Message, resources::QuicResources};
 
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Starts a thread if an interface is configured, because a driver may block for a second.
-pub(super) fn spawn_xdp_thread(resources: Arc<QuicResources>) -> io::Result<()> {
+pub(in crate::quic) fn spawn_xdp_thread(resources: Arc<QuicResources>) -> io::Result<()> {
     if let Some(interface) = resources.config.quic.xdp_interface.clone() {
         let builder = thread::Builder::new().name("xdp".into());
         builder.spawn(move || attach_when_available(&interface, &resources))?;

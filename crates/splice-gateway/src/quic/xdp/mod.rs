@@ -1,14 +1,19 @@
 //! Moves the packets of established connections from the UDP sockets to the worker's AF_XDP port.
 
+mod attachment;
+mod offload;
+
+pub(super) use attachment::spawn_xdp_thread;
 use mio::{Interest, unix::SourceFd};
+pub(super) use offload::Offload;
 use quinn_proto::DatagramEvent;
-use splice_xdp::{Flow, Port};
+use splice_xdp::Flow;
+pub(super) use splice_xdp::Port;
 
 use super::{
     MAX_BATCH_COUNT, QuicDriver,
     connection_id::{CONNECTION_ID_LEN, SHORT_HEADER_ID_OFFSET, has_long_header},
     listener::Path,
-    offload::Offload,
     table::Entry,
 };
 use crate::{leg::Core, token::Source};
@@ -48,7 +53,7 @@ impl QuicDriver {
             entry
                 .offload
                 .replace(Offload::new(flow))
-                .inspect(|previous| port.remove_flow(&previous.flow));
+                .inspect(|previous| previous.remove_flow(port));
             port.add_flow(&flow);
         }
     }
