@@ -144,6 +144,15 @@ pub struct ListenError {
     pub message: String,
 }
 
+/// Drains a gateway, and has it close its connections.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct PacedDrain {
+    /// The closes are spread evenly over this time.
+    pub close_over_ms: u64,
+}
+
 /// A registered gateway.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]

@@ -91,6 +91,8 @@ pub const GATEWAYS: &str = "/v1/gateways";
 pub const GATEWAY: &str = "/v1/gateways/{name}";
 /// PUT starts and DELETE ends a drain: `Committed`.
 pub const GATEWAY_DRAIN: &str = "/v1/gateways/{name}/drain";
+/// PUT `PacedDrain`: `Committed`. Either request on [`GATEWAY_DRAIN`] stops the closes.
+pub const GATEWAY_PACED_DRAIN: &str = "/v1/gateways/{name}/paced-drain";
 
 /// GET: `Vec<Member>`. POST `AddMemberRequest`: `Vec<Member>`.
 pub const MEMBERS: &str = "/v1/members";

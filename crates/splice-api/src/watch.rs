@@ -97,6 +97,9 @@ pub struct GatewayPeer {
     pub forwarding_address: Option<SocketAddr>,
     /// A draining gateway accepts no new clients and keeps following moves.
     pub is_draining: bool,
+    /// A draining gateway also closes its connections, evenly over this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub close_over_ms: Option<u64>,
 }
 
 /// One service, as gateways see it.

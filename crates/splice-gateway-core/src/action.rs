@@ -36,6 +36,8 @@ pub enum ClientEvent {
     TunnelLost(AbortReason),
     /// Call `check_linger_timeout` again.
     LingerCheckDue,
+    /// A paced drain is closing the client. It repeats, because a delivery causes no other event.
+    Draining,
 }
 
 /// A fact for the metrics or the log.

@@ -124,6 +124,7 @@ impl<L: Copy> Backend<L> {
             | Event::Reset { stream, .. }
             | Event::Stopped { stream, .. }
             | Event::Aborted { stream, .. }
+            | Event::DrainRequested { stream }
             | Event::Writable { stream } => (stream, None),
         };
         if let Some(&leg) = tunnel.context(owner) {

@@ -28,6 +28,7 @@ pub struct ServiceTable {
     suspects: BTreeSet<ServiceId>,
     private_networks: Arc<[IpNet]>,
     url_changes: Vec<UrlChange>,
+    drain_period: Option<Duration>,
     pub fences: Fences,
 }
 
@@ -41,6 +42,8 @@ pub struct MapUpdate {
     pub(crate) changed_services: Vec<ServiceId>,
     /// The changed services whose holder control suspects, each with the worker that dials it.
     pub(crate) suspects: Vec<(Arc<Service>, usize)>,
+    /// The time over which a paced drain closes the clients.
+    pub(crate) drain_period: Option<Duration>,
 }
 
 /// A listen URL that needs a socket from now on, or no longer does.
@@ -52,7 +55,16 @@ pub enum UrlChange {
 impl ServiceTable {
     pub fn new(directory: Arc<Directory>, balancer: Balancer) -> Self {
         let (services, suspects, private_networks, url_changes, fences) = Default::default();
-        Self { directory, balancer, services, suspects, private_networks, url_changes, fences }
+        Self {
+            directory,
+            balancer,
+            services,
+            suspects,
+            private_networks,
+            url_changes,
+            drain_period: None,
+            fences,
+        }
     }
 
     /// Returns the view of `event` as a delta, which lists the services that a snapshot lacks.
@@ -83,6 +95,10 @@ impl ServiceTable {
         {
             self.private_networks = group.private_networks.as_slice().into();
         }
+        if let Some(group) = &view.group {
+            let peer = group.peers.iter().find(|peer| peer.incarnation == incarnation);
+            self.drain_period = peer.and_then(|peer| peer.close_over_ms).map(Duration::from_millis);
+        }
         let directory = self.directory.clone();
         let mut entries = directory.lock_entries();
         entries.map_version = version;
@@ -99,7 +115,14 @@ impl ServiceTable {
             .map(|id| self.services[id].0.assign_worker())
             .map(|lease| (lease.service.clone(), lease.worker_index))
             .collect();
-        Arc::new(MapUpdate { version, incarnation, private_networks, changed_services, suspects })
+        Arc::new(MapUpdate {
+            version,
+            incarnation,
+            private_networks,
+            changed_services,
+            suspects,
+            drain_period: self.drain_period,
+        })
     }
 
     /// Returns the changes since the last call, in order.

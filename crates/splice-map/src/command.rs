@@ -83,6 +83,8 @@ pub enum Command {
     DrainGateway {
         name: String,
         is_draining: bool,
+        #[serde(with = "As::<crate::Since3>")]
+        close_over_ms: Option<u64>,
     },
     RemoveGateway {
         name: String,

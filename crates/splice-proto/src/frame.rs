@@ -51,7 +51,7 @@ pub enum StreamFrame {
     Data { offset: u64 },
     /// The payload is a datagram of this QUIC connection.
     Datagram,
-    /// The peer may send this many more bytes.
+    /// The peer may send this many more bytes. With 0 and a payload, it is a drain request.
     Credit(u32),
     /// The sender has no credit, and this many bytes queued.
     Blocked(u32),

@@ -1,16 +1,18 @@
 //! The operator subcommands of `splice gateway`.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use splice_api::{
-    Committed, Gateway,
+    Committed, Gateway, PacedDrain,
     path::{self, fill_parameter},
 };
 
 use super::{
     output::{ProgressReporter, format_node_state, format_reported, format_table},
-    parse::parse_name,
+    parse::{parse_name, parse_seconds, to_milliseconds},
     session::{Progress, Session},
 };
 
@@ -18,21 +20,28 @@ use super::{
 pub enum GatewayCommand {
     /// List the gateways with their load.
     List,
-    /// Stop a gateway from accepting clients, and wait until its connections have ended.
-    Drain {
-        #[command(flatten)]
-        gateway: GatewayName,
-        /// Show the connections that the drain would wait for, and change nothing.
-        #[arg(long)]
-        dry_run: bool,
-        /// Return once the gateway has stopped accepting clients.
-        #[arg(long)]
-        no_wait: bool,
-    },
+    /// Stop gateways from accepting clients, and wait until their connections have ended.
+    Drain(DrainArguments),
     /// End a drain, so that the gateway accepts clients again.
     Uncordon(GatewayName),
     /// Assert that a lost gateway's process has exited, so that takeovers stop waiting for it.
     Remove(GatewayName),
+}
+
+#[derive(Args)]
+pub struct DrainArguments {
+    /// The gateways' names.
+    #[arg(required = true, value_name = "NAME", value_parser = parse_name)]
+    names: Vec<String>,
+    /// Also close the connections, evenly over this time and after their output.
+    #[arg(long, value_name = "SECONDS", value_parser = parse_seconds)]
+    close_over: Option<Duration>,
+    /// Show the connections that the drain would wait for or close, and change nothing.
+    #[arg(long)]
+    dry_run: bool,
+    /// Return once the gateways have stopped accepting clients.
+    #[arg(long)]
+    no_wait: bool,
 }
 
 #[derive(Args)]
@@ -48,19 +57,7 @@ pub async fn run_command(session: &Session, command: GatewayCommand) -> Result<(
         GatewayCommand::List => {
             output.print_response(client.get(path::GATEWAYS), format_gateways).await
         }
-        GatewayCommand::Drain { gateway: GatewayName { name }, dry_run: true, .. } => {
-            output.print(&get_gateway(session, &name).await?, |gateway| {
-                let count = count_connections(gateway);
-                format!("dry run: gateway {name} would drain {count} connections")
-            })
-        }
-        GatewayCommand::Drain { gateway: GatewayName { name }, no_wait, .. } => {
-            let committed = client.put(fill_parameter(path::GATEWAY_DRAIN, &name)).send().await?;
-            output.print(
-                &wait_for_gateway(session, &name, committed, !no_wait).await?,
-                format_gateway,
-            )
-        }
+        GatewayCommand::Drain(arguments) => drain_gateways(session, arguments).await,
         GatewayCommand::Uncordon(GatewayName { name }) => {
             let committed =
                 client.delete(fill_parameter(path::GATEWAY_DRAIN, &name)).send().await?;
@@ -90,6 +87,66 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
         ]
     });
     format_table(header, rows)
+}
+
+async fn drain_gateways(session: &Session, arguments: DrainArguments) -> Result<()> {
+    let DrainArguments { names, close_over, dry_run, no_wait } = arguments;
+    let mut gateways = Vec::new();
+    for name in &names {
+        gateways.push(get_gateway(session, name).await?);
+    }
+    if !dry_run {
+        // All stop accepting before the first close, so that no client reconnects to one of them.
+        let is_needed = |it: &&Gateway| close_over.is_none() || !it.is_draining;
+        let accepting = gateways.iter().filter(is_needed).map(|gateway| &gateway.name);
+        let mut changes = start_drains(session, accepting, None).await?;
+        if close_over.is_some() {
+            for (name, committed) in changes {
+                wait_for_gateway(session, name, committed, false).await?;
+            }
+            changes = start_drains(session, &names, close_over).await?;
+        }
+        let mut drained = Vec::new();
+        for (name, committed) in changes {
+            drained.push(wait_for_gateway(session, name, committed, !no_wait).await?);
+        }
+        gateways = drained;
+    }
+    let format_line = |gateway: &Gateway| {
+        let (name, count) = (&gateway.name, count_connections(gateway));
+        match close_over {
+            _ if !dry_run => format_gateway(gateway),
+            None => format!("dry run: gateway {name} would drain {count} connections"),
+            Some(it) => {
+                format!("dry run: gateway {name} would close {count} connections over {it:?}")
+            }
+        }
+    };
+    match &gateways[..] {
+        [gateway] => session.output.print(gateway, format_line),
+        _ => session
+            .output
+            .print(&gateways, |it| Vec::from_iter(it.iter().map(format_line)).join("\n")),
+    }
+}
+
+async fn start_drains<'a>(
+    session: &Session,
+    names: impl IntoIterator<Item = &'a String>,
+    close_over: Option<Duration>,
+) -> Result<Vec<(&'a String, Committed)>> {
+    let mut changes = Vec::new();
+    for name in names {
+        let request = match close_over.map(to_milliseconds) {
+            None => session.client.put(fill_parameter(path::GATEWAY_DRAIN, name)),
+            Some(close_over_ms) => session
+                .client
+                .put(fill_parameter(path::GATEWAY_PACED_DRAIN, name))
+                .json(&PacedDrain { close_over_ms }),
+        };
+        changes.push((name, request.send().await?));
+    }
+    Ok(changes)
 }
 
 /// Waits until a live gateway has applied `committed` and, with `should_drain`, has no connection.

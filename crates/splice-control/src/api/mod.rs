@@ -113,6 +113,7 @@ fn register_endpoints() -> Registry {
             Delete HOST_CORDON nodes::uncordon_host, "Place instances on a host again";
             Delete GATEWAY nodes::remove_gateway, "Remove a gateway that has exited";
             Put GATEWAY_DRAIN nodes::start_drain, "Stop a gateway from accepting clients";
+            Put GATEWAY_PACED_DRAIN nodes::start_paced_drain, "Drain a gateway and close its connections";
             Delete GATEWAY_DRAIN nodes::end_drain, "Let a gateway accept clients again";
 
             Post REVOCATIONS keys::revoke_keys, "Revoke a key, or the keys of a subject";

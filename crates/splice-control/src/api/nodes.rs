@@ -39,11 +39,29 @@ pub(super) async fn remove_gateway(call: Call, _: NoBody) -> JsonResult<Committe
 }
 
 pub(super) async fn start_drain(call: Call, _: NoBody) -> JsonResult<Committed> {
-    call.write(Command::DrainGateway { name: call.parameter.clone(), is_draining: true }).await
+    call.write(Command::DrainGateway {
+        name: call.parameter.clone(),
+        is_draining: true,
+        close_over_ms: None,
+    })
+    .await
+}
+
+pub(super) async fn start_paced_drain(
+    call: Call,
+    drain: splice_api::PacedDrain,
+) -> JsonResult<Committed> {
+    let (name, close_over_ms) = (call.parameter.clone(), Some(drain.close_over_ms));
+    call.write(Command::DrainGateway { name, is_draining: true, close_over_ms }).await
 }
 
 pub(super) async fn end_drain(call: Call, _: NoBody) -> JsonResult<Committed> {
-    call.write(Command::DrainGateway { name: call.parameter.clone(), is_draining: false }).await
+    call.write(Command::DrainGateway {
+        name: call.parameter.clone(),
+        is_draining: false,
+        close_over_ms: None,
+    })
+    .await
 }
 
 pub(super) async fn register_gateway(

@@ -55,7 +55,7 @@ impl QuicRelay {
         self.relay.output != CLOSED
     }
 
-    /// Applies any event but [`Event::Aborted`], for which there is [`Self::abort_stream`].
+    /// Applies an event. For [`Event::Aborted`] outside a paced drain there is [`Self::abort_stream`].
     pub fn handle_tunnel_event<L>(
         &mut self,
         event: &Event,
@@ -100,6 +100,12 @@ impl QuicRelay {
             self.reset_output(code, socket, tunnel);
         }
         self.write_output(&mut [], socket, tunnel);
+        // In a paced drain the connection's error ends the stream. A reset would stop retransmissions.
+        if self.relay.output == Output::Aborted(AbortReason::GatewayShutdown)
+            && self.relay.backlog.is_none()
+        {
+            self.relay.output = CLOSED;
+        }
     }
 
     /// Reports that the client has acknowledged everything up to the FIN.

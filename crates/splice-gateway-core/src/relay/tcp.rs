@@ -155,6 +155,12 @@ impl TcpRelay {
     ) -> Option<CloseReason> {
         let has_relayed = progress.relayed_len > 0;
         match (self.relay.output, self.relay.input, &progress.error) {
+            // A paced drain delivers the output first, and times that out.
+            (Output::Aborted(AbortReason::GatewayShutdown), _, None)
+                if self.relay.get_backlog_len() + socket.get_unacknowledged_len() > 0 =>
+            {
+                None
+            }
             (Output::Aborted(reason), ..) => Some(reason.into()),
             (Output::Finished, Input::Ended, Some(_)) => Some(CloseReason::Finished),
             (.., Some(error)) => Some(classify_error(error).into()),

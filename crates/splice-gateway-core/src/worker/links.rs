@@ -93,6 +93,7 @@ impl<L: Copy> WorkerCore<L> {
     ) {
         self.run_service_timers();
         self.run_client_timers();
+        self.run_drain_timers();
         self.release_delayed_services();
         for _ in 0..self.dirty_services.len() {
             let Some(key) = self.dirty_services.pop_front() else { break };

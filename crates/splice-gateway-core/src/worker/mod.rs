@@ -2,6 +2,7 @@
 
 mod activity;
 mod clients;
+mod drain;
 mod links;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use std::{
 use activity::ActivityEstimator;
 use clients::Client;
 pub use clients::Linger;
+use drain::PacedDrain;
 use links::Link;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
@@ -90,6 +92,7 @@ pub struct WorkerCore<L> {
     /// An item counts only while it equals its backend's `timer_deadline`.
     service_timers: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
     client_timers: BTreeSet<(Instant, ClientKey)>,
+    drain: PacedDrain,
     next_sweep_time: Instant,
     is_window_limited: bool,
 }
@@ -111,6 +114,7 @@ impl<L: Copy> WorkerCore<L> {
             activity: ActivityEstimator::new(now),
             service_timers: BinaryHeap::new(),
             client_timers: BTreeSet::new(),
+            drain: PacedDrain::new(now),
             next_sweep_time: now,
             is_window_limited: false,
         }
@@ -141,8 +145,11 @@ impl<L: Copy> WorkerCore<L> {
     pub fn get_deadline(&self) -> Instant {
         let service_timer = self.service_timers.peek().map(|Reverse((deadline, _))| *deadline);
         let client_timer = self.client_timers.first().map(|(deadline, _)| *deadline);
-        let timer =
-            service_timer.into_iter().chain(client_timer).fold(self.next_sweep_time, Ord::min);
+        let timer = service_timer
+            .into_iter()
+            .chain(client_timer)
+            .chain(self.drain.get_deadline())
+            .fold(self.next_sweep_time, Ord::min);
         let has_work =
             timer <= self.now || !self.actions.is_empty() || !self.dirty_services.is_empty();
         let deadline = if has_work { self.now } else { timer.max(self.now + TIMER_GRANULARITY) };
@@ -192,6 +199,7 @@ impl<L: Copy> WorkerCore<L> {
             }
         }
         self.map = update.clone();
+        self.set_drain_period(update.drain_period);
         // Without a link, the gateway would report a healthy holder without clients as unreachable.
         for (service, worker_index) in &update.suspects {
             if *worker_index == self.worker_index {

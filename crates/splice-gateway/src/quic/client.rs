@@ -12,7 +12,7 @@ use splice_proto::{
     budget::Pool,
     frame::{AbortReason, StreamKind},
     id::StreamId,
-    tunnel::Event as TunnelEvent,
+    tunnel::{Event as TunnelEvent, GATEWAY_ERROR_CODE},
 };
 use web_transport_proto::http::StatusCode;
 
@@ -22,7 +22,7 @@ use super::{
     resources::QuicResources,
     session::Session,
     session_event::{Event, SessionEnd},
-    substreams::{GATEWAY_ERROR_CODE, Legs, Substreams, get_error_code},
+    substreams::{Legs, Substreams, get_error_code},
 };
 use crate::leg::{Core, Leg, QuicClientKey, Tunnel};
 
@@ -31,6 +31,8 @@ const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 /// QUIC's closing and draining periods grow with the client's acknowledgement delay. A draining
 /// gateway ends them at the first multiple of this interval.
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// Exceeds a client's acknowledgement delay, and so with three round trips a probe timeout.
+const DELIVERY_ALLOWANCE: Duration = Duration::from_millis(100);
 
 enum Phase {
     Handshaking(
@@ -40,6 +42,9 @@ enum Phase {
     /// Waiting for a tunnel that accepts the connection.
     Waiting,
     Open(StreamKey),
+    /// Gone from the tunnel in a paced drain. It closes with an error once its output has arrived:
+    /// when this count of sent frames has not risen for a probe timeout.
+    Delivering(u64),
     /// Gone from the tunnel. QUIC may still be exchanging its last packets.
     Closed,
     /// QUIC's closing or draining period was ended early.
@@ -59,6 +64,8 @@ pub(super) struct Client {
     client_end: Option<Box<SessionEnd>>,
     /// The service closed cleanly. What it sent before is still relayed.
     is_service_closed: bool,
+    /// A paced drain has asked the service for that close.
+    is_draining: bool,
     /// A close, with its detail for the log, that the core does not know yet.
     unreported_close: Option<Box<(CloseReason, Option<String>)>>,
     /// A WebTransport request sets or changes it.
@@ -81,6 +88,7 @@ impl Client {
             held_datagram: None,
             client_end: None,
             is_service_closed: false,
+            is_draining: false,
             unreported_close: None,
             lease,
             _permit: connection_permit,
@@ -132,8 +140,9 @@ impl Client {
             (ClientEvent::Failed(reason @ CloseReason::HandshakeFailed), _) => {
                 self.reject_request(reason, Rejection::HEADERS_TOO_LARGE, core.now());
             }
+            (ClientEvent::Draining, _) => self.is_draining = true,
             (ClientEvent::Opened(_) | ClientEvent::LingerCheckDue, _)
-            | (_, Phase::Closed | Phase::Discarded) => {}
+            | (_, Phase::Delivering(_) | Phase::Closed | Phase::Discarded) => {}
             (ClientEvent::Failed(reason), _) => self.fail(reason, None, core),
             (ClientEvent::TunnelLost(reason), _) => self.fail(reason.into(), None, core),
         }
@@ -355,7 +364,12 @@ impl Client {
         // A timeout loses input, so the end must not look clean. Any other keeps its code and reason.
         let is_failure =
             self.client_end.as_ref().is_some_and(|end| end.get_abort_reason().is_some());
-        if has_ended || (is_overdue && is_failure) {
+        if has_ended && self.is_draining && self.client_end.is_none() {
+            let reason = AbortReason::GatewayShutdown;
+            tunnel.remove_stream(connection, reason);
+            self.unreported_close = Some(Box::new((reason.into(), None)));
+            self.wait_for_delivery(now);
+        } else if has_ended || (is_overdue && is_failure) {
             self.finish(connection, tunnel, now);
         } else if is_overdue {
             self.abort(CloseReason::LingerTimeout, None, Some(tunnel), now);
@@ -384,9 +398,24 @@ impl Client {
         }
     }
 
+    /// quinn does not report the acknowledgement of a stream without a FIN.
+    fn wait_for_delivery(&mut self, now: Instant) {
+        let frames = self.session.quic.stats().frame_tx;
+        let frame_count = frames.stream + frames.datagram + frames.ping;
+        if matches!(self.phase, Phase::Delivering(count) if count == frame_count) {
+            self.session.close(now, GATEWAY_ERROR_CODE, AbortReason::GatewayShutdown.as_str());
+            self.phase = Phase::Closed;
+        } else {
+            self.phase = Phase::Delivering(frame_count);
+            self.deadline = Some(now + 3 * self.session.quic.rtt() + DELIVERY_ALLOWANCE);
+        }
+    }
+
     fn handle_deadline(&mut self, is_accepting: bool, now: Instant) {
         self.deadline = Some(now + CLOSE_CHECK_INTERVAL);
-        if self.session.quic.is_closed() && !is_accepting {
+        if let Phase::Delivering(_) = self.phase {
+            self.wait_for_delivery(now);
+        } else if self.session.quic.is_closed() && !is_accepting {
             self.phase = Phase::Discarded;
         } else {
             self.session.close(now, 0, "");

@@ -88,6 +88,7 @@ mod tests {
             incarnation: Incarnation(incarnation),
             forwarding_address: forwarding_address.parse().ok(),
             is_draining: false,
+            close_over_ms: None,
         }
     }
 

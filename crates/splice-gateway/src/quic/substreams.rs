@@ -12,14 +12,11 @@ use splice_gateway_core::relay::{ClientSocket, InputEnd, QuicRelay, QuicStream};
 use splice_proto::{
     frame::{AbortReason, StreamKind},
     id::StreamId,
-    tunnel::Event as TunnelEvent,
+    tunnel::{Event as TunnelEvent, GATEWAY_ERROR_CODE},
 };
 
 use super::{session::Session, session_event::Event};
 use crate::leg::{Leg, QuicClientKey, Tunnel};
-
-/// The application error code of a failure that has no code from the service.
-pub(super) const GATEWAY_ERROR_CODE: u64 = 0x5350;
 
 /// Limit on the service's streams that wait because the client allows no more.
 const MAX_QUEUED_STREAM_COUNT: usize = 4096;
@@ -125,7 +122,7 @@ impl Substreams {
 
     pub(super) fn handle_tunnel_event(&mut self, key: usize, event: &TunnelEvent, legs: &mut Legs) {
         self.update_stream(key, legs, |relay, socket, tunnel| match *event {
-            TunnelEvent::Aborted { reason, .. } => {
+            TunnelEvent::Aborted { reason, .. } if reason != AbortReason::GatewayShutdown => {
                 relay.abort_stream(get_error_code(reason), socket)
             }
             _ => relay.handle_tunnel_event(event, socket, tunnel),

@@ -118,7 +118,7 @@ impl Clients {
             }
             ClientEvent::Failed(reason) => self.close_client(key, reason, None, core),
             ClientEvent::TunnelLost(reason) => client.relay.handle_tunnel_loss(reason),
-            ClientEvent::LingerCheckDue => {}
+            ClientEvent::LingerCheckDue | ClientEvent::Draining => {}
         }
     }
 

@@ -40,8 +40,13 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
         Command::CordonHost { name, is_cordoned: false } => format!("uncordon host {name}"),
         Command::RemoveHost { name, .. } => format!("remove host {name}"),
         Command::RegisterGateway { name, .. } => format!("register gateway {name}"),
-        Command::DrainGateway { name, is_draining: true } => format!("drain gateway {name}"),
-        Command::DrainGateway { name, is_draining: false } => format!("uncordon gateway {name}"),
+        Command::DrainGateway { name, close_over_ms: Some(duration_ms), .. } => {
+            format!("drain gateway {name}, closing over {duration_ms} ms")
+        }
+        Command::DrainGateway { name, is_draining: true, .. } => format!("drain gateway {name}"),
+        Command::DrainGateway { name, is_draining: false, .. } => {
+            format!("uncordon gateway {name}")
+        }
         Command::RemoveGateway { name } => format!("remove gateway {name}"),
         Command::AddJoinToken { service, .. } => format!("add a join token to service {service}"),
         Command::RevokeJoinTokens { service } => format!("revoke join tokens of service {service}"),

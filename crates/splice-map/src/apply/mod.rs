@@ -128,8 +128,8 @@ impl RouteMap {
             Command::RegisterGateway { name, registration } => {
                 self.register_gateway(name, registration)?;
             }
-            Command::DrainGateway { name, is_draining } => {
-                self.drain_gateway(&name, is_draining)?
+            Command::DrainGateway { name, is_draining, close_over_ms } => {
+                self.drain_gateway(&name, is_draining, close_over_ms)?
             }
             Command::RemoveGateway { name } => {
                 self.remove_gateway(&name)?;

@@ -12,6 +12,8 @@ use crate::{
     state::{Allocator, Cluster, GatewayRecord, Group, HostRecord, not_found_error},
 };
 
+const MAX_CLOSE_OVER_MS: u64 = 7 * 24 * 3_600_000;
+
 impl RouteMap {
     pub(super) fn register_host(
         &mut self,
@@ -97,8 +99,9 @@ impl RouteMap {
         validate_name("gateway", &name)?;
         validate_name("group", &group_name)?;
         let version = self.version();
-        let is_draining =
-            self.cluster.get_gateway(&name).is_ok_and(|(_, old)| old.peer.is_draining);
+        let old_peer = self.cluster.get_gateway(&name).ok().map(|(_, old)| &old.peer);
+        let is_draining = old_peer.is_some_and(|peer| peer.is_draining);
+        let close_over_ms = old_peer.and_then(|peer| peer.close_over_ms);
         self.unregister_gateway(&name);
         self.cluster.expired_gateways.remove(&name);
 
@@ -114,7 +117,8 @@ impl RouteMap {
             }
         }
         let incarnation = Incarnation(version.0);
-        let peer = GatewayPeer { name, incarnation, forwarding_address, is_draining };
+        let peer =
+            GatewayPeer { name, incarnation, forwarding_address, is_draining, close_over_ms };
         let group = self.cluster.groups.entry(group_name).or_insert_with(Group::new);
         let record = GatewayRecord {
             peer,
@@ -143,11 +147,20 @@ impl RouteMap {
         });
     }
 
-    pub(super) fn drain_gateway(&mut self, name: &str, is_draining: bool) -> Result<(), ApiError> {
+    pub(super) fn drain_gateway(
+        &mut self,
+        name: &str,
+        is_draining: bool,
+        close_over_ms: Option<u64>,
+    ) -> Result<(), ApiError> {
         self.cluster.get_gateway(name)?;
+        if close_over_ms.is_some_and(|it| it > MAX_CLOSE_OVER_MS) {
+            let message = format!("close_over_ms exceeds {MAX_CLOSE_OVER_MS}, which is 7 days");
+            return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
         self.update_groups(|group| {
             let Some(gateway) = find_registered(group, name) else { return false };
-            gateway.peer.is_draining = is_draining;
+            (gateway.peer.is_draining, gateway.peer.close_over_ms) = (is_draining, close_over_ms);
             true
         });
         Ok(())

@@ -94,7 +94,13 @@ fn only_gateway_of_a_domain_is_not_in_every_set() {
 fn unavailable_gateway_is_replaced_until_it_returns_and_no_other_set_changes() {
     let faults: [fn(&mut Fleet, bool); 3] = [
         |fleet, is_draining| {
-            fleet.apply(Command::DrainGateway { name: "g3".into(), is_draining }).unwrap();
+            fleet
+                .apply(Command::DrainGateway {
+                    name: "g3".into(),
+                    is_draining,
+                    close_over_ms: None,
+                })
+                .unwrap();
         },
         |fleet, is_silent| fleet.silence_nodes(if is_silent { &["g3"] } else { &[] }),
         |fleet, is_refusing| {

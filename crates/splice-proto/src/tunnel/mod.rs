@@ -5,6 +5,7 @@ mod changes;
 mod checkpoint;
 mod connection;
 mod copied;
+mod drain;
 mod log;
 mod receive;
 mod send;
@@ -24,6 +25,7 @@ pub use checkpoint::CheckpointError;
 pub(crate) use checkpoint::take_decoded;
 pub use connection::{CONNECTION_BATCH_EVENT_COUNT, MAX_CLOSE_REASON_BYTES, PausedEvents};
 pub(crate) use copied::{ReceivedBuffers, SentBuffers};
+pub use drain::GATEWAY_ERROR_CODE;
 pub use send::SendError;
 use stream::{Directions, SendState, Stream};
 use window::{Window, Windows};
@@ -98,6 +100,8 @@ pub enum Event<'a> {
     Aborted { stream: StreamId, reason: AbortReason },
     /// A stream that had no send capacity, or had a backlog, has capacity and no backlog.
     Writable { stream: StreamId },
+    /// The gateway asks the instance to end this client connection. It may repeat the request.
+    DrainRequested { stream: StreamId },
 }
 
 /// Byte counts of one stream since it was opened.

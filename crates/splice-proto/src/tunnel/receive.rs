@@ -3,7 +3,9 @@
 use std::time::{Duration, Instant};
 
 use super::{
-    Event, PausedEvents, Tunnel, get_initial_credit, is_opened_by_gateway,
+    Event, PausedEvents, Tunnel,
+    drain::DRAIN_REQUEST,
+    get_initial_credit, is_opened_by_gateway,
     send::wait_for_capacity,
     stream::{Directions, Stream},
 };
@@ -129,6 +131,7 @@ impl<T> Tunnel<T> {
         // Frames for a stream that this end has deleted were in flight at that time.
         let stream = self.streams.get_mut(&id)?;
         let event = match frame {
+            StreamFrame::Credit(0) if data == DRAIN_REQUEST => Event::DrainRequested { stream: id },
             StreamFrame::Credit(amount) => {
                 stream.send_credit = stream.send_credit.saturating_add(amount);
                 if std::mem::take(&mut stream.is_blocked) {

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{backlog::Backlog, connection::ConnectionState, window::Window, writer::Writer};
 use crate::{
-    frame::{MAX_PAYLOAD_BYTES, StreamFrame, StreamKind},
+    frame::{AbortReason, MAX_PAYLOAD_BYTES, StreamFrame, StreamKind},
     id::StreamId,
 };
 
@@ -14,6 +14,8 @@ pub(super) enum SendState {
     /// `Finish` follows the backlog.
     Finishing,
     Ended,
+    /// `Abort` follows the backlog. Release 0.2.0 refuses a checkpoint while a stream is in it.
+    Aborting,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -122,7 +124,7 @@ impl<T> Stream<T> {
         self.send_credit -= byte_count as u32;
     }
 
-    /// Logs at most one frame of the backlog, and `Finish` if that is next.
+    /// Logs at most one frame of the backlog, and `Finish` or `Abort` if that is next.
     pub fn log_backlog(&mut self, id: StreamId, writer: &mut Writer) {
         if let Some(mut backlog) = self.backlog.take() {
             let size = backlog.front().len().min(self.send_capacity(writer)).min(MAX_PAYLOAD_BYTES);
@@ -130,10 +132,14 @@ impl<T> Stream<T> {
             backlog.advance(size, writer.now);
             self.backlog = (backlog.size() > 0).then_some(backlog);
         }
-        if self.backlog.is_none() && self.send_state == SendState::Finishing {
-            writer.send_frame(id, StreamFrame::Finish { offset: self.send_offset }, &[]);
-            self.send_state = SendState::Ended;
-        }
+        let frame = match self.send_state {
+            _ if self.backlog.is_some() => return,
+            SendState::Finishing => StreamFrame::Finish { offset: self.send_offset },
+            SendState::Aborting => StreamFrame::Abort(AbortReason::GatewayShutdown),
+            SendState::Open | SendState::Ended => return,
+        };
+        writer.send_frame(id, frame, &[]);
+        self.send_state = SendState::Ended;
     }
 
     /// Ends the sending direction and drops its backlog. Returns whether it was open.

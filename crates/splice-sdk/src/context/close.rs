@@ -152,7 +152,11 @@ impl Context {
 
     /// A WebSocket's FIN waits for the removal of the stream, because many clients stop sending
     /// as soon as they see it.
-    fn finish_output(&mut self, stream: StreamId, websocket_status: Option<(u16, &str)>) {
+    pub(super) fn finish_output(
+        &mut self,
+        stream: StreamId,
+        websocket_status: Option<(u16, &str)>,
+    ) {
         let Some((state, tunnel)) = self.find_stream(stream) else { return };
         if !std::mem::take(&mut state.is_sending) {
             return;

@@ -148,6 +148,9 @@ impl Context {
             Event::Aborted { stream, reason } => {
                 self.receive_abort(service, find_id(stream)?, reason)
             }
+            Event::DrainRequested { stream } => {
+                self.receive_drain_request(service, find_id(stream)?)
+            }
             Event::Writable { stream } => self.report_writable(service, StreamId(find_id(stream)?)),
         }
         Some(())

@@ -4,9 +4,12 @@ use splice_proto::frame::AbortReason;
 
 use super::{
     Context,
-    table::{InputState, Notification},
+    table::{Framing, InputState, Notification},
 };
 use crate::{CloseReason, CloseStatus, ConnectionId, Direction, Service, StreamId};
+
+/// The WebSocket status "Service Restart", after which a client should reconnect.
+const CLOSE_RESTART: u16 = 1012;
 
 impl Context {
     /// Returns the code and reason with which the client closed the WebSocket `stream`. Call it in
@@ -77,6 +80,41 @@ impl Context {
         self.close_if_ended(stream);
         // The backlog is gone, and the service may be waiting for that before it reads on.
         self.report_writable(service, stream);
+    }
+
+    /// Ends the stream or connection `id`, whose gateway is being drained, after its output.
+    pub(super) fn receive_drain_request(&mut self, service: &mut impl Service, id: u64) {
+        let stream = StreamId(id);
+        let Some(state) = self.table.streams.get(&stream) else {
+            let state = self.table.connections.get(&ConnectionId(id));
+            for stream in state.map(|state| state.streams.clone()).unwrap_or_default() {
+                self.truncate_stream(service, stream);
+            }
+            return self.finish_connection(ConnectionId(id));
+        };
+        match state.framing {
+            // The messages that precede the client's own Close frame are still delivered.
+            Framing::WebSocket { .. } if state.is_sending => {
+                self.finish_output(stream, Some((CLOSE_RESTART, "")));
+                self.close_if_ended(stream);
+            }
+            Framing::WebSocket { .. } if state.input_state == InputState::Open => {
+                self.close_cleanly(stream, None, CloseReason::GatewayLost);
+            }
+            Framing::Bytes | Framing::Unannounced | Framing::Response(_) => {
+                self.truncate_stream(service, stream);
+            }
+            // A request has until the gateway's timeout for its response.
+            _ => {}
+        }
+    }
+
+    /// The client gets the backlog and then an error, because a clean end would hide the truncation.
+    fn truncate_stream(&mut self, service: &mut impl Service, stream: StreamId) {
+        if let Some((state, tunnel)) = self.find_stream(stream) {
+            tunnel.abort_after_backlog(state.leg.stream);
+            self.close_after_input(service, stream, CloseReason::GatewayLost);
+        }
     }
 
     /// Removes `connection` if the client has ended it and the service has all of its input.

@@ -1,5 +1,6 @@
 //! The client lifecycle and the service table of one worker, on a fake clock.
 
+mod drain;
 mod fixture;
 mod transfer;
 mod write_delay;

@@ -47,6 +47,8 @@ struct StoredGatewayPeer {
     incarnation: Incarnation,
     forwarding_address: Option<SocketAddr>,
     is_draining: bool,
+    #[serde(with = "As::<crate::Since3>")]
+    close_over_ms: Option<u64>,
 }
 register_layout!(GatewayPeer, StoredGatewayPeer);
 

@@ -1,0 +1,102 @@
+"""`gateway drain --close-over` closes each client once, after its output, and never hides a cut."""
+
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from websockets.exceptions import ConnectionClosed
+from websockets.sync.client import connect
+
+import scripted_service
+from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
+from gateway_upgrade import create_upgrader
+from quic_client import QuicClient
+from scripted_client import ScriptedEndpoint, check_echo, read_exactly, read_until_reset
+from scripted_service import generate_seeded_payload
+from sidecar_commands import wrap_in_sidecar
+
+GATEWAY_ERROR_CODE = 0x5350
+# More than the socket buffers and the stream's window hold, so the instance has a backlog.
+OUTPUT_LEN = 3 << 20
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    options = "--control-nodes=1", "--hosts=2", "--set=gateway.worker_count=2"
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        yield cluster
+
+
+def start_drain(cluster: Cluster, seconds: int) -> None:
+    name = cluster.gateways[0].name
+    cluster.run_command("gateway", "drain", name, f"--close-over={seconds}", "--no-wait")
+
+
+def test_streams_get_their_output_and_an_error_across_a_move(cluster: Cluster) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    clients = [endpoint.connect(f"pause {OUTPUT_LEN}", it, 1 << 16) for it in ("tcp", "tls")]
+    idle_client = endpoint.connect("echo")
+    check_echo(idle_client)
+    first_bytes = [read_exactly(client, 1) for client in clients]
+    start_drain(cluster, 0)
+    assert read_until_reset(idle_client) == b""
+    endpoint.move_service()
+    for first_byte, client in zip(first_bytes, clients, strict=True):
+        assert first_byte + read_until_reset(client) == generate_seeded_payload(OUTPUT_LEN)
+    wait_until(lambda: endpoint.count_closes("gateway_shutdown") == 3, "the close records")
+
+
+def test_websockets_of_several_gateways_get_status_1012(cluster: Cluster) -> None:
+    port = cluster.create_service("ledger", "ws")["ws"]
+    names = [gateway.name for gateway in cluster.gateways]
+    with ExitStack() as stack:
+        urls = [f"ws://{gateway.public_ip}:{port}/" for gateway in cluster.gateways] * 5
+        clients = [stack.enter_context(connect(url, proxy=None)) for url in urls]
+        cluster.run_command("gateway", "drain", *names, "--close-over=0", "--dry-run")
+        assert all(client.ping().wait(30) for client in clients)
+        cluster.run_command("gateway", "drain", *names, "--close-over=1")
+        for client in clients:
+            with pytest.raises(ConnectionClosed) as closed:
+                client.recv(30)
+            assert closed.value.rcvd
+            assert closed.value.rcvd.code == 1012
+
+
+def test_uncordon_stops_the_closes(cluster: Cluster) -> None:
+    endpoint = ScriptedEndpoint(cluster)
+    client = endpoint.connect("echo")
+    check_echo(client)
+    start_drain(cluster, 3600)
+    check_echo(client)
+    start_drain(cluster, 0)
+    assert read_until_reset(client) == b""
+    cluster.run_command("gateway", "uncordon", endpoint.gateway.name)
+    client = endpoint.connect("echo")
+    check_echo(client)
+    time.sleep(0.5)
+    check_echo(client)
+
+
+def test_quic_client_of_an_old_process_gets_its_output_and_an_error(cluster: Cluster) -> None:
+    gateway, command = (
+        cluster.gateways[0],
+        wrap_in_sidecar([sys.executable, scripted_service.__file__]),
+    )
+    port = cluster.create_service("scripted", "quic", command=command)["quic"]
+    client = QuicClient(cluster, (gateway.public_ip, port))
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, f"pause {OUTPUT_LEN}\n".encode())
+    client.run_until(lambda: client.streams[stream_id].data)
+    with create_upgrader(gateway) as upgrader:
+        old_pid = upgrader.upgrade_gateway()
+        start_drain(cluster, 0)
+        client.run_until(lambda: client.close_event)
+        wait_until(lambda: not is_process_running(old_pid), "the old process to exit")
+    stream = client.streams[stream_id]
+    assert stream.data == generate_seeded_payload(OUTPUT_LEN)
+    assert not stream.is_finished
+    assert client.close_event
+    assert client.close_event.error_code == GATEWAY_ERROR_CODE
