@@ -67,6 +67,9 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         // A reply comes from another process, so it would wait for a whole further interval.
         max_batching_delay: Duration::ZERO,
         raw_websocket: arguments.forward.is_some(),
+        replica_refusal: arguments
+            .forward
+            .map(|_| "an unmodified server takes no checkpoints".into()),
         move_refusal: arguments.forward.map(|_| FORWARD_REFUSAL.into()),
         ..Options::default()
     };

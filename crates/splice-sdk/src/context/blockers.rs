@@ -1,22 +1,28 @@
 //! Work that keeps a service from moving.
 
+use std::time::{Duration, Instant};
+
 use splice_proto::frame::AbortReason;
 
 use super::{Context, table::Framing};
 use crate::StreamId;
 
-/// An error of [`poll_prepare`](crate::Service::poll_prepare), `poll_freeze` or `snapshot` that
+/// An error of [`poll_prepare`](crate::Service::poll_prepare), `poll_freeze`, `snapshot` or a restore that
 /// ends a move with this cause and without a retry. The reshuffle policy then readdresses the service.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 #[error("the service refused the move: {0}")]
 pub struct MoveRefusal(pub String);
 
 const MAX_CAUSE_BYTES: usize = 512;
+/// The source cannot tell when the cause of a target's refusal has ended.
+const TARGET_REFUSAL_LISTING_DURATION: Duration = Duration::from_secs(30);
 const CLOSE_SERVICE_RESTART: u16 = 1012;
 
 #[derive(Default)]
 pub(crate) struct Blockers {
-    pub(crate) cause: Option<String>,
+    cause: Option<String>,
+    /// With the end of its listing.
+    target_refusal: Option<(String, Instant)>,
     pub(crate) is_move_forced: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
     pub(crate) is_prepare_extended: bool,
@@ -25,7 +31,7 @@ pub(crate) struct Blockers {
 impl Context {
     /// Shows `cause` in the cluster's status as the reason that a move would be refused now.
     pub fn set_move_blocker(&mut self, cause: Option<&str>) {
-        self.blockers.cause = cause.map(|it| it[..it.floor_char_boundary(MAX_CAUSE_BYTES)].into());
+        self.blockers.cause = cause.map(truncate_cause);
     }
 
     /// Returns whether the current move has `--force`, or follows SIGTERM. The service should then
@@ -50,4 +56,20 @@ impl Context {
     pub fn extend_prepare(&mut self) {
         self.blockers.is_prepare_extended = true;
     }
+
+    pub(crate) fn record_target_refusal(&mut self, cause: &str) {
+        self.blockers.target_refusal =
+            Some((truncate_cause(cause), self.now + TARGET_REFUSAL_LISTING_DURATION));
+    }
+
+    /// Returns why a move would be refused now, as the cluster's status shows it.
+    pub fn get_move_blocker(&self) -> Option<&str> {
+        let refusal =
+            self.blockers.target_refusal.as_ref().filter(|(_, end_time)| self.now < *end_time);
+        self.blockers.cause.as_deref().or(refusal.map(|(cause, _)| cause.as_str()))
+    }
+}
+
+fn truncate_cause(cause: &str) -> String {
+    cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].into()
 }

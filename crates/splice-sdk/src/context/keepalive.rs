@@ -54,7 +54,10 @@ pub(super) struct OutputActivity {
 /// What the passes have found of one WebSocket's input, if Pongs are checked.
 #[derive(Default)]
 pub(super) struct InputActivity {
+    /// The low bits of the received bytes.
     offset: u32,
+    /// The low bits of the bytes that have left the backlog.
+    sent_offset: u32,
     silent_pass_count: u32,
 }
 
@@ -172,18 +175,22 @@ impl Context {
         }
     }
 
-    /// Silence does not count while a Ping would wait behind a backlog, or its Pong would not be read.
+    /// Silence does not count while the client works off a backlog, or its Pong would not be read.
     fn check_input_activity(&mut self, stream: StreamId, ping: &[u8]) {
         let (pass_duration, timeout) =
             (self.keepalive.pass_duration, self.options.websocket_pong_timeout);
         let Some((state, tunnel)) = self.find_stream(stream) else { return };
-        let offset = tunnel.offsets(state.leg.stream).map_or(0, |offsets| offsets.received as u32);
-        let is_answer_possible = state.is_sending
-            && state.is_waiting_for_client()
-            && tunnel.backlog_bytes(state.leg.stream) == 0;
+        let Some(offsets) = tunnel.offsets(state.leg.stream) else { return };
+        let backlog_bytes = tunnel.backlog_bytes(state.leg.stream) as u64;
+        let (offset, sent_offset) =
+            (offsets.received as u32, (offsets.sent - backlog_bytes) as u32);
+        let is_answer_possible = state.is_sending && state.is_waiting_for_client();
         let activity = &mut state.input_activity;
-        if activity.offset != offset || !is_answer_possible {
-            *activity = InputActivity { offset, silent_pass_count: 0 };
+        let is_catching_up = std::mem::replace(&mut activity.sent_offset, sent_offset)
+            != sent_offset
+            && backlog_bytes > 0;
+        if activity.offset != offset || is_catching_up || !is_answer_possible {
+            (activity.offset, activity.silent_pass_count) = (offset, 0);
             return;
         }
         activity.silent_pass_count += 1;

@@ -153,6 +153,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
                     .holder
                     .abort_move(source.epoch, MoveFailure::Refused(error.to_string()));
             }
+            TransferError::Refused(cause) => {
+                self.context.record_target_refusal(&cause);
+                self.context.holder.abort_move(source.epoch, MoveFailure::Refused(cause));
+            }
             error => self.fail_move(source.epoch, error),
         }
     }

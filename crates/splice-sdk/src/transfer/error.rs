@@ -38,6 +38,9 @@ pub(crate) enum TransferError {
     /// Has the reason of the target's `Failed` record.
     #[error("the target cannot restore the checkpoint: {0}")]
     Rejected(String),
+    /// Has the cause of the target's [`MoveRefusal`](crate::MoveRefusal).
+    #[error("{0}")]
+    Refused(String),
     #[error("a MoveHold deferred a checkpoint for more than the freeze timeout of {0:?}")]
     HoldTimeout(Duration),
     #[error("no checkpoint was complete at the promotion")]

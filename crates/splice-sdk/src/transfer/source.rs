@@ -88,9 +88,13 @@ impl Source {
             (Kind::Synced, Some(copier)) => copier.handle_synced(now),
             (Kind::Staged, None) => context.holder.handle_staged(self.epoch),
             (Kind::Failed, _) => {
-                return Err(TransferError::Rejected(
-                    String::from_utf8_lossy(record.payload).into(),
-                ));
+                let reason = String::from_utf8_lossy(record.payload).into();
+                let is_refusal = record.key == 1;
+                return Err(if is_refusal {
+                    TransferError::Refused(reason)
+                } else {
+                    TransferError::Rejected(reason)
+                });
             }
             (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
         }

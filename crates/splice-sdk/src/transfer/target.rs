@@ -12,7 +12,7 @@ use super::{
     queue_probe::PROBE_KEY,
     record::{Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
 };
-use crate::{Activation, Context, Service, context::Resumption, instance::Socket};
+use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, instance::Socket};
 
 #[derive(Default)]
 pub(crate) struct Target {
@@ -133,7 +133,13 @@ impl Target {
             Err(error) if !matches!(self.step, Step::Staged | Step::Failed) => {
                 tracing::warn!(%error, "cannot restore the checkpoint");
                 self.step = Step::Failed;
-                context.record_writer.push(Kind::Failed, 0, error.to_string().as_bytes());
+                let is_refusal =
+                    matches!(&error, TransferError::Restore(it) if it.is::<MoveRefusal>());
+                context.record_writer.push(
+                    Kind::Failed,
+                    is_refusal.into(),
+                    error.to_string().as_bytes(),
+                );
                 Ok(())
             }
             result => result,

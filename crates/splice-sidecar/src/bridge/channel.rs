@@ -30,7 +30,7 @@ const RETAINED_CAPACITY_BYTES: usize = 1 << 20;
 
 pub(super) struct Channel {
     socket: UnixStream,
-    /// Holds at most one incomplete frame between reads.
+    /// Between reads, it holds one incomplete frame, or the frames behind a checkpoint.
     input: Vec<u8>,
     output: BytesMut,
 }
@@ -88,22 +88,27 @@ impl Channel {
         Ok(())
     }
 
-    /// Passes each complete frame to `handle_frame`. It reads only the bytes that are queued now,
-    /// so a fast writer cannot starve the event loop. Later bytes cause another readiness event.
-    pub fn read_frames(
-        &mut self,
-        mut handle_frame: impl FnMut(Frame<'_>) -> Result<()>,
-    ) -> Result<()> {
+    /// Reads only the bytes that are queued now, so a fast writer cannot starve the event loop.
+    /// Later bytes cause another readiness event.
+    pub fn read_input(&mut self) -> Result<()> {
         self.input.reserve(rustix::io::ioctl_fionread(&self.socket)? as usize + 1);
         match rustix::io::read(&self.socket, spare_capacity(&mut self.input)) {
             Ok(0) | Err(Errno::CONNRESET) => bail!("the service closed its socket"),
             Ok(_) | Err(Errno::AGAIN) => {}
             Err(error) => return Err(error).context("cannot read from the service"),
         }
+        Ok(())
+    }
+
+    /// Passes each complete frame to `handle_frame`, until that returns `false`.
+    pub fn consume_frames(
+        &mut self,
+        mut handle_frame: impl FnMut(Frame<'_>) -> Result<bool>,
+    ) -> Result<()> {
         let mut rest = &self.input[..];
-        while let Some(frame) = Frame::decode(&mut rest)? {
-            handle_frame(frame)?;
-        }
+        while let Some(frame) = Frame::decode(&mut rest)?
+            && handle_frame(frame)?
+        {}
         self.input.drain(..self.input.len() - rest.len());
         if self.input.is_empty() {
             self.input.shrink_to(RETAINED_CAPACITY_BYTES);
@@ -113,7 +118,11 @@ impl Channel {
 
     fn read_hello(&mut self) -> Result<Option<Hello>> {
         let mut hello = None;
-        self.read_frames(|frame| Hello::decode(frame).map(|decoded| hello = Some(decoded)))?;
+        self.read_input()?;
+        self.consume_frames(|frame| {
+            hello = Some(Hello::decode(frame)?);
+            Ok(true)
+        })?;
         Ok(hello)
     }
 }

@@ -43,6 +43,8 @@ pub(super) enum Event {
     Restore = 38,
     Sync = 39,
     Drain = 40,
+    Track = 41,
+    Checkpoint = 42,
 }
 
 /// The type of a frame by which an active service acts on clients and timers.

@@ -15,6 +15,9 @@ const ANSWERS_UPGRADES_FLAG: u64 = 1;
 const ANSWERS_REQUESTS_FLAG: u64 = 2;
 const GETS_PINGS_FLAG: u64 = 4;
 const ANSWERS_PINGS_FLAG: u64 = 8;
+const CHECKPOINTS_FLAG: u64 = 16;
+const REPLICA_REFUSAL: &str = "its program takes no checkpoints: only the Rust, Python and TypeScript \
+ libraries do, without an adapter or a moved subscription";
 /// Leaves room in a frame for the head of a request.
 const MAX_LIMIT_BYTES: usize = MAX_PAYLOAD_BYTES - (1 << 20);
 
@@ -79,6 +82,9 @@ impl Hello {
         }
         if let Some(timeout_ms) = settings.pong_timeout_ms {
             options.websocket_pong_timeout = Duration::from_millis(timeout_ms);
+        }
+        if !self.has_flag(CHECKPOINTS_FLAG) {
+            options.replica_refusal = Some(REPLICA_REFUSAL.into());
         }
         if self.has_flag(ANSWERS_PINGS_FLAG) {
             options.ping_handling = PingHandling::Manual;

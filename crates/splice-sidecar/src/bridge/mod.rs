@@ -16,6 +16,7 @@ use std::{
     mem,
     os::fd::AsFd,
     task::{Poll, ready},
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context as _, ensure};
@@ -42,6 +43,8 @@ use crate::child::{Child, ChildArguments, EXIT_KEY};
 const CHANNEL_KEY: u32 = 0;
 /// Timers and answers cannot be paused, so a service that never reads is given up at this backlog.
 const MAX_EVENT_BACKLOG_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
+/// A handler that waits for a later event would stall every client for good, so the replica is dropped.
+const CHECKPOINT_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub(crate) struct Bridge {
     /// Declared before `child`, so that the child sees the socket close before it is waited for.
@@ -50,9 +53,14 @@ pub(crate) struct Bridge {
     requests: Requests,
     hello: Hello,
     preparation: Preparation,
+    freeze_timeout: Duration,
+    /// Set while `Checkpoint` is unanswered.
+    checkpoint_deadline: Option<Instant>,
+    /// The channel may hold frames that follow the answer to `Checkpoint`.
+    has_deferred_frames: bool,
     /// Parts were sent to the service since the last `Sync`.
     has_unsynced_parts: bool,
-    /// The answer to `Freeze`, from `poll_freeze` until `snapshot`.
+    /// The answer to `Freeze` or `Checkpoint`, from its poll until `snapshot`.
     snapshot: Vec<u8>,
     answers: PendingAnswers,
     quotas: InputQuotas,
@@ -84,6 +92,9 @@ impl Bridge {
             requests,
             hello,
             preparation: Preparation::default(),
+            freeze_timeout: options.freeze_timeout,
+            checkpoint_deadline: None,
+            has_deferred_frames: false,
             is_finished: false,
             has_unsynced_parts: false,
             snapshot: Vec::new(),
@@ -95,9 +106,12 @@ impl Bridge {
         Ok((bridge, options))
     }
 
-    fn read_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
+    fn apply_frames(&mut self, context: &mut Context) -> anyhow::Result<()> {
+        if self.requests.has_checkpoint() {
+            return Ok(());
+        }
         let is_congested = self.channel.is_congested();
-        self.channel.read_frames(|Frame { frame_type, id, payload }| {
+        self.channel.consume_frames(|Frame { frame_type, id, payload }| {
             self.has_responded = true;
             if let Some(command) = Command::from_repr(frame_type) {
                 ensure!(
@@ -106,6 +120,7 @@ impl Bridge {
                 );
                 // A fenced instance is inactive before its service knows.
                 if context.is_active() {
+                    context.request_checkpoint();
                     apply_command(
                         command,
                         id,
@@ -116,7 +131,7 @@ impl Bridge {
                     )
                     .with_context(|| format!("the service sent an invalid {command:?}"))?;
                 }
-                return Ok(());
+                return Ok(true);
             }
             let reply = Reply::from_repr(frame_type)
                 .with_context(|| format!("the service sent unknown frame type {frame_type}"))?;
@@ -126,12 +141,12 @@ impl Bridge {
                     context.set_client_paused(client, false);
                 }
                 context.set_input_paused(is_congested || self.window.is_full());
-                return Ok(());
+                return Ok(true);
             }
             if reply == Reply::Pong {
                 self.quotas.renew_quota(context, StreamId(id));
                 self.closed_streams.handle_stream_pong(StreamId(id));
-                return Ok(());
+                return Ok(true);
             }
             if self.requests.handle_reply(reply, payload)? {
                 match reply {
@@ -141,10 +156,20 @@ impl Bridge {
                     _ => {}
                 }
             }
-            Ok(())
+            Ok(!self.requests.has_checkpoint())
         })?;
+        self.has_deferred_frames = self.requests.has_checkpoint();
         self.send_answers();
         Ok(())
+    }
+
+    fn check_child(&mut self, context: &mut Context, result: anyhow::Result<()>) {
+        self.is_finished = context.is_finishing();
+        if let Err(error) = result
+            && !self.is_finished
+        {
+            context.fail(format!("{error:#}"));
+        }
     }
 
     fn send_request(&mut self, request: Event, payload: &[u8]) {
@@ -248,16 +273,12 @@ impl Service for Bridge {
 
     fn handle_io(&mut self, context: &mut Context, key: u32) {
         // The commands that precede an exit still count.
-        let mut result = self.read_frames(context);
+        let read_result = self.channel.read_input();
+        let mut result = self.apply_frames(context).and(read_result);
         if key == EXIT_KEY {
             result = self.child.ensure_running().and(result);
         }
-        self.is_finished = context.is_finishing();
-        if let Err(error) = result
-            && !self.is_finished
-        {
-            context.fail(format!("{error:#}"));
-        }
+        self.check_child(context, result);
     }
 
     fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
@@ -271,6 +292,10 @@ impl Service for Bridge {
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
+        if self.has_deferred_frames {
+            let result = self.apply_frames(context);
+            self.check_child(context, result);
+        }
         self.send_batch_ping(context, true);
         self.flush_events(context);
         self.child.reap_orphans(context.now());
@@ -428,6 +453,26 @@ impl Service for Bridge {
         self.channel.push_event(Event::Resume, 0, &[]);
         self.requests.record_resumption();
         self.send_answers();
+    }
+
+    fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
+        self.channel.push_event(Event::Track, is_on.into(), &[]);
+        (self.preparation, self.checkpoint_deadline) = (Preparation::new(false), None);
+        self.requests.record_resumption();
+        self.send_answers();
+    }
+
+    fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
+        self.send_request(Event::Checkpoint, &[]);
+        let timeout = CHECKPOINT_TIMEOUT.max(self.freeze_timeout);
+        if *self.checkpoint_deadline.get_or_insert(context.now() + timeout) <= context.now() {
+            return Poll::Ready(Err(
+                format!("its handlers have not finished in {timeout:?}").into()
+            ));
+        }
+        self.snapshot = ready!(self.requests.poll_answer())?;
+        self.checkpoint_deadline = None;
+        Poll::Ready(Ok(()))
     }
 
     fn restore_part(&mut self, key: u64, part: Option<&[u8]>) -> Result {

@@ -49,7 +49,8 @@ impl Bridge {
             }
         } else if self.preparation.needs_drain {
             self.preparation.drain_deadline = Some(context.now() + DRAIN_TIMEOUT);
-            self.send_request(Event::Drain, &[]);
+            self.requests.start_request(Event::Drain);
+            self.channel.push_event(Event::Drain, self.freeze_timeout.as_millis() as u64, &[]);
         } else {
             return Poll::Ready(Ok(()));
         }

@@ -21,6 +21,7 @@ pub(super) struct Requests {
     pending: Option<Event>,
     /// Kept until the SDK polls for it.
     answer: Option<Answer>,
+    has_checkpoint: bool,
     /// Requests of aborted moves that the service has yet to answer. Those answers are ignored.
     stale_request_count: usize,
 }
@@ -33,13 +34,21 @@ impl Requests {
 
     /// Returns whether an event sent now would reach an active service.
     pub fn accepts_events(&self) -> bool {
-        self.is_active && self.pending != Some(Event::Freeze)
+        self.is_active
+            && !matches!(self.pending, Some(Event::Freeze | Event::Checkpoint))
+            && !self.has_checkpoint
+    }
+
+    /// Returns whether the answer to `Checkpoint` waits for the SDK. The service has gone on, and
+    /// its later frames must not get into that checkpoint.
+    pub fn has_checkpoint(&self) -> bool {
+        self.has_checkpoint
     }
 
     /// Records an activation, or the abort of a move.
     pub fn record_resumption(&mut self) {
         self.stale_request_count += usize::from(self.pending.take().is_some());
-        (self.is_active, self.answer) = (true, None);
+        (self.is_active, self.answer, self.has_checkpoint) = (true, None, false);
     }
 
     /// Records `request` and returns true, unless an earlier one has not been polled to its end.
@@ -55,7 +64,10 @@ impl Requests {
     pub fn poll_answer(&mut self) -> Poll<Answer> {
         match self.pending {
             Some(_) => Poll::Pending,
-            None => Poll::Ready(self.answer.take().unwrap_or(Ok(Vec::new()))),
+            None => {
+                self.has_checkpoint = false;
+                Poll::Ready(self.answer.take().unwrap_or(Ok(Vec::new())))
+            }
         }
     }
 
@@ -69,14 +81,14 @@ impl Requests {
         let is_expected = matches!(
             (self.pending, reply),
             (
-                Some(Event::Copy | Event::Drain | Event::Freeze),
-                Reply::Part | Reply::PartRemoved | Reply::Refused
+                Some(Event::Copy | Event::Drain | Event::Freeze | Event::Checkpoint),
+                Reply::Part | Reply::PartRemoved
             ) | (Some(Event::Drain), Reply::Drained)
                 | (Some(Event::Copy), Reply::Copied)
-                | (Some(Event::Freeze), Reply::Snapshot)
+                | (Some(Event::Freeze | Event::Checkpoint), Reply::Snapshot)
                 | (Some(Event::Sync), Reply::Synced)
                 | (Some(Event::Restore), Reply::Restored)
-                | (Some(_), Reply::Failed)
+                | (Some(_), Reply::Failed | Reply::Refused)
         );
         ensure!(
             is_expected,
@@ -84,6 +96,7 @@ impl Requests {
             self.pending
         );
         if !is_part {
+            self.has_checkpoint = self.pending == Some(Event::Checkpoint);
             self.is_active &= mem::take(&mut self.pending) != Some(Event::Freeze);
             self.answer = Some(match reply {
                 Reply::Failed => Err(String::from_utf8_lossy(payload).into()),
