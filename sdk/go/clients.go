@@ -77,14 +77,22 @@ func (i *instance) untrackClosingStream(connection ConnectionID) {
 	}
 }
 
+func isInput(eventType frame.Type) bool {
+	switch eventType {
+	case frame.Data, frame.BinaryMessage, frame.TextMessage, frame.Finish, frame.Datagram,
+		frame.WebSocketPing, frame.WebSocketPong:
+		return true
+	}
+	return false
+}
+
 // runHandler resets the stream or connection of a handler that fails, and discards its later input.
 func (i *instance) runHandler(event frame.Frame) {
 	isClose := false
+	if isInput(event.Type) && i.hasFailed(event) {
+		return
+	}
 	switch event.Type {
-	case frame.Data, frame.BinaryMessage, frame.TextMessage, frame.Finish, frame.Datagram:
-		if i.hasFailed(event) {
-			return
-		}
 	case frame.Close, frame.ConnectionClose, frame.HTTPClose:
 		isClose = true
 		delete(i.clients.failedIDs, event.ID)
@@ -119,6 +127,10 @@ func (i *instance) callHandler(event frame.Frame) error {
 		return callWithValue(service.HandleMessage, stream, Message{payload, event.Type == frame.TextMessage})
 	case frame.Datagram:
 		return callWithValue(service.HandleDatagram, connection, payload)
+	case frame.WebSocketPing:
+		return callWithValue(service.HandlePing, stream, payload)
+	case frame.WebSocketPong:
+		return callWithValue(service.HandlePong, stream, payload)
 	case frame.Open:
 		return callWithJSON(i.handleOpen, stream, payload)
 	case frame.Finish:
@@ -165,6 +177,13 @@ func (i *instance) handleOpen(stream StreamID, info StreamInfo) error {
 		i.waitUntil(func() bool { return !i.clients.openingConnections[*info.Connection] })
 	}
 	return callWithValue(i.service.HandleOpen, stream, info)
+}
+
+func callIfSet(handler func() error) error {
+	if handler == nil {
+		return nil
+	}
+	return handler()
 }
 
 func callWithID[ID any](handler func(ID) error, id ID) error {

@@ -8,6 +8,9 @@ import (
 	"net"
 	"net/netip"
 	"os"
+	"runtime"
+	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,12 +18,17 @@ const (
 	// Reading is paused while a connection has this many bytes of complete requests.
 	pauseThresholdBytes = 64 << 10
 	maxRequestBytes     = 1 << 20
+	// The sidecar is asked to confirm this much output, and Write waits at the limit.
+	confirmationBytes     = 64 << 10
+	unconfirmedLimitBytes = 256 << 10
+	// No confirmation arrives in a move's pause, so the work that the pause waits for gets more.
+	pauseLimitBytes  = 2 << 20
+	trackedReadCount = 8
 )
 
 // Conn is a connection of a [ConnServer]. It implements [net.Conn].
 //
-// Write does not wait for the client: the sidecar buffers the output, and resets a client at its
-// backlog limit. Once the service has moved away or stopped, the methods block forever, so that no
+// Once the service has moved away or stopped, the methods block forever, so that no
 // handler cleans up after a client that is still connected.
 type Conn[ConnState any] struct {
 	// State moves with the connection.
@@ -30,6 +38,9 @@ type Conn[ConnState any] struct {
 
 	table  *connTable[ConnState]
 	wakeup chan struct{}
+	// writeMutex keeps the pieces of one Write together.
+	writeMutex      sync.Mutex
+	hasTrackedSites atomic.Bool
 
 	// The service lock guards the other fields.
 	record connRecord
@@ -40,6 +51,16 @@ type Conn[ConnState any] struct {
 	isPaused      bool
 	readDeadline  time.Time
 	deadlineTimer *time.Timer
+	hold          hold
+	// isInterrupted means that a forced move has reset the connection.
+	isInterrupted bool
+	// readSites identifies the call stacks of the first reads.
+	readSites map[[8]uintptr]bool
+
+	writeDeadline time.Time
+	// unconfirmedBytes may still be in the sidecar's backlog. A Writable event will confirm
+	// requestedBytes of them.
+	unconfirmedBytes, requestedBytes int
 }
 
 var _ net.Conn = (*Conn[struct{}])(nil)
@@ -50,9 +71,13 @@ type connRecord struct {
 	Input      []byte
 	IsFinished bool
 	IsClosed   bool
+	// Sequence orders the restarts of the handlers.
+	Sequence  uint64
+	ReadCount int
 }
 
 func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
+	c.trackReadSite()
 	for {
 		mustWait := false
 		err = c.callService(func() error {
@@ -60,6 +85,9 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 			c.setBusy(!mustWait)
 			if c.readableBytes == 0 {
 				return c.getReadError()
+			}
+			if holds := c.table.context.instance.holds; c.isBusy {
+				holds[&c.hold] = time.Now() // Each request is new work.
 			}
 			byteCount = copy(buffer, c.record.Input[:c.readableBytes])
 			c.record.Input = c.record.Input[byteCount:]
@@ -73,17 +101,105 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 	}
 }
 
-func (c *Conn[_]) Write(data []byte) (int, error) {
-	err := c.callService(func() error {
-		if c.record.IsClosed {
-			return net.ErrClosed
-		}
-		return c.table.context.Send(c.record.Stream, Binary(data))
-	})
-	if err != nil {
-		return 0, err
+// trackReadSite finds when the handler has registered the connection: before its first Read, or
+// after a login, which reads from another place in the code than the later requests.
+func (c *Conn[_]) trackReadSite() {
+	if c.hasTrackedSites.Load() {
+		return
 	}
-	return len(data), nil
+	var site [8]uintptr
+	runtime.Callers(3, site[:])
+	c.callService(func() error {
+		if c.readSites == nil {
+			c.readSites = map[[8]uintptr]bool{}
+		} else if !c.readSites[site] && c.record.ReadCount < trackedReadCount {
+			c.table.lastSequence++
+			c.record.Sequence = c.table.lastSequence
+		}
+		if c.readSites[site] = true; len(c.readSites) > 1 || !c.IsRecovered {
+			c.record.ReadCount++
+		}
+		c.hasTrackedSites.Store(c.record.ReadCount >= trackedReadCount)
+		return nil
+	})
+}
+
+// Write waits while the client is behind.
+func (c *Conn[_]) Write(data []byte) (byteCount int, err error) {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	err = c.callService(func() error {
+		for isFirst := true; isFirst || byteCount < len(data); isFirst = false {
+			if err := c.waitForSpace(); err != nil {
+				return err
+			}
+			piece := data[byteCount:]
+			if len(piece) > confirmationBytes {
+				piece = piece[:confirmationBytes]
+			}
+			if err := c.table.context.Send(c.record.Stream, Binary(piece)); err != nil {
+				return err
+			}
+			byteCount += len(piece)
+			c.unconfirmedBytes += len(piece)
+			c.requestConfirmation()
+		}
+		return nil
+	})
+	return byteCount, err
+}
+
+func (c *Conn[_]) waitForSpace() error {
+	i := c.table.context.instance
+	for {
+		limitBytes, deadline := unconfirmedLimitBytes, c.writeDeadline
+		if i.isActivating || i.move != nil && i.move.suspendsQueues {
+			limitBytes = pauseLimitBytes
+		}
+		switch {
+		case c.record.IsClosed:
+			return net.ErrClosed
+		case i.phase == stopped:
+			return ErrNotActive
+		case !deadline.IsZero() && !time.Now().Before(deadline):
+			return os.ErrDeadlineExceeded
+		case c.unconfirmedBytes < limitBytes:
+			return nil
+		}
+		h := &hold{"a write to the slow client of stream", uint64(c.record.Stream), c.interruptHandler, true}
+		i.acquireHold(h)
+		unconfirmedBytes, wasPausing := c.unconfirmedBytes, limitBytes == pauseLimitBytes
+		timeout := time.Until(deadline)
+		if deadline.IsZero() {
+			timeout = time.Hour
+		}
+		i.waitWithTimeout(timeout, func() bool {
+			return c.record.IsClosed || c.unconfirmedBytes != unconfirmedBytes || c.writeDeadline != deadline ||
+				!wasPausing && i.move != nil && i.move.suspendsQueues
+		})
+		i.releaseHold(h)
+	}
+}
+
+func (c *Conn[_]) requestConfirmation() error {
+	if c.requestedBytes > 0 || c.unconfirmedBytes < confirmationBytes {
+		return nil
+	}
+	c.requestedBytes = c.unconfirmedBytes
+	return c.table.context.RequestWritable(c.record.Stream)
+}
+
+func (c *Conn[_]) handleWritable() error {
+	c.unconfirmedBytes, c.requestedBytes = c.unconfirmedBytes-c.requestedBytes, 0
+	c.table.context.instance.changed.Broadcast()
+	return c.requestConfirmation()
+}
+
+// interruptHandler resets the connection for a forced move. Its handler sees that as a close.
+func (c *Conn[_]) interruptHandler() {
+	c.table.context.Interrupt(c.record.Stream)
+	c.isInterrupted, c.record.IsClosed = true, true
+	c.closeStream()
 }
 
 // Close closes the connection after its output.
@@ -97,11 +213,20 @@ func (c *Conn[_]) LocalAddr() net.Addr { return parseAddress(c.record.Client.Pub
 // RemoteAddr returns the client's address.
 func (c *Conn[_]) RemoteAddr() net.Addr { return parseAddress(c.record.Client.ClientAddress) }
 
-// SetDeadline sets the read deadline.
-func (c *Conn[_]) SetDeadline(deadline time.Time) error { return c.SetReadDeadline(deadline) }
+// SetDeadline sets both deadlines.
+func (c *Conn[_]) SetDeadline(deadline time.Time) error {
+	c.SetWriteDeadline(deadline)
+	return c.SetReadDeadline(deadline)
+}
 
-// SetWriteDeadline has no effect, because Write does not wait for the client.
-func (c *Conn[_]) SetWriteDeadline(time.Time) error { return nil }
+// SetWriteDeadline sets a deadline for this process. It does not move.
+func (c *Conn[_]) SetWriteDeadline(deadline time.Time) error {
+	return c.callService(func() error {
+		c.writeDeadline = deadline
+		c.table.context.instance.changed.Broadcast()
+		return nil
+	})
+}
 
 // SetReadDeadline sets a deadline for this process. It does not move.
 func (c *Conn[_]) SetReadDeadline(deadline time.Time) error {
@@ -182,6 +307,9 @@ func (c *Conn[_]) wakeReader() {
 	if !c.isReadable() {
 		return
 	}
+	if c.record.IsClosed {
+		c.table.context.instance.changed.Broadcast()
+	}
 	c.setBusy(true)
 	select {
 	case c.wakeup <- struct{}{}:
@@ -223,9 +351,9 @@ func (c *Conn[_]) setBusy(isBusy bool) {
 		return
 	}
 	if c.isBusy = isBusy; isBusy {
-		c.table.context.instance.holdCount++
+		c.table.context.instance.acquireHold(&c.hold)
 	} else {
-		c.table.context.instance.releaseHold()
+		c.table.context.instance.releaseHold(&c.hold)
 	}
 }
 

@@ -3,7 +3,6 @@ package splice
 import (
 	"bufio"
 	"bytes"
-	"encoding"
 	"encoding/binary"
 	"encoding/gob"
 	"errors"
@@ -13,13 +12,20 @@ import (
 	"reflect"
 	"runtime"
 	"runtime/debug"
+	"sort"
 	"time"
 
 	"splice/internal/frame"
+	"splice/internal/value"
 )
 
 const (
 	recoveryTimeout = 5 * time.Second
+	// Handlers restart one by one for this long, and any further ones together.
+	orderedRecoveryTimeout = time.Second
+	backlogLimitBytes      = 64 << 20
+	// snapshotPrefix cannot start the gob stream that release 0.2.0 wrote.
+	snapshotPrefix = "\x00splice-conns-2"
 	// connCountPart tells the target how many handlers it will start.
 	connCountPart = 0
 	// handlerMemoryBytes is about what a handler's stack and read buffer need.
@@ -29,7 +35,7 @@ const (
 // ConnServer serves each TCP, TLS or QUIC stream on a goroutine, as a loop around Accept does.
 //
 // A move waits until every goroutine is blocked in Read, and the target calls Handle again for each
-// connection. Only State and each [Conn.State] move, by encoding/gob.
+// connection. Only State and each [Conn.State] move.
 type ConnServer[ConnState any] struct {
 	// Handle serves one connection, which is closed when it returns.
 	Handle func(*Conn[ConnState])
@@ -41,6 +47,8 @@ type ConnServer[ConnState any] struct {
 	// HandleActivate, if set, runs under the service lock once this process holds the service and
 	// has its connections. Start background goroutines there.
 	HandleActivate func(*Context, InstanceInfo) error
+	// HandleFreeze and HandleAbort are those of [Service].
+	HandleFreeze, HandleAbort func() error
 }
 
 // Serve serves until the service has moved away or is stopped. The process should then exit.
@@ -60,6 +68,15 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 	}
 	t := &connTable[ConnState]{server: s, context: context, conns: map[StreamID]*Conn[ConnState]{}}
 	return Service{
+		Settings:     Settings{BacklogLimitBytes: backlogLimitBytes},
+		HandleFreeze: s.HandleFreeze,
+		HandleAbort:  s.HandleAbort,
+		HandleWritable: func(stream StreamID) error {
+			if conn := t.conns[stream]; conn != nil {
+				return conn.handleWritable()
+			}
+			return nil
+		},
 		Snapshot:  t.encodeSnapshot,
 		Restore:   t.decodeSnapshot,
 		ListParts: func() []uint64 { return []uint64{connCountPart} },
@@ -87,6 +104,7 @@ type connTable[ConnState any] struct {
 	context       *Context
 	conns         map[StreamID]*Conn[ConnState]
 	hasPrefaulted bool
+	lastSequence  uint64
 }
 
 type connSnapshot[ConnState any] struct {
@@ -96,6 +114,7 @@ type connSnapshot[ConnState any] struct {
 
 func (t *connTable[ConnState]) addConn(record connRecord) *Conn[ConnState] {
 	conn := &Conn[ConnState]{table: t, record: record, wakeup: make(chan struct{}, 1)}
+	conn.hold = hold{cause: "the handler of stream", id: uint64(record.Stream), interrupt: conn.interruptHandler}
 	t.conns[record.Stream] = conn
 	t.context.MarkDirty(connCountPart)
 	return conn
@@ -105,7 +124,8 @@ func (t *connTable[ConnState]) handleOpen(stream StreamID, info StreamInfo) erro
 	if info.Request != nil {
 		return errors.New("ConnServer serves byte streams; use Serve for WebSockets")
 	}
-	t.addConn(connRecord{Stream: stream, Client: info.ClientInfo}).startHandler()
+	t.lastSequence++
+	t.addConn(connRecord{Stream: stream, Client: info.ClientInfo, Sequence: t.lastSequence}).startHandler()
 	return nil
 }
 
@@ -118,21 +138,65 @@ func (t *connTable[ConnState]) updateConn(stream StreamID, update func(*connReco
 	return conn.handleInput()
 }
 
-func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
-	conns := make([]connSnapshot[ConnState], 0, len(t.conns))
+// listConns returns the connections in the order in which their handlers have registered them.
+func (t *connTable[ConnState]) listConns() []*Conn[ConnState] {
+	conns := make([]*Conn[ConnState], 0, len(t.conns))
 	for _, conn := range t.conns {
-		conns = append(conns, connSnapshot[ConnState]{conn.record, conn.State})
+		if !conn.isInterrupted {
+			conns = append(conns, conn)
+		}
 	}
-	var snapshot bytes.Buffer
-	encoder := gob.NewEncoder(&snapshot)
-	err := encoder.Encode(conns)
-	if err == nil && t.server.State != nil {
-		err = encoder.Encode(t.server.State)
+	sort.Slice(conns, func(left, right int) bool {
+		first, second := &conns[left].record, &conns[right].record
+		return first.Sequence < second.Sequence || first.Sequence == second.Sequence && first.Stream < second.Stream
+	})
+	return conns
+}
+
+// listStates returns a pointer to the shared state, and one to that of each connection.
+func (t *connTable[ConnState]) listStates(conns []*Conn[ConnState]) []any {
+	states := []any{t.server.State}
+	if t.server.State == nil {
+		states[0] = new(struct{})
 	}
-	return snapshot.Bytes(), err
+	for _, conn := range conns {
+		states = append(states, &conn.State)
+	}
+	return states
+}
+
+func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
+	conns := t.listConns()
+	records := make([]connRecord, len(conns))
+	for index, conn := range conns {
+		records[index] = conn.record
+	}
+	snapshot := bytes.NewBufferString(snapshotPrefix)
+	if err := gob.NewEncoder(snapshot).Encode(records); err != nil {
+		return nil, err
+	}
+	return value.Encode(snapshot.Bytes(), t.listStates(conns)...)
 }
 
 func (t *connTable[ConnState]) decodeSnapshot(snapshot []byte) error {
+	if !bytes.HasPrefix(snapshot, []byte(snapshotPrefix)) {
+		return t.decodeGobSnapshot(snapshot)
+	}
+	var records []connRecord
+	input := bytes.NewBuffer(snapshot[len(snapshotPrefix):])
+	if err := gob.NewDecoder(input).Decode(&records); err != nil {
+		return err
+	}
+	conns := make([]*Conn[ConnState], len(records))
+	for index, record := range records {
+		conns[index] = t.addConn(record)
+		conns[index].IsRecovered, t.lastSequence = true, record.Sequence
+	}
+	return value.Decode(input.Bytes(), t.listStates(conns)...)
+}
+
+// decodeGobSnapshot loads a snapshot of release 0.2.0.
+func (t *connTable[ConnState]) decodeGobSnapshot(snapshot []byte) error {
 	var conns []connSnapshot[ConnState]
 	decoder := gob.NewDecoder(bytes.NewReader(snapshot))
 	if err := decoder.Decode(&conns); err != nil {
@@ -169,15 +233,24 @@ func (t *connTable[ConnState]) prefaultHeap(_ uint64, connCount []byte) error {
 func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 	// The handlers allocate only live buffers, so each collection here is wasted pause time.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for _, conn := range t.conns {
+	i, conns := t.context.instance, t.listConns()
+	hasExpired := false
+	timer := time.AfterFunc(orderedRecoveryTimeout, func() {
+		i.mutex.Lock()
+		defer i.mutex.Unlock()
+		hasExpired = true
+		i.changed.Broadcast()
+	})
+	defer timer.Stop()
+	for _, conn := range conns {
 		conn.startHandler()
+		i.waitUntil(func() bool { return hasExpired || !conn.isBusy })
 	}
-	i := t.context.instance
-	i.waitWithTimeout(recoveryTimeout, func() bool { return i.holdCount == 0 })
-	for stream, conn := range t.conns {
+	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
+	for _, conn := range conns {
 		if conn.isBusy {
-			log.Printf("resetting stream %d, whose handler has not called Read", stream)
-			t.context.Reset(stream, 0)
+			log.Printf("resetting stream %d, whose handler has not called Read", conn.record.Stream)
+			t.context.Reset(conn.record.Stream, 0)
 		}
 	}
 	return callWithValue(t.server.HandleActivate, t.context, info)
@@ -190,40 +263,5 @@ func checkStatePointer(pointer any) error {
 	if reflect.TypeOf(pointer).Kind() != reflect.Pointer {
 		return fmt.Errorf("State must be a pointer, not %T", pointer)
 	}
-	return checkFieldsExported(reflect.TypeOf(pointer), map[reflect.Type]bool{})
-}
-
-// checkFieldsExported rejects a type with a field that gob would silently omit.
-func checkFieldsExported(stateType reflect.Type, visited map[reflect.Type]bool) error {
-	switch reflect.New(stateType).Interface().(type) {
-	case gob.GobEncoder, encoding.BinaryMarshaler:
-		return nil
-	}
-	if visited[stateType] {
-		return nil
-	}
-	visited[stateType] = true
-	var children []reflect.Type
-	switch stateType.Kind() {
-	case reflect.Chan, reflect.Func:
-		return fmt.Errorf("a value of type %v cannot move", stateType)
-	case reflect.Map:
-		children = append(children, stateType.Key(), stateType.Elem())
-	case reflect.Pointer, reflect.Slice, reflect.Array:
-		children = append(children, stateType.Elem())
-	case reflect.Struct:
-		for index := 0; index < stateType.NumField(); index++ {
-			field := stateType.Field(index)
-			if !field.IsExported() {
-				return fmt.Errorf("field %s of %v cannot move: it is unexported", field.Name, stateType)
-			}
-			children = append(children, field.Type)
-		}
-	}
-	for _, child := range children {
-		if err := checkFieldsExported(child, visited); err != nil {
-			return err
-		}
-	}
-	return nil
+	return value.CheckType(reflect.TypeOf(pointer), map[reflect.Type]bool{})
 }

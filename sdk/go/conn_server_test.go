@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -60,11 +61,43 @@ func TestPanicOrOversizedRequestResetsOnlyItsStream(t *testing.T) {
 
 func TestReadDeadlineExpires(t *testing.T) {
 	tester := startLineServer(t, func(conn *splice.Conn[int], _ *int) {
-		conn.SetDeadline(time.Now())
+		conn.SetReadDeadline(time.Now())
 		_, err := conn.Read(make([]byte, 1))
 		fmt.Fprint(conn, errors.Is(err, os.ErrDeadlineExceeded), conn.RemoteAddr())
 	})
 	if actual := fmt.Sprint(tester.OpenStream(nil).TakeMessages()); actual != "[true 192.0.2.1:50000]" {
+		t.Fatal(actual)
+	}
+}
+
+func TestHandlersRestartInTheOrderOfTheirLogins(t *testing.T) {
+	tester := splicetest.Start(t, func(context *splice.Context) (splice.Service, error) {
+		var mutex sync.Mutex
+		seats := ""
+		return splice.ConnServer[string]{Split: bufio.ScanLines, Handle: func(conn *splice.Conn[string]) {
+			lines := bufio.NewScanner(conn)
+			if conn.State == "" && lines.Scan() {
+				conn.State = lines.Text()
+			}
+			mutex.Lock()
+			seats += conn.State
+			mutex.Unlock()
+			for lines.Scan() {
+				mutex.Lock()
+				fmt.Fprint(conn, seats)
+				mutex.Unlock()
+			}
+		}}.CreateService(context)
+	})
+	var clients []*splicetest.Client
+	for range "abcdef" {
+		clients = append(clients, tester.OpenStream(nil))
+	}
+	for _, name := range "dbface" {
+		tester.SendData(clients[name-'a'], []byte{byte(name), '\n'})
+	}
+	tester.SendData(clients[0], []byte("\n"))
+	if actual := fmt.Sprint(clients[0].TakeMessages()); actual != "[dbface]" {
 		t.Fatal(actual)
 	}
 }

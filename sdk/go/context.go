@@ -14,6 +14,8 @@ import (
 // maxErrorCode is the largest QUIC variable-length integer.
 const maxErrorCode = 1<<62 - 1
 
+const maxControlPayloadBytes = 125
+
 // ErrNotActive means that this process does not hold the service, or has taken its snapshot.
 var ErrNotActive = errors.New("the service is not active")
 
@@ -40,24 +42,27 @@ func (c *Context) Call(function func() error) error {
 	i := c.instance
 	i.lockService(&task{})
 	defer i.unlockService()
-	defer i.releaseHold()
-	if err := i.acquireHoldWhenActive(); err != nil {
+	h := &hold{cause: "a function in Context.Call"}
+	defer i.releaseHold(h)
+	if err := i.acquireHoldWhenActive(h); err != nil {
 		return err
 	}
 	return function()
 }
 
 // Hold delays the snapshot until release is called, which any goroutine may do at any time.
+// A hold that lasts over 5 s refuses moves.
 func (c *Context) Hold() (release func()) {
 	i := c.instance
 	i.checkLocked()
-	i.holdCount++
+	h := &hold{cause: "a hold"}
+	i.acquireHold(h)
 	var once sync.Once
 	return func() {
 		go once.Do(func() {
 			i.mutex.Lock()
 			defer i.mutex.Unlock()
-			i.releaseHold()
+			i.releaseHold(h)
 		})
 	}
 }
@@ -80,6 +85,27 @@ func (c *Context) Broadcast(streams []StreamID, message Message) error {
 		return c.sendText(frame.BroadcastText, uint64(len(streams)), ids, message.Data)
 	}
 	return c.sendCommand(frame.BroadcastBinary, uint64(len(streams)), ids, message.Data)
+}
+
+// SendPing sends a WebSocket Ping frame of at most 125 bytes. HandlePong gets the answer.
+func (c *Context) SendPing(stream StreamID, payload []byte) error {
+	return c.sendControlFrame(frame.SendPing, stream, payload)
+}
+
+// SendPong sends an unsolicited Pong frame. The sidecar itself answers a client's Ping.
+func (c *Context) SendPong(stream StreamID, payload []byte) error {
+	return c.sendControlFrame(frame.SendPong, stream, payload)
+}
+
+// IsMoveForced returns whether the current move interrupts the work that blocks it.
+func (c *Context) IsMoveForced() bool {
+	c.instance.checkLocked()
+	return c.instance.move != nil && c.instance.move.isForced
+}
+
+// Interrupt ends a stream that blocks a forced move: with status 1012 or 503, or else by a reset.
+func (c *Context) Interrupt(stream StreamID) error {
+	return c.sendCommand(frame.Interrupt, uint64(stream))
 }
 
 // Finish half-closes stream after all output. Input still arrives.
@@ -152,9 +178,6 @@ func (c *Context) CloseConnection(connection ConnectionID, code uint64) error {
 
 // FinishService closes every client cleanly after its output, and has the service deleted.
 func (c *Context) FinishService() error {
-	if c.instance.protocolVersion < 2 {
-		return errors.New("FinishService needs a sidecar with protocol version 2")
-	}
 	return c.sendCommand(frame.FinishService, 0)
 }
 
@@ -186,6 +209,13 @@ func (c *Context) sendText(command frame.Type, id uint64, prefix, text []byte) e
 	return c.sendCommand(command, id, prefix, text)
 }
 
+func (c *Context) sendControlFrame(command frame.Type, stream StreamID, payload []byte) error {
+	if len(payload) > maxControlPayloadBytes {
+		return fmt.Errorf("payload length %d exceeds %d", len(payload), maxControlPayloadBytes)
+	}
+	return c.sendCommand(command, uint64(stream), payload)
+}
+
 func (c *Context) sendErrorCode(command frame.Type, id, code uint64) error {
 	if code > maxErrorCode {
 		return fmt.Errorf("code %d exceeds %d", code, uint64(maxErrorCode))
@@ -207,8 +237,8 @@ func (c *Context) sendCommand(command frame.Type, id uint64, pieces ...[]byte) e
 
 // acquireHoldWhenActive adds a hold even if it fails. The hold precedes the wait, so that a task
 // that an aborted move has delayed runs before the next snapshot.
-func (i *instance) acquireHoldWhenActive() error {
-	i.holdCount++
+func (i *instance) acquireHoldWhenActive(h *hold) error {
+	i.acquireHold(h)
 	i.waitUntil(func() bool { return i.phase == active })
 	if i.phase != active {
 		return ErrNotActive

@@ -19,7 +19,7 @@ var errMoveAborted = errors.New("the move was aborted")
 
 // move is the source's side of one handover.
 type move struct {
-	// steps holds the unfinished Prepare, Copy and Freeze events. One task runs them in order.
+	// steps holds the unfinished Prepare, Copy, Drain and Freeze events. One task runs them in order.
 	steps []frame.Type
 	// failure is the first error. It answers every later step.
 	failure error
@@ -28,6 +28,7 @@ type move struct {
 	dirtyKeys  map[uint64]bool
 	// suspendsQueues starts no further handler, so that a long queue does not delay the snapshot.
 	suspendsQueues bool
+	isForced       bool
 }
 
 func (m *move) markDirty(key uint64) {
@@ -37,12 +38,12 @@ func (m *move) markDirty(key uint64) {
 	}
 }
 
-func (i *instance) scheduleMoveStep(step frame.Type) {
+func (i *instance) scheduleMoveStep(step frame.Frame) {
 	if i.move == nil {
-		i.move = &move{dirtyKeys: map[uint64]bool{}}
+		i.move = &move{dirtyKeys: map[uint64]bool{}, isForced: step.ID == 1}
 	}
 	m := i.move
-	if m.steps = append(m.steps, step); len(m.steps) > 1 {
+	if m.steps = append(m.steps, step.Type); len(m.steps) > 1 {
 		return
 	}
 	for ; len(m.steps) > 0; m.steps = m.steps[1:] {
@@ -63,7 +64,7 @@ func (i *instance) abortMove() {
 	if i.move != nil {
 		for _, step := range i.move.steps {
 			if step != frame.Prepare {
-				i.reportFailure(fmt.Errorf("%w with %d holds unfinished", errMoveAborted, i.holdCount))
+				i.reportFailure(fmt.Errorf("%w with %d holds unfinished", errMoveAborted, len(i.holds)))
 			}
 		}
 	}
@@ -79,6 +80,8 @@ func (i *instance) runMoveStep(m *move, step frame.Type) error {
 	switch {
 	case step == frame.Freeze:
 		return i.freezeService(m)
+	case step == frame.Drain:
+		return i.drainService(m)
 	case step == frame.Copy:
 		deadline := time.Now().Add(sliceDuration)
 		err := i.copyParts(m, func(copiedBytes int) bool {
@@ -125,10 +128,32 @@ func (i *instance) copyParts(m *move, isSliceFull func(copiedBytes int) bool) er
 	return nil
 }
 
+func (i *instance) drainService(m *move) error {
+	if err := i.checkMovable(m); err != nil {
+		return err
+	}
+	if err := callIfSet(i.service.HandleDrain); err != nil {
+		return err
+	}
+	i.waitForCurrentHolds(m)
+	if err := i.checkMovable(m); err != nil || i.isAborted(m) {
+		return err
+	}
+	i.output.writeFrame(frame.Drained, 0)
+	return nil
+}
+
 // freezeService first lets Context.Call run while a snapshot function is in Await, since it may be
 // waiting for that goroutine. If one did run, the snapshot is repeated with such calls blocked.
 func (i *instance) freezeService(m *move) error {
-	m.suspendsQueues = i.protocolVersion >= 2
+	m.suspendsQueues = true
+	i.changed.Broadcast()
+	if err := callIfSet(i.service.HandleFreeze); err != nil {
+		return err
+	}
+	if m.isForced {
+		i.interruptHolds(m)
+	}
 	snapshot, isCurrent, err := i.takeSnapshot(m, active)
 	if err == nil && !isCurrent {
 		snapshot, _, err = i.takeSnapshot(m, waiting)
@@ -136,11 +161,8 @@ func (i *instance) freezeService(m *move) error {
 	if err != nil {
 		return err
 	}
-	pieces := [][]byte{snapshot}
-	if m.suspendsQueues {
-		events := i.exportEvents()
-		pieces = append(pieces, events, frame.EncodeUint64(uint64(len(events))))
-	}
+	events := i.exportEvents()
+	pieces := [][]byte{snapshot, events, frame.EncodeUint64(uint64(len(events)))}
 	if frame.CountBytes(pieces) > frame.MaxPayloadBytes {
 		return fmt.Errorf("the snapshot exceeds %d bytes", frame.MaxPayloadBytes)
 	}
@@ -150,11 +172,12 @@ func (i *instance) freezeService(m *move) error {
 }
 
 func (i *instance) takeSnapshot(m *move, during phase) (snapshot []byte, isCurrent bool, err error) {
-	i.waitUntil(func() bool {
-		return i.isAborted(m) || i.holdCount == 0 && (m.suspendsQueues || len(i.queues) == 0)
-	})
+	i.waitUntil(func() bool { return i.isAborted(m) || len(i.holds) == 0 })
 	if i.isAborted(m) {
 		return nil, false, errMoveAborted
+	}
+	if err := i.checkMovable(m); err != nil {
+		return nil, false, err
 	}
 	i.phase = during
 	callCount := i.callCount
@@ -198,5 +221,9 @@ func (i *instance) restoreState(event frame.Frame) error {
 
 func (i *instance) reportFailure(err error) {
 	log.Printf("the service failed in a handover: %v", err)
+	if refusal := MoveRefusal(""); errors.As(err, &refusal) {
+		i.output.writeFrame(frame.Refused, 0, []byte(fmt.Sprintf("%.1000s", refusal)))
+		return
+	}
 	i.output.writeFrame(frame.Failed, 0, []byte(fmt.Sprintf("%.1000q", err)))
 }

@@ -15,9 +15,10 @@ import (
 
 const (
 	socketVariable      = "SPLICE_SIDECAR_SOCKET"
-	maxProtocolVersion  = 2
+	protocolVersion     = 3
 	answersUpgradesFlag = 1
 	answersRequestsFlag = 2
+	getsPingsFlag       = 4
 	readBufferBytes     = 64 << 10
 	// Leaves HandleStop most of the 5 s after which the sidecar kills the process.
 	terminationTimeout = 2 * time.Second
@@ -44,6 +45,7 @@ func ServeSocket(socket net.Conn, createService func(*Context) (Service, error))
 		output:  startOutput(socket),
 		result:  make(chan error, 1),
 		queues:  map[queueKey]*queue{},
+		holds:   map[*hold]time.Time{},
 		clients: newClientTable(),
 	}
 	defer i.output.flushAndClose()
@@ -80,11 +82,15 @@ type instance struct {
 	// mutex is the service lock. It guards the fields below, and the state of the service.
 	mutex sync.Mutex
 	// changed is signalled when a condition of waitUntil may have become true.
-	changed         sync.Cond
-	currentTask     *task
-	phase           phase
-	protocolVersion uint64
-	holdCount       int
+	changed      sync.Cond
+	currentTask  *task
+	phase        phase
+	isActivating bool
+	// holds has the time at which each began.
+	holds           map[*hold]time.Time
+	reportedBlocker string
+	// freezeTimeout is known from the first Drain.
+	freezeTimeout time.Duration
 	// callCount is the number of times that Context.Call has run a function.
 	callCount uint64
 	queues    map[queueKey]*queue
@@ -95,18 +101,19 @@ type instance struct {
 }
 
 func (i *instance) sendHello() {
-	var flags, lowestVersion uint64 = 0, 1
+	var flags uint64
 	if i.service.HandleWebSocketUpgrade != nil {
 		flags |= answersUpgradesFlag
 	}
 	if i.service.HandleHTTPRequest != nil {
 		flags |= answersRequestsFlag
 	}
-	if flags != 0 {
-		lowestVersion = 2 // A version 1 sidecar would accept every upgrade without asking.
+	if i.service.HandlePing != nil || i.service.HandlePong != nil {
+		flags |= getsPingsFlag
 	}
-	i.output.writeFrame(frame.Hello, lowestVersion,
-		frame.EncodeUint64(maxProtocolVersion), frame.EncodeUint64(flags))
+	settings, _ := json.Marshal(i.service.Settings)
+	i.output.writeFrame(frame.Hello, protocolVersion,
+		frame.EncodeUint64(protocolVersion), frame.EncodeUint64(flags), settings)
 }
 
 // readEvents dispatches events until a handler blocks, which passes the role to a new goroutine.
@@ -131,20 +138,24 @@ func (i *instance) readEvents() {
 func (i *instance) dispatchEvent(event frame.Frame) error {
 	switch event.Type {
 	case frame.Version:
-		i.protocolVersion = event.ID
 	case frame.Activate:
 		i.setPhase(active)
+		go i.reportBlockers()
 		return i.blockEventsDuring(func() error { return i.handleActivate(event.Payload) })
 	case frame.Stop:
 		return i.blockEventsDuring(func() error { return i.handleStop(event.Payload) })
+	case frame.Drain:
+		i.freezeTimeout = time.Duration(event.ID) * time.Millisecond
+		i.scheduleMoveStep(event)
 	case frame.Prepare, frame.Copy, frame.Freeze:
-		i.scheduleMoveStep(event.Type)
+		i.scheduleMoveStep(event)
 	case frame.Resume:
 		i.abortMove()
+		return i.blockEventsDuring(func() error { return callIfSet(i.service.HandleAbort) })
 	case frame.RestorePart, frame.RemovePart, frame.Sync, frame.Restore:
 		i.runRestoreStep(event)
 	default:
-		if event.Type <= frame.HTTPClose {
+		if event.Type <= frame.WebSocketPong {
 			i.dispatchClientEvent(event)
 		}
 	}
@@ -156,6 +167,8 @@ func (i *instance) handleActivate(payload []byte) error {
 	if err := json.Unmarshal(payload, &info); err != nil || i.service.HandleActivate == nil {
 		return err
 	}
+	i.isActivating = true
+	defer func() { i.isActivating = false }()
 	return i.service.HandleActivate(info)
 }
 
@@ -165,7 +178,7 @@ func (i *instance) handleStop(payload []byte) error {
 		return err
 	}
 	if reason == "terminated" || reason == "finished" {
-		i.waitWithTimeout(terminationTimeout, func() bool { return i.holdCount+len(i.queues) == 0 })
+		i.waitWithTimeout(terminationTimeout, func() bool { return len(i.holds)+len(i.queues) == 0 })
 	}
 	i.setPhase(stopped)
 	for _, request := range i.clients.requests {
@@ -180,10 +193,4 @@ func (i *instance) handleStop(payload []byte) error {
 func (i *instance) setPhase(next phase) {
 	i.phase = next
 	i.changed.Broadcast()
-}
-
-func (i *instance) releaseHold() {
-	if i.holdCount--; i.holdCount == 0 {
-		i.changed.Broadcast()
-	}
 }

@@ -64,9 +64,14 @@ func (i *instance) drainQueue(q *queue) {
 		event := q.events[0]
 		q.events = q.events[1:]
 		q.sizeBytes -= eventOverheadBytes + len(event.Payload)
-		i.holdCount++
+		current.hold.cause, current.hold.id = "a handler of stream, connection or timer", event.ID
+		current.queue = q
+		if current.hold.interrupt == nil {
+			current.hold.interrupt = func() { i.interruptHandler(current) }
+		}
+		i.acquireHold(&current.hold)
 		i.runHandler(event)
-		i.releaseHold()
+		i.releaseHold(&current.hold)
 		if q.owner != current {
 			return
 		}
@@ -79,10 +84,39 @@ func (i *instance) drainQueue(q *queue) {
 
 // transferQueue lets the later events of stream pass the handler that the current task runs.
 func (i *instance) transferQueue(stream StreamID) {
-	q := i.queues[queueKey{id: uint64(stream)}]
-	if q == nil || q.owner != i.currentTask {
-		return
+	if q := i.queues[queueKey{id: uint64(stream)}]; q != nil && q.owner == i.currentTask {
+		i.startSuccessor(q)
 	}
+}
+
+// interruptHandler abandons the handler that owner runs, since a goroutine cannot be cancelled.
+func (i *instance) interruptHandler(owner *task) {
+	q := owner.queue
+	if !q.key.isTimer {
+		i.endRequest(StreamID(q.key.id))
+		i.output.writeFrame(frame.Interrupt, q.key.id)
+	}
+	if q.owner == owner {
+		if !q.key.isTimer {
+			i.clients.failedIDs[q.key.id] = true
+			i.discardInput(q)
+		}
+		i.startSuccessor(q)
+	}
+	i.releaseHold(&owner.hold)
+}
+
+func (i *instance) discardInput(q *queue) {
+	var remaining []frame.Frame
+	for _, event := range q.events {
+		if !isInput(event.Type) {
+			remaining = append(remaining, event)
+		}
+	}
+	q.events = remaining
+}
+
+func (i *instance) startSuccessor(q *queue) {
 	successor := &task{}
 	q.owner = successor
 	go func() {

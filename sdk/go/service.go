@@ -13,6 +13,8 @@ package splice
 // HandleTimer is logged. One in a snapshot or restore function aborts the move. One in
 // HandleActivate or HandleStop ends [Serve]. A handler may keep the slices that it is given.
 type Service struct {
+	Settings Settings
+
 	// Snapshot serializes the state that is not in parts. Clients wait meanwhile.
 	Snapshot func() ([]byte, error)
 	// Restore loads a snapshot on the target, after all parts.
@@ -26,6 +28,16 @@ type Service struct {
 
 	// HandleActivate runs when this process holds the service. All other events wait for it.
 	HandleActivate func(InstanceInfo) error
+	// FindMoveBlocker returns why a move must be refused now, or "". It runs each second and in each
+	// move, and `splice status` shows its result. A forced move ignores it.
+	FindMoveBlocker func() string
+	// HandleDrain runs before a move's pause. Clients are still served, so start no long work after it.
+	HandleDrain func() error
+	// HandleFreeze runs when the pause has begun. No client event follows, so end the work that waits
+	// for one.
+	HandleFreeze func() error
+	// HandleAbort runs when a move was aborted, before or after HandleFreeze. The service is active.
+	HandleAbort func() error
 	// HandleStop is the last call. The reason is "moved", "retired", "terminated" or "finished".
 	HandleStop func(reason string) error
 
@@ -43,6 +55,10 @@ type Service struct {
 	HandleData func(StreamID, []byte) error
 	// HandleMessage gets one whole WebSocket message.
 	HandleMessage func(StreamID, Message) error
+	// HandlePing gets a WebSocket Ping frame, which the sidecar has answered.
+	HandlePing func(StreamID, []byte) error
+	// HandlePong gets a WebSocket Pong frame.
+	HandlePong func(StreamID, []byte) error
 	// HandleFinish runs when the client has half-closed. If it is nil, the service does the same.
 	HandleFinish func(StreamID) error
 	// HandleClose runs exactly once for each stream, whoever closed it.
@@ -63,6 +79,16 @@ type Service struct {
 
 	// HandleTimer runs when a timer of SetTimer has expired.
 	HandleTimer func(key uint64) error
+}
+
+// Settings are the service's own limits. Zero keeps the sidecar's default, and an option of
+// `splice sidecar` overrides each.
+type Settings struct {
+	MessageLimitBytes     int `json:"message_limit_bytes,omitempty"`
+	RequestBodyLimitBytes int `json:"request_body_limit_bytes,omitempty"`
+	BacklogLimitBytes     int `json:"backlog_limit_bytes,omitempty"`
+	PingIntervalMs        int `json:"ping_interval_ms,omitempty"`
+	PongTimeoutMs         int `json:"pong_timeout_ms,omitempty"`
 }
 
 // StreamID identifies a stream or HTTP request. It is never reused, and survives moves.

@@ -12,6 +12,9 @@ type task struct {
 	isReader bool
 	// blocksEvents keeps the role of the reader with this task while it waits.
 	blocksEvents bool
+	// hold and queue are those of the handler that the task runs.
+	hold  hold
+	queue *queue
 }
 
 func (i *instance) lockService(owner *task) {

@@ -30,7 +30,7 @@ func startInstance(t TestingT, createService Factory) *instance {
 	go func() { i.result <- splice.ServeSocket(serviceSocket, createService) }()
 	t.Cleanup(func() { socket.Close() })
 	i.readAnswer(nil)
-	i.sendEvent(frame.Version, 2, nil)
+	i.sendEvent(frame.Version, 3, nil)
 	return i
 }
 
@@ -80,12 +80,13 @@ func (i *instance) readAnswer(parts partMap) frame.Frame {
 		next, err := frame.Read(i.input)
 		i.checkSocket(err)
 		switch {
-		case next.Type == frame.Failed:
+		case next.Type == frame.Failed || next.Type == frame.Refused:
 			i.t.Fatalf("the move failed: %s", next.Payload)
 		case next.Type == frame.Part:
 			parts[next.ID] = next.Payload
 		case next.Type == frame.PartRemoved:
 			delete(parts, next.ID)
+		case next.Type == frame.SetMoveBlocker:
 		case next.Type < frame.Hello:
 			i.commands = append(i.commands, expandBroadcast(next)...)
 		default:

@@ -25,6 +25,7 @@ type service struct {
 	*splice.Context
 	state               []byte
 	parts               map[uint64][]byte
+	reportsHooks        bool
 	snapshotInstruction json.RawMessage
 	// continuation is closed, and replaced, by the instruction "continue".
 	continuation chan struct{}
@@ -50,6 +51,10 @@ func createService(context *splice.Context) (splice.Service, error) {
 		HandleStreamOpened:    s.handleStreamOpened,
 		HandleOpen:            createReporter[splice.StreamID, splice.StreamInfo](s, "open"),
 		HandleData:            createReporter[splice.StreamID, []byte](s, "data"),
+		HandlePing:            createReporter[splice.StreamID, []byte](s, "ping"),
+		HandlePong:            createReporter[splice.StreamID, []byte](s, "pong"),
+		HandleFreeze:          func() error { return s.reportHook("freeze") },
+		HandleAbort:           func() error { return s.reportHook("abort") },
 		HandleClose:           createReporter[splice.StreamID, splice.CloseReason](s, "close"),
 		HandleStatus:          createReporter[splice.StreamID, splice.StreamStatus](s, "status"),
 		HandleConnectionOpen:  createReporter[splice.ConnectionID, splice.ConnectionInfo](s, "connection_open"),
@@ -77,6 +82,13 @@ func (s *service) reportEvent(name string, id uint64, values ...any) error {
 		s.awaitDelay(slowDelay)
 	}
 	return s.sendReport(append([]any{name, id}, values...)...)
+}
+
+func (s *service) reportHook(name string) error {
+	if !s.reportsHooks {
+		return nil
+	}
+	return s.sendReport(name)
 }
 
 func (s *service) sendReport(values ...any) error {

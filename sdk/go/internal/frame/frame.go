@@ -38,6 +38,8 @@ const (
 	WebSocketUpgrade
 	HTTPRequest
 	HTTPClose
+	WebSocketPing
+	WebSocketPong
 )
 
 // Events of a handover.
@@ -50,6 +52,7 @@ const (
 	RemovePart
 	Restore
 	Sync
+	Drain
 )
 
 // Commands.
@@ -75,6 +78,10 @@ const (
 	Respond
 	StartResponse
 	FinishService
+	SendPing
+	SendPong
+	SetMoveBlocker
+	Interrupt
 )
 
 // Replies.
@@ -88,6 +95,8 @@ const (
 	Failed
 	Synced
 	Pong
+	Drained
+	Refused
 )
 
 // Frame is one message in either direction.

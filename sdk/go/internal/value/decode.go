@@ -1,0 +1,178 @@
+package value
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/gob"
+	"fmt"
+	"math"
+	"reflect"
+)
+
+type decoder struct {
+	input []byte
+	// shared holds the pointers and maps by index. One in a field that was skipped is invalid.
+	shared []reflect.Value
+}
+
+// Decode replaces what pointers point to by the values of [Encode].
+func Decode(input []byte, pointers ...any) (err error) {
+	defer recoverError(&err)
+	d := decoder{input: input}
+	for _, pointer := range pointers {
+		d.shared = append(d.shared, reflect.ValueOf(pointer))
+	}
+	for _, pointer := range pointers {
+		target := reflect.ValueOf(pointer).Elem()
+		target.Set(reflect.Zero(target.Type()))
+		d.decodeValue(target)
+	}
+	return nil
+}
+
+// decodeValue sets target, which is zero.
+func (d *decoder) decodeValue(target reflect.Value) {
+	valueTag := d.readTag()
+	switch {
+	case valueTag == nilTag:
+		return
+	case valueTag == referenceTag:
+		target.Set(d.shared[d.readNumber()])
+		return
+	case valueTag != getTag(target.Type()):
+		panic(fmt.Errorf("the snapshot has another kind of value in place of type %v", target.Type()))
+	}
+	switch valueTag {
+	case boolTag:
+		target.SetBool(d.readNumber() != 0)
+	case intTag:
+		zigzag := d.readNumber()
+		number := int64(zigzag>>1) ^ -int64(zigzag&1)
+		checkRange(target.OverflowInt(number), target)
+		target.SetInt(number)
+	case uintTag:
+		number := d.readNumber()
+		checkRange(target.OverflowUint(number), target)
+		target.SetUint(number)
+	case floatTag:
+		target.SetFloat(d.readFloat())
+	case complexTag:
+		target.SetComplex(complex(d.readFloat(), d.readFloat()))
+	case stringTag:
+		target.SetString(string(d.readBytes()))
+	case bytesTag:
+		target.SetBytes(append([]byte{}, d.readBytes()...))
+	case listTag:
+		length := d.readLength()
+		if target.Kind() == reflect.Slice {
+			target.Set(reflect.MakeSlice(target.Type(), length, length))
+		}
+		for index := 0; index < length; index++ {
+			d.decodeValue(target.Index(index))
+		}
+	case mapTag:
+		entries := reflect.MakeMap(target.Type())
+		d.shared = append(d.shared, entries)
+		for count := d.readLength(); count > 0; count-- {
+			entries.SetMapIndex(d.decodeNew(target.Type().Key()), d.decodeNew(target.Type().Elem()))
+		}
+		target.Set(entries)
+	case structTag:
+		for count := d.readLength(); count > 0; count-- {
+			if field := target.FieldByName(string(d.readBytes())); field.IsValid() {
+				d.decodeValue(field)
+			} else {
+				d.skipValue()
+			}
+		}
+	case pointerTag:
+		pointer := reflect.New(target.Type().Elem())
+		d.shared = append(d.shared, pointer)
+		target.Set(pointer)
+		d.decodeValue(pointer.Elem())
+	case interfaceTag:
+		var sample any
+		d.decodeGob(reflect.ValueOf(&sample))
+		target.Set(d.decodeNew(reflect.TypeOf(sample)))
+	case gobTag:
+		d.decodeGob(target.Addr())
+	}
+}
+
+func (d *decoder) decodeNew(valueType reflect.Type) reflect.Value {
+	value := reflect.New(valueType).Elem()
+	d.decodeValue(value)
+	return value
+}
+
+func (d *decoder) decodeGob(pointer reflect.Value) {
+	panicOnError(gob.NewDecoder(bytes.NewReader(d.readBytes())).DecodeValue(pointer))
+}
+
+func (d *decoder) skipValue() {
+	switch valueTag := d.readTag(); valueTag {
+	case nilTag:
+	case complexTag:
+		d.readNumber()
+		d.readNumber()
+	case stringTag, bytesTag, gobTag:
+		d.readBytes()
+	case interfaceTag:
+		d.readBytes()
+		d.skipValue()
+	case pointerTag:
+		d.shared = append(d.shared, reflect.Value{})
+		d.skipValue()
+	case listTag, mapTag, structTag:
+		if valueTag == mapTag {
+			d.shared = append(d.shared, reflect.Value{})
+		}
+		for count := d.readLength(); count > 0; count-- {
+			if valueTag == mapTag {
+				d.skipValue()
+			} else if valueTag == structTag {
+				d.readBytes()
+			}
+			d.skipValue()
+		}
+	default:
+		d.readNumber()
+	}
+}
+
+func (d *decoder) readTag() (valueTag tag) {
+	valueTag, d.input = d.input[0], d.input[1:]
+	return valueTag
+}
+
+func (d *decoder) readNumber() uint64 {
+	number, byteCount := binary.Uvarint(d.input)
+	if byteCount <= 0 {
+		panic("the snapshot has an invalid number")
+	}
+	d.input = d.input[byteCount:]
+	return number
+}
+
+func (d *decoder) readFloat() float64 { return math.Float64frombits(d.readNumber()) }
+
+// readLength reads the number of items that follow, each of which takes at least one byte.
+func (d *decoder) readLength() int {
+	length := d.readNumber()
+	if length > uint64(len(d.input)) {
+		panic(fmt.Errorf("length %d exceeds the snapshot", length))
+	}
+	return int(length)
+}
+
+func (d *decoder) readBytes() (data []byte) {
+	length := d.readLength()
+	data, d.input = d.input[:length], d.input[length:]
+	return data
+}
+
+func checkRange(overflows bool, target reflect.Value) {
+	if overflows {
+		panic(fmt.Errorf("a number in the snapshot overflows type %v", target.Type()))
+	}
+}
