@@ -14,7 +14,7 @@ from starlette.responses import Response, StreamingResponse
 from starlette.routing import BaseRoute, Route, WebSocketRoute
 from starlette.websockets import WebSocket
 
-from splice_sdk import asgi
+from splice_sdk import Context, Service, asgi
 from splice_sdk.testing import MoveError, ServiceTester
 
 
@@ -110,7 +110,7 @@ def test_move_waits_for_a_request_and_its_background_task() -> None:
         assert (client.status, client.messages, tester.is_finished) == (201, [b"body"], True)
 
 
-def test_move_repeats_a_long_poll_and_resets_an_endless_response() -> None:
+def test_move_repeats_a_long_poll_and_is_refused_for_an_endless_response() -> None:
     delays_s = [0, 3600]
 
     async def generate_events() -> AsyncIterator[bytes]:
@@ -124,8 +124,9 @@ def test_move_repeats_a_long_poll_and_resets_an_endless_response() -> None:
     with create_tester(Route("/", poll_events)) as tester:
         client = tester.send_request("GET", "/")
         assert (client.messages, client.is_closed) == ([b"event"], False)
-        tester.move_service()
-        assert client.is_closed
+        with pytest.raises(MoveError, match="the request GET '/' has lasted over 5 s"):
+            tester.move_service()
+        assert not client.is_closed
 
 
 def test_endpoint_can_restart_ahead_of_the_pause() -> None:
@@ -145,3 +146,159 @@ def test_endpoint_can_restart_ahead_of_the_pause() -> None:
         client = tester.connect_websocket()
         tester.send_message(client, "a")
     assert (client.messages, active_states) == (["a"], [True, False, False, False])
+
+
+def test_move_is_refused_if_a_restart_would_ask_for_the_login_again() -> None:
+    async def greet_by_name(websocket: WebSocket) -> None:
+        await websocket.accept()
+        name = await websocket.receive_text()
+        async for _ in websocket.iter_text():
+            await websocket.send_text(name)
+
+    with serve_endpoint(greet_by_name) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match=r"waits at test_asgi.py:\d+, but at test_asgi.py:\d+"):
+            tester.send_message(client, "name")
+
+
+def test_move_is_refused_if_a_restart_would_close_the_connection() -> None:
+    async def reject_old_token(websocket: WebSocket) -> None:
+        if not asgi.is_recovered(websocket):
+            await websocket.accept()
+            await websocket.receive()
+
+    with serve_endpoint(reject_old_token) as tester, pytest.raises(MoveError, match="ends if it"):
+        tester.connect_websocket()
+
+
+@pytest.mark.parametrize("is_task", [True, False], ids=["task", "callback"])
+def test_short_delays_are_awaited_and_long_ones_refuse_the_move(is_task: bool) -> None:
+    async def send_reminders(websocket: WebSocket) -> None:
+        def remind_client() -> None:
+            asgi.get_context().send(1, "reminder")
+
+        async def remind_later(delay_s: float) -> None:
+            await asyncio.sleep(delay_s)
+            remind_client()
+
+        await websocket.accept()
+        async for text in websocket.iter_text():
+            if is_task:
+                websocket.scope["task"] = asyncio.create_task(remind_later(float(text)))
+            else:
+                asyncio.get_running_loop().call_later(float(text), remind_client)
+
+    with serve_endpoint(send_reminders) as tester:
+        client = tester.connect_websocket()
+        tester.send_message(client, "0.2")
+        assert client.messages == ["reminder"]
+        with pytest.raises(MoveError, match=r"remind_\w+ is unfinished, and no restart"):
+            tester.send_message(client, "3600")
+
+
+def test_task_that_each_restart_creates_moves() -> None:
+    async def echo_through_queue(websocket: WebSocket) -> None:
+        async def send_queued() -> None:
+            while True:
+                await websocket.send_text(await queue.get())
+
+        queue: asyncio.Queue[str] = asyncio.Queue()
+        await websocket.accept()
+        if not hasattr(websocket.state, "name"):
+            websocket.state.name = await websocket.receive_text()
+        task = asyncio.create_task(send_queued())
+        async for text in websocket.iter_text():
+            queue.put_nowait(text)
+        task.cancel()
+
+    with serve_endpoint(echo_through_queue) as tester:
+        client = tester.connect_websocket()
+        for text in ("name", "a", "b"):
+            tester.send_message(client, text)
+    assert client.messages == ["a", "b"]
+
+
+def test_move_waits_for_a_sender_that_counts_in_a_loop() -> None:
+    async def count_down(websocket: WebSocket) -> None:
+        await websocket.accept()
+        for text in "321":
+            await websocket.send_text(text)
+            await asyncio.sleep(0.3)
+
+    with serve_endpoint(count_down) as tester:
+        assert tester.connect_websocket().messages == ["3", "2", "1"]
+
+
+def test_output_beyond_the_send_window_precedes_the_close() -> None:
+    async def send_file(websocket: WebSocket) -> None:
+        await websocket.accept()
+        await websocket.receive()
+        for _ in range(20):
+            await websocket.send_bytes(bytes(100_000))
+
+    with serve_endpoint(send_file) as tester:
+        client = tester.connect_websocket()
+        tester.send_message(client, "start")
+    assert (len(client.messages), client.is_closed) == (20, True)
+
+
+def send_text(stream: int, text: str) -> None:
+    asgi.get_context().send(stream, text)
+
+
+def test_delayed_calls_move() -> None:
+    async def schedule_calls(websocket: WebSocket) -> None:
+        await websocket.accept()
+        async for text in websocket.iter_text():
+            asgi.call_later(60, send_text, 1, text)
+            asgi.cancel_call(asgi.call_later(30, send_text, 1, "cancelled"))
+
+    with serve_endpoint(schedule_calls) as tester:
+        client = tester.connect_websocket()
+        tester.send_message(client, "due")
+        tester.advance_time(59)
+        assert client.messages == []
+        tester.advance_time(2)
+    assert client.messages == ["due"]
+
+
+class Board(asgi.Hooks):
+    def __init__(self) -> None:
+        self.rows: dict[int, bytes] = {}
+        self.title = b""
+
+    async def snapshot(self) -> bytes:
+        return self.title
+
+    def restore(self, snapshot: bytes) -> None:
+        self.title = snapshot
+
+    def list_parts(self) -> list[int]:
+        return list(self.rows)
+
+    def snapshot_part(self, key: int) -> bytes | None:
+        return self.rows.get(key)
+
+    def restore_part(self, key: int, part: bytes | None) -> None:
+        self.rows[key] = part or b""
+
+    async def edit_board(self, websocket: WebSocket) -> None:
+        await websocket.accept()
+        async for data in websocket.iter_bytes():
+            self.rows[1] = self.rows.get(1, b"") + data
+            self.title += b"!"
+            asgi.get_context().mark_dirty(1)
+            await websocket.send_bytes(self.rows[1] + self.title)
+
+
+def test_hooks_move_a_snapshot_and_parts() -> None:
+    def create_board_service(context: Context) -> Awaitable[Service]:
+        board = Board()
+        app = Starlette(routes=[WebSocketRoute("/", board.edit_board)])
+        return asgi.create_service(context, app, hooks=board)
+
+    with ServiceTester(create_board_service) as tester:
+        client = tester.connect_websocket()
+        tester.send_message(client, b"a")
+        tester.send_message(client, b"b")
+    assert client.messages == [b"a!", b"ab!!"]

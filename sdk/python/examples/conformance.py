@@ -43,6 +43,8 @@ class ConformanceService(Service):
     report_datagram = create_reporter("datagram")
     handle_stream_opened = create_reporter("stream_opened")
     handle_connection_close = create_reporter("connection_close")
+    handle_ping = create_reporter("ping")
+    handle_pong = create_reporter("pong")
     handle_timer = create_reporter("timer")
 
     def __init__(self, context: Context) -> None:
@@ -50,6 +52,7 @@ class ConformanceService(Service):
         self.state = b""
         self.parts: dict[int, bytes] = {}
         self.snapshot_instructions: list[list[Any]] = []
+        self.reports_hooks = False
         self.continuation = asyncio.Event()
         self.tasks: list[asyncio.Task[None]] = []
 
@@ -72,6 +75,16 @@ class ConformanceService(Service):
         if part is None:
             return self.parts.pop(key, None)
         return transfer_value(part, partial(self.parts.__setitem__, key))
+
+    def handle_freeze(self) -> None:
+        self.report_hook("freeze")
+
+    def handle_abort(self) -> None:
+        self.report_hook("abort")
+
+    def report_hook(self, name: str) -> None:
+        if self.reports_hooks:
+            self.context.send(REPORT_STREAM, json.dumps([name]))
 
     def handle_message(self, stream: int, message: Message) -> Any:
         if isinstance(message, bytes):
@@ -115,6 +128,8 @@ class ConformanceService(Service):
                 return self.defer_instruction(mode, delay_s, deferred)
             case ["after_snapshot", deferred]:
                 self.snapshot_instructions.append(deferred)
+            case ["report_hooks"]:
+                self.reports_hooks = True
             case ["continue"]:
                 self.continuation.set()
             case ["open_stream", connection, token, is_bidirectional]:

@@ -3,7 +3,7 @@
 from ._context import Context
 from ._runtime import run, serve
 from ._service import Service
-from ._state import Hold, NotActiveError
+from ._state import Hold, MoveRefusedError, NotActiveError
 from ._types import (
     ClientInfo,
     CloseReason,
@@ -13,6 +13,7 @@ from ._types import (
     InstanceInfo,
     Message,
     Payload,
+    Settings,
     StopReason,
     StreamInfo,
     StreamStatus,
@@ -29,9 +30,11 @@ __all__ = [
     "HttpRequest",
     "InstanceInfo",
     "Message",
+    "MoveRefusedError",
     "NotActiveError",
     "Payload",
     "Service",
+    "Settings",
     "StopReason",
     "StreamInfo",
     "StreamStatus",

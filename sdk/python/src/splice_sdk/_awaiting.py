@@ -60,8 +60,10 @@ def raise_if_cancelled() -> None:
 async def wait_until_idle(state: InstanceState) -> None:
     """Return once no hold exists and the queued callbacks have run."""
     await run_queued_callbacks()
-    while state.hold_count:
-        await state.holds_released.wait()
+    while state.holds:
+        if not state.idle_waiter or state.idle_waiter.done():
+            state.idle_waiter = asyncio.get_running_loop().create_future()
+        await asyncio.shield(state.idle_waiter)
         await run_queued_callbacks()
 
 

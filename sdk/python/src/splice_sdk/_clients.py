@@ -44,6 +44,8 @@ class ClientEvents:
             Event.DATA: service.handle_data,
             Event.BINARY_MESSAGE: service.handle_message,
             Event.TEXT_MESSAGE: lambda stream, text: service.handle_message(stream, text.decode()),
+            Event.WEBSOCKET_PING: service.handle_ping,
+            Event.WEBSOCKET_PONG: service.handle_pong,
             Event.FINISH: lambda stream, _: service.handle_finish(stream),
             Event.WRITABLE: lambda stream, _: service.handle_writable(stream),
             Event.STREAM_STATUS: lambda stream, status: service.handle_status(

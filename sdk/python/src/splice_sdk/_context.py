@@ -8,6 +8,7 @@ from typing import Any, TypeVar, overload
 from ._encoding import (
     check_status,
     encode_close_status,
+    encode_control_payload,
     encode_delay,
     encode_error_code,
     encode_frame,
@@ -41,6 +42,11 @@ class Context:
         """Whether a change of the state now would be in the next snapshot."""
         return self._state.is_active
 
+    @property
+    def is_move_forced(self) -> bool:
+        """Whether the current move interrupts the work that blocks it, instead of being refused."""
+        return self._state.is_move_forced
+
     @overload
     async def call(self, function: Callable[[], Coroutine[Any, Any, T]]) -> T: ...
     @overload
@@ -52,17 +58,20 @@ class Context:
         """
         while not self._state.settled.is_set():
             await self._state.settled.wait()
-        with self.hold():
+        with self.hold("a function in context.call"):
             result = function()
             is_pending = inspect.isawaitable(result) and not isinstance(result, asyncio.Task)
             return await result if is_pending else result
 
-    def hold(self) -> Hold:
-        """Delay the snapshot until the result is released. Raises `NotActiveError` if too late."""
+    def hold(self, cause: str = "a hold") -> Hold:
+        """Delay the snapshot until the result is released. Raises `NotActiveError` if too late.
+
+        A hold that lasts over 5 s refuses moves, with `cause` as its name.
+        """
         self._state.check_thread()
         if not self._state.is_active:
             raise NotActiveError("the service is not active")
-        return Hold(self._state)
+        return Hold(self._state, cause).acquire()
 
     async def wait_restartable(self, stream: int, awaitable: Awaitable[T]) -> T:
         """Await `awaitable` in the handler of the request on `stream`, without delaying a move.
@@ -103,6 +112,18 @@ class Context:
         command = Command.BROADCAST_TEXT if isinstance(message, str) else Command.BROADCAST_BINARY
         ids = tuple(streams)
         self._send_command(command, len(ids), encode_ids(ids) + encode_payload(message))
+
+    def send_ping(self, stream: int, payload: Payload = b"") -> None:
+        """Send a WebSocket Ping frame of at most 125 bytes. `handle_pong` gets the answer."""
+        self._send_command(Command.SEND_PING, stream, encode_control_payload(payload))
+
+    def send_pong(self, stream: int, payload: Payload = b"") -> None:
+        """Send an unsolicited Pong frame. The sidecar itself answers a client's Ping."""
+        self._send_command(Command.SEND_PONG, stream, encode_control_payload(payload))
+
+    def interrupt(self, stream: int) -> None:
+        """End a stream that blocks a forced move: with status 1012 or 503, or else by a reset."""
+        self._send_command(Command.INTERRUPT, stream)
 
     def finish(self, stream: int) -> None:
         """Half-close after all output. Input still arrives."""
@@ -156,8 +177,6 @@ class Context:
 
     def finish_service(self) -> None:
         """Close every client cleanly after its output, and have the service deleted."""
-        if self._state.is_active and self._state.protocol_version < 2:
-            raise RuntimeError("finish_service needs a sidecar with protocol version 2")
         self._send_command(Command.FINISH_SERVICE, 0)
 
     def set_timer(self, key: int, delay_s: float) -> None:

@@ -6,13 +6,14 @@ import json
 from collections.abc import Awaitable
 
 from ._awaiting import get_awaitable, resolve_result, wait_until_idle
+from ._blockers import BlockerMonitor
 from ._clients import ClientEvents
 from ._context import Context
 from ._frames import HEADER, Event
 from ._handover import Source, Target
 from ._service import Service
 from ._state import InstanceState
-from ._types import StopReason
+from ._types import InstanceInfo, StopReason
 
 # Leaves `handle_stop` most of the 5 s after which the sidecar kills the process.
 TERMINATION_TIMEOUT_S = 2
@@ -23,7 +24,8 @@ class Dispatcher:
         self._service = service
         self._state = state
         self._clients = ClientEvents(service, context, state)
-        self._source = Source(service, state, self._clients.scheduler)
+        self._blockers = BlockerMonitor(state, service.find_move_blocker)
+        self._source = Source(service, state, self._clients.scheduler, self._blockers)
         self._target = Target(service, state)
 
     def dispatch_frames(self, data: bytes) -> tuple[int, Awaitable[object] | None]:
@@ -45,14 +47,13 @@ class Dispatcher:
     def stop_service(self) -> None:
         self._state.stop_service()
         self._source.cancel_steps()
+        self._blockers.stop_reports()
         self._clients.scheduler.cancel_handlers()
 
     def _dispatch_event(
         self, event: int, frame_id: int, payload: bytes
     ) -> Awaitable[object] | None:
         match event:
-            case Event.VERSION:
-                self._state.protocol_version = frame_id
             case Event.PART:
                 return self._target.restore_part(frame_id, payload)
             case Event.PART_REMOVED:
@@ -63,12 +64,22 @@ class Dispatcher:
                 return self._target.restore_service(payload)
             case Event.ACTIVATE:
                 self._state.activate_service()
-                return get_awaitable(self._service.handle_activate(json.loads(payload)))
-            case Event.PREPARE | Event.COPY | Event.FREEZE:
+                self._blockers.start_reports()
+                return self._handle_activate(json.loads(payload))
+            case Event.PREPARE:
+                self._state.is_move_forced = frame_id == 1
                 self._source.schedule_step(event)
+            case Event.DRAIN:
+                self._state.freeze_timeout_s = frame_id / 1000
+                self._source.schedule_step(event)
+            case Event.COPY | Event.FREEZE | Event.CHECKPOINT:
+                self._source.schedule_step(event)
+            case Event.TRACK:
+                self._source.abort_steps()
+                if frame_id:
+                    self._source.schedule_step(Event.PREPARE)
             case Event.RESUME:
-                self._source.abort_move()
-                self._state.activate_service()
+                self._source.abort_steps()
                 return get_awaitable(self._service.handle_abort())
             case Event.STOP:
                 return self._handle_stop(json.loads(payload))
@@ -76,9 +87,15 @@ class Dispatcher:
                 self._clients.dispatch_event(event, frame_id, payload)
         return None
 
+    async def _handle_activate(self, instance: InstanceInfo) -> None:
+        await resolve_result(self._service.handle_activate(instance), "handle_activate")
+        self._state.set_input_withheld(False)
+
     async def _handle_stop(self, reason: StopReason) -> None:
         if reason in ("terminated", "finished"):
             with contextlib.suppress(TimeoutError):
                 await asyncio.wait_for(wait_until_idle(self._state), TERMINATION_TIMEOUT_S)
         self.stop_service()
         await resolve_result(self._service.handle_stop(reason), "handle_stop")
+        if self._state.subscriptions:
+            await self._state.subscriptions.close_subscribers()

@@ -10,6 +10,7 @@ from ._frames import HEADER, MAX_PAYLOAD_BYTES
 from ._types import Headers, Payload
 
 MAX_ERROR_CODE = 2**62 - 1  # The largest QUIC variable-length integer.
+MAX_CONTROL_PAYLOAD_BYTES = 125
 MAX_DELAY_US = 2**53 - 1
 # RFC 9110, sections 5.1 and 5.5.
 HEADER_NAME_PATTERN = re.compile(r"[-!#$%&'*+.^_`|~0-9A-Za-z]+")
@@ -65,6 +66,12 @@ def encode_close_status(code: int, reason: str) -> bytes:
     if not isinstance(reason, str):
         raise TypeError(f"reason must be a str, not {type(reason).__name__}")
     return pack("<H", code) + reason.encode()
+
+
+def encode_control_payload(payload: Payload) -> bytes:
+    if len(data := encode_payload(payload)) > MAX_CONTROL_PAYLOAD_BYTES:
+        raise ValueError(f"payload length {len(data)} exceeds {MAX_CONTROL_PAYLOAD_BYTES}")
+    return data
 
 
 def encode_delay(delay_s: float) -> bytes:

@@ -3,10 +3,11 @@
 from enum import IntEnum
 from struct import Struct
 
-MIN_PROTOCOL_VERSION = 1
-MAX_PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 ANSWERS_UPGRADES_FLAG = 1
 ANSWERS_REQUESTS_FLAG = 2
+GETS_PINGS_FLAG = 4
+CHECKPOINTS_FLAG = 16
 MAX_PAYLOAD_BYTES = 256 << 20
 HEADER = Struct("<IBQ")  # Payload length, type and id.
 
@@ -34,6 +35,8 @@ class Event(IntEnum):
     WEBSOCKET_UPGRADE = 18
     HTTP_REQUEST = 19
     HTTP_CLOSE = 20
+    WEBSOCKET_PING = 21
+    WEBSOCKET_PONG = 22
     PREPARE = 32
     COPY = 33
     FREEZE = 34
@@ -42,6 +45,9 @@ class Event(IntEnum):
     PART_REMOVED = 37
     RESTORE = 38
     SYNC = 39
+    DRAIN = 40
+    TRACK = 41
+    CHECKPOINT = 42
 
 
 class Command(IntEnum):
@@ -68,6 +74,10 @@ class Command(IntEnum):
     RESPOND = 82
     START_RESPONSE = 83
     FINISH_SERVICE = 84
+    SEND_PING = 85
+    SEND_PONG = 86
+    SET_MOVE_BLOCKER = 87
+    INTERRUPT = 88
 
 
 class Reply(IntEnum):
@@ -82,3 +92,5 @@ class Reply(IntEnum):
     FAILED = 102
     SYNCED = 103
     PONG = 104
+    DRAINED = 105
+    REFUSED = 106

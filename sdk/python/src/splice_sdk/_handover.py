@@ -15,11 +15,13 @@ from ._awaiting import (
     resolve_result,
     wait_until_idle,
 )
+from ._blockers import BlockerMonitor, interrupt_holds, wait_for_current_holds
 from ._encoding import encode_frame, encode_ids, encode_payload
 from ._frames import Event, Reply
 from ._scheduler import Scheduler
 from ._service import Service
-from ._state import InstanceState, logger
+from ._state import InstanceState, MoveRefusedError, logger
+from ._subscriptions import SUBSCRIPTIONS_PART_KEY
 
 # One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
 SLICE_BYTES = 128 << 10
@@ -28,9 +30,12 @@ MAX_SNAPSHOT_ATTEMPTS = 5
 
 
 class Source:
-    """Runs `Prepare`, `Copy` and `Freeze` in a task, so that other events are still read."""
+    """Runs the steps of a move or a checkpoint in a task, so that other events are still read."""
 
-    def __init__(self, service: Service, state: InstanceState, scheduler: Scheduler) -> None:
+    def __init__(
+        self, service: Service, state: InstanceState, scheduler: Scheduler, blockers: BlockerMonitor
+    ) -> None:
+        self._blockers = blockers
         self._scheduler = scheduler
         self._service = service
         self._state = state
@@ -45,15 +50,18 @@ class Source:
         if len(self._steps) == 1:
             self._task = asyncio.create_task(self._run_steps())
 
-    def abort_move(self) -> None:
+    def abort_steps(self) -> None:
         """Answer the outstanding requests at once, because their steps may never finish."""
-        if Event.FREEZE in self._steps and (count := self._state.hold_count):
-            logger.warning("the move was aborted with %d handlers or holds unfinished", count)
+        if Event.FREEZE in self._steps and (hold := next(iter(self._state.holds), None)):
+            logger.warning("the move was aborted while it waited for %s", hold.cause)
         for event in self._steps:
             if event != Event.PREPARE:
                 self._state.write_frame(encode_frame(Reply.FAILED, 0, "the move was aborted"))
         self.cancel_steps()
-        self._scheduler.resume_queues()
+        self._state.dirty_parts, self._state.is_move_forced = None, False
+        if self._state.subscriptions:
+            self._state.subscriptions.end_move()
+        self._resume_service()
 
     def cancel_steps(self) -> None:
         if self._task:
@@ -72,10 +80,26 @@ class Source:
             if event != Event.PREPARE:
                 self._state.write_frame(self._failure or answer)
             self._steps.popleft()
+            if event == Event.CHECKPOINT:
+                self._resume_service()
+
+    def _resume_service(self) -> None:
+        self._scheduler.resume_queues()
+        self._state.activate_service()
+        self._state.set_input_withheld(False)
 
     async def _run_step(self, event: int) -> bytes:
         """Return the answer, which is empty for `Prepare`."""
-        if event == Event.FREEZE:
+        if event == Event.DRAIN:
+            self._blockers.check_movable()
+            await resolve_result(self._service.handle_drain(), None)
+            self._blockers.check_movable()
+            await wait_for_current_holds(self._state)
+            self._blockers.check_movable()
+            return encode_frame(Reply.DRAINED, 0)
+        if event in (Event.FREEZE, Event.CHECKPOINT):
+            self._scheduler.suspend_queues()
+            await (self._finish_work() if event == Event.FREEZE else wait_until_idle(self._state))
             return await self._take_snapshot()
         if event == Event.COPY:
             await self._copy_parts(SLICE_BYTES, SLICE_DURATION_S)
@@ -91,13 +115,18 @@ class Source:
             keys = [key async for key in keys]
         raise_if_cancelled()
         dirty_parts.update(dict.fromkeys(keys))
+        if self._state.subscriptions:
+            self._state.subscriptions.start_move()
 
     async def _copy_parts(self, limit_bytes: float, limit_s: float) -> None:
         copied_bytes, deadline = 0, time.monotonic() + limit_s
         dirty_parts = self._state.dirty_parts or OrderedDict()
         for _ in range(len(dirty_parts)):
             key = dirty_parts.popitem(last=False)[0]
-            part = await self._serialize_state(partial(self._service.snapshot_part, key))
+            if key == SUBSCRIPTIONS_PART_KEY and self._state.subscriptions:
+                part = self._state.subscriptions.encode_part()
+            else:
+                part = await self._serialize_state(partial(self._service.snapshot_part, key))
             if part is None:
                 frame = encode_frame(Reply.PART_REMOVED, key)
             else:
@@ -107,12 +136,21 @@ class Source:
             if copied_bytes >= limit_bytes or time.monotonic() >= deadline:
                 return
 
+    async def _finish_work(self) -> None:
+        state = self._state
+        state.set_input_withheld(True)
+        await resolve_result(self._service.handle_freeze(), "handle_freeze")
+        if state.is_move_forced:
+            await interrupt_holds(state)
+        else:
+            await wait_until_idle(state)
+        if state.subscriptions:
+            await state.subscriptions.cut_input()
+            await (interrupt_holds if state.is_move_forced else wait_until_idle)(state)
+        self._blockers.check_movable()
+
     async def _take_snapshot(self) -> bytes:
         state = self._state
-        if state.protocol_version >= 2:
-            self._scheduler.suspend_queues()
-        await resolve_result(self._service.handle_freeze(), "handle_freeze")
-        await wait_until_idle(state)
         state.freeze_service()
         for _ in range(MAX_SNAPSHOT_ATTEMPTS):
             operation_count = state.inactive_operation_count
@@ -128,10 +166,8 @@ class Source:
         )
 
     def _encode_snapshot(self, snapshot: bytes) -> bytes:
-        if self._state.protocol_version >= 2:
-            events = self._scheduler.export_events()
-            snapshot += events + encode_ids([len(events)])
-        return encode_frame(Reply.SNAPSHOT, 0, snapshot)
+        events = self._scheduler.export_events()
+        return encode_frame(Reply.SNAPSHOT, 0, snapshot + events + encode_ids([len(events)]))
 
     async def _serialize_state(self, method: Callable[[], object]) -> Any:
         self._state.rejects_commands = True
@@ -155,6 +191,8 @@ class Target:
         self._initial_operation_count: int | None = None
 
     def restore_part(self, key: int, part: bytes | None) -> Awaitable[None] | None:
+        if key == SUBSCRIPTIONS_PART_KEY and part is not None:
+            return self._run_step(partial(self._restore_subscriptions, part))
         return self._run_step(partial(self._service.restore_part, key, part))
 
     def confirm_parts(self) -> None:
@@ -166,6 +204,11 @@ class Target:
             await step
         self._run_step(self._check_state_unchanged)
         self._state.write_frame(self._failure or encode_frame(Reply.RESTORED, 0))
+
+    async def _restore_subscriptions(self, part: bytes) -> None:
+        if not self._state.subscriptions:
+            raise MoveRefusedError("the target does not call hand_over_subscriptions")
+        await self._state.subscriptions.restore_part(part)
 
     def _check_state_unchanged(self) -> None:
         if self._state.inactive_operation_count != self._initial_operation_count:
@@ -192,6 +235,9 @@ class Target:
 
 
 def report_failure(error: BaseException) -> bytes:
-    """Log `error`, and return its `Failed` frame."""
+    """Log `error`, and return its `Failed` or `Refused` frame."""
+    if isinstance(error, MoveRefusedError):
+        logger.warning("the move is refused: %s", error)
+        return encode_frame(Reply.REFUSED, 0, f"{error!s:.1000}".encode(errors="replace"))
     logger.error("the service failed in a handover", exc_info=error)
     return encode_frame(Reply.FAILED, 0, f"{error!r:.1000}".encode(errors="replace"))

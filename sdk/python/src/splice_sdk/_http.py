@@ -7,25 +7,10 @@ from functools import partial
 from ._awaiting import SERVICE_ERRORS, get_awaitable
 from ._context import Context
 from ._encoding import encode_frame
-from ._frames import ANSWERS_REQUESTS_FLAG, ANSWERS_UPGRADES_FLAG, Event
+from ._frames import Event
 from ._request_handler import RequestHandler, check_handler_result
 from ._service import Service
 from ._state import InstanceState
-
-HANDLER_FLAGS = {
-    "handle_websocket_upgrade": ANSWERS_UPGRADES_FLAG,
-    "handle_http_request": ANSWERS_REQUESTS_FLAG,
-}
-
-
-def compute_hello_flags(service: Service) -> int:
-    """Return the flags of the HTTP handlers that `service` overrides."""
-    flags = 0
-    for name, flag in HANDLER_FLAGS.items():
-        method = getattr(service, name, None)
-        if getattr(method, "__func__", method) not in (None, getattr(Service, name)):
-            flags |= flag
-    return flags
 
 
 class HttpEvents:
@@ -57,7 +42,9 @@ class HttpEvents:
             self._context.respond(stream, 500)
             raise
         frame, handlers = encode_frame(event, stream, payload), self._state.request_handlers
-        handler = RequestHandler(self._state, frame, awaitable, partial(self._fail_request, stream))
+        handler = RequestHandler(
+            self._state, stream, frame, awaitable, partial(self._fail_request, stream)
+        )
         handlers[stream] = handler
         handler.task.add_done_callback(lambda _: handlers.pop(stream))
         return handler.unblocked.wait()

@@ -5,6 +5,8 @@ from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from ._awaiting import SERVICE_ERRORS, raise_if_cancelled, resolve_result
+from ._encoding import encode_frame
+from ._frames import Command
 from ._state import Hold, InstanceState, logger
 
 T = TypeVar("T")
@@ -16,6 +18,7 @@ class RequestHandler:
     def __init__(
         self,
         state: InstanceState,
+        stream: int,
         frame: bytes,
         result: Awaitable[object],
         fail_request: Callable[[], None],
@@ -25,15 +28,18 @@ class RequestHandler:
         # Set when the stream's later events may run: at the handler's end, or at its first wait.
         self.unblocked = asyncio.Event()
         self._state = state
-        self._hold: Hold | None = Hold(state)
+        self._stream = stream
+        self._hold = Hold(state, f"the request handler of stream {stream}", self._interrupt_request)
+        self._hold.acquire()
+        self._is_waiting = False
         self._has_request_ended = False
         self.task = asyncio.Task(self._run_handler(result, fail_request))  # Never starts eagerly.
 
     async def wait_restartable(self, awaitable: Awaitable[T]) -> T:
-        if self._hold is None:
+        if self._is_waiting:
             raise RuntimeError("the handler is already in wait_restartable")
         self._hold.release()
-        self._hold = None
+        self._is_waiting = True
         self.unblocked.set()
         if self._has_request_ended:
             self.task.cancel()
@@ -45,8 +51,13 @@ class RequestHandler:
     def end_request(self) -> None:
         """Cancel the current wait, or the next."""
         self._has_request_ended, self.frame = True, b""
-        if self._hold is None:
+        if self._is_waiting:
             self.task.cancel()
+
+    def _interrupt_request(self) -> None:
+        self._state.send_command(encode_frame(Command.INTERRUPT, self._stream))
+        self.frame = b""
+        self.task.cancel()
 
     async def _resume_handler(self) -> None:
         # A timeout around the wait cancels it, and must not run service code after the snapshot.
@@ -57,7 +68,8 @@ class RequestHandler:
             except asyncio.CancelledError:
                 is_cancelled = True
         if not self.task.done():
-            self._hold = Hold(self._state)
+            self._is_waiting = False
+            self._hold.acquire()
         if self._state.has_stopped:
             self.task.cancel()
         if is_cancelled or self._state.has_stopped:
@@ -74,8 +86,7 @@ class RequestHandler:
             fail_request()
         finally:
             self.unblocked.set()
-            if self._hold:
-                self._hold.release()
+            self._hold.release()
 
 
 def check_handler_result(result: object) -> None:

@@ -1,6 +1,7 @@
 """The connection to the sidecar."""
 
 import asyncio
+import json
 import os
 from collections.abc import Awaitable, Callable
 from typing import cast
@@ -9,12 +10,25 @@ from ._awaiting import SERVICE_ERRORS, resolve_result
 from ._context import Context
 from ._dispatcher import Dispatcher
 from ._encoding import encode_frame, encode_ids
-from ._frames import HEADER, MAX_PROTOCOL_VERSION, MIN_PROTOCOL_VERSION, Reply
-from ._http import compute_hello_flags
+from ._frames import (
+    ANSWERS_REQUESTS_FLAG,
+    ANSWERS_UPGRADES_FLAG,
+    CHECKPOINTS_FLAG,
+    GETS_PINGS_FLAG,
+    HEADER,
+    PROTOCOL_VERSION,
+    Reply,
+)
 from ._service import Service
 from ._state import InstanceState
 
 SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET"
+HANDLER_FLAGS = {
+    "handle_websocket_upgrade": ANSWERS_UPGRADES_FLAG,
+    "handle_http_request": ANSWERS_REQUESTS_FLAG,
+    "handle_ping": GETS_PINGS_FLAG,
+    "handle_pong": GETS_PINGS_FLAG,
+}
 
 ServiceFactory = Callable[[Context], Service | Awaitable[Service]]
 
@@ -32,12 +46,23 @@ async def serve(create_service: ServiceFactory) -> None:
     await Connection().run_service(create_service, path)
 
 
+def encode_hello(service: Service, state: InstanceState) -> bytes:
+    # A failover has no source that could cut a subscription.
+    flags = CHECKPOINTS_FLAG if service.supports_replicas and not state.subscriptions else 0
+    for name, flag in HANDLER_FLAGS.items():
+        method = getattr(service, name, None)
+        if getattr(method, "__func__", method) not in (None, getattr(Service, name)):
+            flags |= flag
+    payload = encode_ids([PROTOCOL_VERSION, flags]) + json.dumps(service.get_settings()).encode()
+    return encode_frame(Reply.HELLO, PROTOCOL_VERSION, payload)
+
+
 class Connection(asyncio.Protocol):
     """Collects input into whole frames, and writes the frames of one batch of events together."""
 
     _transport: asyncio.Transport
     _dispatcher: Dispatcher
-    _hello_flags: int
+    _hello: bytes
 
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
@@ -53,7 +78,7 @@ class Connection(asyncio.Protocol):
         context = Context(self._state)
         service: Service = await resolve_result(create_service(context), "create_service")
         self._dispatcher = Dispatcher(service, context, self._state)
-        self._hello_flags = compute_hello_flags(service)
+        self._hello = encode_hello(service, self._state)
         await self._loop.create_unix_connection(lambda: self, path)
         try:
             await self._result
@@ -68,10 +93,7 @@ class Connection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        # A version 1 sidecar would accept every upgrade without asking, so it must refuse us.
-        lowest_version = 2 if self._hello_flags else MIN_PROTOCOL_VERSION
-        payload = encode_ids([MAX_PROTOCOL_VERSION, self._hello_flags])
-        self._write_frame(encode_frame(Reply.HELLO, lowest_version, payload))
+        self._write_frame(self._hello)
 
     def connection_lost(self, error: Exception | None) -> None:
         if not self._state.has_stopped:

@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
+from functools import partial
 
 from ._awaiting import SERVICE_ERRORS, get_awaitable, resolve_result
 from ._encoding import encode_error_code, encode_frame
@@ -16,7 +17,15 @@ EVENT_OVERHEAD_BYTES = 128
 
 CONNECTION_EVENTS = {Event.CONNECTION_OPEN, Event.DATAGRAM}
 CLOSE_EVENTS = {Event.CLOSE, Event.CONNECTION_CLOSE, Event.HTTP_CLOSE}
-INPUT_EVENTS = {Event.DATA, Event.BINARY_MESSAGE, Event.TEXT_MESSAGE, Event.FINISH, Event.DATAGRAM}
+INPUT_EVENTS = {
+    Event.WEBSOCKET_PING,
+    Event.WEBSOCKET_PONG,
+    Event.DATA,
+    Event.BINARY_MESSAGE,
+    Event.TEXT_MESSAGE,
+    Event.FINISH,
+    Event.DATAGRAM,
+}
 
 Handler = Callable[[int, bytes], object]
 
@@ -30,6 +39,7 @@ class EventQueue:
     events: deque[tuple[int, bytes]] = field(default_factory=deque)
     size_bytes: int = 0
     has_overflowed: bool = False
+    is_interrupted: bool = False
 
 
 class Scheduler:
@@ -50,7 +60,9 @@ class Scheduler:
         if key in self._queues:
             self._enqueue_event(key, event, payload)
         elif (awaitable := self._call_handler(key, event, frame_id, payload)) is not None:
-            coroutine = self._drain_queue(key, event, frame_id, awaitable, Hold(self._state))
+            cause = f"a handler of {'stream or connection' if key > 0 else 'timer'} {frame_id}"
+            hold = Hold(self._state, cause, partial(self._interrupt_handler, key)).acquire()
+            coroutine = self._drain_queue(key, event, frame_id, awaitable, hold)
             # Unlike `create_task`, this never starts eagerly.
             self._queues[key] = EventQueue(frame_id, asyncio.Task(coroutine))
 
@@ -114,6 +126,16 @@ class Scheduler:
         for handler in self._state.request_handlers.values():
             handler.task.cancel()
 
+    def _interrupt_handler(self, key: int) -> None:
+        queue = self._queues[key]
+        if key in self._state.request_handlers:
+            return  # The queue waits for that handler, which has its own hold.
+        if key > 0:
+            self._failed_keys.add(key)
+            self._state.send_command(encode_frame(Command.INTERRUPT, key))
+        queue.is_interrupted = True
+        queue.task.cancel()
+
     def _enqueue_event(self, key: int, event: int, payload: bytes) -> None:
         queue = self._queues[key]
         if event != Event.DATAGRAM or queue.size_bytes < MAX_QUEUED_DATAGRAM_BYTES:
@@ -146,13 +168,17 @@ class Scheduler:
             try:
                 await resolve_result(awaitable, f"a handler with id {frame_id}")
             except SERVICE_ERRORS:
-                self._handle_error(key, event, frame_id)
+                if queue.is_interrupted:
+                    queue.task.uncancel()
+                else:
+                    self._handle_error(key, event, frame_id)
+            queue.is_interrupted = False
             while queue.events and self._is_suspended(key):
                 hold.release()
                 await self._resumed.wait()
-                hold = Hold(self._state)
             if not queue.events:
                 break
+            hold.renew()
             event, payload = queue.events.popleft()
             queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
             awaitable = self._call_handler(key, event, frame_id, payload)

@@ -14,6 +14,7 @@ from ._types import (
     InstanceInfo,
     Message,
     Payload,
+    Settings,
     StopReason,
     StreamInfo,
     StreamStatus,
@@ -29,8 +30,15 @@ class Service(ABC):
     `handle_activate` or `handle_stop` ends the process.
     """
 
+    # Whether `snapshot` may run at any time between two handlers, without the move hooks.
+    supports_replicas = True
+
     def __init__(self, context: Context) -> None:
         self.context = context
+
+    def get_settings(self) -> Settings:
+        """Return the limits that the sidecar applies to this service's clients."""
+        return {}
 
     @abstractmethod
     def snapshot(self) -> Payload | Awaitable[Payload]:
@@ -54,6 +62,16 @@ class Service(ABC):
 
     def handle_activate(self, instance: InstanceInfo) -> Completion:
         """This process now holds the service. All other events wait until this has finished."""
+
+    def find_move_blocker(self) -> str | None:
+        """Return why a move must be refused now, if it must. `splice status` shows it.
+
+        It runs each second and in each move, and must not be `async`. A forced move ignores it.
+        """
+        return None
+
+    def handle_drain(self) -> Completion:
+        """A move's pause is next. Clients are still served, so start no long work from now on."""
 
     def handle_freeze(self) -> Completion:
         """A move's pause has begun. No client event follows, so end the work that waits for one."""
@@ -91,6 +109,12 @@ class Service(ABC):
 
     def handle_message(self, stream: int, message: Message) -> Completion:
         """One whole WebSocket message arrived."""
+
+    def handle_ping(self, stream: int, payload: bytes) -> Completion:
+        """A WebSocket Ping frame arrived, which the sidecar has answered."""
+
+    def handle_pong(self, stream: int, payload: bytes) -> Completion:
+        """A WebSocket Pong frame arrived."""
 
     def handle_finish(self, stream: int) -> Completion:
         """The client half-closed the stream. By default the service does the same."""

@@ -1,14 +1,17 @@
 """The phase of an instance, and what becomes of its commands in each phase."""
 
 import asyncio
+import contextlib
 import logging
 from collections import OrderedDict
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from threading import get_ident
+from time import monotonic
 from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from ._request_handler import RequestHandler
+    from ._subscriptions import Subscriptions
 
 MAX_DEFERRED_BYTES = 64 << 20
 
@@ -19,12 +22,15 @@ class NotActiveError(RuntimeError):
     """The service has stopped, or the operation cannot be deferred until it is active."""
 
 
+class MoveRefusedError(Exception):
+    """Raised by a method of a handover, it ends the move with this cause and without a retry."""
+
+
 class InstanceState:
     """What the runtime shares with the context."""
 
     def __init__(self, write_frame: Callable[[bytes], None]) -> None:
         self.write_frame = write_frame
-        self.protocol_version = 1
         self.is_active = False
         self.has_stopped = False
         # Whether an inactive service's commands raise an error instead of being deferred.
@@ -35,10 +41,16 @@ class InstanceState:
         self.dirty_parts: OrderedDict[int, None] | None = None
         # Commands and `mark_dirty` calls while inactive. Each is evidence of a state change.
         self.inactive_operation_count = 0
-        self.hold_count = 0
-        # Set while `hold_count` is 0.
-        self.holds_released = asyncio.Event()
-        self.holds_released.set()
+        self.is_move_forced = False
+        # Known from the first `Drain`.
+        self.freeze_timeout_s = 0.0
+        # From the start of a pause until its end, what reads input on its own must wait.
+        self.withholds_input = False
+        self.subscriptions: Subscriptions | None = None
+        # With the time at which each began.
+        self.holds: dict[Hold, float] = {}
+        # Resolved when `holds` becomes empty.
+        self.idle_waiter: asyncio.Future[None] | None = None
         # The unfinished asynchronous handler of each HTTP request, by stream.
         self.request_handlers: dict[int, RequestHandler] = {}
         self._deferred_commands = bytearray()
@@ -60,6 +72,15 @@ class InstanceState:
                 raise NotActiveError("the service is not active")
             self.inactive_operation_count += 1
 
+    @contextlib.contextmanager
+    def allow_deferred_commands(self) -> Iterator[None]:
+        """Within a restore, commands then wait for the activation instead of failing the move."""
+        operation_count = self.inactive_operation_count
+        try:
+            yield
+        finally:
+            self.inactive_operation_count = operation_count
+
     def check_thread(self) -> None:
         if get_ident() != self._thread_id:
             raise RuntimeError(
@@ -68,10 +89,14 @@ class InstanceState:
             )
 
     def activate_service(self) -> None:
-        self.dirty_parts = None
         self.is_active = True
         self.settled.set()
         self.flush_deferred_commands()
+
+    def set_input_withheld(self, is_withheld: bool) -> None:
+        self.withholds_input = is_withheld
+        if self.subscriptions and not is_withheld:
+            self.subscriptions.wake_readers()
 
     def freeze_service(self) -> None:
         self.is_active = False
@@ -100,19 +125,37 @@ class InstanceState:
 class Hold:
     """Delays the snapshot until `release`, or the end of a `with` block."""
 
-    def __init__(self, state: InstanceState) -> None:
-        self._state: InstanceState | None = state
-        state.hold_count += 1
-        state.holds_released.clear()
+    # A forced move interrupts such a hold first, because other holds may wait for it.
+    blocks_others = False
+
+    def __init__(
+        self,
+        state: InstanceState,
+        cause: str = "a hold",
+        interrupt: Callable[[], object] | None = None,
+    ) -> None:
+        """The hold starts released. `interrupt` ends its work in a forced move."""
+        self.cause = cause
+        self.interrupt = interrupt
+        self._state = state
+
+    def acquire(self) -> "Hold":
+        """Start the hold. A second call has no effect."""
+        if self not in (holds := self._state.holds):
+            holds[self] = monotonic()
+        return self
+
+    def renew(self) -> None:
+        """Start the hold again, for the next piece of work."""
+        self._state.holds[self] = monotonic()
 
     def release(self) -> None:
         """End the hold. A second call has no effect."""
-        if state := self._state:
-            state.check_thread()
-            self._state = None
-            state.hold_count -= 1
-            if state.hold_count == 0:
-                state.holds_released.set()
+        state = self._state
+        state.check_thread()
+        state.holds.pop(self, None)
+        if (waiter := state.idle_waiter) and not state.holds and not waiter.done():
+            waiter.set_result(None)
 
     def __enter__(self) -> "Hold":
         return self

@@ -23,6 +23,16 @@ class InstanceInfo(TypedDict):
     activation: Literal["fresh", "moved"]
 
 
+class Settings(TypedDict, total=False):
+    """The service's own limits. An option of `splice sidecar` overrides each."""
+
+    message_limit_bytes: int
+    request_body_limit_bytes: int
+    backlog_limit_bytes: int
+    ping_interval_ms: int
+    pong_timeout_ms: int
+
+
 class ClientInfo(TypedDict):
     protocol: Literal["tcp", "tls", "ws", "wss", "quic", "webtransport"]
     client_address: str

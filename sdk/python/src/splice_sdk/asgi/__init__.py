@@ -1,32 +1,61 @@
 """Makes an ASGI application, such as FastAPI or Starlette, movable. See docs/adapters.md."""
 
 import asyncio
+import importlib.util
 import logging
 import os
 import sys
-from collections.abc import Mapping
-from typing import Any, NoReturn
+from collections.abc import Callable, Mapping
+from typing import Any, NoReturn, TypedDict, Unpack
 
 from .._context import Context
 from .._runtime import serve
-from ._lifespan import CONTEXT_VARIABLE, Lifespan
+from .._types import Settings
+from ._hooks import Hooks
+from ._host import Host, get_host
 from ._scope import RECOVERED_KEY, Application
 from ._service import AsgiService
 
-__all__ = ["create_service", "get_context", "is_recovered", "run"]
+__all__ = [
+    "Hooks",
+    "Options",
+    "call_later",
+    "cancel_call",
+    "create_service",
+    "get_context",
+    "is_recovered",
+    "run",
+]
+
+# uvicorn limits neither a request's body nor a connection's unsent output.
+UNLIMITED_BYTES = 64 << 20
 
 
-def run(app: Application, *, state: object = None, restarts_ahead: bool = False) -> NoReturn:
-    """Serve `app` in place of `uvicorn.run`, with the options of `create_service`, and then exit.
+class Options(TypedDict, total=False):
+    # A dict or an object, whose items or attributes move.
+    state: object
+    hooks: Hooks
+    # As in uvicorn, and with its defaults.
+    ws_max_size: int
+    ws_ping_interval: float | None
+    ws_ping_timeout: float | None
+    # Starts the endpoints on the target before the pause, which removes the framework's time for
+    # each connection from the pause. It is off because the code before an endpoint's first
+    # `receive` then sees old state, and because a client that leaves during the move is reported on
+    # both hosts. Turn it on for thousands of clients if that code only registers the connection in
+    # memory. See journal/adapters.md.
+    restarts_ahead: bool
+
+
+def run(app: Application, **options: Unpack[Options]) -> NoReturn:
+    """Serve `app` in place of `uvicorn.run`, and then exit.
 
     The process ends without unwinding the endpoints. Their clients are still connected after a
     move, so the cleanup in their `finally` blocks must not run.
     """
 
     async def serve_and_exit() -> NoReturn:
-        await serve(
-            lambda context: create_service(context, app, state=state, restarts_ahead=restarts_ahead)
-        )
+        await serve(lambda context: create_service(context, app, **options))
         logging.shutdown()
         sys.stdout.flush()
         os._exit(0)
@@ -35,20 +64,30 @@ def run(app: Application, *, state: object = None, restarts_ahead: bool = False)
 
 
 async def create_service(
-    context: Context, app: Application, *, state: object = None, restarts_ahead: bool = False
+    context: Context, app: Application, **options: Unpack[Options]
 ) -> AsgiService:
-    """Run the startup of `app`, and return its service.
+    """Run the startup of `app`, and return its service."""
+    if unknown_names := options.keys() - Options.__optional_keys__:
+        raise TypeError(f"unknown options: {', '.join(sorted(unknown_names))}")
+    if importlib.util.find_spec("redis") and importlib.util.find_spec("redis.asyncio"):
+        from ..redis import hand_over_subscriptions
 
-    `state` is a dict or an object whose items or attributes move.
-
-    `restarts_ahead` starts the endpoints on the target before the pause, which removes the
-    framework's time for each connection from the pause. It is off because the code before an
-    endpoint's first `receive` then sees old state, and because a client that leaves during the move
-    is reported on both hosts. Turn it on for thousands of clients if that code only registers the
-    connection in memory. See journal/adapters.md.
-    """
-    service = AsgiService(context, app, Lifespan(app), state, restarts_ahead)
-    await service.lifespan.run_startup(context)
+        hand_over_subscriptions(context)
+    settings = Settings(
+        message_limit_bytes=options.get("ws_max_size", 16 << 20),
+        request_body_limit_bytes=UNLIMITED_BYTES,
+        backlog_limit_bytes=UNLIMITED_BYTES,
+        ping_interval_ms=round(1000 * (options.get("ws_ping_interval", 20) or 0)),
+        pong_timeout_ms=round(1000 * (options.get("ws_ping_timeout", 20) or 0)),
+    )
+    service = AsgiService(
+        Host(context, app),
+        settings,
+        options.get("state"),
+        options.get("hooks") or Hooks(),
+        options.get("restarts_ahead", False),
+    )
+    await service.start_application()
     return service
 
 
@@ -59,4 +98,17 @@ def is_recovered(connection: Mapping[str, Any]) -> bool:
 
 def get_context() -> Context:
     """Return the context of the service, in an endpoint, the lifespan or a task of either."""
-    return CONTEXT_VARIABLE.get()
+    return get_host().context
+
+
+def call_later(delay_s: float, function: Callable[..., object], *arguments: object) -> int:
+    """Call `function` once, in whichever process then holds the service. Return the call's key.
+
+    `function` is found by its module and name, and may be `async`. `arguments` move by `pickle`.
+    """
+    return get_host().timers.add_call(delay_s, function, arguments)
+
+
+def cancel_call(key: int) -> None:
+    """Cancel a call of `call_later`, unless it has started."""
+    get_host().timers.cancel_call(key)

@@ -1,36 +1,23 @@
 """The ASGI lifespan protocol, which runs once in each process."""
 
 import asyncio
-import contextvars
-from collections.abc import Coroutine
-from typing import Any
 
-from .._context import Context
 from .._state import logger
-from ._scope import Application, AsgiEvent
-
-CONTEXT_VARIABLE: contextvars.ContextVar[Context] = contextvars.ContextVar("splice_context")
-
-
-def start_task(context: Context, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
-    """Run `coroutine` with `context` as the result of `get_context`. It never starts eagerly."""
-    variables = contextvars.copy_context()
-    variables.run(CONTEXT_VARIABLE.set, context)
-    return asyncio.Task(coroutine, context=variables)
+from ._host import Host, HostedOwner
+from ._scope import AsgiEvent
 
 
-class Lifespan:
+class Lifespan(HostedOwner):
     _task: asyncio.Task[None]
 
-    def __init__(self, app: Application) -> None:
-        # Resources of this process, which every scope starts with. They do not move.
-        self.state: dict[str, Any] = {}
-        self._app = app
+    def __init__(self, host: Host) -> None:
+        super().__init__(host)
+        self.is_starting = True
         self._events: asyncio.Queue[AsgiEvent] = asyncio.Queue()
         self._answers: asyncio.Queue[AsgiEvent] = asyncio.Queue()
 
-    async def run_startup(self, context: Context) -> None:
-        self._task = start_task(context, self._run_application())
+    async def run_startup(self) -> None:
+        self._task = self.start_task(self._run_application())
         await self._run_phase("lifespan.startup")
 
     async def run_shutdown(self) -> None:
@@ -44,10 +31,17 @@ class Lifespan:
             raise RuntimeError(f"{event_type} failed: {answer.get('message', '')}")
 
     async def _run_application(self) -> None:
-        scope = {"type": "lifespan", "asgi": {"version": "3.0"}, "state": self.state}
+        scope = {"type": "lifespan", "asgi": {"version": "3.0"}, "state": self.host.lifespan_state}
         try:
-            await self._app(scope, self._events.get, self._answers.put)
+            await self.host.app(scope, self._events.get, self._send_answer)
         except Exception:
             # An application without lifespan support raises an exception, and is served regardless.
             logger.info("the application's lifespan raised an exception", exc_info=True)
-        self._answers.put_nowait({"type": "lifespan.ended"})
+        await self._send_answer({"type": "lifespan.ended"})
+
+    async def _send_answer(self, answer: AsgiEvent) -> None:
+        if self.is_starting:
+            # At once, because the first step of a task that the startup has created is next.
+            self.is_starting = False
+            self.host.tasks.set_running(False)
+        self._answers.put_nowait(answer)

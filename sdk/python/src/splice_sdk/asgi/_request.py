@@ -1,65 +1,87 @@
 """One plain HTTP request to an ASGI application."""
 
 import asyncio
-import time
 
-from .._context import Context
-from .._state import logger
+from .._state import Hold, logger
 from .._types import HttpRequest
-from ._lifespan import start_task
+from ._host import Host, HostedOwner
 from ._response import Response
-from ._scope import Application, AsgiEvent, Scope
+from ._scope import PENDING_WORK_TIMEOUT_S, AsgiEvent, build_scope
+from ._window import SendWindow
 
 
-class Request:
-    """Holds the move until the application returns, which includes its background tasks."""
+class Request(HostedOwner):
+    """Holds the move until the application returns, which includes its background tasks.
 
-    def __init__(self, context: Context, stream: int, head: HttpRequest, body: bytes) -> None:
+    A GET request has no effects (RFC 9110, section 9.2.1), so one that stays unanswered is instead
+    repeated on the target. It goes on here too, in case the move is aborted.
+    """
+
+    is_recovered = False
+
+    def __init__(self, host: Host, stream: int, head: HttpRequest, body: bytes) -> None:
+        super().__init__(host)
         self.head = head
         self.body = body
-        self.response = Response(context, stream)
-        self.start_time = time.monotonic()
-        self.hold = context.hold()
-        self._context = context
+        self.window = SendWindow(host.library_context, stream, self._interrupt_request)
+        self.is_repeatable = False
+        self._request_stream = stream
+        self._response = Response(host.library_context, stream, self.window)
+        cause = f"the request {head['method']} {head['path'].partition('?')[0]!r:.100}"
+        self._hold = Hold(host.instance, cause, self._interrupt_request).acquire()
         self._is_body_delivered = False
         self._is_abandoned = False
-
-    def start_application(self, app: Application, scope: Scope) -> asyncio.Task[None]:
-        self._task = start_task(self._context, self._run_application(app, scope))
-        return self._task
+        self.task = self.start_task(self._run_application())
 
     def handle_close(self) -> None:
-        self._is_abandoned = not self.response.ended.is_set()
-        self.response.detach_stream()
+        self._is_abandoned, self.is_repeatable = not self._response.ended.is_set(), False
+        self._response.detach_stream()
 
-    def interrupt_if_safe(self) -> bool:
-        """End an unfinished GET request, and return whether it can be repeated.
+    def _interrupt_request(self) -> None:
+        if not self._response.ended.is_set():
+            self.host.library_context.interrupt(self._request_stream)
+        self.handle_close()
+        self.task.cancel()
 
-        Other methods have effects (RFC 9110, section 9.2.1), so they keep holding the move.
-        """
-        is_answered = self.response.ended.is_set() and not self._is_abandoned
-        if self.head["method"] != "GET" or is_answered:
-            return False
-        can_repeat = not self.response.has_started and not self._is_abandoned
-        if not can_repeat:
-            self.response.fail_if_unfinished(503)
-        self.response.detach_stream()
-        self._task.cancel()
-        self.hold.release()
-        return can_repeat
+    def _stop_holding(self) -> None:
+        if not self._response.has_started:
+            self.is_repeatable = not self._is_abandoned
+            self._hold.release()
 
-    async def _run_application(self, app: Application, scope: Scope) -> None:
-        with self.hold:
+    async def _resume_holding(self) -> None:
+        if not self._response.has_started:
+            while not self.instance.is_active:
+                await (
+                    asyncio.Future() if self.instance.has_stopped else self.instance.settled.wait()
+                )
+            self.is_repeatable = False
+            self._hold.acquire()
+
+    async def _run_application(self) -> None:
+        scope = build_scope("http", self.head, dict(self.host.lifespan_state))
+        timer = None
+        if self.head["method"] == "GET":
+            loop = asyncio.get_running_loop()
+            timer = loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding)
+        with self._hold:
             try:
-                await app(scope, self._receive_event, self.response.send_event)
+                await self.host.app(scope, self._receive_event, self._send_event)
             except Exception:
                 if not self._is_abandoned:
                     logger.exception("the application failed on a request for %r", scope["path"])
-            self.response.fail_if_unfinished(500)
+            finally:
+                if timer:
+                    timer.cancel()
+            await self._resume_holding()
+            self._response.fail_if_unfinished(500)
+
+    async def _send_event(self, event: AsgiEvent) -> None:
+        await self._resume_holding()
+        await self._response.send_event(event)
 
     async def _receive_event(self) -> AsgiEvent:
         if self._is_body_delivered:
-            await self.response.ended.wait()
+            await self._response.ended.wait()
             return {"type": "http.disconnect"}
         self._is_body_delivered = True
         return {"type": "http.request", "body": self.body, "more_body": False}

@@ -4,19 +4,16 @@ import asyncio
 
 from .._context import Context
 from ._scope import AsgiEvent, ClientDisconnectedError
-
-# After this much of a body, `send` waits until the client's backlog is empty.
-WINDOW_BYTES = 256 << 10
+from ._window import REQUEST_BYTES, SendWindow
 
 
 class Response:
-    def __init__(self, context: Context, stream: int) -> None:
+    def __init__(self, context: Context, stream: int, window: SendWindow) -> None:
         self.has_started = False
         self.ended = asyncio.Event()
-        self.writable = asyncio.Event()
         self._context = context
         self._stream = stream
-        self._window_bytes = WINDOW_BYTES
+        self._window = window
 
     async def send_event(self, event: AsgiEvent) -> None:
         if self.ended.is_set():
@@ -35,7 +32,7 @@ class Response:
 
     def detach_stream(self) -> None:
         self.ended.set()
-        self.writable.set()
+        self._window.handle_close()
 
     def fail_if_unfinished(self, status: int) -> None:
         if self.ended.is_set():
@@ -48,13 +45,9 @@ class Response:
 
     async def _send_body(self, body: memoryview) -> None:
         while body:
-            piece, body = body[: self._window_bytes], body[self._window_bytes :]
+            piece, body = body[:REQUEST_BYTES], body[REQUEST_BYTES:]
             self._context.send(self._stream, piece)
-            self._window_bytes -= len(piece)
-            if self._window_bytes == 0:
-                self._window_bytes = WINDOW_BYTES
-                self.writable.clear()
-                self._context.request_writable(self._stream)
-                await self.writable.wait()
-                if self.ended.is_set():
-                    raise ClientDisconnectedError(f"the client of stream {self._stream} has left")
+            self._window.unconfirmed_bytes += len(piece)
+            await self._window.wait_for_space()
+            if self.ended.is_set():
+                raise ClientDisconnectedError(f"the client of stream {self._stream} has left")

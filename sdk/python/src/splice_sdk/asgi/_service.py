@@ -1,52 +1,82 @@
 """The service that runs an ASGI application. Each accepted WebSocket is a part."""
 
 import asyncio
-import contextlib
-import gc
 import pickle
-import time
-from collections.abc import Iterable, Iterator, MutableMapping
+from collections.abc import Awaitable, Callable, Iterable, MutableMapping
 from typing import Any
 
-from .._context import Context
+from .._awaiting import resolve_result
+from .._blockers import DRAIN_TIMEOUT_S, list_holds, wait_for_current_holds
+from .._encoding import encode_payload
+from .._owner import OWNER
 from .._service import Service
-from .._state import logger
-from .._types import CloseReason, HttpRequest, InstanceInfo, Message, StopReason
-from ._endpoints import Endpoints
+from .._types import (
+    CloseReason,
+    Completion,
+    HttpRequest,
+    InstanceInfo,
+    Message,
+    Payload,
+    Settings,
+    StopReason,
+)
+from . import _engine_io
+from ._code import Position
+from ._hooks import Hooks
+from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
 from ._lifespan import Lifespan
+from ._recovery import TIMEOUT_S, Recovery, suspend_garbage_collection
 from ._request import Request
-from ._scope import PENDING_WORK_TIMEOUT_S, Application, build_scope
-from ._websocket import INTERNAL_ERROR_CODE, WebSocket
+from ._websocket import WebSocket
 
-SNAPSHOT_VERSION = 1
-RECOVERY_TIMEOUT_S = 5
+# Version 1 lacks the keys after "inputs".
+SNAPSHOT_VERSION = 2
+ERROR_CLOSE_CODES = {"message_too_large": 1009, "protocol_error": 1002}
+# Work of this age might not end within a pause.
+SLOW_WORK_AGE_S = 0.1
+# A shutdown that waits for the application's tasks lets them run after this time.
+SHUTDOWN_DELAY_S = 0.1
 
 
 class AsgiService(Service):
+    supports_replicas = False
+
     def __init__(
-        self,
-        context: Context,
-        app: Application,
-        lifespan: Lifespan,
-        state: object,
-        restarts_ahead: bool,
+        self, host: Host, settings: Settings, state: object, hooks: Hooks, restarts_ahead: bool
     ) -> None:
-        super().__init__(context)
-        self.lifespan = lifespan
+        super().__init__(host.library_context)
+        self._host = host
+        self._settings = settings
         self._state = get_state_items(state)
         # An object keeps the attributes that only a newer revision defines.
         self._is_state_mapping = self._state is state
+        self._hooks = hooks
         self._restarts_ahead = restarts_ahead
-        self._endpoints = Endpoints(context, app, lifespan.state)
-        self._websockets = self._endpoints.websockets
+        self._lifespan = Lifespan(host)
+        self._websockets = host.websockets
         self._requests: dict[int, Request] = {}
-        self._repeated_requests: list[tuple[int, HttpRequest, bytes]] = []
-        self._restored_snapshot: dict[str, Any] | None = None
-        self._expiry_timer: asyncio.TimerHandle | None = None
+        # From `handle_drain`, new requests wait here and move. An upgrade has no body.
+        self._held_requests: dict[int, tuple[HttpRequest, bytes | None]] = {}
+        self._holds_requests = False
+        self._recovery: Recovery | None = None
+        # The owner of timers and hooks, but for the tasks of a snapshot or restore.
+        self._timer_owner, self._transfer_owner = HostedOwner(host), HostedOwner(host)
+        self._timer_owner.is_recovered, self._transfer_owner.create_task = False, None
+
+    async def start_application(self) -> None:
+        if subscriptions := self._host.instance.subscriptions:
+            subscriptions.handle_loss = self._interrupt_websocket
+        await self._lifespan.run_startup()
+        _engine_io.track_servers()
+
+    def get_settings(self) -> Settings:
+        return self._settings
 
     def handle_websocket_upgrade(self, stream: int, request: HttpRequest) -> None:
-        self._websockets[stream] = WebSocket(self._endpoints, stream, request, is_recovered=False)
-        self._websockets[stream].start_endpoint()
+        self._start_request(stream, request, None)
+
+    def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> None:
+        self._start_request(stream, request, body)
 
     def handle_message(self, stream: int, message: Message) -> None:
         if websocket := self._websockets.get(stream):
@@ -54,116 +84,184 @@ class AsgiService(Service):
 
     def handle_close(self, stream: int, reason: CloseReason) -> None:
         if websocket := self._websockets.get(stream):
-            websocket.handle_close(reason["code"] or 1006, reason["reason"])
-
-    def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> None:
-        self._requests[stream] = exchange = Request(self.context, stream, request, body)
-        scope = build_scope("http", request, dict(self.lifespan.state))
-
-        def remove_request(_: object) -> None:
-            if self._requests.get(stream) is exchange:
-                del self._requests[stream]
-
-        exchange.start_application(self._endpoints.app, scope).add_done_callback(remove_request)
+            code = ERROR_CLOSE_CODES.get(reason["name"]) or reason["code"] or 1006
+            websocket.handle_close(code, reason["reason"])
 
     def handle_http_close(self, stream: int, reason: CloseReason) -> None:
+        # uvicorn would have started a complete request whose client has since left.
+        if (held := self._held_requests.pop(stream, None)) and held[1] is not None:
+            self._run_request(stream, held[0], held[1])
         if request := self._requests.get(stream):
             request.handle_close()
         self.handle_close(stream, reason)
 
     def handle_writable(self, stream: int) -> None:
-        if request := self._requests.get(stream):
-            request.response.writable.set()
+        if websocket := self._websockets.get(stream):
+            websocket.window.handle_writable()
+        elif request := self._requests.get(stream):
+            request.window.handle_writable()
+
+    def handle_timer(self, key: int) -> Completion:
+        return run_as(self._timer_owner, self._host.timers.run_call, key)
 
     def list_parts(self) -> Iterable[int]:
-        return self._websockets
+        return [*self._websockets, *map(encode_part_key, self._hooks.list_parts())]
 
-    def snapshot_part(self, key: int) -> bytes | None:
+    def snapshot_part(self, key: int) -> Payload | Awaitable[Payload | None] | None:
+        if key & APPLICATION_PART_BIT:
+            key ^= APPLICATION_PART_BIT
+            return run_as(self._transfer_owner, self._hooks.snapshot_part, key)
         websocket = self._websockets.get(key)
         if not websocket or not websocket.is_accepted:
             return None
         early_state = websocket.get_own_state() if self._restarts_ahead else {}
         return pickle.dumps((websocket.request, websocket.is_reader, early_state))
 
-    def restore_part(self, key: int, part: bytes | None) -> None:
+    def restore_part(self, key: int, part: bytes | None) -> Completion:
+        if key & APPLICATION_PART_BIT:
+            key ^= APPLICATION_PART_BIT
+            return run_as(self._transfer_owner, self._hooks.restore_part, key, part)
         if part is None:
-            if (websocket := self._websockets.pop(key, None)) and websocket.task:
-                self._endpoints.mark_busy(websocket)
-                websocket.handle_close(1006, "")
-            return
+            self._remove_staged_websocket(key)
+            return None
         request, is_reader, early_state = pickle.loads(part)
         if key not in self._websockets:
-            self._websockets[key] = WebSocket(self._endpoints, key, request, is_recovered=True)
+            self._websockets[key] = WebSocket(self._host, key, request, is_recovered=True)
         websocket = self._websockets[key]
         websocket.is_reader = is_reader
         if self._restarts_ahead and is_reader and not websocket.task:
             websocket.set_own_state(early_state)
             websocket.start_endpoint()
+        return None
 
-    def handle_freeze(self) -> None:
-        self._endpoints.withholds_input = True
-        # One that became busy during an earlier, aborted pause has no hold yet.
-        for websocket in self._endpoints.busy:
-            self._endpoints.mark_busy(websocket)
-        self._expire_pending_work()
+    def find_move_blocker(self) -> str | None:
+        return _engine_io.find_blocker()
 
-    def handle_abort(self) -> None:
-        if self._expiry_timer:
-            self._expiry_timer.cancel()
-        self._resume_input(self._websockets)
+    async def handle_drain(self) -> None:
+        """Stop new work, so that overlapping work ends. Messages wait only for slow handlers."""
+        instance = self._host.instance
+        self._holds_requests = True
+        await self._host.tasks.wait_for_callbacks()
+        await wait_for_current_holds(instance)
+        if set(list_holds(instance, SLOW_WORK_AGE_S)) - set(list_holds(instance, DRAIN_TIMEOUT_S)):
+            instance.withholds_input = True
+            await wait_for_current_holds(instance)
 
-    def snapshot(self) -> bytes:
-        websockets = self._websockets.items()
-        return pickle.dumps(
-            {
-                "version": SNAPSHOT_VERSION,
-                "state": dict(self._state),
-                "requests": self._repeated_requests,
-                "states": {stream: websocket.get_own_state() for stream, websocket in websockets},
-                "inputs": {
-                    stream: exported
-                    for stream, websocket in websockets
-                    if (exported := websocket.export_input())
-                },
-            }
-        )
+    async def handle_freeze(self) -> None:
+        self._holds_requests = True
+        for websocket in self._websockets.values():
+            websocket.window.wake_senders()
+        if self.context.is_move_forced:
+            await _engine_io.close_sessions()
+            for websocket in list(self._websockets.values()):
+                if _engine_io.is_session_path(websocket.request["path"]):
+                    websocket.interrupt_endpoint()
+
+    def handle_abort(self) -> Completion:
+        self._resume_application()
+        return run_as(self._lifespan, self._hooks.handle_abort)
+
+    async def snapshot(self) -> bytes:
+        host = self._host
+        host.tasks.set_running(False)
+        application = await run_as(self._transfer_owner, self._hooks.snapshot)
+        websockets = [
+            it for it in self._websockets.values() if it.is_accepted and not it.is_interrupted
+        ]
+        requests = {
+            stream: (it.head, it.body) for stream, it in self._requests.items() if it.is_repeatable
+        }
+        ended = {stream for stream, it in self._websockets.items() if it.is_interrupted}
+        snapshot = {
+            "version": SNAPSHOT_VERSION,
+            "state": dict(self._state),
+            "requests": [(stream, *it) for stream, it in (requests | self._held_requests).items()],
+            "states": {it.stream: it.get_own_state() for it in websockets},
+            "inputs": {it.stream: exported for it in websockets if (exported := it.export_input())},
+            "application": encode_payload(application),
+            "timers": (host.timers.last_key, host.timers.calls),
+            "positions": {
+                it.stream: position
+                for it in websockets
+                if not self._restarts_ahead and (position := it.find_position())
+            },
+            "pending_work": [it for it in host.tasks.list_pending_work() if it[1] not in ended],
+            "task_names": {record.name for record in host.tasks.records.values()},
+            "is_forced": self.context.is_move_forced,
+        }
+        return pickle.dumps(snapshot)
 
     async def restore(self, snapshot: bytes) -> None:
+        host = self._host
         with suspend_garbage_collection():
-            self._restored_snapshot = restored = pickle.loads(snapshot)
-        if restored["version"] != SNAPSHOT_VERSION:
+            restored = pickle.loads(snapshot)
+        if restored["version"] not in (1, SNAPSHOT_VERSION):
             raise ValueError(f"unknown snapshot version {restored['version']}")
-        await self._endpoints.wait_until_idle(RECOVERY_TIMEOUT_S)
-        if self._endpoints.busy or len(restored["states"]) != len(self._websockets):
+        for stream in self._websockets.keys() - restored["states"].keys():
+            self._remove_staged_websocket(stream)
+        await host.wait_until_settled(TIMEOUT_S)
+        if host.unsettled or len(restored["states"]) != len(self._websockets):
             raise RuntimeError("an endpoint that was restarted ahead has not reached `receive`")
+        # No endpoint may broadcast before all of them have registered their connections.
+        self._holds_requests = host.instance.withholds_input = True
+        self._apply_snapshot(restored)
+        if "application" in restored:
+            await run_as(self._transfer_owner, self._hooks.restore, restored["application"])
+        positions: dict[int, Position] = restored.get("positions", {})
+        self._recovery = Recovery(host, positions, restored.get("pending_work", []))
+        has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
+        # The endpoints' output follows the activation.
+        with host.instance.allow_deferred_commands():
+            await self._recovery.restart_early(restored.get("is_forced", True), has_activate_hook)
 
     async def handle_activate(self, instance: InstanceInfo) -> None:
-        snapshot, self._restored_snapshot = self._restored_snapshot, None
-        if snapshot is None:
-            return
-        # No endpoint may broadcast before all of them have registered their connections.
-        self._endpoints.withholds_input = True
-        # Queued just before the endpoints' first steps, so that no timer sees half of the state.
-        asyncio.get_running_loop().call_soon(self._apply_snapshot, snapshot)
-        with suspend_garbage_collection():
-            for stream in snapshot["states"]:
-                if not self._websockets[stream].task:
-                    self._websockets[stream].start_endpoint()
-            await asyncio.sleep(0)
-        await self._endpoints.wait_until_idle(RECOVERY_TIMEOUT_S)
-        for websocket in self._endpoints.busy:
-            logger.error("the endpoint of stream %d did not reach `receive`", websocket.stream)
-            websocket.close_stream(INTERNAL_ERROR_CODE)
-        self._resume_input(snapshot["inputs"])
+        recovery, self._recovery = self._recovery, None
+        if recovery:
+            await recovery.restart_rest()
+        self._host.tasks.set_running(True)
+        self._lifespan.is_starting = True
+        await run_as(self._lifespan, self._hooks.handle_activate, instance)
+        self._lifespan.is_starting = False
+        if recovery:
+            recovery.close_faulty_connections()
+        self._resume_application()
 
     async def handle_stop(self, reason: StopReason) -> None:
-        await self.lifespan.run_shutdown()
+        self._host.tasks.set_running(reason != "moved" and self._host.tasks.is_running)
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(SHUTDOWN_DELAY_S, self._host.tasks.set_running, True)
+        await self._lifespan.run_shutdown()
+        timer.cancel()
+
+    def _start_request(self, stream: int, head: HttpRequest, body: bytes | None) -> None:
+        if self._holds_requests:
+            self._held_requests[stream] = head, body
+        elif body is None:
+            self._websockets[stream] = WebSocket(self._host, stream, head, is_recovered=False)
+            self._websockets[stream].start_endpoint()
+        else:
+            self._run_request(stream, head, body)
+
+    def _run_request(self, stream: int, head: HttpRequest, body: bytes) -> None:
+        request = self._requests[stream] = Request(self._host, stream, head, body)
+        request.task.add_done_callback(lambda _: self._requests.pop(stream))
+
+    def _interrupt_websocket(self, stream: int) -> None:
+        if websocket := self._websockets.get(stream):
+            websocket.interrupt_endpoint()
+
+    def _remove_staged_websocket(self, stream: int) -> None:
+        if (websocket := self._websockets.pop(stream, None)) and websocket.task:
+            self._host.unsettled.add(websocket)
+            websocket.handle_close(1006, "")
 
     def _apply_snapshot(self, snapshot: dict[str, Any]) -> None:
         if self._is_state_mapping:
             self._state.clear()
         self._state.update(snapshot["state"])
-        self._repeated_requests = snapshot["requests"]
+        self._held_requests = {stream: (head, body) for stream, head, body in snapshot["requests"]}
+        self._host.timers.restore_calls(*snapshot.get("timers", (0, {})))
+        self._host.tasks.persistent_names |= snapshot.get("task_names", set())
         for stream, state in snapshot["states"].items():
             websocket = self._websockets[stream]
             websocket.set_own_state(state)
@@ -171,30 +269,24 @@ class AsgiService(Service):
         for stream, exported in snapshot["inputs"].items():
             self._websockets[stream].import_input(exported)
 
-    def _resume_input(self, streams: Iterable[int]) -> None:
-        self._endpoints.withholds_input = False
-        for stream in streams:
-            if websocket := self._websockets.get(stream):
-                websocket.wake_endpoint()
-        requests, self._repeated_requests = self._repeated_requests, []
-        for request in requests:
-            self.handle_http_request(*request)
+    def _resume_application(self) -> None:
+        self._holds_requests = False
+        self._host.instance.set_input_withheld(False)
+        self._host.tasks.set_running(True)
+        for websocket in self._websockets.values():
+            websocket.wake_endpoint()
+        requests, self._held_requests = self._held_requests, {}
+        for stream, (head, body) in requests.items():
+            self._start_request(stream, head, body)
 
-    def _expire_pending_work(self) -> None:
-        """Stop waiting for long polls, endless responses and endpoints that only send."""
-        if not self.context.is_active:
-            return
-        latest_start_time = time.monotonic() - PENDING_WORK_TIMEOUT_S
-        for stream, request in list(self._requests.items()):
-            if request.start_time <= latest_start_time and request.interrupt_if_safe():
-                self._repeated_requests.append((stream, request.head, request.body))
-        for websocket in list(self._endpoints.busy):
-            is_sender = websocket.is_accepted and not websocket.is_reader
-            if is_sender and websocket.start_time <= latest_start_time:
-                self._endpoints.mark_idle(websocket)
-        self._expiry_timer = asyncio.get_running_loop().call_later(
-            PENDING_WORK_TIMEOUT_S / 20, self._expire_pending_work
-        )
+
+async def run_as(owner: HostedOwner, function: Callable[..., object], *arguments: object) -> Any:
+    """Run application code that no endpoint or task has called."""
+    token = OWNER.set(owner)
+    try:
+        return await resolve_result(function(*arguments), None)
+    finally:
+        OWNER.reset(token)
 
 
 def get_state_items(state: object) -> MutableMapping[Any, Any]:
@@ -205,15 +297,3 @@ def get_state_items(state: object) -> MutableMapping[Any, Any]:
     if not hasattr(state, "__dict__"):
         raise TypeError(f"state must be a dict or have attributes, not a {type(state).__name__}")
     return vars(state)
-
-
-@contextlib.contextmanager
-def suspend_garbage_collection() -> Iterator[None]:
-    """A restore allocates only live objects, so each collection in it is wasted pause time."""
-    was_enabled = gc.isenabled()
-    gc.disable()
-    try:
-        yield
-    finally:
-        if was_enabled:
-            gc.enable()

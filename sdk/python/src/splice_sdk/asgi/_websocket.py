@@ -1,15 +1,17 @@
 """One WebSocket of an ASGI application. Its endpoint runs again in each process."""
 
 import asyncio
-import time
+from asyncio import current_task
 from collections import deque
+from time import monotonic
 from typing import Any
 
 from .._awaiting import SERVICE_ERRORS, raise_if_cancelled
-from .._state import logger
+from .._blockers import CLEANUP_WAIT_S
+from .._state import Hold, logger
 from .._types import HttpRequest, Message
-from ._endpoints import Endpoints
-from ._lifespan import start_task
+from ._code import Position, find_position, is_inside_for_loop, list_frames
+from ._host import Host, HostedOwner
 from ._response import Response
 from ._scope import (
     PENDING_WORK_TIMEOUT_S,
@@ -18,33 +20,41 @@ from ._scope import (
     ClientDisconnectedError,
     build_scope,
 )
+from ._window import REQUEST_BYTES, SendWindow
 
 # Reading is paused while the inbox is above this size. Each message counts as a little more.
 MAX_INBOX_BYTES = 64 << 10
 MESSAGE_OVERHEAD_BYTES = 128
 INTERNAL_ERROR_CODE = 1011
+SERVICE_RESTART_CODE = 1012
+MAX_DISCARDED_SEND_COUNT = 1000
 
 # A message, or the code and reason of the disconnect.
 InboxItem = Message | tuple[int, str]
 
 
-class WebSocket:
-    def __init__(
-        self, endpoints: Endpoints, stream: int, request: HttpRequest, is_recovered: bool
-    ) -> None:
+class WebSocket(HostedOwner):
+    """Holds the move while its endpoint is busy, that is, not waiting in `receive`."""
+
+    def __init__(self, host: Host, stream: int, request: HttpRequest, is_recovered: bool) -> None:
+        super().__init__(host)
         self.stream = stream
         self.request = request
-        self.state = dict(endpoints.lifespan_state)
+        self.state = dict(host.lifespan_state)
         self.is_accepted = self.is_recovered = is_recovered
-        # On a target before its activation. The endpoint's output is discarded.
+        self.is_starting = True
+        # Restarted ahead of the pause. The endpoint's output is discarded.
         self.is_staged = is_recovered
         # Whether the endpoint has ever asked for a message. One that only sends never does.
         self.is_reader = False
         self.is_closed = False
-        self.start_time = time.monotonic()
+        self.is_interrupted = False
         self.task: asyncio.Task[None] | None = None
-        self._endpoints = endpoints
-        self._context = endpoints.context
+        self.window = SendWindow(host.library_context, stream, self.interrupt_endpoint)
+        self._context = host.library_context
+        self._hold = Hold(
+            host.instance, f"the endpoint of {self.describe()}", self.interrupt_endpoint
+        )
         self._scope = build_scope("websocket", request, self.state)
         self._scope[RECOVERED_KEY] = is_recovered
         self._inbox: deque[InboxItem] = deque()
@@ -53,16 +63,45 @@ class WebSocket:
         self._is_connect_delivered = False
         self._is_disconnect_delivered = False
         self._waiter: asyncio.Future[None] | None = None
+        self._receiver: asyncio.Task[Any] | None = None
         self._refusal: Response | None = None
+        self._sent_status: tuple[int, str] | None = None
+        # When a send was first discarded since the endpoint's last message, and how many were.
+        self._discard_time = 0.0
+        self._discard_count = 0
+
+    def describe(self) -> str:
+        return f"WebSocket {self.stream} on {self.request['path'].partition('?')[0]!r:.100}"
 
     def start_endpoint(self) -> None:
         if self.is_reader or not self.is_recovered:
-            self._endpoints.mark_busy(self)
-        self.task = start_task(self._context, self._run_endpoint())
+            self._hold.acquire()
+        if self.is_recovered:
+            self.host.unsettled.add(self)
+        self.task = self.start_task(self._run_endpoint())
+        self.host.tasks.known_senders.add(self.task)
+
+    def find_position(self) -> Position | None:
+        """Return where the endpoint's own task waits for a message, if it does."""
+        if self._receiver and self._waiter and self._receiver is self.task:
+            return find_position(self._receiver)
+        return None
+
+    def interrupt_endpoint(self) -> None:
+        """Close the connection for a forced move. The endpoint gets a moment for its cleanup."""
+        if self.is_interrupted:
+            return
+        self.is_interrupted = True
+        self._context.interrupt(self.stream)
+        self._inbox.clear()
+        self.handle_close(SERVICE_RESTART_CODE, "")
+        if self.task and not self.task.done():
+            self._hold.acquire()
+            asyncio.get_running_loop().call_later(CLEANUP_WAIT_S / 2, self.task.cancel)
 
     def get_own_state(self) -> dict[str, Any]:
         """Return `state` without the resources of the lifespan."""
-        if not (shared := self._endpoints.lifespan_state):
+        if not (shared := self.host.lifespan_state):
             return self.state
         return {
             key: value for key, value in self.state.items() if shared.get(key, self) is not value
@@ -70,7 +109,7 @@ class WebSocket:
 
     def set_own_state(self, own_state: dict[str, Any]) -> None:
         self.state.clear()
-        self.state.update(self._endpoints.lifespan_state, **own_state)
+        self.state.update(self.host.lifespan_state, **own_state)
 
     def export_input(self) -> tuple[list[InboxItem], int, bool, bool] | None:
         """Return what the endpoint has not read, or None if there is nothing."""
@@ -93,7 +132,8 @@ class WebSocket:
 
     def handle_close(self, code: int, reason: str) -> None:
         self.is_closed = True
-        self._inbox.append((code, reason))
+        self._inbox.append(self._sent_status or (code, reason))
+        self.window.handle_close()
         self.wake_endpoint()
 
     def wake_endpoint(self) -> None:
@@ -109,20 +149,46 @@ class WebSocket:
             self._refusal.fail_if_unfinished(status)
         elif self.is_accepted:
             self._context.close_websocket(self.stream, code, reason)
+            self._sent_status = code, reason
         else:
             self._context.respond(self.stream, status)
         self.is_closed = True
+        self.window.handle_close()
 
     async def _run_endpoint(self) -> None:
         try:
-            await self._endpoints.app(self._scope, self._receive_event, self._send_event)
+            await self.host.app(self._scope, self._receive_event, self._send_event)
             self.close_stream(1000)
-        except SERVICE_ERRORS:
+        except SERVICE_ERRORS as error:
             raise_if_cancelled()
-            logger.exception("the endpoint of stream %d failed", self.stream)
+            if not self._is_disconnect_delivered or not is_disconnect(error):
+                logger.exception("the endpoint of stream %d failed", self.stream)
             self.close_stream(INTERNAL_ERROR_CODE)
         finally:
-            self._endpoints.remove_websocket(self)
+            self.host.websockets.pop(self.stream, None)
+            self.host.tasks.known_senders.discard(self.task)
+            self._mark_dirty()
+            self._end_start()
+            self._hold.release()
+
+    def _mark_dirty(self) -> None:
+        if self.instance.is_active:
+            self._context.mark_dirty(self.stream)
+
+    def _end_start(self) -> None:
+        self.is_starting = False
+        self.host.mark_settled(self)
+
+    def _stop_holding_unless_reader(self) -> None:
+        """An endpoint that only sends is restarted, unless that would repeat a loop's output."""
+        if self.is_reader or self.task is None or self.task.done():
+            return
+        self._end_start()
+        if not self.get_own_state() and is_inside_for_loop(list_frames(self.task.get_coro())):
+            loop = asyncio.get_running_loop()
+            loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding_unless_reader)
+        else:
+            self._hold.release()
 
     async def _receive_event(self) -> AsgiEvent:
         if not self._is_connect_delivered:
@@ -130,25 +196,29 @@ class WebSocket:
             return {"type": "websocket.connect"}
         if not self.is_reader:
             self.is_reader = True
-            self._endpoints.mark_busy(self)
-            self._context.mark_dirty(self.stream)
-        while not self._inbox or self._must_leave_input():
+            self._hold.acquire()
+            self._mark_dirty()
+        if self.is_starting:
+            self._end_start()
+        while not self._inbox or (self.instance.withholds_input and self._can_leave_input()):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
             self._waiter = asyncio.get_running_loop().create_future()
-            self._endpoints.mark_idle(self)
+            self._receiver = current_task()
+            if self.input_holds and (hold := self.input_holds.get(self._receiver)):
+                hold.release()
+            self._hold.release()
             try:
                 await self._waiter
             finally:
                 self._waiter = None
                 if self.task and not self.task.done():
-                    self._endpoints.mark_busy(self)
+                    self._hold.acquire()
         return self._take_event()
 
-    def _must_leave_input(self) -> bool:
+    def _can_leave_input(self) -> bool:
         """Unread input moves with the snapshot, so that a long inbox does not delay the move."""
-        is_movable = self.is_accepted and not self._is_disconnect_delivered
-        return is_movable and self._endpoints.withholds_input
+        return self.is_accepted and not self._is_disconnect_delivered and not self.is_interrupted
 
     def _take_event(self) -> AsgiEvent:
         item = self._inbox[0]
@@ -156,6 +226,9 @@ class WebSocket:
             self._is_disconnect_delivered = True
             return {"type": "websocket.disconnect", "code": item[0], "reason": item[1]}
         self._inbox.popleft()
+        if self._hold in self.instance.holds:
+            self._hold.renew()
+        self._discard_count = 0
         self._inbox_bytes -= len(item) + MESSAGE_OVERHEAD_BYTES
         if self._is_paused and self._inbox_bytes == 0:
             self._is_paused = False
@@ -164,13 +237,22 @@ class WebSocket:
 
     async def _send_event(self, event: AsgiEvent) -> None:
         event_type = event["type"]
-        if self.is_staged or (self.is_recovered and event_type == "websocket.accept"):
+        if self.is_recovered and event_type == "websocket.accept":
+            if not self.is_reader:
+                asyncio.get_running_loop().call_soon(self._stop_holding_unless_reader)
+        elif self.is_staged:
             return
-        if self.is_closed:
+        elif self.is_closed:
             self._check_closed_send()
         elif event_type == "websocket.send" and self.is_accepted:
-            text = event.get("text")
-            self._context.send(self.stream, event["bytes"] if text is None else text)
+            message = text if (text := event.get("text")) is not None else event["bytes"]
+            self._context.send(self.stream, message)
+            tasks, window = self.host.tasks, self.window
+            if (task := current_task()) not in tasks.known_senders and task:
+                tasks.record_sender(task)
+            window.unconfirmed_bytes += len(message) + MESSAGE_OVERHEAD_BYTES
+            if window.unconfirmed_bytes >= REQUEST_BYTES:
+                await window.wait_for_space()
         elif event_type == "websocket.close":
             self.close_stream(event.get("code", 1000), event.get("reason") or "")
         elif self.is_accepted:
@@ -178,19 +260,32 @@ class WebSocket:
         elif event_type == "websocket.accept":
             headers = event.get("headers") or ()
             self._context.accept_websocket(self.stream, event.get("subprotocol"), headers)
-            self._context.mark_dirty(self.stream)
-            self.is_accepted, self.start_time = True, time.monotonic()
+            self._mark_dirty()
+            self.is_accepted = True
+            loop = asyncio.get_running_loop()
+            loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding_unless_reader)
         else:
-            self._refusal = self._refusal or Response(self._context, self.stream)
+            self._refusal = self._refusal or Response(self._context, self.stream, self.window)
             await self._refusal.send_event(event)
 
     def _check_closed_send(self) -> None:
-        """A reader learns of the close from `receive`.
+        """An endpoint learns of the close from `receive`, unless it is slow to call that.
 
         An earlier error would end another client's endpoint in the middle of its broadcast.
         """
-        is_starting = time.monotonic() - self.start_time < PENDING_WORK_TIMEOUT_S
-        will_read = self.is_reader or (is_starting and not self.is_recovered)
+        if self._discard_count == 0:
+            self._discard_time = monotonic()
+        self._discard_count += 1
+        will_read = (
+            (self.is_reader or self.is_starting)
+            and self._discard_count <= MAX_DISCARDED_SEND_COUNT
+            and (self._waiter or monotonic() - self._discard_time < PENDING_WORK_TIMEOUT_S)
+        )
         if self._is_disconnect_delivered or not will_read:
             self._is_disconnect_delivered = True
             raise ClientDisconnectedError(f"stream {self.stream} is closed")
+
+
+def is_disconnect(error: BaseException) -> bool:
+    """A framework may wrap the error of a send to a closed connection."""
+    return any(isinstance(it, ClientDisconnectedError) for it in (error, error.__context__))

@@ -17,7 +17,7 @@ from ._mover import Mover
 
 __all__ = ["Client", "MoveError", "ServiceTester"]
 
-TIMEOUT_S = 10
+TIMEOUT_S = 20
 ADDRESSES = {"client_address": "192.0.2.1:50000", "public_address": "192.0.2.2:443"}
 
 
@@ -44,15 +44,22 @@ class ServiceTester:
     Each method raises `MoveError` if a move fails or changes the service's behaviour.
     `create_service` runs once for each instance, so it must share no state between its results.
     Turn `compares_output` off if the service depends on time, randomness or external systems.
+    With `fails_over`, each move is instead the promotion of a replica, which runs no hook.
     """
 
-    def __init__(self, create_service: ServiceFactory, *, compares_output: bool = True) -> None:
+    def __init__(
+        self,
+        create_service: ServiceFactory,
+        *,
+        compares_output: bool = True,
+        fails_over: bool = False,
+    ) -> None:
         # By id, including the streams that the service has opened.
         self.clients: dict[int, Client] = {}
         self.is_finished = False
         self._compares_output = compares_output
         self._runner = asyncio.Runner()
-        self._mover = Mover(create_service)
+        self._mover = Mover(create_service, fails_over)
         self._events: deque[Frame] = deque()
         self._time_us = 0
         self._timer_deadlines_us: dict[int, int] = {}
@@ -199,7 +206,7 @@ class ServiceTester:
                 self._queue_close(client, "finished")
             case Command.CLOSE_WEBSOCKET:
                 self._queue_close(client, "finished", int.from_bytes(payload[:2], "little"))
-            case Command.RESET:
+            case Command.RESET | Command.INTERRUPT:
                 self._queue_close(client, "service_reset")
             case Command.FINISH_CONNECTION:
                 self._queue_close(client, "finished", event=Event.CONNECTION_CLOSE)

@@ -9,7 +9,7 @@ from .._awaiting import resolve_result, wait_until_idle
 from .._context import Context
 from .._dispatcher import Dispatcher
 from .._encoding import encode_frame
-from .._frames import HEADER, MAX_PROTOCOL_VERSION, Command, Event, Reply
+from .._frames import HEADER, Command, Event, Reply
 from .._runtime import ServiceFactory
 from .._service import Service
 from .._state import InstanceState
@@ -39,7 +39,6 @@ class Instance:
         self._commands: list[Frame] = []
         self._replies: asyncio.Queue[Frame] = asyncio.Queue()
         self._state = InstanceState(self._collect_frames)
-        self._state.protocol_version = MAX_PROTOCOL_VERSION
 
     async def create_service(self, factory: ServiceFactory) -> "Instance":
         context = Context(self._state)
@@ -64,13 +63,17 @@ class Instance:
     async def stop_service(self, reason: StopReason) -> None:
         await self.send_event(Event.STOP, 0, json.dumps(reason))
 
+    def kill_service(self) -> None:
+        """End the instance without `handle_stop`, as the loss of its host does."""
+        self._dispatcher.stop_service()
+
     async def wait_until_idle(self) -> None:
         await wait_until_idle(self._state)
 
-    async def copy_parts(self) -> dict[int, bytes]:
-        """Start a move, and return every part."""
+    async def copy_parts(self, event: Event = Event.PREPARE, frame_id: int = 0) -> dict[int, bytes]:
+        """Start a move, or with `Track` a replica, and return every part."""
         parts: dict[int, bytes] = {}
-        await self.send_event(Event.PREPARE)
+        await self.send_event(event, frame_id)
         while (await self.request_answer(Event.COPY, parts)).id > 0:
             pass
         return parts
@@ -83,7 +86,7 @@ class Instance:
         while True:
             reply = await self._replies.get()
             match reply.type:
-                case Reply.FAILED:
+                case Reply.FAILED | Reply.REFUSED:
                     raise MoveError(f"{event.name} failed: {reply.payload.decode()}")
                 case Reply.PART:
                     parts[reply.id] = reply.payload
@@ -105,8 +108,16 @@ class Instance:
                 message = frame.payload[8 * frame.id :]
                 streams = (read_uint64(frame.payload, 8 * index) for index in range(frame.id))
                 self._commands += (Frame(send_type, stream, message) for stream in streams)
-            else:
+            elif frame.type != Command.SET_MOVE_BLOCKER:
                 self._commands.append(frame)
+                if frame.type == Command.REQUEST_WRITABLE:
+                    asyncio.get_running_loop().call_soon(self._unblock_sender, frame)
+
+    def _unblock_sender(self, request: Frame) -> None:
+        """An adapter's sender holds the move until its `Writable`, which cannot wait for it."""
+        if request in self._commands and any(hold.blocks_others for hold in self._state.holds):
+            self._commands.remove(request)
+            self._dispatcher.dispatch_frames(encode_frame(Event.WRITABLE, request.id))
 
 
 def read_uint64(data: bytes, offset: int = 0) -> int:

@@ -3,13 +3,15 @@
 from .._awaiting import run_queued_callbacks
 from .._frames import Command, Event
 from .._runtime import ServiceFactory
+from .._subscriptions import SUBSCRIPTIONS_PART_KEY
 from ._instance import Frame, Instance, MoveError, decode_frames, read_uint64
 
 
 class Mover:
     holder: Instance
 
-    def __init__(self, factory: ServiceFactory) -> None:
+    def __init__(self, factory: ServiceFactory, fails_over: bool) -> None:
+        self._fails_over = fails_over
         self._factory = factory
         self._epoch = 1
         # Gets the same events, and never moves.
@@ -29,14 +31,25 @@ class Mover:
         `mark_dirty` loses its change.
         """
         source = self.holder
-        parts = await source.copy_parts()
+        if self._fails_over and not source.service.supports_replicas:
+            raise MoveError("the service does not support replicas")
+        parts = await source.copy_parts(*((Event.TRACK, 1) if self._fails_over else ()))
         if event:
             await source.send_event(*event)
             await run_queued_callbacks()
-        snapshot = (await source.request_answer(Event.FREEZE, parts)).payload
-        check_parts(parts, await source.copy_parts())
-        commands = source.take_commands()
-        await source.stop_service("moved")
+        if self._fails_over:
+            snapshot = (await source.request_answer(Event.CHECKPOINT, parts)).payload
+            commands = source.take_commands()
+            check_parts(parts, await source.copy_parts(Event.TRACK, 1))
+            source.kill_service()
+        else:
+            await source.request_answer(Event.DRAIN, parts)
+            if SUBSCRIPTIONS_PART_KEY in parts:
+                raise MoveError("the test kit cannot move a subscription")
+            snapshot = (await source.request_answer(Event.FREEZE, parts)).payload
+            check_parts(parts, await source.copy_parts())
+            commands = source.take_commands()
+            await source.stop_service("moved")
         await self._restore_target(parts, snapshot)
         if self._reference:
             if event:

@@ -1,0 +1,96 @@
+"""Work that outlasts a move's pause: waiting for it ahead, reporting it, and interrupting it."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable
+from time import monotonic
+
+from ._awaiting import wait_until_idle
+from ._encoding import encode_frame
+from ._frames import Command
+from ._state import Hold, InstanceState, MoveRefusedError, logger
+
+# A move waits for work up to this age. Older work blocks it, unless the pause may be longer.
+DRAIN_TIMEOUT_S = 5.0
+POLL_INTERVAL_S = 0.002
+REPORT_INTERVAL_S = 1
+# In the pause of a forced move: the time for young work, and for the cleanup after an interrupt.
+FORCED_WAIT_S = 0.3
+CLEANUP_WAIT_S = 0.1
+
+
+def list_holds(state: InstanceState, min_age_s: float) -> list[Hold]:
+    latest_time = monotonic() - min_age_s
+    return [hold for hold, start_time in state.holds.items() if start_time <= latest_time]
+
+
+async def wait_for_current_holds(state: InstanceState) -> None:
+    """Return once each hold that exists now has ended, or is old enough to block the move."""
+    pending = dict(state.holds)
+    while pending := {
+        hold: start_time
+        for hold, start_time in pending.items()
+        if state.holds.get(hold) == start_time and monotonic() < start_time + DRAIN_TIMEOUT_S
+    }:
+        await asyncio.sleep(POLL_INTERVAL_S)
+
+
+async def interrupt_holds(state: InstanceState) -> None:
+    """End the holds of a forced move's pause, sparing those that can end by themselves."""
+    old_holds = {hold: state.holds[hold] for hold in list_holds(state, DRAIN_TIMEOUT_S)}
+    steps: list[tuple[Callable[[Hold], bool], float]] = [
+        (lambda hold: hold.blocks_others and hold in old_holds, CLEANUP_WAIT_S),
+        (lambda hold: state.holds[hold] == old_holds.get(hold), FORCED_WAIT_S),
+        (lambda hold: hold.blocks_others, CLEANUP_WAIT_S),
+        (lambda _: True, CLEANUP_WAIT_S),
+    ]
+    interrupted: set[Hold] = set()
+    for is_selected, wait_s in steps:
+        for hold in [hold for hold in state.holds if hold not in interrupted and is_selected(hold)]:
+            logger.warning("a forced move interrupts %s", hold.cause)
+            interrupted.add(hold)
+            (hold.interrupt or hold.release)()
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(wait_until_idle(state), wait_s)
+            return
+    state.holds.clear()
+
+
+class BlockerMonitor:
+    """Tells the sidecar why a move would be refused now."""
+
+    def __init__(self, state: InstanceState, find_blocker: Callable[[], str | None]) -> None:
+        self._state = state
+        self._find_service_blocker = find_blocker
+        self._reported_cause = ""
+        self._timer: asyncio.TimerHandle | None = None
+
+    def start_reports(self) -> None:
+        self._timer = asyncio.get_running_loop().call_later(REPORT_INTERVAL_S, self.start_reports)
+        self._report_cause()
+
+    def stop_reports(self) -> None:
+        if self._timer:
+            self._timer.cancel()
+
+    def check_movable(self) -> None:
+        if not self._state.is_move_forced and (cause := self._report_cause()):
+            raise MoveRefusedError(cause)
+
+    def _report_cause(self) -> str:
+        state = self._state
+        if not state.is_active:
+            return ""
+        cause = self._find_service_blocker() or ""
+        if not cause and state.subscriptions:
+            cause = state.subscriptions.find_blocker() or ""
+        max_age_s = max(DRAIN_TIMEOUT_S, state.freeze_timeout_s)
+        if not cause and (holds := list_holds(state, max_age_s)):
+            hold = max(holds, key=lambda hold: hold.blocks_others)
+            cause = f"{hold.cause} has lasted over {max_age_s:g} s"
+            cause += f", and {len(holds) - 1} more" if len(holds) > 1 else ""
+        if cause != self._reported_cause:
+            self._reported_cause = cause
+            payload = cause.encode(errors="replace")
+            state.send_command(encode_frame(Command.SET_MOVE_BLOCKER, 0, payload))
+        return cause

@@ -1,0 +1,130 @@
+"""Restarts the endpoints on a move's target, and checks that they continue where they were."""
+
+import asyncio
+import contextlib
+import gc
+from collections import Counter
+from collections.abc import Iterator
+from time import monotonic
+
+from .._state import MoveRefusedError, logger
+from ._code import Position
+from ._host import Host
+from ._tasks import get_name
+from ._websocket import WebSocket
+
+# Until the release, a failed check refuses the move. That time counts against the freeze timeout,
+# so what is slower than this is checked after the activation, where it costs its connection.
+EARLY_TIMEOUT_S = 0.3
+TIMEOUT_S = 5
+BATCH_SIZE = 250
+
+
+class Recovery:
+    def __init__(
+        self,
+        host: Host,
+        positions: dict[int, Position],
+        pending_work: list[tuple[str, int]],
+    ) -> None:
+        self._host = host
+        self._positions = positions
+        self._pending_work = pending_work
+        self._unchecked = [it for it in host.websockets.values() if not it.is_closed]
+
+    async def restart_early(self, is_forced: bool, has_activate_hook: bool) -> None:
+        """An endpoint that only sends would act at once, so it waits for the activation."""
+        deadline = monotonic() + EARLY_TIMEOUT_S
+        readers = [it for it in self._host.websockets.values() if it.is_reader and not it.task]
+        with suspend_garbage_collection():
+            for index in range(0, len(readers), BATCH_SIZE):
+                if monotonic() < deadline:
+                    await start_endpoints(readers[index : index + BATCH_SIZE])
+        await self._host.wait_until_settled(deadline - monotonic())
+        if is_forced:
+            return
+        faults = self._find_endpoint_faults()
+        if not faults and not self._host.unsettled and all(it.task for it in readers):
+            idle_streams = {it.stream for it in self._unchecked}
+            work = [
+                (name, stream)
+                for name, stream in self._pending_work
+                if stream not in idle_streams and (stream or not has_activate_hook)
+            ]
+            faults = self._find_missing_work(work)
+        if faults:
+            raise MoveRefusedError(faults[0][1])
+
+    async def restart_rest(self) -> None:
+        with suspend_garbage_collection():
+            await start_endpoints([it for it in self._host.websockets.values() if not it.task])
+        await self._host.wait_until_settled(TIMEOUT_S)
+
+    def close_faulty_connections(self) -> None:
+        faults = self._find_endpoint_faults() + self._find_missing_work(self._pending_work)
+        faults += (
+            (
+                it.stream,
+                f"the endpoint of {it.describe()} has not called `receive` in {TIMEOUT_S} s",
+            )
+            for it in self._host.unsettled
+        )
+        for stream, cause in faults:
+            logger.error("the move is not exact: %s", cause)
+            if websocket := self._host.websockets.get(stream):
+                websocket.interrupt_endpoint()
+
+    def _find_endpoint_faults(self) -> list[tuple[int, str]]:
+        """Each endpoint is checked once, when it has settled."""
+        faults: list[tuple[int, str]] = []
+        websockets, self._unchecked = self._unchecked, []
+        for websocket in websockets:
+            stream = websocket.stream
+            if not websocket.task or websocket in self._host.unsettled:
+                self._unchecked.append(websocket)
+            elif websocket.is_closed and websocket.is_reader:
+                faults.append(
+                    (stream, f"the endpoint of {websocket.describe()} ends if it restarts")
+                )
+            elif (expected := self._positions.get(stream)) and not expected.matches(
+                actual := websocket.find_position() or expected
+            ):
+                cause = (
+                    f"the endpoint of {websocket.describe()} waits at {expected.description}, "
+                    f"but at {actual.description} if it restarts; keep its progress in its state"
+                )
+                faults.append((stream, cause))
+        return faults
+
+    def _find_missing_work(self, expected: list[tuple[str, int]]) -> list[tuple[int, str]]:
+        """A task that connections share may have another owner here, so names are counted."""
+        if not expected:
+            return []
+        actual = self._host.tasks.list_pending_work()
+        counts = Counter(record.name for record in self._host.tasks.records.values())
+        counts |= Counter(name for name, _ in actual)
+        counts |= Counter(get_name(task.get_coro()) for task in asyncio.all_tasks())
+        missing_counts = Counter(name for name, _ in expected) - counts
+        return [
+            (stream, f"the task or callback {name} is unfinished, and no restart creates it again")
+            for name, stream in Counter(expected) - Counter(actual)
+            if name in missing_counts
+        ]
+
+
+async def start_endpoints(websockets: list[WebSocket]) -> None:
+    for websocket in websockets:
+        websocket.start_endpoint()
+    await asyncio.sleep(0)
+
+
+@contextlib.contextmanager
+def suspend_garbage_collection() -> Iterator[None]:
+    """A restore allocates only live objects, so each collection in it is wasted pause time."""
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        yield
+    finally:
+        if was_enabled:
+            gc.enable()

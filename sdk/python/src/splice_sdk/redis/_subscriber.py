@@ -1,0 +1,122 @@
+"""The one connection on which a process subscribes to a Redis server."""
+
+import asyncio
+from collections import deque
+from typing import Any
+
+from redis import RedisError, ResponseError
+from redis.asyncio import Connection, ConnectionPool, SSLConnection, UnixDomainSocketConnection
+
+from .._state import logger
+from .._subscriptions import MARKER_PREFIX, Subscriber, Topic
+
+RECONNECT_DELAY_S = 0.2
+CONNECT_TIMEOUT_S = 5
+CONNECTION_CLASSES = (Connection, SSLConnection, UnixDomainSocketConnection)
+ADDRESS_KEYS = ("host", "port", "path", "username", "password", "credential_provider")
+
+# The class of the connection, and its arguments.
+Address = tuple[type[Any], tuple[tuple[str, object], ...]]
+
+
+def get_address(pool: ConnectionPool) -> Address | None:
+    """Return None if another process could not connect with plain values alone."""
+    arguments = tuple(
+        (key, value)
+        for key, value in sorted(pool.connection_kwargs.items())
+        if (key in ADDRESS_KEYS or key.startswith("ssl_")) and value is not None
+    )
+    is_plain = all(isinstance(value, str | bytes | int) for _, value in arguments)
+    is_known = pool.connection_class in CONNECTION_CLASSES
+    return (pool.connection_class, arguments) if is_plain and is_known else None
+
+
+class RedisSubscriber(Subscriber):
+    """A topic's kind is the prefix of its commands: none, "p" or "s"."""
+
+    marker_kind = ""
+
+    def __init__(self, address: Address) -> None:
+        super().__init__(address)
+        self._commands: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
+        # One for each command that has no reply yet.
+        self._replies: deque[asyncio.Future[None] | None] = deque()
+        self._publisher = self._create_connection()
+        self._task = asyncio.Task(self._run_connections())
+
+    def send_subscribe(self, topic: Topic) -> "asyncio.Future[None]":
+        reply = asyncio.get_running_loop().create_future()
+        reply.add_done_callback(lambda _: reply.exception())  # Nobody may wait for it.
+        self._queue_command(f"{topic.kind}subscribe", topic.name, reply)
+        return reply
+
+    def send_unsubscribe(self, topic: Topic) -> None:
+        self._queue_command(f"{topic.kind}unsubscribe", topic.name, None)
+
+    async def publish_marker(self, topic: Topic) -> None:
+        try:
+            await self._publisher.send_command("PUBLISH", topic.name, b"")
+            await self._publisher.read_response()
+        finally:
+            await self._publisher.disconnect(nowait=True)
+
+    async def close_connection(self) -> None:
+        self._task.cancel()
+        await asyncio.wait([self._task])
+
+    def _create_connection(self) -> Any:
+        connection_class, arguments = self.address
+        return connection_class(
+            **dict(arguments),
+            protocol=2,
+            socket_timeout=None,
+            socket_connect_timeout=CONNECT_TIMEOUT_S,
+        )
+
+    def _queue_command(self, name: str, topic: bytes, reply: "asyncio.Future[None] | None") -> None:
+        self._commands.put_nowait((name, topic))
+        self._replies.append(reply)
+
+    async def _run_connections(self) -> None:
+        while True:
+            connection = self._create_connection()
+            try:
+                await connection.connect()
+                self.is_disconnected = False
+                async with asyncio.TaskGroup() as group:
+                    group.create_task(self._write_commands(connection))
+                    await self._read_replies(connection)
+            except* (RedisError, OSError) as errors:
+                self._handle_error(errors.exceptions[0])
+            finally:
+                await connection.disconnect(nowait=True)
+            await asyncio.sleep(RECONNECT_DELAY_S)
+
+    def _handle_error(self, error: Exception) -> None:
+        if not self.is_disconnected:
+            logger.warning("the connection of the Redis subscriptions has failed: %s", error)
+        self.handle_disconnect()
+        for reply in filter(None, self._replies):
+            reply.set_exception(error)
+        self._commands, self._replies = asyncio.Queue(), deque()
+        for topic in self.subscriptions:
+            self.subscriptions[topic] = self.send_subscribe(topic)
+
+    async def _write_commands(self, connection: Any) -> None:
+        while True:
+            await connection.send_command(*await self._commands.get(), check_health=False)
+
+    async def _read_replies(self, connection: Any) -> None:
+        while True:
+            try:
+                response = await connection.read_response()
+            except ResponseError as error:
+                if reply := self._replies.popleft():
+                    reply.set_exception(error)
+                continue
+            if not response[0].endswith(b"message"):
+                if reply := self._replies.popleft():
+                    reply.set_result(None)
+            elif response[0] == b"message" or not response[-2].startswith(MARKER_PREFIX):
+                kind = response[0].removesuffix(b"message").decode()
+                self.handle_message(Topic(kind, response[1]), response)

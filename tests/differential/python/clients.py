@@ -1,0 +1,159 @@
+"""The client script of each server here. Usage: clients.py FUNCTION HOST:PORT"""
+
+import asyncio
+import contextlib
+import hashlib
+import itertools
+import json
+import os
+import sys
+import urllib.request
+from collections.abc import AsyncIterator, Awaitable, Callable
+
+import redis.asyncio as redis
+from websockets import ConnectionClosed, InvalidStatus
+from websockets.asyncio.client import ClientConnection, connect
+
+TIMEOUT_S = 60
+ADDRESS = sys.argv[-1]
+
+
+async def run_step() -> None:
+    print("step", flush=True)
+    await asyncio.to_thread(sys.stdin.readline)
+
+
+async def open_websocket(path: str) -> ClientConnection:
+    url = f"ws://{ADDRESS}{path}"
+    return await connect(url, proxy=None, compression=None, open_timeout=TIMEOUT_S, max_queue=4)
+
+
+async def send_request(method: str, path: str) -> object:
+    request = urllib.request.Request(f"http://{ADDRESS}{path}", method=method)
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    return await asyncio.to_thread(lambda: json.load(opener.open(request, timeout=TIMEOUT_S)))
+
+
+@contextlib.asynccontextmanager
+async def repeat_action(
+    action: Callable[[int], Awaitable[object]], interval_s: float
+) -> AsyncIterator[list[int]]:
+    """Run `action` with 0, 1 and so on until the block ends. Yield the numbers so far."""
+    numbers: list[int] = []
+    is_running = True
+
+    async def run_actions() -> None:
+        while is_running:
+            await action(len(numbers))
+            numbers.append(len(numbers))
+            await asyncio.sleep(interval_s)
+
+    task = asyncio.create_task(run_actions())
+    yield numbers
+    is_running = False
+    await task
+
+
+class Member:
+    """A chat client that reads all the time, and sets the ticks aside."""
+
+    def __init__(self, websocket: ClientConnection) -> None:
+        self.websocket = websocket
+        self.ticks: list[int] = []
+        self._lines: asyncio.Queue[str] = asyncio.Queue()
+        self._task = asyncio.create_task(self._read_messages())
+
+    async def read_line(self) -> str:
+        return await asyncio.wait_for(self._lines.get(), TIMEOUT_S)
+
+    async def _read_messages(self) -> None:
+        with contextlib.suppress(ConnectionClosed):
+            async for message in self.websocket:
+                if isinstance(message, bytes):
+                    self._lines.put_nowait(hashlib.sha256(message).hexdigest())
+                    await asyncio.sleep(0.004)
+                elif message.startswith("tick "):
+                    self.ticks.append(int(message[5:]))
+                else:
+                    self._lines.put_nowait(message)
+        self._lines.put_nowait(f"closed with {self.websocket.close_code}")
+
+
+async def run_tutorial() -> None:
+    try:
+        await open_websocket("/chat")
+    except InvalidStatus as error:
+        print("without a token:", error.response.status_code)
+    ann, bob = [Member(await open_websocket(f"/chat?token={token}")) for token in "ab"]
+    await ann.websocket.send("ann")
+    print(await ann.read_line())
+    await run_step()
+    await bob.websocket.send("bob")
+    print(await bob.read_line())
+    await ann.websocket.send("x" * 2_000_000)
+    await ann.websocket.send("later")
+    await run_step()
+    print(await bob.read_line(), await ann.read_line(), await ann.read_line())
+    async with repeat_action(lambda it: send_request("POST", f"/notifications/{it}"), 0.2) as sent:
+        await asyncio.sleep(0.5)
+        await run_step()
+    async with asyncio.timeout(TIMEOUT_S):
+        while await send_request("GET", "/notifications") != sent:
+            await asyncio.sleep(0.1)
+    await bob.websocket.send("download")
+    await run_step()
+    for _ in range(256):
+        print(await bob.read_line())
+    await (await bob.websocket.ping(b"ping"))
+    with contextlib.suppress(ConnectionClosed):
+        await bob.websocket.send("x" * 3_000_001)
+    print(await ann.read_line())
+    await ann.websocket.send("bye")
+    print(await ann.read_line(), await ann.read_line())
+    for member in (ann, bob):
+        print(
+            "tick steps:", {later - earlier for earlier, later in itertools.pairwise(member.ticks)}
+        )
+
+
+async def run_redis_relay() -> None:
+    publisher = redis.from_url(os.environ["REDIS_URL"])
+    paths = ["/news", "/news", "/rooms/a", "/rooms/a", "/feeds/a", "/rooms/b"]
+    members = [Member(await open_websocket(path)) for path in paths]
+    for member in members[:2]:
+        await member.websocket.send("joined")
+        await member.read_line()
+    for channel in "ab":
+        while not (await publisher.pubsub_numsub(channel))[0][1]:
+            await asyncio.sleep(0.01)
+
+    async def publish_number(number: int) -> None:
+        await publisher.publish(f"news.{number % 2}", number)
+        await publisher.publish("a", number)
+        await members[-1].websocket.send(str(number))
+
+    async with repeat_action(publish_number, 0.002) as numbers:
+        for _ in range(4):
+            await run_step()
+    await publish_number(-1)
+    for path, member in zip(paths, members, strict=True):
+        received: list[int] = []
+        while (line := await member.read_line()) != "-1":
+            received.append(int(line))
+        print(path, "is exact" if received == numbers else f"got {len(received)} of {len(numbers)}")
+    await publisher.aclose()
+
+
+async def run_socket_io() -> None:
+    websocket = await open_websocket("/socket.io/?EIO=4&transport=websocket")
+    await websocket.recv()
+    await websocket.send("40")
+    await websocket.recv()
+    for index in range(2):
+        await websocket.send(f'42{index}["say","hello"]')
+        await run_step()
+        print(await websocket.recv())
+
+
+if __name__ == "__main__":
+    asyncio.run(globals()[sys.argv[1]]())

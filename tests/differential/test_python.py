@@ -1,0 +1,31 @@
+"""ASGI applications on uvicorn, and under the adapter with moves and aborted moves."""
+
+import sys
+from pathlib import Path
+
+import pytest
+
+from cluster import REPOSITORY_ROOT, Cluster
+from differential.driver import Program, compare_transcripts
+
+
+def build_command(module: str, *arguments: str) -> list[str]:
+    path = f"PYTHONPATH={REPOSITORY_ROOT}/sdk/python/src:{REPOSITORY_ROOT}/tests"
+    return ["env", path, sys.executable, "-m", f"differential.python.{module}", *arguments]
+
+
+def build_program(module: str, client_function: str, refusal: str | None = None) -> Program:
+    client_command = build_command("clients", client_function)
+    return Program(module.replace("_", "-"), build_command(module), client_command, refusal)
+
+
+PROGRAMS = [
+    build_program("fastapi_tutorial", "run_tutorial"),
+    build_program("fastapi_redis", "run_redis_relay"),
+    build_program("socket_io", "run_socket_io", "sessions of python-socketio cannot move"),
+]
+
+
+@pytest.mark.parametrize("program", PROGRAMS, ids=lambda it: it.name)
+def test_transcripts_are_equal(cluster: Cluster, program: Program, tmp_path: Path) -> None:
+    compare_transcripts(cluster, program, tmp_path)

@@ -1,0 +1,98 @@
+"""Work that never ends refuses moves with its cause, and a forced move closes only its client."""
+
+import contextlib
+import itertools
+import json
+import socket
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from websockets import ConnectionClosed
+from websockets.sync.client import ClientConnection, connect
+
+from cluster import Cluster
+from sidecar_commands import build_python_command, wrap_in_sidecar
+
+TIMEOUT_S = 60
+service_numbers = itertools.count(1)
+
+
+class BlockingService:
+    def __init__(self, cluster: Cluster, stack: contextlib.ExitStack) -> None:
+        self.cluster, self.name = cluster, f"blocking-{next(service_numbers)}"
+        command = build_python_command(Path(__file__).with_name("blocking_service.py"))
+        port = cluster.create_service(self.name, "ws", command=wrap_in_sidecar(command))["ws"]
+        self.address = (cluster.gateways[0].public_ip, port)
+        self.stack = stack
+
+    def connect_client(self) -> ClientConnection:
+        url = "ws://{}:{}/".format(*self.address)
+        client = connect(url, proxy=None, max_queue=1, ping_interval=None, close_timeout=0.1)
+        return self.stack.enter_context(client)
+
+    def find_blocker(self) -> str | None:
+        problems = self.cluster.run_json("status")["problems"]
+        listed = (
+            it for it in problems if (it["kind"], it["subject"]) == ("moves_blocked", self.name)
+        )
+        return next((it["message"] for it in listed), None)
+
+    def assert_move_refused(self, cause: str) -> None:
+        result = self.cluster.run_command("move", self.name, "--json", check=False)
+        move = json.loads(result.stdout)
+        assert (move["outcome"], move["attempt_count"]) == ("aborted", 1)
+        assert cause in move["reason"]
+
+
+@pytest.fixture
+def service(cluster: Cluster) -> Iterator[BlockingService]:
+    with contextlib.ExitStack() as stack:
+        yield BlockingService(cluster, stack)
+
+
+def query_state(client: ClientConnection) -> Any:
+    client.send("state")
+    return json.loads(client.recv(TIMEOUT_S))
+
+
+def test_forced_move_closes_only_the_blocking_connections(service: BlockingService) -> None:
+    idle, hung = service.connect_client(), service.connect_client()
+    events = service.stack.enter_context(socket.create_connection(service.address, TIMEOUT_S))
+    events.sendall(b"GET /events HTTP/1.1\r\nHost: a\r\n\r\n")
+    assert events.recv(4096).startswith(b"HTTP/1.1 200")
+    hung.send("hang")
+    source_pid = query_state(idle)["pid"]
+    service.assert_move_refused("has lasted over 5 s")
+    assert query_state(idle) == {"pid": source_pid, "departure_count": 0}
+
+    service.cluster.run_command("move", service.name, "--force")
+    state = query_state(idle)
+    assert (state["pid"] != source_pid, state["departure_count"]) == (True, 1)
+    with pytest.raises(ConnectionClosed, match="received 1012"):
+        hung.recv(TIMEOUT_S)
+    with pytest.raises(ConnectionResetError):
+        events.makefile("rb").read()
+    service.cluster.run_command("move", service.name)
+
+
+def test_forced_move_closes_a_slow_client_and_not_its_sender(service: BlockingService) -> None:
+    sender, _ = service.connect_client(), service.connect_client()
+    sender.send("flood")
+    service.assert_move_refused("a send to the slow client of stream 2")
+    service.cluster.run_command("move", service.name, "--force")
+    sender.recv(TIMEOUT_S)
+    assert query_state(sender)["departure_count"] == 1
+
+
+def test_overlapping_slow_handlers_do_not_abort_a_move(service: BlockingService) -> None:
+    clients = [service.connect_client() for _ in range(3)]
+    for client in clients:
+        for _ in range(5):
+            client.send("slow")
+        with contextlib.suppress(TimeoutError):
+            clients[-1].recv(0.5)
+    service.cluster.run_command("move", service.name, "--max-attempts=1")
+    for client in clients:
+        assert [json.loads(client.recv(TIMEOUT_S))["departure_count"] for _ in range(5)] == [0] * 5
