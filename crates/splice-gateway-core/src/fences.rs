@@ -63,6 +63,10 @@ impl Fences {
         self.open_fences.values().flat_map(|open| open.acknowledged_versions.clone()).collect()
     }
 
+    pub(crate) fn list_fences(&self) -> Vec<RouteFence> {
+        self.open_fences.values().map(|open| open.fence.clone()).collect()
+    }
+
     /// Iterates over the services that have a fence. Some of them may be deleted.
     pub(crate) fn iter_service_ids(&self) -> impl Iterator<Item = &ServiceId> {
         self.open_fences.keys()

@@ -8,7 +8,10 @@ use std::{
 
 use ipnet::IpNet;
 use rustc_hash::FxHashSet;
-use splice_api::{GatewayService, GatewayView, ListenUrl, WatchEvent};
+use splice_api::{
+    GatewayGroup, GatewayInventory, GatewayService, GatewayView, InventoryService, ListenUrl,
+    WatchEvent,
+};
 use splice_proto::id::{Incarnation, MapVersion, ServiceId};
 
 use crate::{
@@ -19,16 +22,21 @@ use crate::{
 
 /// How much later than the ping interval a holder may answer and still count as reachable.
 const ANSWER_ALLOWANCE: Duration = Duration::from_millis(500);
+/// A gateway with a stale map keeps links to this many holders, even without clients.
+const WITNESS_COUNT: usize = 8;
 
 /// The services of this gateway's group.
 pub struct ServiceTable {
     directory: Arc<Directory>,
     balancer: Balancer,
-    services: BTreeMap<ServiceId, (Arc<Service>, Vec<ListenUrl>)>,
+    /// The update of the last delta, which has the version.
+    latest: Arc<MapUpdate>,
+    group: Option<GatewayGroup>,
+    services: BTreeMap<ServiceId, (Arc<Service>, GatewayService)>,
     suspects: BTreeSet<ServiceId>,
-    private_networks: Arc<[IpNet]>,
+    /// The services that are among `suspects` only because the map is stale.
+    witness_ids: Vec<ServiceId>,
     url_changes: Vec<UrlChange>,
-    drain_period: Option<Duration>,
     pub fences: Fences,
 }
 
@@ -54,15 +62,17 @@ pub enum UrlChange {
 
 impl ServiceTable {
     pub fn new(directory: Arc<Directory>, balancer: Balancer) -> Self {
-        let (services, suspects, private_networks, url_changes, fences) = Default::default();
+        let (latest, group, services, suspects, witness_ids, url_changes, fences) =
+            Default::default();
         Self {
             directory,
             balancer,
+            latest,
+            group,
             services,
             suspects,
-            private_networks,
+            witness_ids,
             url_changes,
-            drain_period: None,
             fences,
         }
     }
@@ -90,15 +100,15 @@ impl ServiceTable {
         version: MapVersion,
         incarnation: Incarnation,
     ) -> Arc<MapUpdate> {
-        if let Some(group) =
-            view.group.as_ref().filter(|group| *group.private_networks != *self.private_networks)
-        {
-            self.private_networks = group.private_networks.as_slice().into();
+        for id in std::mem::take(&mut self.witness_ids) {
+            self.set_suspected(id, self.services[&id].1.is_holder_suspected);
         }
-        if let Some(group) = &view.group {
-            let peer = group.peers.iter().find(|peer| peer.incarnation == incarnation);
-            self.drain_period = peer.and_then(|peer| peer.close_over_ms).map(Duration::from_millis);
-        }
+        let private_networks = match &view.group {
+            Some(group) if *group.private_networks != *self.latest.private_networks => {
+                group.private_networks.as_slice().into()
+            }
+            _ => self.latest.private_networks.clone(),
+        };
         let directory = self.directory.clone();
         let mut entries = directory.lock_entries();
         entries.map_version = version;
@@ -110,19 +120,58 @@ impl ServiceTable {
             self.update_service(entry, &mut entries);
         }
         drop(entries);
-        let private_networks = self.private_networks.clone();
-        let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
-            .map(|id| self.services[id].0.assign_worker())
-            .map(|lease| (lease.service.clone(), lease.worker_index))
-            .collect();
-        Arc::new(MapUpdate {
+        self.group = view.group.or(self.group.take());
+        let peer =
+            self.group.iter().flat_map(|it| &it.peers).find(|it| it.incarnation == incarnation);
+        let drain_period = peer.and_then(|peer| peer.close_over_ms).map(Duration::from_millis);
+        self.latest = Arc::new(MapUpdate {
             version,
             incarnation,
             private_networks,
-            changed_services,
-            suspects,
-            drain_period: self.drain_period,
-        })
+            drain_period,
+            ..MapUpdate::default()
+        });
+        self.build_update(changed_services)
+    }
+
+    /// Returns an update that dials a few holders until the next delta, unless they are dialled.
+    /// Control keeps a silent gateway on the roster only if some instance has a link from it.
+    pub fn dial_witnesses(&mut self) -> Option<Arc<MapUpdate>> {
+        let held = self.services.iter().filter(|(_, (_, entry))| entry.route.holder.is_some());
+        let ids: Vec<_> = held.map(|(id, _)| *id).take(WITNESS_COUNT).collect();
+        if ids == self.witness_ids {
+            return None;
+        }
+        ids.iter().for_each(|&id| self.set_suspected(id, true));
+        self.witness_ids = ids.clone();
+        Some(self.build_update(ids))
+    }
+
+    /// Returns the view as control has sent it.
+    pub fn build_snapshot(&self) -> GatewayView {
+        GatewayView {
+            group: self.group.clone(),
+            services: self.services.values().map(|(_, entry)| entry.clone()).collect(),
+            removed_services: Vec::new(),
+            fences: self.fences.list_fences(),
+        }
+    }
+
+    /// Returns what a restored control plane needs to know.
+    pub fn build_inventory(&self) -> GatewayInventory {
+        let services = self.build_snapshot().services.into_iter();
+        GatewayInventory {
+            version: self.latest.version,
+            quic_secret: self.group.as_ref().map(|group| group.quic_secret),
+            peers: self.group.iter().flat_map(|it| &it.peers).map(|it| it.name.clone()).collect(),
+            services: services
+                .map(|GatewayService { name, listen, route, .. }| InventoryService {
+                    name,
+                    listen,
+                    route,
+                })
+                .collect(),
+        }
     }
 
     /// Returns the changes since the last call, in order.
@@ -156,29 +205,45 @@ impl ServiceTable {
     fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {
         entries.services.remove(&id);
         self.suspects.remove(&id);
-        if let Some((service, urls)) = self.services.remove(&id) {
+        if let Some((service, entry)) = self.services.remove(&id) {
             service.set_route(None);
-            self.replace_urls(id, &urls, &[], entries);
+            self.replace_urls(id, &entry.listen, &[], entries);
         }
     }
 
     fn update_service(&mut self, entry: GatewayService, entries: &mut Entries) {
         let id = entry.route.service_id;
-        let (service, previous_urls) = (self.services.remove(&id)).unwrap_or_else(|| {
-            let service = Service::new(entry.name, entry.route.clone(), self.balancer.clone());
+        let previous = self.services.remove(&id).map(|(service, entry)| (service, entry.listen));
+        let (service, previous_urls) = previous.unwrap_or_else(|| {
+            let service =
+                Service::new(entry.name.clone(), entry.route.clone(), self.balancer.clone());
             (Arc::new(service), Vec::new())
         });
-        *service.refusals.lock() = entry.refusals;
-        service.set_route(Some(entry.route));
-        service.set_holder_suspected(entry.is_holder_suspected);
+        *service.refusals.lock() = entry.refusals.clone();
+        service.set_route(Some(entry.route.clone()));
         self.replace_urls(id, &previous_urls, &entry.listen, entries);
         entries.services.insert(id, service.clone());
-        self.services.insert(id, (service, entry.listen));
-        if entry.is_holder_suspected {
-            self.suspects.insert(id);
+        let is_suspected = entry.is_holder_suspected;
+        self.services.insert(id, (service, entry));
+        self.set_suspected(id, is_suspected);
+    }
+
+    fn set_suspected(&mut self, id: ServiceId, is_suspected: bool) {
+        self.services[&id].0.set_holder_suspected(is_suspected);
+        if is_suspected {
+            self.suspects.insert(id)
         } else {
-            self.suspects.remove(&id);
-        }
+            self.suspects.remove(&id)
+        };
+    }
+
+    fn build_update(&self, changed_services: Vec<ServiceId>) -> Arc<MapUpdate> {
+        let suspects = (changed_services.iter().filter(|id| self.suspects.contains(id)))
+            .map(|id| self.services[id].0.assign_worker())
+            .map(|lease| (lease.service.clone(), lease.worker_index))
+            .collect();
+        let private_networks = self.latest.private_networks.clone();
+        Arc::new(MapUpdate { private_networks, changed_services, suspects, ..*self.latest })
     }
 
     fn replace_urls(

@@ -11,7 +11,6 @@ mod session;
 mod successor;
 mod upgrade_export;
 mod upgrade_import;
-mod view_copy;
 
 use std::{
     io,

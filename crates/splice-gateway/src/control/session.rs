@@ -29,7 +29,6 @@ use super::{
     load_reports::{build_profile, send_load_reports},
     predecessors::Predecessors,
     relay::{MAX_CONCURRENT_RELAYS, RELAY_INTERVAL, send_relay},
-    view_copy::ViewCopy,
 };
 use crate::{
     certificates::Certificates, data_path::DataPath, dns::Authority, upgrade::messages::Directive,
@@ -60,7 +59,6 @@ pub(super) struct Session {
     services: RefCell<ServiceTable>,
     pub(super) listeners: RefCell<Listeners>,
     pub(super) predecessors: Predecessors,
-    view_copy: RefCell<ViewCopy>,
     authority: Arc<Authority>,
     certificates: Arc<Certificates>,
     /// The registration under which the current map was read.
@@ -92,7 +90,6 @@ impl Session {
                 tcp.mailboxes.clone(),
                 quic.clone(),
             )),
-            view_copy: RefCell::default(),
             authority,
             certificates,
             predecessors: Predecessors::new(data_path.clone()),
@@ -155,11 +152,8 @@ impl Session {
 
     /// Keeps links to a few holders until the next watch event, so that they report this gateway.
     pub(super) fn dial_witnesses(&self) {
-        let mut view_copy = self.view_copy.borrow_mut();
-        if let Some(incarnation) = self.incarnation.get()
-            && let Some(delta) = view_copy.dial_witnesses()
-        {
-            self.apply_delta(delta, view_copy.version, incarnation);
+        if let Some(update) = self.services.borrow_mut().dial_witnesses() {
+            self.data_path.mailboxes.broadcast(|| Message::MapUpdate(update.clone()));
         }
     }
 
@@ -243,13 +237,12 @@ impl Session {
             };
             self.last_event_time.set(Instant::now());
             let version = event.version();
-            let mut delta = self.services.borrow().convert_to_delta(event);
+            let delta = self.services.borrow().convert_to_delta(event);
             if let Some(group) = &delta.group
                 && !self.apply_group(group, incarnation)?
             {
                 return Ok(());
             }
-            self.view_copy.borrow_mut().record_delta(&mut delta, version);
             self.apply_delta(delta, version, incarnation);
             self.authority.confirm_map(Instant::now());
             self.incarnation.set(Some(incarnation));
@@ -274,7 +267,7 @@ impl Session {
     }
 
     async fn send_inventory(&self) {
-        let inventory = self.view_copy.borrow().build_inventory();
+        let inventory = self.services.borrow().build_inventory();
         if let Err(error) =
             self.client.post(path::GATEWAY_INVENTORY).json(&inventory).send::<()>().await
         {

@@ -19,10 +19,10 @@ impl Session {
     pub(in crate::control) fn export_map(&self) -> Result<(MapState, Incarnation)> {
         ensure!(self.lifecycle.get() == Lifecycle::Running, "it is shutting down");
         let incarnation = self.get_incarnation().context("it is still registering")?;
-        let view_copy = self.view_copy.borrow();
-        let snapshot_json = serde_json::to_string(&view_copy.build_snapshot())?;
+        let version = self.data_path.directory.get_map_version();
+        let snapshot_json = serde_json::to_string(&self.services.borrow().build_snapshot())?;
         let age = self.last_event_time.get().elapsed();
-        Ok((MapState { version: view_copy.version, age, snapshot_json }, incarnation))
+        Ok((MapState { version, age, snapshot_json }, incarnation))
     }
 
     /// Applies a predecessor's map, and binds nothing.
@@ -31,9 +31,8 @@ impl Session {
         map: &MapState,
         incarnation: Incarnation,
     ) -> Result<()> {
-        let mut view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
+        let view: GatewayView = serde_json::from_str(&map.snapshot_json)?;
         self.apply_group(view.group.as_ref().context("the map has no group")?, incarnation)?;
-        self.view_copy.borrow_mut().record_delta(&mut view, map.version);
         self.apply_delta(view, map.version, incarnation);
         // Each inherited tunnel has applied this version.
         for worker_index in 0..self.data_path.mailboxes.get_worker_count() {
