@@ -1,4 +1,4 @@
-//! The layouts of a client's state in transfer format 1, which release 0.2.0 reads and writes.
+//! The core's layouts in transfer format 1, which release 0.2.0 reads and writes.
 //!
 //! The encoding is positional, so these types never change. The working state converts to them.
 
@@ -13,6 +13,20 @@ use splice_proto::{
     id::MapVersion,
     listen::{HostName, RoutePath},
 };
+
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PredecessorStatus {
+    pub applied_version: MapVersion,
+    pub connection_count: usize,
+}
+
+/// From the successor, up to the commit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reply {
+    Request,
+    Prepared,
+    Commit,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct RelayState {

@@ -29,7 +29,7 @@ use splice_api::WATCH_KEEPALIVE_INTERVAL;
 use splice_client::ControlClient;
 use splice_identity::Credentials;
 use splice_node::{LogQueue, Readiness, ReloadSignal, ShutdownSignal, spawn_monitoring_task};
-use successor::Successor;
+use successor::SuccessorChannel;
 use tokio::time::{sleep, timeout};
 use upgrade_import::PendingUpgrade;
 
@@ -176,7 +176,7 @@ async fn serve_until_replaced(
     session: &Session,
     data_path: &Arc<DataPath>,
     resources: &ProcessResources,
-) -> Result<Option<Successor>> {
+) -> Result<Option<SuccessorChannel>> {
     let mut follow_map = pin!(session.follow_map(resources.lock.id));
     let mut drain = pin!(drain_after_signal(signal, session, data_path));
     loop {

@@ -24,12 +24,12 @@ use crate::{
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The gateway's newest process. Later upgrades pass the other end of the channel on.
-pub(super) struct Successor {
+pub(super) struct SuccessorChannel {
     channel: Arc<Channel>,
     connections: UnboundedReceiver<Connection>,
 }
 
-impl Successor {
+impl SuccessorChannel {
     pub(super) fn new(channel: Channel, connections: UnboundedReceiver<Connection>) -> Self {
         Self { channel: channel.into(), connections }
     }
@@ -65,7 +65,7 @@ impl Successor {
     }
 }
 
-impl Drop for Successor {
+impl Drop for SuccessorChannel {
     /// Tells the successor that this process has no link. Drop it after the workers have ended.
     fn drop(&mut self) {
         self.channel.shut_down();

@@ -8,9 +8,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::Result;
 use rustix::process::{PidfdFlags, Signal, pidfd_open, pidfd_send_signal};
 use sd_notify::NotifyState;
+use splice_gateway_core::upgrade::{Predecessor, PredecessorAction::*, PredecessorInput};
 use splice_io::udp::create_udp_socket;
 use tokio::{
     sync::mpsc::unbounded_channel,
@@ -18,7 +19,7 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{process_resources::ProcessResources, session::Session, successor::Successor};
+use super::{process_resources::ProcessResources, session::Session, successor::SuccessorChannel};
 use crate::{
     data_path::DataPath,
     descriptors::ExportedDescriptors,
@@ -62,7 +63,7 @@ pub(super) async fn hand_over(
     session: &Session,
     data_path: &Arc<DataPath>,
     resources: &ProcessResources,
-) -> Option<Successor> {
+) -> Option<SuccessorChannel> {
     let (pid, channel) = (channel.get_peer_pid(), Arc::new(channel));
     let process = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
     let pid = pid.map(|pid| pid.as_raw_pid() as u32);
@@ -100,7 +101,7 @@ async fn run_upgrade(
     session: &Session,
     data_path: &Arc<DataPath>,
     resources: &ProcessResources,
-) -> Result<Successor> {
+) -> Result<SuccessorChannel> {
     let timeout = Duration::from_millis(data_path.config.timeouts.upgrade_ms);
     channel.set_send_timeout(timeout)?;
     let forwarding_sockets = bind_forwarding_sockets(data_path)?;
@@ -115,7 +116,7 @@ async fn run_upgrade(
         worker.send(commit).expect("a worker that fails ends the process");
     }
     session.release_to_successor();
-    Ok(Successor::new(reports, connections))
+    Ok(SuccessorChannel::new(reports, connections))
 }
 
 /// Binds one socket for each worker, which the successor's forwarding socket can reach.
@@ -190,38 +191,55 @@ fn transfer_tunnels(
     data_path: &DataPath,
     timeout: Duration,
 ) -> Result<Vec<mpsc::Sender<Commit>>> {
-    receive_reply(channel, Reply::Prepared, timeout)?;
-    let (start_time, (result, results), mut workers) =
+    let mut predecessor =
+        Predecessor::new(data_path.mailboxes.get_worker_count(), timeout, Instant::now());
+    let (mut freeze_time, (result, results), mut workers) =
         (Instant::now(), mpsc::channel(), Vec::new());
-    let get_remaining_time = || timeout.saturating_sub(start_time.elapsed());
-    data_path.mailboxes.broadcast(|| {
-        let (worker, commit) = mpsc::channel();
-        workers.push(worker);
-        Message::Export(ExportRequest { channel: channel.clone(), result: result.clone(), commit })
-    });
-    for _ in &workers {
-        results.recv_timeout(get_remaining_time()).context("timeouts.upgrade_ms has passed")??;
+    let mut input = receive_reply(channel, predecessor.deadline);
+    loop {
+        let action = predecessor.handle_input(input, Instant::now())?;
+        match action {
+            FreezeWorkers => {
+                freeze_time = Instant::now();
+                data_path.mailboxes.broadcast(|| {
+                    let (worker, commit) = mpsc::channel();
+                    workers.push(worker);
+                    Message::Export(ExportRequest {
+                        channel: channel.clone(),
+                        result: result.clone(),
+                        commit,
+                    })
+                });
+            }
+            WaitForWorker => {}
+            SendEnd => {
+                let end = TunnelExport::End(data_path.directory.list_followed_holders());
+                channel.send(&end, &ExportedDescriptors::default())?;
+            }
+            ShutDownChannel => channel.shut_down(),
+            Release => break,
+        }
+        input = if matches!(action, FreezeWorkers | WaitForWorker) {
+            match results.recv_timeout(predecessor.deadline - Instant::now()) {
+                Ok(result) => result.map(|()| PredecessorInput::WorkerExported)?,
+                Err(_) => PredecessorInput::Timeout,
+            }
+        } else {
+            receive_reply(channel, predecessor.deadline)
+        };
     }
-    let end = TunnelExport::End(data_path.directory.list_followed_holders());
-    channel.send(&end, &ExportedDescriptors::default())?;
-    receive_reply(channel, Reply::Commit, get_remaining_time())?;
     tracing::info!(
-        freeze_ms = start_time.elapsed().as_millis() as u64,
+        freeze_ms = freeze_time.elapsed().as_millis() as u64,
         "the successor has committed"
     );
     Ok(workers)
 }
 
-fn receive_reply(channel: &Channel, expected: Reply, timeout: Duration) -> Result<()> {
-    let reply = channel.receive::<Reply>(timeout).or_else(|error| {
-        // From here on the successor's send fails, so its reply is either queued or never valid.
-        channel.shut_down();
-        channel.receive(timeout).map_err(|_| error)
-    });
-    let (reply, _) = reply.map_err(|error| match Channel::is_closed_error(&error) {
-        true => error,
-        false => error.context(format!("no {expected:?} within timeouts.upgrade_ms")),
-    })?;
-    ensure!(reply == expected, "the successor sent {reply:?}, expected {expected:?}");
-    Ok(())
+/// Any failure but the channel's end counts as a timeout, after which a queued `Commit` is still read.
+fn receive_reply(channel: &Channel, deadline: Instant) -> PredecessorInput {
+    match channel.receive(deadline - Instant::now()) {
+        Ok((reply, _)) => PredecessorInput::Reply(reply),
+        Err(error) if Channel::is_closed_error(&error) => PredecessorInput::Closed,
+        Err(_) => PredecessorInput::Timeout,
+    }
 }

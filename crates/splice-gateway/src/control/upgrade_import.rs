@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use socket2::Socket;
-use splice_gateway_core::FollowedHolder;
+use splice_gateway_core::upgrade::{Successor, SuccessorAction, SuccessorInput};
 use splice_identity::Identity;
 use splice_proto::id::Incarnation;
 
@@ -122,11 +122,29 @@ impl PendingUpgrade {
             ensure!(worker.send(import).is_ok(), "a worker has failed");
         }
         session.inherit_map(&self.map, self.incarnation)?;
-        self.wait_for_imports()?;
-        self.channel.try_send(&Reply::Prepared)?;
-        let holders = self.receive_tunnels(data_path)?;
-        holders.into_iter().for_each(|holder| data_path.directory.record_followed_holder(holder));
-        self.wait_for_imports()?;
+        let mut successor = Successor::new(self.workers.len(), self.previous_worker_count);
+        let (mut action, mut tunnel) = (SuccessorAction::WaitForWorkers, None);
+        loop {
+            let input = match action {
+                SuccessorAction::WaitForWorkers => {
+                    self.wait_for_imports().map(|()| SuccessorInput::WorkersIdle)?
+                }
+                SuccessorAction::SendPrepared => {
+                    self.channel.try_send(&Reply::Prepared)?;
+                    self.receive_export(data_path, &mut tunnel)?
+                }
+                // The worker decodes the tunnel while the next ones arrive.
+                SuccessorAction::Import(index) => {
+                    ensure!(
+                        tunnel.take().is_some_and(|it| self.workers[index].send(it).is_ok()),
+                        "a worker has failed"
+                    );
+                    self.receive_export(data_path, &mut tunnel)?
+                }
+                SuccessorAction::SendCommit => break,
+            };
+            action = successor.handle_input(input)?;
+        }
         ensure!(
             data_path.admission.count_available_descriptors() > 0,
             "RLIMIT_NOFILE is too low for {} inherited descriptors",
@@ -157,26 +175,25 @@ impl PendingUpgrade {
         Ok(())
     }
 
-    /// Passes each tunnel to a worker, which decodes it while the next ones arrive.
-    fn receive_tunnels(&self, data_path: &DataPath) -> Result<Vec<FollowedHolder>> {
-        let mut loads = vec![0; self.workers.len()];
-        loop {
-            match self.channel.receive(RECEIVE_TIMEOUT)? {
-                (TunnelExport::End(holders), _) => return Ok(holders),
-                (
-                    TunnelExport::Tunnel { service_id, mut worker_index, client_count, state },
-                    descriptors,
-                ) => {
-                    if loads.len() != self.previous_worker_count {
-                        worker_index = (0..loads.len()).min_by_key(|&it| loads[it]).unwrap_or(0);
-                    }
-                    loads[worker_index] += 1 + client_count;
-                    let service = data_path.directory.get_service(service_id);
-                    let service =
-                        service.with_context(|| format!("the map has no service {service_id}"))?;
-                    let import = Import::Tunnel(service, state, descriptors);
-                    ensure!(self.workers[worker_index].send(import).is_ok(), "a worker has failed");
-                }
+    fn receive_export(
+        &self,
+        data_path: &DataPath,
+        tunnel: &mut Option<Import>,
+    ) -> Result<SuccessorInput> {
+        match self.channel.receive(RECEIVE_TIMEOUT)? {
+            (TunnelExport::End(holders), _) => {
+                holders.into_iter().for_each(|it| data_path.directory.record_followed_holder(it));
+                Ok(SuccessorInput::End)
+            }
+            (
+                TunnelExport::Tunnel { service_id, worker_index, client_count, state },
+                descriptors,
+            ) => {
+                let service = data_path.directory.get_service(service_id);
+                let service =
+                    service.with_context(|| format!("the map has no service {service_id}"))?;
+                *tunnel = Some(Import::Tunnel(service, state, descriptors));
+                Ok(SuccessorInput::Tunnel { worker_index, client_count })
             }
         }
     }

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
+pub(crate) use splice_gateway_core::upgrade::format::{PredecessorStatus, Reply};
 use splice_gateway_core::{BackendState, FollowedHolder};
 use splice_identity::CredentialFiles;
 use splice_proto::id::{Incarnation, MapVersion, ServiceId};
@@ -77,20 +78,6 @@ pub(crate) struct PredecessorState {
     pub(crate) pid: u32,
     pub(crate) quic: ForwardingTarget,
     pub(crate) status: PredecessorStatus,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct PredecessorStatus {
-    pub(crate) applied_version: MapVersion,
-    pub(crate) connection_count: usize,
-}
-
-/// From the successor, up to the commit.
-#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Reply {
-    Request,
-    Prepared,
-    Commit,
 }
 
 /// From the predecessor, while it is frozen.
