@@ -8,24 +8,18 @@ use tokio::sync::Notify;
 /// Workers write it, and the control thread reports the lowest version in its heartbeats.
 pub(crate) struct AppliedVersions {
     versions: Box<[AtomicU64]>,
-    /// The lowest version of the earlier processes that still run.
-    predecessor_version: AtomicU64,
     confirmed: Notify,
 }
 
 impl AppliedVersions {
     pub(crate) fn new(worker_count: usize) -> Self {
         let versions = (0..worker_count).map(|_| AtomicU64::new(0)).collect();
-        Self { versions, predecessor_version: u64::MAX.into(), confirmed: Notify::new() }
+        Self { versions, confirmed: Notify::new() }
     }
 
-    /// Returns the version that every worker and predecessor has applied.
+    /// Returns the version that every worker has applied.
     pub(crate) fn get_lowest(&self) -> MapVersion {
-        let versions = self
-            .versions
-            .iter()
-            .chain([&self.predecessor_version])
-            .map(|version| version.load(Ordering::Acquire));
+        let versions = self.versions.iter().map(|version| version.load(Ordering::Acquire));
         MapVersion(versions.min().unwrap_or_default())
     }
 
@@ -34,8 +28,8 @@ impl AppliedVersions {
         self.confirmed.notify_one();
     }
 
-    pub(crate) fn set_predecessor_version(&self, version: Option<MapVersion>) {
-        self.predecessor_version.store(version.map_or(u64::MAX, |it| it.0), Ordering::Release);
+    /// Ends a wait, because a predecessor's version has changed.
+    pub(crate) fn notify_change(&self) {
         self.confirmed.notify_one();
     }
 

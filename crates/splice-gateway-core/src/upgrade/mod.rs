@@ -14,9 +14,13 @@
 
 pub mod format;
 mod predecessor;
+mod processes;
 mod successor;
+#[cfg(test)]
+mod tests;
 
 pub use predecessor::{Predecessor, PredecessorAction, PredecessorInput};
+pub use processes::{ProcessSummary, ProcessTable};
 pub use successor::{Successor, SuccessorAction, SuccessorInput};
 
 /// Why an upgrade was not committed.

@@ -1,10 +1,9 @@
 //! What control needs to steer clients: the gateway's profile, and each service's traffic.
 
-use std::{cell::RefCell, mem, sync::LazyLock, time::Duration};
+use std::{mem, sync::LazyLock, time::Duration};
 
-use splice_api::{GatewayLoadReport, GatewayProfile, path};
+use splice_api::{GatewayLoadReport, GatewayProfile, ServiceTraffic, path};
 use splice_client::ControlClient;
-use splice_gateway_core::{Service, ServiceTable};
 use tokio::time::{Instant, sleep};
 
 use crate::config::Config;
@@ -32,12 +31,14 @@ pub(super) fn build_profile(config: &Config, is_refusing_clients: bool) -> Gatew
 }
 
 /// Never returns. A report that fails is dropped, since the next one replaces it.
-pub(super) async fn send_load_reports(client: &ControlClient, table: &RefCell<ServiceTable>) {
+pub(super) async fn send_load_reports(
+    client: &ControlClient,
+    take_traffic: impl Fn() -> Vec<ServiceTraffic>,
+) {
     let (mut interval, mut sample_time) = (MIN_REPORT_INTERVAL, Instant::now());
     loop {
         sleep(interval).await;
-        let services: Vec<_> =
-            table.borrow().iter_services().filter_map(Service::take_traffic).collect();
+        let services = take_traffic();
         // Control discards a report if the next one is much later than its interval suggests.
         interval = (INTERVAL_PER_SERVICE * services.len() as u32)
             .clamp(MIN_REPORT_INTERVAL, interval + REPORT_TIMEOUT);

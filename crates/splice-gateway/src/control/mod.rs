@@ -127,7 +127,8 @@ pub(crate) async fn run_control_thread(
         config.validate()?;
         let replacement = credentials.load_replacement(&config.credentials)?;
         let public_certificates = Certificates::load(&config.certificates)?;
-        client.set_addresses(config.control_addresses).await?;
+        client.set_addresses(config.control_addresses.clone()).await?;
+        session.predecessors.settings.borrow_mut().control_addresses = config.control_addresses;
         credentials.replace_with(&replacement);
         certificates.replace_with(public_certificates);
         session.predecessors.broadcast(&Directive::LoadCredentials(config.credentials));
@@ -180,14 +181,13 @@ async fn serve_until_replaced(
     let mut follow_map = pin!(session.follow_map(resources.lock.id));
     let mut drain = pin!(drain_after_signal(signal, session, data_path));
     loop {
-        let apply_reports = async {
-            session.predecessors.apply_reports().await;
-            std::future::pending().await
-        };
+        let predecessors = &session.predecessors;
+        let apply_reports =
+            async { tokio::join!(predecessors.apply_reports(), predecessors.send_polls()) };
         let channel = tokio::select! {
             result = &mut follow_map => return result.map(|()| None),
             () = &mut drain => return Ok(None),
-            () = apply_reports => continue,
+            _ = apply_reports => continue,
             channel = upgrade_export::wait_for_request(&resources.upgrade_listener) => channel,
         };
         // None of those futures is polled here, so what the successor is offered stays current.
@@ -229,7 +229,7 @@ async fn sample_gauges(session: &Session, data_path: &DataPath) {
         metrics.quic_handshakes.set(admission.quic_handshakes.get_count() as i64);
         metrics.links.set(admission.links.get_count() as i64);
         session.update_readiness();
-        metrics.map_version.set(data_path.applied_versions.get_lowest().0 as i64);
+        metrics.map_version.set(session.get_applied_version().0 as i64);
         let map_age = session.last_event_time.get().elapsed();
         metrics.map_age_seconds.set(map_age.as_secs_f64());
         let is_stale = map_age > STALE_MAP_AGE;

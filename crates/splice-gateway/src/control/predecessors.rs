@@ -1,64 +1,100 @@
 //! The gateway's earlier processes that still serve connections.
 
-use std::{cell::RefCell, rc::Rc, sync::Arc, time::Duration};
+use std::{
+    cell::RefCell,
+    rc::Rc,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
+use anyhow::Result;
 use futures_util::future::join_all;
+use splice_gateway_core::upgrade::ProcessTable;
 use tokio::time::{sleep, timeout};
 
 use crate::{
     data_path::DataPath,
-    quic,
+    descriptors::ImportedDescriptors,
+    quic::{self, ForwardingTarget},
     upgrade::{
         Channel,
-        messages::{Directive, PredecessorState, Report},
+        messages::{Directive, PredecessorState, Report, SharedSettings},
     },
 };
 
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
 const LAG_WARNING_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_INTERVAL: Duration = Duration::from_millis(100);
 
-/// They share this process's incarnation, so it confirms only the map version that they all have.
+/// The channels to those processes.
 pub(super) struct Predecessors {
     data_path: Arc<DataPath>,
-    processes: RefCell<Vec<Rc<Predecessor>>>,
+    processes: RefCell<Vec<Rc<PredecessorChannel>>>,
+    pub(super) table: RefCell<ProcessTable>,
+    pub(super) settings: RefCell<SharedSettings>,
     /// Their connections may use a listener that no URL needs any more.
     pub(super) udp_listeners: RefCell<Vec<Arc<quic::Listener>>>,
 }
 
-pub(super) struct Predecessor {
-    pub(super) state: RefCell<PredecessorState>,
+pub(super) struct PredecessorChannel {
+    pid: u32,
+    quic: ForwardingTarget,
     pub(super) channel: Channel,
 }
 
 impl Predecessors {
     pub(super) fn new(data_path: Arc<DataPath>) -> Self {
-        Self { data_path, processes: RefCell::default(), udp_listeners: RefCell::default() }
+        let control_addresses = data_path.config.control_addresses.clone();
+        let (processes, table, udp_listeners) = Default::default();
+        Self {
+            data_path,
+            processes,
+            table,
+            settings: SharedSettings { control_addresses }.into(),
+            udp_listeners,
+        }
     }
 
     pub(super) fn inherit_processes(&self, processes: Vec<(PredecessorState, Channel)>) {
-        let create =
-            |(state, channel)| Rc::new(Predecessor { state: RefCell::new(state), channel });
-        self.processes.replace(processes.into_iter().map(create).collect());
+        for (PredecessorState { pid, quic, status }, channel) in processes {
+            self.table.borrow_mut().record_status(quic.process_index, status);
+            self.processes.borrow_mut().push(Rc::new(PredecessorChannel { pid, quic, channel }));
+        }
         self.publish_processes();
     }
 
-    pub(super) fn list_processes(&self) -> Vec<Rc<Predecessor>> {
+    pub(super) fn list_processes(&self) -> Vec<Rc<PredecessorChannel>> {
         self.processes.borrow().clone()
+    }
+
+    pub(super) fn export_state(&self, process: &PredecessorChannel) -> PredecessorState {
+        let status = self.table.borrow().get_status(process.quic.process_index);
+        PredecessorState {
+            pid: process.pid,
+            quic: process.quic.clone(),
+            status: status.expect("each process has a status"),
+        }
     }
 
     pub(super) fn is_empty(&self) -> bool {
         self.processes.borrow().is_empty()
     }
 
-    pub(super) fn count_connections(&self) -> usize {
-        self.processes.borrow().iter().map(|it| it.state.borrow().status.connection_count).sum()
+    pub(super) fn broadcast(&self, directive: &Directive) {
+        self.list_processes().iter().for_each(|process| process.send_directive(directive));
     }
 
-    pub(super) fn broadcast(&self, directive: &Directive) {
-        for process in self.list_processes() {
-            if let Err(error) = process.channel.try_send(directive) {
-                tracing::debug!(pid = process.state.borrow().pid, %error, "cannot reach a predecessor");
+    /// Asks the processes for their summaries, which also gives them the settings. It never returns.
+    pub(super) async fn send_polls(&self) {
+        loop {
+            sleep(POLL_INTERVAL).await;
+            for process in self.list_processes() {
+                if self.table.borrow_mut().take_poll(process.quic.process_index) {
+                    process.send_directive(&Directive::Poll(
+                        serde_json::json!(self.settings).to_string(),
+                    ));
+                }
             }
         }
     }
@@ -74,48 +110,63 @@ impl Predecessors {
         timeout(STOP_TIMEOUT, self.apply_reports()).await.is_ok()
     }
 
-    async fn apply_reports_of(&self, process: &Rc<Predecessor>) {
-        let pid = process.state.borrow().pid;
+    async fn apply_reports_of(&self, process: &Rc<PredecessorChannel>) {
+        let (pid, index, mut check_time) =
+            (process.pid, process.quic.process_index, Instant::now());
+        let mut version = self.data_path.directory.get_map_version();
         loop {
-            let version = self.data_path.directory.get_map_version();
-            let Ok(result) =
-                timeout(LAG_WARNING_INTERVAL, process.channel.wait_for_message()).await
-            else {
-                if process.state.borrow().status.applied_version < version {
-                    tracing::warn!(pid, %version, "takeovers wait until this predecessor applies the map or exits");
-                }
-                continue;
-            };
-            match result {
-                Ok((Report::Status(status), _)) => {
-                    process.state.borrow_mut().status = status;
-                    self.publish_processes();
-                }
-                Ok((Report::Connection(state), mut descriptors)) => {
-                    if let Err(error) =
-                        self.data_path.tcp.import_connection(*state, &mut descriptors)
-                    {
-                        tracing::warn!(pid, %error, "cannot continue a predecessor's connection");
+            match timeout(LAG_WARNING_INTERVAL, process.channel.wait_for_message()).await {
+                Ok(Err(error)) if Channel::is_closed_error(&error) => break,
+                Ok(result) => {
+                    if let Err(error) = result.and_then(|report| self.apply_report(index, report)) {
+                        tracing::warn!(pid, %error, "cannot apply a predecessor's report");
+                        sleep(RETRY_INTERVAL).await;
                     }
                 }
-                Err(error) if Channel::is_closed_error(&error) => break,
-                Err(error) => {
-                    tracing::warn!(pid, %error, "cannot read a predecessor's report");
-                    sleep(RETRY_INTERVAL).await;
+                Err(_) => {}
+            }
+            if check_time.elapsed() >= LAG_WARNING_INTERVAL {
+                if self.export_state(process).status.applied_version < version {
+                    tracing::warn!(pid, %version, "takeovers wait until this predecessor applies the map or exits");
                 }
+                (check_time, version) =
+                    (Instant::now(), self.data_path.directory.get_map_version());
             }
         }
         tracing::info!(pid, "a predecessor has exited");
+        self.table.borrow_mut().remove_process(index);
         self.processes.borrow_mut().retain(|other| !Rc::ptr_eq(other, process));
         self.publish_processes();
     }
 
+    fn apply_report(
+        &self,
+        index: u8,
+        (report, mut descriptors): (Report, ImportedDescriptors),
+    ) -> Result<()> {
+        match report {
+            Report::Status(status) => {
+                self.table.borrow_mut().record_status(index, status);
+                self.data_path.applied_versions.notify_change();
+            }
+            Report::Connection(state) => {
+                if let Err(error) = self.data_path.tcp.import_connection(*state, &mut descriptors) {
+                    tracing::warn!(%error, "cannot continue a predecessor's connection");
+                }
+            }
+            Report::Summary(json) => {
+                let summary = serde_json::from_str(&json)?;
+                let events = self.table.borrow_mut().record_summary(index, summary, Instant::now());
+                self.data_path.recorder.events.add_events(events);
+            }
+        }
+        Ok(())
+    }
+
     fn publish_processes(&self) {
         let (processes, data_path) = (self.processes.borrow(), &self.data_path);
-        let states = processes.iter().map(|process| process.state.borrow());
-        let lowest_version = states.clone().map(|state| state.status.applied_version).min();
-        data_path.applied_versions.set_predecessor_version(lowest_version);
-        *data_path.quic.predecessors.write() = states.map(|state| state.quic.clone()).collect();
+        data_path.applied_versions.notify_change();
+        *data_path.quic.predecessors.write() = processes.iter().map(|it| it.quic.clone()).collect();
         data_path.recorder.metrics.predecessors.set(processes.len() as i64);
         if processes.is_empty() {
             self.udp_listeners.take();
@@ -125,7 +176,15 @@ impl Predecessors {
     /// Leaves the processes to a successor. Packets on their way between workers still reach them.
     pub(super) fn release_processes(&self) {
         self.processes.take();
+        self.table.take();
         self.udp_listeners.take();
-        self.data_path.applied_versions.set_predecessor_version(None);
+    }
+}
+
+impl PredecessorChannel {
+    fn send_directive(&self, directive: &Directive) {
+        if let Err(error) = self.channel.try_send(directive) {
+            tracing::debug!(pid = self.pid, %error, "cannot reach a predecessor");
+        }
     }
 }

@@ -12,10 +12,10 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, stream};
 use splice_api::{
     Committed, ErrorCode, GatewayGroup, GatewayHeartbeat, GatewayProfile, GatewayRegistration,
-    GatewayStop, GatewayView, HEARTBEAT_INTERVAL, path,
+    GatewayStop, GatewayView, HEARTBEAT_INTERVAL, ServiceTraffic, path,
 };
 use splice_client::ControlClient;
-use splice_gateway_core::ServiceTable;
+use splice_gateway_core::{Service, ServiceTable};
 use splice_identity::Identity;
 use splice_node::Readiness;
 use splice_proto::{
@@ -54,7 +54,7 @@ pub(super) enum Lifecycle {
 /// The state of the control thread. No borrow of it spans an `await`.
 pub(super) struct Session {
     data_path: Arc<DataPath>,
-    client: ControlClient,
+    pub(super) client: ControlClient,
     readiness: Readiness,
     services: RefCell<ServiceTable>,
     pub(super) listeners: RefCell<Listeners>,
@@ -114,7 +114,13 @@ impl Session {
 
     /// Returns the connections of all of the gateway's processes.
     pub(super) fn count_connections(&self) -> usize {
-        self.data_path.balancer.count_connections() + self.predecessors.count_connections()
+        self.data_path.balancer.count_connections()
+            + self.predecessors.table.borrow().count_connections()
+    }
+
+    /// Returns the version that all of the gateway's processes have applied.
+    pub(super) fn get_applied_version(&self) -> MapVersion {
+        self.predecessors.table.borrow().limit_version(self.data_path.applied_versions.get_lowest())
     }
 
     /// Follows the map, and registers again after each removal. Returns only with an error.
@@ -171,7 +177,7 @@ impl Session {
     /// Reports each service's traffic, stalls and resets. It never returns.
     pub(super) async fn report_load(&self) {
         let events = self.data_path.recorder.events.send_reports(&self.client);
-        tokio::join!(send_load_reports(&self.client, &self.services), events);
+        tokio::join!(send_load_reports(&self.client, || self.take_traffic()), events);
     }
 
     /// Relays refusals until their instances acknowledge them. Heartbeats report that to control.
@@ -203,7 +209,7 @@ impl Session {
         let is_accepted = post_heartbeat(&client, &heartbeat).await;
         sleep(MIN_HEARTBEAT_INTERVAL).await;
         let wait_for_change = async {
-            while self.data_path.applied_versions.get_lowest() == heartbeat.applied_version {
+            while self.get_applied_version() == heartbeat.applied_version {
                 self.data_path.applied_versions.wait_for_confirmation().await;
             }
         };
@@ -331,10 +337,10 @@ impl Session {
     fn build_heartbeat(&self) -> Option<GatewayHeartbeat> {
         let (data_path, services) = (&self.data_path, self.services.borrow());
         let settings = &data_path.settings.tunnel;
-        Some(GatewayHeartbeat {
+        let mut heartbeat = GatewayHeartbeat {
             incarnation: self.incarnation.get()?,
             applied_version: data_path.applied_versions.get_lowest(),
-            connection_count: self.count_connections() as u64,
+            connection_count: data_path.balancer.count_connections() as u64,
             link_count: data_path.admission.links.get_count() as u64,
             available_link_count: Some(data_path.admission.count_available_descriptors() as u64),
             budget_used_bytes: settings.budget.used() as u64,
@@ -357,7 +363,15 @@ impl Session {
             },
             relayed_refusals: services.fences.list_acknowledged_versions(),
             ..GatewayHeartbeat::default()
-        })
+        };
+        self.predecessors.table.borrow().merge_heartbeat(&mut heartbeat, Instant::now());
+        Some(heartbeat)
+    }
+
+    fn take_traffic(&self) -> Vec<ServiceTraffic> {
+        let traffic =
+            self.services.borrow().iter_services().filter_map(Service::take_traffic).collect();
+        self.predecessors.table.borrow_mut().merge_traffic(traffic)
     }
 }
 

@@ -5,9 +5,9 @@ use std::{sync::Arc, time::Duration};
 use anyhow::Result;
 use splice_proto::id::Incarnation;
 use tokio::{
-    sync::{mpsc::UnboundedReceiver, watch},
+    sync::{Notify, mpsc::UnboundedReceiver, watch},
     task::spawn_blocking,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use super::session::Session;
@@ -17,11 +17,15 @@ use crate::{
     tcp::Connection,
     upgrade::{
         Channel,
-        messages::{Directive, PredecessorStatus, Report},
+        messages::{Directive, PredecessorStatus, Report, SharedSettings},
     },
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Events are discarded if no poll collects them, as under a successor of release 0.2.0.
+const POLL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A `Stop` waits behind the resolution of `control_addresses` for at most this long.
+const RESOLVE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The gateway's newest process. Later upgrades pass the other end of the channel on.
 pub(super) struct SuccessorChannel {
@@ -42,6 +46,7 @@ impl SuccessorChannel {
     ) {
         let (incarnation, incarnations) =
             watch::channel(session.get_incarnation().unwrap_or_default());
+        let summary_request = Notify::new();
         let drain = async {
             // This also lets the metrics requests that were accepted before the commit end.
             sleep(CHECK_INTERVAL).await;
@@ -51,8 +56,8 @@ impl SuccessorChannel {
             data_path.flush_tunnels().await;
         };
         let result = tokio::select! {
-            result = send_reports(&self.channel, &mut self.connections, data_path) => result,
-            result = apply_directives(&self.channel, incarnation, data_path) => result,
+            result = send_reports(&self.channel, &mut self.connections, &summary_request, session, data_path) => result,
+            result = apply_directives(&self.channel, incarnation, &summary_request, session, data_path) => result,
             () = session.follow_map_as_predecessor(incarnations) => Ok(()),
             () = drain => Ok(()),
         };
@@ -75,13 +80,16 @@ impl Drop for SuccessorChannel {
 async fn send_reports(
     channel: &Arc<Channel>,
     connections: &mut UnboundedReceiver<Connection>,
+    summary_request: &Notify,
+    session: &Session,
     data_path: &DataPath,
 ) -> Result<()> {
     let mut last_status = None;
     loop {
-        let mut batch = Vec::new();
+        let (mut batch, mut reports) = (Vec::new(), Vec::new());
         tokio::select! {
             1.. = connections.recv_many(&mut batch, usize::MAX) => {}
+            () = summary_request.notified() => reports.push(Report::Summary(serde_json::to_string(&session.take_summary())?)),
             () = data_path.applied_versions.wait_for_confirmation() => {}
             () = sleep(CHECK_INTERVAL) => {}
         }
@@ -89,38 +97,66 @@ async fn send_reports(
             applied_version: data_path.applied_versions.get_lowest(),
             connection_count: data_path.admission.count_quic_clients(),
         };
-        if last_status.replace(status) != Some(status) || !batch.is_empty() {
+        reports.extend(
+            (last_status.replace(status) != Some(status)).then_some(Report::Status(status)),
+        );
+        if !(batch.is_empty() && reports.is_empty()) {
             let channel = channel.clone();
-            spawn_blocking(move || send_batch(&channel, batch, status)).await??;
+            spawn_blocking(move || send_batch(&channel, batch, &reports)).await??;
         }
     }
 }
 
-fn send_batch(channel: &Channel, batch: Vec<Connection>, status: PredecessorStatus) -> Result<()> {
+fn send_batch(channel: &Channel, batch: Vec<Connection>, reports: &[Report]) -> Result<()> {
     for connection in batch {
         let mut descriptors = ExportedDescriptors::default();
         let state = connection.export_state(&mut descriptors)?;
         channel.send(&Report::Connection(state.into()), &descriptors)?;
     }
-    channel.send(&Report::Status(status), &ExportedDescriptors::default())
+    reports.iter().try_for_each(|report| channel.send(report, &ExportedDescriptors::default()))
 }
 
 async fn apply_directives(
     channel: &Channel,
     incarnation: watch::Sender<Incarnation>,
+    summary_request: &Notify,
+    session: &Session,
     data_path: &DataPath,
 ) -> Result<()> {
+    let mut applied_settings = String::new();
     loop {
-        match channel.wait_for_message().await?.0 {
+        let Ok(message) = timeout(POLL_TIMEOUT, channel.wait_for_message()).await else {
+            data_path.recorder.events.take_events().for_each(drop);
+            continue;
+        };
+        match message?.0 {
             Directive::Incarnation(latest) => _ = incarnation.send_replace(latest),
-            Directive::LoadCredentials(files) => match data_path
-                .credentials
-                .load_replacement(&files)
-            {
-                Ok(replacement) => data_path.credentials.replace_with(&replacement),
-                Err(error) => tracing::error!(%error, "a replaced process keeps its credentials"),
-            },
+            Directive::LoadCredentials(files) => {
+                summary_request.notify_one();
+                match data_path.credentials.load_replacement(&files) {
+                    Ok(replacement) => data_path.credentials.replace_with(&replacement),
+                    Err(error) => {
+                        tracing::error!(%error, "a replaced process keeps its credentials")
+                    }
+                }
+            }
+            Directive::Poll(settings) => {
+                summary_request.notify_one();
+                if settings != applied_settings {
+                    match apply_settings(&settings, session).await {
+                        Ok(()) => applied_settings = settings,
+                        Err(error) => {
+                            tracing::warn!(%error, "a replaced process keeps its control_addresses")
+                        }
+                    }
+                }
+            }
             Directive::Stop => return Ok(()),
         }
     }
+}
+
+async fn apply_settings(json: &str, session: &Session) -> Result<()> {
+    let SharedSettings { control_addresses } = serde_json::from_str(json)?;
+    Ok(timeout(RESOLVE_TIMEOUT, session.client.set_addresses(control_addresses)).await??)
 }

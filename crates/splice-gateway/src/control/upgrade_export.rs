@@ -162,9 +162,9 @@ fn send_offer(
     }));
     let mut predecessors = vec![(own_state, successor_end.export_state(descriptors))];
     predecessors.extend(
-        earlier_processes
-            .iter()
-            .map(|it| (it.state.borrow().clone(), it.channel.export_state(descriptors))),
+        earlier_processes.iter().map(|it| {
+            (session.predecessors.export_state(it), it.channel.export_state(descriptors))
+        }),
     );
     let offer = Offer {
         identity: data_path.credentials.identity().to_string(),

@@ -25,17 +25,16 @@ pub(crate) struct PendingEvents {
     stalls: Mutex<FxHashMap<(InstanceId, Epoch, bool), Duration>>,
     /// By service name and reason.
     reset_counts: Mutex<FxHashMap<(Option<String>, &'static str), u64>>,
+    /// From the processes that this one has replaced.
+    inherited: Mutex<Vec<EventDetail>>,
 }
 
 impl PendingEvents {
     pub(super) fn record_stall(&self, stall: &Stall) {
         let mut stalls = self.stalls.lock();
-        // A process that an upgrade has replaced sends no more reports.
-        if stalls.len() < MAX_LOGGED_EVENTS {
-            let key = (stall.instance_id, stall.epoch, stall.includes_freeze);
-            let longest = stalls.entry(key).or_default();
-            *longest = stall.duration.max(*longest);
-        }
+        let longest =
+            stalls.entry((stall.instance_id, stall.epoch, stall.includes_freeze)).or_default();
+        *longest = stall.duration.max(*longest);
     }
 
     pub(super) fn record_close(&self, record: &CloseRecord) {
@@ -43,6 +42,10 @@ impl PendingEvents {
             let service = record.service.as_ref().map(|service| service.name.clone());
             *self.reset_counts.lock().entry((service, record.reason.as_str())).or_default() += 1;
         }
+    }
+
+    pub(crate) fn add_events(&self, events: Vec<EventDetail>) {
+        self.inherited.lock().extend(events);
     }
 
     /// Never returns.
@@ -76,7 +79,7 @@ impl PendingEvents {
         }
     }
 
-    fn take_events(&self) -> impl Iterator<Item = EventDetail> {
+    pub(crate) fn take_events(&self) -> impl Iterator<Item = EventDetail> {
         let stalls = mem::take(&mut *self.stalls.lock()).into_iter();
         let resets = mem::take(&mut *self.reset_counts.lock()).into_iter();
         let stalls =
@@ -86,10 +89,12 @@ impl PendingEvents {
                 stall_us: duration.as_micros() as u64,
                 includes_freeze,
             });
-        stalls.chain(resets.map(|((service, reason), connection_count)| EventDetail::Resets {
-            service,
-            reason: reason.to_owned(),
-            connection_count,
-        }))
+        stalls.chain(mem::take(&mut *self.inherited.lock())).chain(resets.map(
+            |((service, reason), connection_count)| EventDetail::Resets {
+                service,
+                reason: reason.to_owned(),
+                connection_count,
+            },
+        ))
     }
 }

@@ -4,6 +4,7 @@ use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use socket2::Socket;
+use splice_client::ControlAddresses;
 pub(crate) use splice_gateway_core::upgrade::format::{PredecessorStatus, Reply};
 use splice_gateway_core::{BackendState, FollowedHolder};
 use splice_identity::CredentialFiles;
@@ -17,8 +18,8 @@ use crate::{
     tcp::{ClientState, ConnectionState},
 };
 
-/// The encoding is positional. Raise this with each change to a type that a message contains, and
-/// keep reading the previous release's version.
+/// The encoding is positional, and release 0.2.0 reads only this version. So a type never changes,
+/// and a new variant goes only to a process that has shown that it reads it.
 pub(super) const FORMAT_VERSION: u32 = 1;
 
 /// The predecessor's first message, or why it refuses.
@@ -108,6 +109,9 @@ pub(crate) enum Report {
     Status(PredecessorStatus),
     /// A connection that had no tunnel at the commit.
     Connection(Box<ConnectionState>),
+    /// A `ProcessSummary` in JSON. It answers `LoadCredentials` and `Poll`. Release 0.2.0 logs a
+    /// warning, and continues.
+    Summary(String),
 }
 
 /// To a predecessor, after the commit. The end of the channel tells it to exit.
@@ -119,6 +123,14 @@ pub(crate) enum Directive {
     LoadCredentials(CredentialFiles),
     /// Reset the remaining connections, and exit.
     Stop,
+    /// A [`SharedSettings`] in JSON. It goes only to a process that has sent a `Summary`.
+    Poll(String),
+}
+
+/// What each process of a gateway takes from the newest one.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SharedSettings {
+    pub(crate) control_addresses: ControlAddresses,
 }
 
 #[test]

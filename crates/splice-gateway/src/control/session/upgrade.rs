@@ -5,6 +5,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, ensure};
 use socket2::Socket;
 use splice_api::GatewayView;
+use splice_gateway_core::upgrade::ProcessSummary;
 use splice_proto::id::Incarnation;
 use tokio::sync::watch;
 
@@ -56,6 +57,13 @@ impl Session {
         self.listeners.borrow_mut().release_sockets();
         self.predecessors.release_processes();
         self.set_lifecycle(Lifecycle::Replaced);
+    }
+
+    /// Returns what this replaced process would tell control.
+    pub(in crate::control) fn take_summary(&self) -> ProcessSummary {
+        let heartbeat = self.build_heartbeat().unwrap_or_default();
+        let events = self.data_path.recorder.events.take_events().collect();
+        ProcessSummary { heartbeat, traffic: self.take_traffic(), events }
     }
 
     /// Follows the map under each registration that the successor makes. It never returns.
