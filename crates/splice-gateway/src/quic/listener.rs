@@ -64,6 +64,18 @@ impl Listener {
         Ok(Self { address, sockets, shard_count, first_worker_index: OnceLock::new() })
     }
 
+    /// Binds an address that overlaps one of this gateway's: one is the wildcard of the other. The
+    /// kernel gives each packet to the more specific one.
+    pub(super) fn bind_beside_own(
+        address: SocketAddr,
+        shard_count: usize,
+        descriptors: &Counter,
+    ) -> io::Result<Self> {
+        let socket = create_public_socket(address)?;
+        socket.bind(&address.into())?;
+        Self::inherit(address, vec![socket], shard_count, false, descriptors)
+    }
+
     /// Continues a predecessor's `sockets`, and steers packets to `shard_count` workers if it can.
     pub(super) fn inherit(
         address: SocketAddr,

@@ -10,7 +10,7 @@ use parking_lot::RwLock;
 use socket2::Socket;
 use splice_api::GatewayGroup;
 use splice_gateway_core::{Admission, Directory};
-use splice_proto::{budget::Pool, id::Incarnation};
+use splice_proto::{budget::Pool, id::Incarnation, listen::to_wildcard};
 
 use super::{
     forwarding::Roster, listener::Listener, message::Message, predecessors::ForwardingTarget,
@@ -53,9 +53,15 @@ impl QuicResources {
         let socket_count =
             if listeners.len() < MAX_SHARDED_LISTENER_COUNT { worker_count } else { 1 };
         let (is_shared, descriptors) = (self.config.reuse_port, &self.admission.listeners);
+        // Such a listener stays open for its connections after its URLs have changed.
+        let is_overlapping =
+            |other: &SocketAddr| address == to_wildcard(*other) || *other == to_wildcard(address);
         let listener = Arc::new(match inherited {
             Some(sockets) => {
                 Listener::inherit(address, sockets, socket_count, is_shared, descriptors)?
+            }
+            None if !is_shared && listeners.keys().any(is_overlapping) => {
+                Listener::bind_beside_own(address, socket_count, descriptors)?
             }
             None => Listener::bind(address, socket_count, is_shared, descriptors)?,
         });
