@@ -144,7 +144,10 @@ async fn apply_directives(
                 summary_request.notify_one();
                 if settings != applied_settings {
                     match apply_settings(&settings, session).await {
-                        Ok(()) => applied_settings = settings,
+                        Ok(()) => {
+                            tracing::info!(%settings, "applied the newest process's settings");
+                            applied_settings = settings;
+                        }
                         Err(error) => {
                             tracing::warn!(%error, "a replaced process keeps its control_addresses")
                         }
