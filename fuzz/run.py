@@ -14,6 +14,7 @@ from pathlib import Path
 FUZZ_DIRECTORY = Path(__file__).resolve().parent
 ROOT = FUZZ_DIRECTORY.parent
 GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.1.0"
+UPGRADE_SAMPLES = ROOT / "tools/splice-golden/gateway-upgrade-1/samples.txt"
 
 UPGRADE_REQUEST = (
     b"GET /a HTTP/1.1\r\nHost: a.test\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
@@ -30,6 +31,10 @@ QPACK_REQUEST = (
     b"\0\0\xcf\xd7\x50\x06a.test\x51\x02/a\x27\x02:protocol\x0cwebtransport\x5f\x4b\x01o"
 )
 RESPONSE_HEAD = b'{"status":200,"headers":[["Content-Length","2"],["a","b"]]}'
+# The end of a name, type A, class IN, and an OPT record.
+DNS_QUERY_SUFFIX = "00 0001 0001 00 0029 04d0 00000000 0000"
+# Data, a KeyUpdate, data and close_notify.
+TLS_RECORDS = bytes.fromhex("1701 61 1605 1800000101 1701 62 1502 0100")
 CLOSE_CAPSULE_FRAME = bytes.fromhex("0008 6843 05 00000007 78")
 
 
@@ -56,12 +61,22 @@ def list_seeds() -> dict[str, list[bytes]]:
             b"PROXY TCP6 2001:db8::1 2001:db8::2 1 2\r\n",
             b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes(12),
         ],
+        "dns": [
+            bytes.fromhex("0001 0100 0001 0000 0000 0001") + name + bytes.fromhex(DNS_QUERY_SUFFIX)
+            for name in [b"\1a\4test", b"\6via--g\1x\1b\4test", b"\1c\4test", b"\4test"]
+        ],
         "http_exchange": [
             chunk_len + request + b"\0" + response for request in requests for response in responses
         ],
         "link": [
             (GOLDEN_DIRECTORY / "link_input.bin").read_bytes(),
             *(len(message).to_bytes(2, "little") + message for message in messages),
+        ],
+        "log_record": [bytes([version]) + bytes(64) for version in (1, 2, 3)],
+        "manifest": [
+            b'[[services]]\nname = "a"\nlisten = ["tcp://0.0.0.0:1"]\ncommand = ["b"]\nenv.A = "c"',
+            b"services:\n- name: a\n  listen: [tcp://0.0.0.0:1]\n  command: [b]\n  env: {A: !c d}",
+            b'{"services": [{"name": "a", "listen": [], "command": ["b"]}]}',
         ],
         "service_input": [chunk_len + request for request in requests],
         "sidecar": [
@@ -75,7 +90,12 @@ def list_seeds() -> dict[str, list[bytes]]:
             b"splice://gateway/a",
             b"splice://instance/" + b"1" * 32 + b"/" + b"2" * 32,
         ],
+        "tls_records": [chunk_len + bytes([flags]) + TLS_RECORDS for flags in range(12)],
         "transfer": [(GOLDEN_DIRECTORY / "transfer.bin").read_bytes()],
+        "upgrade": [
+            tunnel + responses[0]
+            for tunnel in read_hexadecimal_column(UPGRADE_SAMPLES, "upgrade_tunnel", 1)
+        ],
         "webtransport": [chunk_len + QPACK_REQUEST, chunk_len + session],
     }
 

@@ -1,6 +1,8 @@
-//! What a gateway parses of a client's packets itself: QUIC frames, and the PROXY header.
+//! What a gateway parses of a client's packets itself: QUIC IDs and frames, and the PROXY header.
 #![no_main]
 
+#[path = "../../../crates/splice-gateway/src/quic/connection_id.rs"]
+mod connection_id;
 #[path = "../../../crates/splice-gateway/src/quic/frame_scan.rs"]
 mod frame_scan;
 #[path = "../../../crates/splice-gateway/src/tcp/proxy_header.rs"]
@@ -11,10 +13,6 @@ mod quic_hello;
 use frame_scan::{FrameScan, InputEnd};
 
 const QUIC_VERSION: u32 = 1;
-
-mod connection_id {
-    pub const CONNECTION_ID_LEN: usize = 8;
-}
 
 /// Replaces the call to rustls, which has fuzz targets of its own.
 mod hello {
@@ -35,6 +33,7 @@ mod hello {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    connection_id::decode_worker_index(input, 3);
     check_frame_scan(input.to_vec());
     let _ = quic_hello::HelloAssembler::default().add_frames(input);
     if let Ok(Some(header)) = proxy_header::parse_proxy_header(input) {

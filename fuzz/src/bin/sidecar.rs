@@ -50,7 +50,7 @@ impl Service for CommandReplay {
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let _ = PendingAnswers::split_trailer(input);
     let mut checkpoint = input.to_vec();
-    if PendingAnswers::default().append_trailer(&mut checkpoint, frame::PROTOCOL_VERSION).is_ok() {
+    if PendingAnswers::default().append_trailer(&mut checkpoint).is_ok() {
         let (snapshot, answers) = PendingAnswers::split_trailer(&checkpoint).unwrap();
         assert_eq!([snapshot, &answers.events].concat(), input[..input.len() - size_of::<u64>()]);
     }

@@ -17,6 +17,7 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     check_round_trip::<InstanceId>(text);
     check_round_trip::<splice_api::AddressPool>(text);
     check_round_trip::<splice_identity::Identity>(text);
+    let _ = splice_api::Release::try_from(text.to_owned());
     let path = RoutePath::new(text);
     assert_eq!(RoutePath::new(path.as_str()), path);
     assert_eq!(HostName::new(text), HostName::new(&text.to_ascii_uppercase()));

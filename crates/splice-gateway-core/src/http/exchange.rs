@@ -152,7 +152,7 @@ impl Exchange {
     }
 
     /// Returns the rest of the gateway's own response, unless the service's has begun.
-    pub(crate) fn take_rejection(&mut self, rejection: &Rejection) -> Option<Vec<u8>> {
+    pub fn take_rejection(&mut self, rejection: &Rejection) -> Option<Vec<u8>> {
         let Response::Head { sent, .. } = &self.response else { return None };
         let rest = rejection.encode_response().as_bytes().strip_prefix(&sent[..])?.to_vec();
         self.finish_output();
