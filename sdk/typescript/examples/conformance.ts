@@ -11,6 +11,7 @@ const SLOW_ID = 50;
 const DELAYS_MS: Record<string, number> = { slow: 50, hang: 3_600_000 };
 
 let state: Buffer = Buffer.alloc(0);
+let reportsHooks = false;
 const parts = new Map<number, Buffer>();
 const signals = new EventEmitter();
 const snapshotInstructions: string[] = [];
@@ -42,6 +43,8 @@ function runInstruction(context: Context, instruction: string): unknown {
     close: () => context.close(target),
     close_websocket: () => context.closeWebSocket(target, value, extra),
     reset: () => context.reset(target, value),
+    send_ping: () => context.sendPing(target, value),
+    send_pong: () => context.sendPong(target, value),
     pause_reading: () => context.pauseReading(target),
     resume_reading: () => context.resumeReading(target),
     request_writable: () => context.requestWritable(target),
@@ -62,6 +65,9 @@ function runInstruction(context: Context, instruction: string): unknown {
       ),
     after_snapshot: () => snapshotInstructions.push(JSON.stringify(target)),
     continue: () => signals.emit("continue"),
+    report_hooks() {
+      reportsHooks = true;
+    },
     set_state() {
       state = Buffer.from(target);
     },
@@ -127,6 +133,10 @@ await serve((context) => {
         ? runInstruction(context, message)
         : context.send(stream, message),
     handleActivate: createReporter("activate"),
+    handleFreeze: () => reportsHooks && createReporter("freeze")(),
+    handleAbort: () => reportsHooks && createReporter("abort")(),
+    handlePing: createReporter("ping"),
+    handlePong: createReporter("pong"),
     handleOpen: createReporter("open"),
     handleData: createReporter("data"),
     handleClose: createReporter("close"),

@@ -10,6 +10,7 @@ const SLOW_CALL_WARNING_MS = 5000;
 const MIN_ITERATION_COUNT = 3;
 const MAX_ITERATION_COUNT = 1000;
 const CALLBACK_TIMEOUT_MS = 100;
+const MAX_POLL_INTERVAL_MS = 20;
 
 /** Returns whether the service method that returned `result` has yet to finish. */
 export function isPending(result: unknown): result is PromiseLike<unknown> {
@@ -48,8 +49,36 @@ export async function callWhenIdle<T>(
   for (;;) {
     await runQueuedCallbacks();
     signal?.throwIfAborted();
-    if (state.holdCount === 0) return callback();
+    if (state.holds.count === 0) return callback();
     await state.waitForChange();
+  }
+}
+
+/** Returns whether `promise` has resolved within `timeoutMs`. */
+export async function waitWithTimeout(
+  promise: PromiseLike<unknown>,
+  timeoutMs: number,
+): Promise<boolean> {
+  let timer: NodeJS.Timeout | undefined;
+  const timeout = new Promise<boolean>((resolve) => {
+    timer = setTimeout(resolve, timeoutMs, false);
+  });
+  return Promise.race([promise.then(() => true), timeout]).finally(() => clearTimeout(timer));
+}
+
+/** Returns the last result of `findBlocker`, once that is undefined or `timeoutMs` has passed. */
+export async function waitForBlockers<T>(
+  findBlocker: () => T | undefined,
+  timeoutMs: number,
+  signal?: AbortSignal,
+): Promise<T | undefined> {
+  const startTime = performance.now();
+  for (;;) {
+    signal?.throwIfAborted();
+    const blocker = findBlocker();
+    const elapsedMs = performance.now() - startTime;
+    if (blocker === undefined || elapsedMs >= timeoutMs) return blocker;
+    await timers.setTimeout(Math.min(elapsedMs / 10, MAX_POLL_INTERVAL_MS));
   }
 }
 

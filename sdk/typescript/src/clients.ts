@@ -41,6 +41,8 @@ export class ClientEvents {
       [Event.Data]: (stream, data) => service.handleData?.(stream, data),
       [Event.BinaryMessage]: (stream, data) => service.handleMessage?.(stream, data),
       [Event.TextMessage]: (stream, text) => service.handleMessage?.(stream, text.toString()),
+      [Event.WebSocketPing]: (stream, data) => service.handlePing?.(stream, data),
+      [Event.WebSocketPong]: (stream, data) => service.handlePong?.(stream, data),
       [Event.Finish]: (stream) =>
         service.handleFinish ? service.handleFinish(stream) : context.finish(stream),
       [Event.Close]: (stream, reason) => service.handleClose?.(stream, parseJson(reason)),

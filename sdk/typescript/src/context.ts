@@ -4,7 +4,14 @@ import { encodeUint64s } from "./codec.js";
 import { Command } from "./frames.js";
 import { checkStatus, encodeResponseHead, type ResponseHeaders } from "./response-head.js";
 import { type InstanceState, NotActiveError } from "./state.js";
-import { checkCloseCode, checkType, normalizePayload, type Payload } from "./values.js";
+import { Subscription, type SubscriptionTransport } from "./subscription.js";
+import {
+  checkCloseCode,
+  checkType,
+  normalizeControlPayload,
+  normalizePayload,
+  type Payload,
+} from "./values.js";
 
 /**
  * Operations on a closed stream or connection have no effect. Payloads are copied at once. Keys and
@@ -15,7 +22,10 @@ import { checkCloseCode, checkType, normalizePayload, type Payload } from "./val
  * finished, every operation throws `NotActiveError`.
  */
 export class Context {
-  constructor(private readonly state: InstanceState) {}
+  constructor(
+    /** @internal */
+    readonly state: InstanceState,
+  ) {}
 
   /** Whether a change of the state now would be in the next snapshot. */
   get isActive(): boolean {
@@ -28,7 +38,7 @@ export class Context {
    */
   async call<T>(callback: () => T | PromiseLike<T>): Promise<T> {
     while (this.state.phase === "waiting") await this.state.waitForChange();
-    const hold = this.hold();
+    const hold = this.hold("a function in context.call");
     try {
       return await callback();
     } finally {
@@ -36,10 +46,13 @@ export class Context {
     }
   }
 
-  /** Delays the snapshot until the result is released. Throws `NotActiveError` if too late. */
-  hold(): Hold {
+  /**
+   * Delays the snapshot until the result is released. Throws `NotActiveError` if too late.
+   * `description` names the work if it blocks a move.
+   */
+  hold(description = "a hold"): Hold {
     if (!this.isActive) throw new NotActiveError("the service is not active");
-    return { release: this.state.acquireHold() };
+    return { release: this.state.holds.acquireHold(description).release };
   }
 
   /**
@@ -103,7 +116,27 @@ export class Context {
   closeWebSocket(stream: number, code: number, reason = ""): void {
     checkCloseCode(code);
     checkType(reason, "string", "reason");
+    this.closeWebSocketUnchecked(stream, code, reason);
+  }
+
+  /** @internal Also takes the code 1005, for a Close frame without a status. */
+  closeWebSocketUnchecked(stream: number, code: number, reason: string): void {
     this.#sendCommand(Command.CloseWebSocket, stream, reason, Uint8Array.of(code, code >> 8));
+  }
+
+  /** Sends a WebSocket Ping frame of at most 125 bytes. `handlePong` gets the answer. */
+  sendPing(stream: number, data: Payload = ""): void {
+    this.#sendCommand(Command.SendPing, stream, normalizeControlPayload(data));
+  }
+
+  /** Sends a WebSocket Pong frame of at most 125 bytes. */
+  sendPong(stream: number, data: Payload = ""): void {
+    this.#sendCommand(Command.SendPong, stream, normalizeControlPayload(data));
+  }
+
+  /** Tells a client to come back: a WebSocket gets status 1012, a request 503, and others a reset. */
+  interrupt(streamOrConnection: number): void {
+    this.#sendCommand(Command.Interrupt, streamOrConnection);
   }
 
   /** Aborts both directions. */
@@ -155,9 +188,6 @@ export class Context {
 
   /** Closes every client cleanly after its output, and has the service deleted. */
   finishService(): void {
-    if (this.isActive && this.state.protocolVersion < 2) {
-      throw new Error("finishService needs a sidecar with protocol version 2");
-    }
     this.#sendCommand(Command.FinishService, 0);
     // The caller may exit before the next microtask.
     this.state.writer.flushFrames();
@@ -173,6 +203,23 @@ export class Context {
   /** Cancels a timer. If it has just expired, `handleTimer` is still called. */
   cancelTimer(key: number): void {
     this.#sendCommand(Command.CancelTimer, key);
+  }
+
+  /**
+   * Makes ordered input from outside move with the service. Call it in the function that creates the
+   * service. `name` identifies the subscription across revisions.
+   */
+  createSubscription<Message>(
+    name: string,
+    transport: SubscriptionTransport<Message>,
+  ): Subscription<Message> {
+    const { subscriptions, phase } = this.state;
+    if (phase !== "waiting" || subscriptions.has(name)) {
+      throw new Error(`create the subscription ${name} once, before the service starts`);
+    }
+    const subscription = new Subscription(name, transport, this.state);
+    subscriptions.set(name, subscription as Subscription);
+    return subscription;
   }
 
   /** Records that the part `key` was changed, added or removed. */

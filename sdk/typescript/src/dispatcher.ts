@@ -7,9 +7,10 @@ import { ClientEvents } from "./clients.js";
 import { parseJson } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event } from "./frames.js";
-import { Source, Target } from "./handover.js";
 import type { InstanceInfo, Service, StopReason } from "./service.js";
+import { Source } from "./source.js";
 import type { InstanceState } from "./state.js";
+import { Target } from "./target.js";
 
 /** Leaves `handleStop` most of the 5 s after which the sidecar kills the process. */
 const TERMINATION_TIMEOUT_MS = 2000;
@@ -30,14 +31,11 @@ export class Dispatcher {
 
   /** Returns a promise if later frames must wait for this one. */
   dispatchEvent(type: Event, id: number, payload: Buffer): Promise<unknown> | undefined {
-    if (type >= Event.Open && type <= Event.HttpClose && type !== Event.Version) {
+    if (type >= Event.Open && type <= Event.WebSocketPong && type !== Event.Version) {
       this.#clients.dispatchEvent(type, id, payload);
       return;
     }
     switch (type) {
-      case Event.Version:
-        this.state.protocolVersion = id;
-        return;
       case Event.Part:
         return this.#target.restorePart(id, payload);
       case Event.PartRemoved:
@@ -48,12 +46,16 @@ export class Dispatcher {
         return this.#target.restoreService(payload);
       case Event.Activate:
         return this.#handleActivate(parseJson(payload));
+      case Event.Track:
+        this.#endHandover();
+        if (id === 1) this.#scheduleStep(type, 0);
+        return;
       case Event.Prepare:
       case Event.Copy:
+      case Event.Drain:
       case Event.Freeze:
-        this.#source ??= new Source(this.service, this.state, this.#clients.scheduler);
-        this.#source.scheduleStep(type);
-        return;
+      case Event.Checkpoint:
+        return this.#scheduleStep(type, id);
       case Event.Resume:
         return this.#handleResume();
       case Event.Stop:
@@ -66,18 +68,34 @@ export class Dispatcher {
     this.state.setPhase("stopped");
   }
 
+  #scheduleStep(type: Event, id: number): undefined {
+    this.#source ??= new Source(this.service, this.state, this.#clients.scheduler);
+    this.#source.scheduleStep(type, id);
+  }
+
   #handleActivate(instance: InstanceInfo): Promise<unknown> | undefined {
-    this.state.activateService();
-    const result = this.service.handleActivate?.(instance);
-    if (isPending(result)) return resolveResult(result, "handleActivate");
+    this.#endHandover();
+    return this.#resumeInputAfter(this.service.handleActivate?.(instance), "handleActivate");
   }
 
   #handleResume(): Promise<unknown> | undefined {
+    this.#endHandover();
+    return this.#resumeInputAfter(this.service.handleAbort?.(), "handleAbort");
+  }
+
+  #endHandover(): void {
     this.#source?.abortMove();
     this.#source = undefined;
+    this.state.dirtyParts = undefined;
     this.state.activateService();
-    const result = this.service.handleAbort?.();
-    if (isPending(result)) return resolveResult(result, "handleAbort");
+  }
+
+  #resumeInputAfter(result: unknown, handlerName: string): Promise<unknown> | undefined {
+    const resumeInput = () => {
+      for (const subscription of this.state.subscriptions.values()) subscription.resumeDelivery();
+    };
+    if (isPending(result)) return resolveResult(result, handlerName).then(resumeInput);
+    resumeInput();
   }
 
   async #handleStop(reason: StopReason): Promise<void> {

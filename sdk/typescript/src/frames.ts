@@ -1,9 +1,11 @@
 /** The frame types of the sidecar protocol. */
 
-export const MIN_PROTOCOL_VERSION = 1;
-export const MAX_PROTOCOL_VERSION = 2;
+export const PROTOCOL_VERSION = 3;
 export const ANSWERS_UPGRADES_FLAG = 1;
 export const ANSWERS_REQUESTS_FLAG = 2;
+export const RECEIVES_PINGS_FLAG = 4;
+export const ANSWERS_PINGS_FLAG = 8;
+export const ANSWERS_CHECKPOINTS_FLAG = 16;
 
 /** The type of a frame from the sidecar to the service. */
 export enum Event {
@@ -27,6 +29,8 @@ export enum Event {
   WebSocketUpgrade = 18,
   HttpRequest = 19,
   HttpClose = 20,
+  WebSocketPing = 21,
+  WebSocketPong = 22,
   Prepare = 32,
   Copy = 33,
   Freeze = 34,
@@ -35,6 +39,9 @@ export enum Event {
   PartRemoved = 37,
   Restore = 38,
   Sync = 39,
+  Drain = 40,
+  Track = 41,
+  Checkpoint = 42,
 }
 
 /** The type of a frame by which an active service acts on clients and timers. */
@@ -60,6 +67,10 @@ export enum Command {
   Respond = 82,
   StartResponse = 83,
   FinishService = 84,
+  SendPing = 85,
+  SendPong = 86,
+  SetMoveBlocker = 87,
+  Interrupt = 88,
 }
 
 /** The type of a frame by which the service takes part in the start or in a handover. */
@@ -73,4 +84,6 @@ export enum Reply {
   Failed = 102,
   Synced = 103,
   Pong = 104,
+  Drained = 105,
+  Refused = 106,
 }

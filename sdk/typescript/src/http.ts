@@ -19,7 +19,9 @@ export class HttpEvents {
 
   /** Returns what the stream's later events must wait for. */
   handleRequest(type: Event, stream: number, payload: Buffer): Promise<void> {
-    const handler = new RequestHandler(this.state, type, copyUnpooled(payload));
+    const handler = new RequestHandler(this.state, type, copyUnpooled(payload), stream, () =>
+      this.context.interrupt(stream),
+    );
     this.state.requestHandlers.set(stream, handler);
     void this.#runHandler(stream, handler);
     return handler.unblocked;

@@ -1,6 +1,7 @@
 /** The handler of one HTTP request, which a move can restart while it waits. */
 
 import type { Event } from "./frames.js";
+import type { HoldEntry } from "./holds.js";
 import type { InstanceState } from "./state.js";
 
 /** The request was answered, its client left, or the service has moved away or stopped. */
@@ -14,7 +15,7 @@ export class RequestHandler {
   readonly unblocked = new Promise<void>((resolve) => {
     this.#unblockStream = resolve;
   });
-  #releaseHold?: () => void;
+  #hold?: HoldEntry;
   #interruptWait?: () => void;
   #isFinished = false;
 
@@ -23,14 +24,16 @@ export class RequestHandler {
     private readonly state: InstanceState,
     readonly type: Event,
     readonly payload: Buffer,
+    private readonly stream: number,
+    private readonly interruptStream: () => void,
   ) {
-    this.#releaseHold = state.acquireHold();
+    this.#acquireHold();
   }
 
   async waitRestartable<T>(promise: PromiseLike<T>): Promise<T> {
-    if (!this.#releaseHold) throw new Error("the handler is already in waitRestartable");
-    this.#releaseHold();
-    this.#releaseHold = undefined;
+    if (!this.#hold) throw new Error("the handler is already in waitRestartable");
+    this.#hold.release();
+    this.#hold = undefined;
     this.#unblockStream();
     const result = Promise.resolve(promise);
     await new Promise<void>((resolve) => {
@@ -42,7 +45,7 @@ export class RequestHandler {
       if (this.hasRequestEnded) resolve();
     });
     while (this.state.phase === "waiting") await this.state.waitForChange();
-    if (!this.#isFinished) this.#releaseHold = this.state.acquireHold();
+    if (!this.#isFinished) this.#acquireHold();
     if (this.hasRequestEnded || this.state.phase === "stopped") {
       throw new RequestEndedError("the request has ended in this process");
     }
@@ -58,6 +61,14 @@ export class RequestHandler {
   finishHandler(): void {
     this.#isFinished = true;
     this.#unblockStream();
-    this.#releaseHold?.();
+    this.#hold?.release();
+  }
+
+  #acquireHold(): void {
+    this.#hold = this.state.holds.acquireHold(`the handler of request ${this.stream}`, () => {
+      this.interruptStream();
+      this.endRequest();
+      this.finishHandler();
+    });
   }
 }

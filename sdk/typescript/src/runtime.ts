@@ -6,18 +6,23 @@ import { encodeUint64s, FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
 import {
+  ANSWERS_CHECKPOINTS_FLAG,
+  ANSWERS_PINGS_FLAG,
   ANSWERS_REQUESTS_FLAG,
   ANSWERS_UPGRADES_FLAG,
-  MAX_PROTOCOL_VERSION,
-  MIN_PROTOCOL_VERSION,
+  Command,
+  PROTOCOL_VERSION,
+  RECEIVES_PINGS_FLAG,
   Reply,
 } from "./frames.js";
+import { BLOCKING_AGE_MS } from "./holds.js";
 import type { Awaitable, Service } from "./service.js";
 import { InstanceState } from "./state.js";
 import { describeValue } from "./values.js";
 import { warmUpLibrary } from "./warm-up.js";
 
 const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
+const BLOCKER_REPORT_INTERVAL_MS = 1000;
 
 /** Serves until the service has moved away or is stopped. The process should then exit. */
 export async function serve(
@@ -33,10 +38,12 @@ export async function serve(
   await warmUpLibrary();
   const dispatcher = new Dispatcher(service, context, state);
   socket.connect(path);
-  sendHello(service, state.writer);
+  sendHello(service, state);
+  const blockerReports = startBlockerReports(service, state);
   try {
     await dispatchUntilStopped(socket, dispatcher, state);
   } finally {
+    clearInterval(blockerReports);
     socket.destroy();
     dispatcher.stopService();
     state.rejectsCommands = true;
@@ -44,13 +51,37 @@ export async function serve(
   }
 }
 
-function sendHello(service: Service, writer: FrameWriter): void {
+function sendHello(service: Service, { writer, subscriptions }: InstanceState): void {
+  const { settings = {} } = service;
+  // A replica is not subscribed, so it would miss messages.
+  const refusesReplicas = settings.refusesReplicas || subscriptions.size > 0;
   const flags =
     (service.handleWebSocketUpgrade ? ANSWERS_UPGRADES_FLAG : 0) |
-    (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0);
-  // A version 1 sidecar would accept every upgrade without asking, so it must refuse us.
-  const lowestVersion = flags ? 2 : MIN_PROTOCOL_VERSION;
-  writer.writeFrame(Reply.Hello, lowestVersion, encodeUint64s([MAX_PROTOCOL_VERSION, flags]));
+    (service.handleHttpRequest ? ANSWERS_REQUESTS_FLAG : 0) |
+    (service.handlePing || service.handlePong ? RECEIVES_PINGS_FLAG : 0) |
+    (settings.answersPings ? ANSWERS_PINGS_FLAG : 0) |
+    (refusesReplicas ? 0 : ANSWERS_CHECKPOINTS_FLAG);
+  const json = JSON.stringify({
+    message_limit_bytes: settings.messageLimitBytes,
+    request_body_limit_bytes: settings.requestBodyLimitBytes,
+    backlog_limit_bytes: settings.backlogLimitBytes,
+    ping_interval_ms: settings.pingIntervalMs,
+    pong_timeout_ms: settings.pongTimeoutMs,
+  });
+  writer.writeFrame(Reply.Hello, PROTOCOL_VERSION, json, encodeUint64s([PROTOCOL_VERSION, flags]));
+}
+
+/** Tells the sidecar when the work that blocks a move changes. */
+function startBlockerReports(service: Service, state: InstanceState): NodeJS.Timeout {
+  let reportedCause = "";
+  return setInterval(() => {
+    if (state.phase !== "active") return;
+    const cause =
+      state.holds.findBlocker(performance.now() - BLOCKING_AGE_MS) ?? service.findMoveBlocker?.();
+    if ((cause ?? "") === reportedCause) return;
+    reportedCause = cause ?? "";
+    state.writer.writeFrame(Command.SetMoveBlocker, 0, reportedCause);
+  }, BLOCKER_REPORT_INTERVAL_MS).unref();
 }
 
 function dispatchUntilStopped(

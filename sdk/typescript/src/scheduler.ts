@@ -4,6 +4,7 @@ import { isPending, resolveResult } from "./awaiting.js";
 import { copyUnpooled, FrameWriter } from "./codec.js";
 import type { Context } from "./context.js";
 import { Event } from "./frames.js";
+import type { HoldEntry } from "./holds.js";
 import type { InstanceState } from "./state.js";
 
 // The sidecar bounds a stream's queue, because `Ping` waits in it. Datagrams have no `Ping`.
@@ -11,11 +12,14 @@ const MAX_QUEUED_DATAGRAM_BYTES = 1 << 20;
 const EVENT_OVERHEAD_BYTES = 128;
 
 const CONNECTION_EVENTS = [Event.ConnectionOpen, Event.Datagram];
+const REQUEST_EVENTS = [Event.WebSocketUpgrade, Event.HttpRequest];
 const CLOSE_EVENTS = [Event.Close, Event.ConnectionClose, Event.HttpClose];
 const INPUT_EVENTS = [
   Event.Data,
   Event.BinaryMessage,
   Event.TextMessage,
+  Event.WebSocketPing,
+  Event.WebSocketPong,
   Event.Finish,
   Event.Datagram,
 ];
@@ -29,6 +33,8 @@ class EventQueue {
   sizeBytes = 0;
   hasOverflowed = false;
   completion?: Promise<void>;
+  /** Ends the wait for the running handler. */
+  abandonHandler = () => {};
 
   constructor(readonly id: number) {}
 }
@@ -42,6 +48,8 @@ export class Scheduler {
   #delayedCloses = new Map<number, Buffer>();
   /** Defined while the queues are suspended. */
   #resumeCallbacks?: (() => void)[];
+  /** Defined while new requests are held back. */
+  #requestCallbacks?: (() => void)[];
 
   constructor(
     private readonly state: InstanceState,
@@ -50,6 +58,7 @@ export class Scheduler {
   ) {}
 
   scheduleEvent(key: number, type: Event, id: number, payload: Buffer): void {
+    if (this.#requestCallbacks && REQUEST_EVENTS.includes(type)) this.#startQueue(key, id);
     const queue = this.#queues.size > 0 ? this.#queues.get(key) : undefined;
     if (!queue) {
       const result = this.#callHandler(key, type, id, payload);
@@ -91,7 +100,14 @@ export class Scheduler {
     this.#resumeCallbacks ??= [];
   }
 
+  /** Queues new requests until `resumeQueues`, so that overlapping ones cannot block a move. */
+  suspendRequests(): void {
+    this.#requestCallbacks ??= [];
+  }
+
   resumeQueues(): void {
+    for (const resume of this.#requestCallbacks ?? []) resume();
+    this.#requestCallbacks = undefined;
     for (const resume of this.#resumeCallbacks ?? []) resume();
     this.#resumeCallbacks = undefined;
   }
@@ -124,25 +140,50 @@ export class Scheduler {
     return new Promise((resolve) => this.#resumeCallbacks?.push(resolve));
   }
 
-  #startQueue(key: number, id: number, result: Promise<unknown>): void {
+  /** Without `result`, the queue starts with a request that is held back. */
+  #startQueue(key: number, id: number, result?: Promise<unknown>): void {
     const queue = new EventQueue(id);
-    let releaseHold = this.state.acquireHold();
     this.#queues.set(key, queue);
-    queue.completion = result.then(async () => {
-      for (const event of queue.events) {
-        // The target would not know to discard the input of a failed stream.
-        while (this.#resumeCallbacks && !this.#failedKeys.has(key)) {
-          releaseHold();
-          await this.#waitForResumption();
-          releaseHold = this.state.acquireHold();
+    queue.completion = this.#runQueue(key, queue, result);
+  }
+
+  async #runQueue(key: number, queue: EventQueue, result?: Promise<unknown>): Promise<void> {
+    const { id } = queue;
+    const description = key > 0 ? `a handler of stream ${id}` : `a handler with id ${id}`;
+    const acquireHold = () =>
+      this.state.holds.acquireHold(description, () => {
+        if (key > 0) {
+          this.#failedKeys.add(key);
+          this.context.interrupt(id);
         }
-        if (this.state.phase === "stopped") return;
-        queue.sizeBytes -= EVENT_OVERHEAD_BYTES + event.payload.length;
-        if (queue.events.delete(event)) await this.#callHandler(key, event.type, id, event.payload);
+        // The queue's remaining events still precede the snapshot.
+        hold = acquireHold();
+        queue.abandonHandler();
+      });
+    const waitForHandler = (handler: Promise<unknown>) =>
+      new Promise<unknown>((resolve) => {
+        hold.startTime = performance.now();
+        queue.abandonHandler = () => resolve(undefined);
+        handler.then(resolve);
+      });
+    if (!result) await new Promise<void>((resolve) => this.#requestCallbacks?.push(resolve));
+    let hold: HoldEntry = acquireHold();
+    if (result) await waitForHandler(result);
+    for (const event of queue.events) {
+      // The target would not know to discard the input of a failed stream.
+      while (this.#resumeCallbacks && !this.#failedKeys.has(key)) {
+        hold.release();
+        await this.#waitForResumption();
+        hold = acquireHold();
       }
-      this.#queues.delete(key);
-      releaseHold();
-    });
+      if (this.state.phase === "stopped") return;
+      queue.sizeBytes -= EVENT_OVERHEAD_BYTES + event.payload.length;
+      if (!queue.events.delete(event)) continue;
+      const handler = this.#callHandler(key, event.type, id, event.payload);
+      await (handler && waitForHandler(handler));
+    }
+    this.#queues.delete(key);
+    hold.release();
   }
 
   /** Returns a promise, which never rejects, if the handler is asynchronous. */

@@ -64,6 +64,29 @@ export interface CloseReason {
   reason: string;
 }
 
+/** An option of `splice sidecar` overrides the limit of the same name. */
+export interface ServiceSettings {
+  messageLimitBytes?: number;
+  requestBodyLimitBytes?: number;
+  backlogLimitBytes?: number;
+  /** The sidecar pings a WebSocket that is idle for this long. The default is 20000, and 0 is off. */
+  pingIntervalMs?: number;
+  /** It closes one that then sends nothing for this long. The default is 0, which is off. */
+  pongTimeoutMs?: number;
+  /** Whether `handlePing` sends the Pong. Otherwise the sidecar does. */
+  answersPings?: boolean;
+  /** Whether the service is refused a replica, because its snapshot is valid only in a move. */
+  refusesReplicas?: boolean;
+}
+
+/** One attempt to move, on its source. */
+export interface MoveInfo {
+  /** Whether the service must close the connections that block the move, instead of refusing it. */
+  isForced: boolean;
+  /** Aborts when the attempt has failed. */
+  signal: AbortSignal;
+}
+
 /**
  * Every method may return a promise. The handlers of one stream, connection or timer run one at a
  * time, in order, and the snapshot waits for all handlers.
@@ -74,6 +97,10 @@ export interface CloseReason {
  * A handler's `Buffer` is a view of a larger one, so copy it before keeping it for long.
  */
 export interface Service {
+  readonly settings?: ServiceSettings;
+  /** @internal Keeps the commands of `restore` until the activation, instead of failing. */
+  readonly defersCommandsOfRestore?: boolean;
+
   /** Serializes the state that is not in parts. Clients wait meanwhile. */
   snapshot(): Awaitable<Payload>;
   /** Loads a snapshot on the target, after all parts. Clients wait meanwhile. */
@@ -87,8 +114,17 @@ export interface Service {
 
   /** This process now holds the service. All other events wait until this has finished. */
   handleActivate?(instance: InstanceInfo): unknown;
+  /** Returns the cause that would refuse a move now, for `splice status`. */
+  findMoveBlocker?(): string | undefined;
+  /**
+   * A move is about to pause, and clients are still served. Wait here for long work, or throw
+   * `MoveRefusedError`. Without this handler, new HTTP requests are held back from now on.
+   */
+  handleDrain?(move: MoveInfo): unknown;
   /** A move's pause has begun. No client event follows, so end the work that waits for one. */
-  handleFreeze?(): unknown;
+  handleFreeze?(move: MoveInfo): unknown;
+  /** @internal Delays the snapshot while it returns true. Runs after the subscriptions' cut. */
+  isBusy?(): boolean;
   /** The move was aborted, before or after `handleFreeze`. The service is active. */
   handleAbort?(): unknown;
   /** The last call. */
@@ -111,6 +147,10 @@ export interface Service {
   handleData?(stream: number, data: Buffer): unknown;
   /** One whole WebSocket message arrived. */
   handleMessage?(stream: number, message: string | Buffer): unknown;
+  /** A WebSocket Ping frame arrived. */
+  handlePing?(stream: number, data: Buffer): unknown;
+  /** A WebSocket Pong frame arrived. */
+  handlePong?(stream: number, data: Buffer): unknown;
   /** The client half-closed the stream. Without this handler, the service does the same. */
   handleFinish?(stream: number): unknown;
   /** The stream is gone. This is called exactly once, whoever closed it. */

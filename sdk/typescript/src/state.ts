@@ -1,7 +1,9 @@
 /** The phase of an instance, and what becomes of its commands in each phase. */
 
 import { FrameWriter } from "./codec.js";
+import { Holds } from "./holds.js";
 import type { RequestHandler } from "./request-handler.js";
+import type { Subscription } from "./subscription.js";
 
 const MAX_DEFERRED_BYTES = 64 << 20;
 
@@ -12,15 +14,18 @@ type Phase = "waiting" | "active" | "stopped";
 
 /** What the runtime shares with the context. */
 export class InstanceState {
-  protocolVersion = 1;
   phase: Phase = "waiting";
   /** Whether an inactive service's commands throw instead of being deferred. */
   rejectsCommands = false;
-  /** The parts that the target lacks, oldest first. Undefined while no move is under way. */
+  /** The parts that the target lacks, oldest first. Undefined while no move or replica needs them. */
   dirtyParts?: Set<number>;
   /** Commands and `markDirty` calls while inactive. Each is evidence of a state change. */
   inactiveOperationCount = 0;
-  holdCount = 0;
+  readonly holds = new Holds(() => this.#wakeWaiters());
+  /** By name. */
+  readonly subscriptions = new Map<string, Subscription>();
+  /** The test kit runs many instances in one process, and needs the same ids in each. */
+  isInTestKit = false;
   /** The unfinished handler of each HTTP request, by stream. */
   requestHandlers = new Map<number, RequestHandler>();
   #waiters: (() => void)[] = [];
@@ -47,18 +52,7 @@ export class InstanceState {
     this.inactiveOperationCount++;
   }
 
-  /** Delays the snapshot until the result is called. */
-  acquireHold(): () => void {
-    let isHeld = true;
-    this.holdCount++;
-    return () => {
-      if (isHeld && --this.holdCount === 0) this.#wakeWaiters();
-      isHeld = false;
-    };
-  }
-
   activateService(): void {
-    this.dirtyParts = undefined;
     this.setPhase("active");
     this.flushDeferredCommands();
   }

@@ -42,7 +42,20 @@ export function normalizePayload(payload: unknown): string | Uint8Array {
   throw new TypeError(`payload ${describeValue(payload)} is not a string, buffer or view`);
 }
 
-export function checkType(value: unknown, type: "boolean" | "number" | "string", name: string) {
+/** Checks the limit of RFC 6455, section 5.5, for a Ping or Pong frame. */
+export function normalizeControlPayload(payload: unknown): string | Uint8Array {
+  const data = normalizePayload(payload);
+  if (Buffer.byteLength(data) > 125) {
+    throw new RangeError("The data size must not be greater than 125 bytes");
+  }
+  return data;
+}
+
+export function checkType(
+  value: unknown,
+  type: "boolean" | "function" | "number" | "string",
+  name: string,
+) {
   if (typeof value !== type)
     throw new TypeError(`${name} ${describeValue(value)} is not a ${type}`);
 }

@@ -9,7 +9,7 @@ import { setImmediate } from "node:timers/promises";
 import { FrameReader, FrameWriter } from "./codec.js";
 import { Context } from "./context.js";
 import { Dispatcher } from "./dispatcher.js";
-import { Event, MAX_PROTOCOL_VERSION } from "./frames.js";
+import { Event } from "./frames.js";
 import type { Service } from "./service.js";
 import { InstanceState } from "./state.js";
 
@@ -30,13 +30,12 @@ const EVENTS = [
 
 export async function warmUpLibrary(): Promise<void> {
   const state = new InstanceState(new FrameWriter(() => {}));
-  state.protocolVersion = MAX_PROTOCOL_VERSION;
   const context = new Context(state);
   const reader = new FrameReader(new Dispatcher(createWarmUpService(context), context, state));
   const writer = new FrameWriter((bytes) => reader.appendChunk(bytes));
   const deadline = performance.now() + TIMEOUT_MS;
   for (let round = 0; round < ROUND_COUNT && performance.now() < deadline; round++) {
-    for (const event of EVENTS) writer.writeFrame(event, 1, "{}");
+    for (const event of EVENTS) writer.writeFrame(event, event === Event.Prepare ? 0 : 1, "{}");
     writer.flushFrames();
     for (let step = reader.dispatchFrames(); step; step = reader.dispatchFrames()) await step;
     while (context.isActive) await state.waitForChange();

@@ -35,8 +35,8 @@ function createCounter(context: Context, bug: Bug): Service {
   };
 }
 
-async function runScenario(bug: Bug): Promise<void> {
-  const tester = await ServiceTester.start((context) => createCounter(context, bug));
+async function runScenario(bug: Bug, failsOver = false): Promise<void> {
+  const tester = await ServiceTester.start((context) => createCounter(context, bug), { failsOver });
   const client = await tester.connectWebSocket();
   await tester.sendMessage(client, "a");
   await tester.advanceTime(350);
@@ -58,3 +58,9 @@ test("a missed markDirty fails", () =>
 
 test("an incomplete snapshot fails", () =>
   assert.rejects(runScenario("incomplete snapshot"), /the snapshot is incomplete/));
+
+test("a failover after every event finds the same bugs", async () => {
+  await runScenario("none", true);
+  await assert.rejects(runScenario("missed markDirty", true), /part 7 has changed/);
+  await assert.rejects(runScenario("incomplete snapshot", true), /the snapshot is incomplete/);
+});

@@ -4,9 +4,10 @@ import { parseJson, readUint64 } from "../codec.js";
 import { Command, Event } from "../frames.js";
 import type { HttpRequest, Service } from "../service.js";
 import { encodeJson, type Frame, type ServiceFactory } from "./instance.js";
-import { Mover, takeCommands } from "./mover.js";
+import { Mover, type TesterOptions, takeCommands } from "./mover.js";
 
 export { MoveError } from "./instance.js";
+export type { TesterOptions };
 
 const ADDRESSES = { client_address: "192.0.2.1:50000", public_address: "192.0.2.2:443" };
 const UPGRADE_HEADERS = {
@@ -21,6 +22,8 @@ export class TestClient {
   /** The status of the HTTP response, which is 101 for an accepted WebSocket. */
   status?: number;
   isClosed = false;
+  /** The status of the service's Close frame. */
+  closeCode?: number;
   /** Messages, datagrams or pieces of a byte stream or response body. */
   readonly messages: (string | Buffer)[] = [];
 
@@ -45,12 +48,9 @@ export class ServiceTester {
 
   private constructor(private readonly mover: Mover) {}
 
-  /**
-   * `createService` runs once for each instance, so it must share no state between its results.
-   * Turn `comparesOutput` off if the service depends on time, randomness or external systems.
-   */
-  static async start(createService: ServiceFactory, { comparesOutput = true } = {}) {
-    const tester = new ServiceTester(await Mover.start(createService, comparesOutput));
+  /** `createService` runs once for each instance, so it must share no state between its results. */
+  static async start(createService: ServiceFactory, options: TesterOptions = {}) {
+    const tester = new ServiceTester(await Mover.start(createService, options));
     for (const command of takeCommands(tester.mover.holder)) tester.#applyCommand(command);
     await tester.moveService();
     return tester;
@@ -59,6 +59,11 @@ export class ServiceTester {
   /** The instance that holds the service now. */
   get service(): Service {
     return this.mover.holder.service;
+  }
+
+  /** With `allowsRefusals`, the cause of each refused move. */
+  get refusals(): string[] {
+    return this.mover.refusals;
   }
 
   async connectWebSocket(path = "/", headers: Record<string, string> = {}): Promise<TestClient> {
@@ -133,9 +138,9 @@ export class ServiceTester {
   }
 
   /** Moves the service at least once, and once for each event that its commands cause. */
-  async moveService(): Promise<void> {
+  async moveService({ isForced = false } = {}): Promise<void> {
     do {
-      for (const command of await this.mover.moveService(this.#events.shift())) {
+      for (const command of await this.mover.moveService(this.#events.shift(), isForced)) {
         this.#applyCommand(command);
       }
     } while (this.#events.length > 0);
@@ -209,7 +214,14 @@ export class ServiceTester {
       case Command.Close:
         return this.#queueClose(client, "finished");
       case Command.CloseWebSocket:
-        return this.#queueClose(client, "finished", payload.readUInt16LE());
+        client.closeCode = payload.readUInt16LE();
+        return this.#queueClose(client, "finished", client.closeCode);
+      case Command.Interrupt:
+        if (client.status === 101) client.closeCode = 1012;
+        else if (client.request) client.status ??= 503;
+        return this.#queueClose(client, "service_reset");
+      case Command.SendPing:
+        return this.#queueEvent(Event.WebSocketPong, id, payload);
       case Command.Reset:
         return this.#queueClose(client, "service_reset");
       case Command.FinishConnection:

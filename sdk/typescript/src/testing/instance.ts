@@ -5,7 +5,7 @@ import { setImmediate } from "node:timers/promises";
 import { FrameReader, FrameWriter } from "../codec.js";
 import { Context } from "../context.js";
 import { Dispatcher } from "../dispatcher.js";
-import { Event, MAX_PROTOCOL_VERSION, Reply } from "../frames.js";
+import { Event, Reply } from "../frames.js";
 import type { Awaitable, Service, StopReason } from "../service.js";
 import { InstanceState } from "../state.js";
 
@@ -24,17 +24,28 @@ export interface Frame {
 /** A move has failed, or has changed the service. */
 export class MoveError extends Error {
   override name = "MoveError";
+
+  constructor(
+    message: string,
+    /** Whether the service has refused the move, as opposed to failing in it. */
+    readonly isRefusal = false,
+  ) {
+    super(message);
+  }
 }
 
 export class Instance {
   service!: Service;
   /** The commands that the service has written, for the caller to remove. */
   readonly commands: Frame[] = [];
+  /** How many of `commands` precede the latest snapshot. */
+  committedCount = 0;
   #replies: Frame[] = [];
   #dispatcher!: Dispatcher;
   #state = new InstanceState(
     new FrameWriter((bytes) => {
       for (const frame of decodeFrames(bytes)) {
+        if (frame.type === Reply.Snapshot) this.committedCount = this.commands.length;
         (frame.type < Reply.Hello ? this.commands : this.#replies).push(frame);
       }
     }),
@@ -43,7 +54,7 @@ export class Instance {
   static async create(createService: ServiceFactory): Promise<Instance> {
     const instance = new Instance();
     const context = new Context(instance.#state);
-    instance.#state.protocolVersion = MAX_PROTOCOL_VERSION;
+    instance.#state.isInTestKit = true;
     instance.service = await createService(context);
     instance.#dispatcher = new Dispatcher(instance.service, context, instance.#state);
     return instance;
@@ -70,15 +81,15 @@ export class Instance {
   async waitUntilIdle(): Promise<void> {
     let idleCount = 0;
     await waitUntil(() => {
-      idleCount = this.#state.holdCount === 0 ? idleCount + 1 : 0;
+      idleCount = this.#state.holds.count === 0 && !this.service.isBusy?.() ? idleCount + 1 : 0;
       return idleCount > SETTLE_ITERATION_COUNT;
     }, "the handlers and holds");
   }
 
-  /** Starts a move, and returns every part. */
-  async copyParts(): Promise<Parts> {
+  /** Starts a move, or with `Track` a replica, and returns every part. */
+  async copyParts(type = Event.Prepare, id = 0): Promise<Parts> {
     const parts: Parts = new Map();
-    await this.sendEvent(Event.Prepare);
+    await this.sendEvent(type, id);
     while ((await this.requestAnswer(Event.Copy, parts)).id > 0);
     return parts;
   }
@@ -89,8 +100,11 @@ export class Instance {
     for (;;) {
       await waitUntil(() => this.#replies.length > 0, `the answer to ${Event[type]}`);
       const [reply] = this.#replies.splice(0, 1);
-      if (reply.type === Reply.Failed)
-        throw new MoveError(`${Event[type]} failed: ${reply.payload}`);
+      if (reply.type === Reply.Failed || reply.type === Reply.Refused)
+        throw new MoveError(
+          `${Event[type]} failed: ${reply.payload}`,
+          reply.type === Reply.Refused,
+        );
       if (reply.type === Reply.Part) parts.set(reply.id, reply.payload);
       else if (reply.type === Reply.PartRemoved) parts.delete(reply.id);
       else return reply;

@@ -13,62 +13,108 @@ import {
   type ServiceFactory,
 } from "./instance.js";
 
+export interface TesterOptions {
+  /** Turn it off if the service depends on time, randomness or external systems. */
+  comparesOutput?: boolean;
+  /** Replaces each move by a checkpoint and the promotion of a replica. */
+  failsOver?: boolean;
+  /** Continues on the source after a refused move, instead of rejecting. */
+  allowsRefusals?: boolean;
+}
+
 export class Mover {
+  /** The cause of each refused move. */
+  readonly refusals: string[] = [];
   #epoch = 1;
 
   private constructor(
     private readonly createService: ServiceFactory,
+    private readonly options: TesterOptions,
     public holder: Instance,
     /** Gets the same events, and never moves. */
-    private readonly reference?: Instance,
+    private reference?: Instance,
   ) {}
 
-  static async start(createService: ServiceFactory, comparesOutput: boolean): Promise<Mover> {
+  static async start(createService: ServiceFactory, options: TesterOptions): Promise<Mover> {
     const startInstance = async () => {
       const instance = await Instance.create(createService);
       await instance.activateService(1);
       await instance.waitUntilIdle();
       return instance;
     };
-    const reference = comparesOutput ? await startInstance() : undefined;
+    const reference = (options.comparesOutput ?? true) ? await startInstance() : undefined;
     reference?.commands.splice(0);
-    return new Mover(createService, await startInstance(), reference);
+    const holder = await startInstance();
+    if (options.failsOver && holder.service.settings?.refusesReplicas) {
+      throw new MoveError("the service refuses replicas");
+    }
+    return new Mover(createService, options, holder, reference);
   }
 
   /**
-   * Delivers `event` after the parts were copied and before the pause, where a missed `markDirty`
+   * Delivers `event` after the parts were copied and before the snapshot, where a missed `markDirty`
    * loses its change. Returns the commands of the source, and then those of the target.
    */
-  async moveService(event?: Frame): Promise<Frame[]> {
+  async moveService(event?: Frame, isForced = false): Promise<Frame[]> {
+    // A forced move may close connections, so the two instances differ from then on.
+    if (isForced) await this.#stopReference();
     const { holder: source, reference } = this;
-    const parts = await source.copyParts();
+    const { failsOver, allowsRefusals } = this.options;
+    const listParts = () =>
+      failsOver
+        ? source.copyParts(Event.Track, 1)
+        : source.copyParts(Event.Prepare, Number(isForced));
+    const parts = await listParts();
     for (const instance of reference ? [source, reference] : [source]) {
       if (event) await instance.sendEvent(event.type, event.id, event.payload);
     }
-    const { payload } = await source.requestAnswer(Event.Freeze, parts);
-    checkParts(parts, await source.copyParts());
+    try {
+      if (!failsOver) await source.requestAnswer(Event.Drain, parts);
+      const { payload } = await source.requestAnswer(
+        failsOver ? Event.Checkpoint : Event.Freeze,
+        parts,
+      );
+      // A source goes on after a checkpoint, but none of that output reaches a client.
+      const { committedCount } = source;
+      if (payload.readUInt32LE(payload.length - 8) === 0) checkParts(parts, await listParts());
+      this.holder = await this.#startTarget(parts, payload);
+      source.commands.length = committedCount;
+      await source.stopService("moved");
+    } catch (error) {
+      if (!allowsRefusals || !(error instanceof MoveError && error.isRefusal)) throw error;
+      this.refusals.push(error.message);
+      await source.sendEvent(Event.Resume);
+    }
     const commands = takeCommands(source);
-    await source.stopService("moved");
+    if (this.holder !== source) await this.holder.waitUntilIdle();
+    if (reference) {
+      if (this.holder !== source) await reference.waitUntilIdle();
+      checkCommands(commands, takeCommands(reference));
+    }
+    return [...commands, ...takeCommands(this.holder)];
+  }
 
-    const eventsEnd = payload.length - 8;
-    const eventsStart = eventsEnd - readUint64(payload, eventsEnd);
+  async #startTarget(parts: Parts, snapshot: Buffer): Promise<Instance> {
+    const eventsEnd = snapshot.length - 8;
+    const eventsStart = eventsEnd - readUint64(snapshot, eventsEnd);
     const target = await Instance.create(this.createService);
-    this.holder = target;
     for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
-    await target.requestAnswer(Event.Restore, parts, payload.subarray(0, eventsStart));
+    await target.requestAnswer(Event.Restore, parts, snapshot.subarray(0, eventsStart));
     await target.activateService(++this.#epoch);
-    for (const frame of decodeFrames(payload.subarray(eventsStart, eventsEnd))) {
+    for (const frame of decodeFrames(snapshot.subarray(eventsStart, eventsEnd))) {
       await target.sendEvent(frame.type, frame.id, frame.payload);
     }
-    await target.waitUntilIdle();
-    await reference?.waitUntilIdle();
-    if (reference) checkCommands(commands, takeCommands(reference));
-    return [...commands, ...takeCommands(target)];
+    return target;
+  }
+
+  async #stopReference(): Promise<void> {
+    await this.reference?.stopService("retired");
+    this.reference = undefined;
   }
 
   async stopService(): Promise<void> {
     await this.holder.stopService("retired");
-    await this.reference?.stopService("retired");
+    await this.#stopReference();
   }
 }
 

@@ -1,13 +1,16 @@
-/** Answers the steps of a handover, on the source and on the target. */
+/** Answers the steps of a handover on its source, and the checkpoints for a replica. */
 
-import { inspect } from "node:util";
+import { setTimeout } from "node:timers/promises";
 
-import { callWhenIdle, isPending, resolveResult } from "./awaiting.js";
-import { copyUnpooled, encodeUint64s } from "./codec.js";
+import { callWhenIdle, isPending, resolveResult, waitForBlockers } from "./awaiting.js";
+import { encodeUint64s } from "./codec.js";
+import { type Failure, reportFailure } from "./failure.js";
 import { Event, Reply } from "./frames.js";
+import { BLOCKING_AGE_MS, FORCED_WAIT_MS, MoveRefusedError } from "./holds.js";
 import type { Scheduler } from "./scheduler.js";
-import type { Service } from "./service.js";
+import type { MoveInfo, Service } from "./service.js";
 import type { InstanceState } from "./state.js";
+import { SUBSCRIPTIONS_PART_KEY } from "./subscription.js";
 import { checkWellFormed, normalizePayload } from "./values.js";
 
 // One slice of parts ends at either limit, which bounds the delay that copying adds for clients.
@@ -15,13 +18,14 @@ const SLICE_BYTES = 128 << 10;
 const SLICE_DURATION_MS = 1;
 const MAX_SNAPSHOT_ATTEMPTS = 5;
 
-/** Runs `Prepare`, `Copy` and `Freeze` of one move in order, while other events are still read. */
+/** Runs the steps of one move or one replica in order, while other events are still read. */
 export class Source {
   #controller = new AbortController();
   #lastStep = Promise.resolve();
   #unansweredCount = 0;
   /** The first failure of this move. Every later request is answered with it. */
-  #failure?: string;
+  #failure?: Failure;
+  #move: MoveInfo = { isForced: false, signal: this.#controller.signal };
 
   constructor(
     private readonly service: Service,
@@ -29,24 +33,30 @@ export class Source {
     private readonly scheduler: Scheduler,
   ) {}
 
-  scheduleStep(type: Event): void {
+  scheduleStep(type: Event, id: number): void {
     const { signal } = this.#controller;
-    if (type !== Event.Prepare) this.#unansweredCount++;
+    const needsAnswer = type !== Event.Prepare && type !== Event.Track;
+    if (type === Event.Prepare) this.#move.isForced = id === 1;
+    if (needsAnswer) this.#unansweredCount++;
     this.#lastStep = this.#lastStep.then(async () => {
       try {
         if (this.#failure === undefined && !signal.aborted) await this.#runStep(type);
       } catch (error) {
         if (!signal.aborted) this.#failure = reportFailure(error);
       }
-      if (this.#failure !== undefined && type !== Event.Prepare && !signal.aborted) {
-        this.#sendAnswer(Reply.Failed, 0, this.#failure);
+      if (this.#failure !== undefined && needsAnswer && !signal.aborted) {
+        this.#sendAnswer(this.#failure[0], 0, this.#failure[1]);
+      }
+      if (type === Event.Checkpoint && !signal.aborted) {
+        this.state.activateService();
+        this.scheduler.resumeQueues();
       }
     });
   }
 
   /** Answers the outstanding requests at once, because their steps may never finish. */
   abortMove(): void {
-    const { holdCount } = this.state;
+    const holdCount = this.state.holds.count;
     if (this.#unansweredCount > 0 && holdCount > 0) {
       console.warn(`the move was aborted with ${holdCount} handlers or holds unfinished`);
     }
@@ -60,20 +70,74 @@ export class Source {
   }
 
   async #runStep(type: Event): Promise<void> {
-    const { signal } = this.#controller;
-    if (type === Event.Prepare) return this.#markAllPartsDirty();
-    if (type === Event.Freeze) {
-      if (this.state.protocolVersion >= 2) this.scheduler.suspendQueues();
-      await resolveResult(this.service.handleFreeze?.(), "handleFreeze");
-      return callWhenIdle(this.state, () => this.#sendSnapshot(), signal);
+    switch (type) {
+      case Event.Prepare:
+      case Event.Track:
+        return this.#markAllPartsDirty();
+      case Event.Drain:
+        return this.#drainService();
+      case Event.Freeze:
+        return this.#freezeService();
+      case Event.Checkpoint:
+        this.scheduler.suspendQueues();
+        return callWhenIdle(this.state, () => this.#sendSnapshot(), this.#move.signal);
     }
     await this.#copyParts(SLICE_BYTES, SLICE_DURATION_MS);
     this.#sendAnswer(Reply.Copied, this.state.dirtyParts?.size ?? 0);
   }
 
+  /** Waits for the work that is running now. What starts later is expected to fit in the pause. */
+  async #drainService(): Promise<void> {
+    const { isForced, signal } = this.#move;
+    const { holds } = this.state;
+    if (!this.service.handleDrain) this.scheduler.suspendRequests();
+    await this.service.handleDrain?.(this.#move);
+    const startTime = performance.now();
+    const findBlocker = () => holds.findBlocker(startTime);
+    const isLongRunning = holds.findBlocker(startTime - BLOCKING_AGE_MS) !== undefined;
+    const cause = await waitForBlockers(findBlocker, isLongRunning ? 0 : BLOCKING_AGE_MS, signal);
+    if (cause && !isForced) throw new MoveRefusedError(cause);
+    this.#sendAnswer(Reply.Drained, 0);
+  }
+
+  async #freezeService(): Promise<void> {
+    const { isForced, signal } = this.#move;
+    this.scheduler.suspendQueues();
+    await resolveResult(this.service.handleFreeze?.(this.#move), "handleFreeze");
+    const abandonTimer = isForced
+      ? setInterval(() => this.state.holds.abandonHolds(), FORCED_WAIT_MS)
+      : undefined;
+    try {
+      for (const subscription of this.state.subscriptions.values()) {
+        // A running handler may await a message, and what it publishes should precede the marker.
+        await this.#callWhenIdle(() => {});
+        await subscription.cutSource(isForced);
+        signal.throwIfAborted();
+        this.state.dirtyParts?.add(SUBSCRIPTIONS_PART_KEY);
+      }
+      await this.#callWhenIdle(() => this.#sendSnapshot());
+    } finally {
+      clearInterval(abandonTimer);
+    }
+  }
+
+  async #callWhenIdle(callback: () => unknown): Promise<void> {
+    const { signal } = this.#move;
+    const callUnlessBusy = async () => {
+      if (this.service.isBusy?.()) return false;
+      await callback();
+      return true;
+    };
+    while (!(await callWhenIdle(this.state, callUnlessBusy, signal))) await setTimeout(1);
+  }
+
   async #markAllPartsDirty(): Promise<void> {
     const dirtyParts = new Set<number>();
     this.state.dirtyParts = dirtyParts;
+    for (const subscription of this.state.subscriptions.values()) {
+      await subscription.prepareSource(this.#move.isForced);
+      dirtyParts.add(SUBSCRIPTIONS_PART_KEY);
+    }
     if (!this.service.listParts) return;
     const keys = await this.service.listParts();
     if (Symbol.asyncIterator in keys) for await (const key of keys) dirtyParts.add(key);
@@ -86,9 +150,8 @@ export class Source {
     let copiedBytes = 0;
     let remainingCount = dirtyParts.size;
     for (const key of dirtyParts) {
-      if (!this.service.snapshotPart) throw new Error(`no snapshotPart for part ${key}`);
       dirtyParts.delete(key);
-      const result = this.#serializeState(() => this.service.snapshotPart?.(key));
+      const result = this.#serializeState(() => this.#snapshotPart(key));
       const value = isPending(result) ? await result : result;
       const part = value === undefined || value === null ? undefined : normalizeState(value);
       writer.writeFrame(part === undefined ? Reply.PartRemoved : Reply.Part, key, part);
@@ -96,6 +159,15 @@ export class Source {
       if (--remainingCount === 0 || copiedBytes >= limitBytes || performance.now() >= deadline)
         return;
     }
+  }
+
+  #snapshotPart(key: number): unknown {
+    if (key === SUBSCRIPTIONS_PART_KEY) {
+      const subscriptions = [...this.state.subscriptions];
+      return JSON.stringify(subscriptions.map(([name, entry]) => [name, entry.snapshotPart()]));
+    }
+    if (!this.service.snapshotPart) throw new Error(`no snapshotPart for part ${key}`);
+    return this.service.snapshotPart(key);
   }
 
   async #sendSnapshot(): Promise<void> {
@@ -118,7 +190,6 @@ export class Source {
   }
 
   #appendEvents(snapshot: Uint8Array): Uint8Array {
-    if (this.state.protocolVersion < 2) return snapshot;
     const events = this.scheduler.exportEvents();
     return Buffer.concat([snapshot, events, encodeUint64s([events.length])]);
   }
@@ -142,71 +213,10 @@ export class Source {
   }
 }
 
-/** A method that returns a promise must finish before the next frame is read. */
-export class Target {
-  #failure?: string;
-  /** `inactiveOperationCount` when the first part or the snapshot arrived. */
-  #initialOperationCount?: number;
-
-  constructor(
-    private readonly service: Service,
-    private readonly state: InstanceState,
-  ) {}
-
-  restorePart(key: number, part?: Buffer): Promise<unknown> | undefined {
-    return this.#runStep(() => {
-      if (!this.service.restorePart) throw new Error(`no restorePart for part ${key}`);
-      return this.service.restorePart(key, part && copyUnpooled(part));
-    });
-  }
-
-  confirmParts(): undefined {
-    this.#sendAnswer(Reply.Synced);
-  }
-
-  async restoreService(snapshot: Buffer): Promise<void> {
-    this.state.discardDeferredCommands();
-    await this.#runStep(() => this.service.restore(copyUnpooled(snapshot)));
-    if (this.state.inactiveOperationCount !== this.#initialOperationCount) {
-      const message = "the context was used during the restore; start tasks in handleActivate";
-      this.#failure ??= reportFailure(new Error(message));
-    }
-    this.#sendAnswer(Reply.Restored);
-  }
-
-  #runStep(method: () => unknown): Promise<unknown> | undefined {
-    if (this.#failure !== undefined) return;
-    this.#initialOperationCount ??= this.state.inactiveOperationCount;
-    const recordFailure = (error: unknown) => {
-      this.#failure = reportFailure(error);
-    };
-    try {
-      const result = method();
-      if (isPending(result)) return resolveResult(result, "a restore method").catch(recordFailure);
-    } catch (error) {
-      recordFailure(error);
-    }
-  }
-
-  #sendAnswer(reply: Reply): void {
-    this.state.writer.writeFrame(
-      this.#failure === undefined ? reply : Reply.Failed,
-      0,
-      this.#failure,
-    );
-  }
-}
-
 function normalizeState(state: unknown): Uint8Array {
   checkWellFormed(state);
   const payload = normalizePayload(state);
   if (typeof payload === "string") return Buffer.from(payload);
   payload.at(0); // Throws if the buffer is detached.
   return payload;
-}
-
-/** Logs `error`, and returns the payload of its `Failed` frame. */
-function reportFailure(error: unknown): string {
-  console.error("the service failed in a handover:", error);
-  return error instanceof Error ? String(error) : inspect(error);
 }

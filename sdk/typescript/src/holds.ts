@@ -1,0 +1,54 @@
+/** The unfinished work that a snapshot waits for. */
+
+/** Work of this age is reported as blocking, and `Drain` waits no longer for it. */
+export const BLOCKING_AGE_MS = 5000;
+/** How long the pause of a forced move waits for work. The freeze timeout is 1 s by default. */
+export const FORCED_WAIT_MS = 300;
+
+/** Ends a move with its cause. Unlike after another error, the move is not tried again. */
+export class MoveRefusedError extends Error {
+  override name = "MoveRefusedError";
+}
+
+export interface HoldEntry {
+  description: string;
+  startTime: number;
+  /** Closes the connection whose work this is, for a forced move. */
+  interruptWork?(): void;
+  release(): void;
+}
+
+export class Holds {
+  #entries = new Set<HoldEntry>();
+
+  constructor(private readonly handleIdle: () => void) {}
+
+  get count(): number {
+    return this.#entries.size;
+  }
+
+  /** Delays the snapshot until the result is released. */
+  acquireHold(description: string, interruptWork?: () => void): HoldEntry {
+    const release = () => {
+      if (this.#entries.delete(entry) && this.#entries.size === 0) this.handleIdle();
+    };
+    const entry = { description, startTime: performance.now(), interruptWork, release };
+    this.#entries.add(entry);
+    return entry;
+  }
+
+  /** Returns the cause that names a hold from before `time`, if there is one. */
+  findBlocker(time: number): string | undefined {
+    for (const { description, startTime } of this.#entries) {
+      if (startTime <= time) return `${description} has not finished`;
+    }
+  }
+
+  abandonHolds(): void {
+    for (const entry of [...this.#entries]) {
+      console.warn(`a forced move abandons ${entry.description}`);
+      entry.interruptWork?.();
+      entry.release();
+    }
+  }
+}

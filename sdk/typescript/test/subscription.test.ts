@@ -1,0 +1,113 @@
+// The cut of an ordered subscription, on a broker in this process.
+
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { Event } from "../src/frames.js";
+import type { Subscription } from "../src/subscription.js";
+import { Instance } from "../src/testing/instance.js";
+
+class Broker {
+  /** What the holders have handled, in order. */
+  readonly handled: string[] = [];
+  readonly subscriptions: Subscription<string>[] = [];
+  #channels = new Map<Subscription<string>, Set<string>>();
+  #nextNumber = 0;
+
+  get published(): string[] {
+    return Array.from({ length: this.#nextNumber }, (_, index) => `${index}`);
+  }
+
+  publishNumber(channel = "news"): void {
+    this.#publish(channel, `${this.#nextNumber++}`);
+  }
+
+  createInstance(): Promise<Instance> {
+    return Instance.create(async (context) => {
+      const channels = new Set<string>();
+      const subscription = context.createSubscription<string>("relay", {
+        subscribe: async (channel) => channels.add(channel),
+        unsubscribe: async (channel) => channels.delete(channel),
+        publish: async (channel, text) => {
+          this.publishNumber();
+          this.#publish(channel, text);
+          this.publishNumber();
+        },
+        handleMessage: (_, message) => this.handled.push(message),
+      });
+      this.#channels.set(subscription, channels);
+      this.subscriptions.push(subscription);
+      await subscription.addChannel("news");
+      return { snapshot: () => "", restore() {} };
+    });
+  }
+
+  #publish(channel: string, message: string): void {
+    for (const [subscription, channels] of this.#channels) {
+      if (channels.has(channel)) subscription.pushMessage(channel, message);
+    }
+  }
+}
+
+/** Moves from `source` with a message between all steps. `disturb` runs just before the pause. */
+async function moveService(broker: Broker, source: Instance, disturb = (): unknown => 0) {
+  const target = await broker.createInstance();
+  broker.publishNumber();
+  const parts = await source.copyParts();
+  const sendParts = async () => {
+    for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
+    broker.publishNumber();
+  };
+  await sendParts();
+  await disturb();
+  try {
+    await source.requestAnswer(Event.Freeze, parts);
+    await sendParts();
+    await target.requestAnswer(Event.Restore, parts);
+  } catch (error) {
+    await source.sendEvent(Event.Resume);
+    throw error;
+  }
+  broker.publishNumber();
+  await target.activateService(2);
+  await source.stopService("moved");
+  await setImmediate();
+  return target;
+}
+
+async function startService(): Promise<[Broker, Instance]> {
+  const broker = new Broker();
+  const instance = await broker.createInstance();
+  await instance.activateService(1);
+  return [broker, instance];
+}
+
+test("each message is handled once, also of a channel that only the source has added", async () => {
+  const [broker, first] = await startService();
+  await broker.subscriptions[0].addChannel("room");
+  const second = await moveService(broker, first, () => broker.publishNumber("room"));
+  await moveService(broker, second);
+  broker.publishNumber("room");
+  assert.deepEqual(broker.handled, broker.published);
+});
+
+const disturbances: [string, (subscriptions: Subscription<string>[]) => unknown, RegExp][] = [
+  ["a reconnect of the source", ([source]) => source.reportDisconnect(), /lost its connection/],
+  ["a reconnect of the target", ([, target]) => target.reportDisconnect(), /lost its connection/],
+  [
+    "a channel that the target lacks",
+    ([source]) => source.addChannel("late"),
+    /gained the channel/,
+  ],
+];
+for (const [name, disturb, cause] of disturbances) {
+  test(`${name} aborts the move, which loses no message`, async () => {
+    const [broker, source] = await startService();
+    await assert.rejects(
+      moveService(broker, source, () => disturb(broker.subscriptions)),
+      cause,
+    );
+    await moveService(broker, source);
+    assert.deepEqual(broker.handled, broker.published);
+  });
+}
