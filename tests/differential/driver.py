@@ -25,7 +25,7 @@ from cluster import Cluster, wait_until
 from differential import failing_restore
 from sidecar_commands import wrap_in_sidecar
 
-CLIENT_TIMEOUT_S = 300
+CLIENT_TIMEOUT_S = 180
 STEP_LINE = "step"
 
 

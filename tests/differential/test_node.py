@@ -17,9 +17,19 @@ def build_program(name: str, *arguments: str) -> Program:
     return Program("-".join([name, *arguments]), [*server, *arguments], client)
 
 
-@pytest.mark.parametrize("name", ["counter"])
-def test_program_stays_exact(cluster: Cluster, tmp_path: Path, name: str) -> None:
-    compare_transcripts(cluster, build_program(name), tmp_path)
+@pytest.mark.parametrize(
+    "program",
+    ["messaging redis", "messaging ioredis", "recovery", "ws", "fastify", "yjs"],
+)
+def test_program_stays_exact(cluster: Cluster, tmp_path: Path, program: str) -> None:
+    compare_transcripts(cluster, build_program(*program.split()), tmp_path)
+
+
+def test_graphql_subscription_refuses_moves(cluster: Cluster, tmp_path: Path) -> None:
+    program = replace(
+        build_program("graphql"), refusal="graphql-transport-ws session .* cannot move"
+    )
+    compare_transcripts(cluster, program, tmp_path)
 
 
 def test_state_that_does_not_move_changes_the_transcript(cluster: Cluster, tmp_path: Path) -> None:

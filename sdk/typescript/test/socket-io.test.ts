@@ -5,33 +5,46 @@ import { createServer, type IncomingMessage } from "node:http";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
 
-import { Server, type ServerOptions } from "socket.io";
+import { Server, type ServerOptions, type Socket as ServerSocket } from "socket.io";
+import { Adapter } from "socket.io-adapter";
 import { io as connect, type Socket } from "socket.io-client";
 import { createSocketIoService } from "splice-sdk/socket.io";
-import { ServiceTester } from "splice-sdk/testing";
+import { ServiceTester, type TesterOptions } from "splice-sdk/testing";
 
 import { MovingProxy } from "./moving-proxy.js";
 
+type Callback = (error: Error | null, isAllowed: boolean) => void;
+
 const HANDSHAKE_PATH = "/socket.io/?EIO=4&transport=";
 
-function startTester(configure: (io: Server) => void, options: Partial<ServerOptions> = {}) {
-  return ServiceTester.start(
-    (context) => {
-      const io = new Server(options);
-      configure(io);
-      return createSocketIoService(context, io);
-    },
-    { comparesOutput: false },
-  );
+function startTester(
+  configure: (io: Server) => void,
+  options: Partial<ServerOptions> = {},
+  testerOptions: TesterOptions = { comparesOutput: false, allowsRefusals: true },
+) {
+  return ServiceTester.start((context) => {
+    const io = new Server(options);
+    configure(io);
+    return createSocketIoService(context, io);
+  }, testerOptions);
 }
 
 async function startServer(context: TestContext, configure: (io: Server) => void) {
-  const { url } = await new MovingProxy(await startTester(configure)).startServer(context);
+  const tester = await startTester(configure, {}, { comparesOutput: false });
+  const { url } = await new MovingProxy(tester).startServer(context);
   return (namespace = "/", options: Parameters<typeof connect>[1] = {}) => {
     const socket = connect(url + namespace, options);
     context.after(() => socket.disconnect());
     return socket;
   };
+}
+
+/** Returns a WebSocket that has joined `namespace`. */
+async function joinNamespace(tester: ServiceTester, namespace = "", auth = "") {
+  const client = await tester.connectWebSocket(`${HANDSHAKE_PATH}websocket`);
+  await tester.sendMessage(client, `40${namespace && `${namespace},`}${auth}`);
+  client.takeMessages();
+  return client;
 }
 
 function waitForEvent(socket: Socket, name: string): Promise<unknown> {
@@ -110,36 +123,136 @@ test("namespaces move, and their middlewares run once", async (context) => {
   assert.equal(middlewareCount, 4);
 });
 
-test("an acknowledgement that the client awaits completes or fails visibly", async (context) => {
+test("an acknowledgement that the client awaits completes", async (context) => {
   const connectClient = await startServer(context, (io) => {
     io.on("connection", (socket) => {
       socket.on("async", async (acknowledge) => acknowledge(await setTimeout(600, "async")));
       socket.on("timer", (acknowledge) => void setTimeout(20, "timer").then(acknowledge));
-      socket.on("never", () => {});
+      socket.on("ignore", () => {});
     });
   });
   const socket = connectClient();
   assert.equal(await socket.emitWithAck("async"), "async");
   assert.equal(await socket.emitWithAck("timer"), "timer");
-  await assert.rejects(socket.emitWithAck("never"), /disconnected/);
+  // A listener without a parameter for the callback never calls it.
+  socket.emit("ignore", () => {});
+  assert.equal(await socket.emitWithAck("timer"), "timer");
 });
 
-test("an acknowledgement that the server awaits fails visibly", async (context) => {
-  const connectClient = await startServer(context, (io) => {
+test("an acknowledgement that the server awaits refuses moves until it arrives", async () => {
+  const tester = await startTester((io) => {
     io.on("connection", (socket) => {
-      const report = (error: Error) => socket.emit("result", error?.name);
-      socket.on("error", report);
-      socket.on("callback", () => socket.emit("question", () => assert.fail("it was answered")));
+      const report = (...values: unknown[]) => socket.emit("result", `${values.at(-1)}`);
+      socket.on("callback", () => socket.emit("question", report));
       socket.on("timeout", () => socket.timeout(60_000).emit("question", report));
-      socket.on("promise", () => socket.emitWithAck("question").catch(report));
-      socket.on("broadcast", () => io.timeout(60_000).emitWithAck("question").catch(report));
+      socket.on("promise", () => socket.emitWithAck("question").then(report));
+      socket.on("broadcast", () => io.timeout(60_000).emitWithAck("question").then(report));
     });
   });
-  const socket = connectClient().on("question", (acknowledge) => acknowledge());
-  socket.on("disconnect", (reason) => assert.doesNotMatch(reason, /server/));
-  for (const form of ["callback", "timeout", "promise", "broadcast"]) {
-    assert.equal(await waitForEvent(socket.emit(form), "result"), "AcknowledgementError", form);
+  const client = await joinNamespace(tester);
+  for (const [id, form] of ["callback", "timeout", "promise", "broadcast"].entries()) {
+    await tester.sendMessage(client, `42["${form}"]`);
+    assert.match(`${tester.refusals.pop()}`, /has not finished/, form);
+    await tester.sendMessage(client, `43${id}["answer"]`);
+    assert.deepEqual(
+      [client.takeMessages().at(-1), tester.refusals],
+      ['42["result","answer"]', []],
+    );
   }
+});
+
+test("a forced move closes only the client that blocks it, and runs its listeners", async () => {
+  const tester = await startTester((io) => {
+    io.on("connection", (socket) => {
+      socket.on("ask", () => socket.emitWithAck("question").catch(({ name }) => io.emit(name)));
+      socket.on("disconnect", (reason) => io.emit(reason));
+    });
+  });
+  const [silent, other] = [await joinNamespace(tester), await joinNamespace(tester)];
+  await tester.sendMessage(silent, '42["ask"]');
+  await tester.moveService({ isForced: true });
+  assert.deepEqual([silent.closeCode, other.isClosed], [1012, false]);
+  assert.deepEqual(other.takeMessages(), ['42["transport close"]', '42["AcknowledgementError"]']);
+});
+
+test("the test kit finds a counter that a move resets", async () => {
+  const runCounter = async (getState: (socket: ServerSocket) => { count?: number }) => {
+    const configure = (io: Server) =>
+      io.on("connection", (socket) => {
+        const state = getState(socket);
+        socket.on("count", () => {
+          state.count = (state.count ?? 0) + 1;
+          socket.emit("count", socket.id, state.count);
+        });
+      });
+    const tester = await startTester(configure, {}, {});
+    const client = await joinNamespace(tester);
+    for (let index = 0; index < 2; index++) await tester.sendMessage(client, '42["count"]');
+  };
+  await runCounter((socket) => socket.data);
+  await assert.rejects(
+    runCounter(() => ({})),
+    /the snapshot is incomplete/,
+  );
+});
+
+test("a listener that a login has added refuses moves, unless the target adds it too", async () => {
+  for (const addsAgain of [false, true]) {
+    const tester = await startTester((io) => {
+      io.on("connection", (socket) => {
+        const addCommands = () => socket.onAny((name) => socket.emit(name));
+        socket.once("login", () =>
+          addCommands().emit("welcome", Object.assign(socket.data, { isMember: true })),
+        );
+        if (addsAgain && socket.data.isMember) addCommands();
+      });
+    });
+    const client = await joinNamespace(tester);
+    await tester.sendMessage(client, '42["login"]');
+    await tester.sendMessage(client, '42["login"]');
+    assert.deepEqual(client.takeMessages(), ['42["welcome",{"isMember":true}]', '42["login"]']);
+    assert.deepEqual(
+      tester.refusals.map((cause) => cause.includes('"onAny()"')),
+      addsAgain ? [] : [true, true],
+    );
+  }
+});
+
+test("a dynamic namespace is found by its matcher, in whichever order they are declared", async () => {
+  let instanceCount = 0;
+  const tester = await startTester((io) => {
+    const matchers = [
+      ["admin", /^\/admin/],
+      ["player", /^\/match/],
+      ["guest", (name: string, _: unknown, next: Callback) => next(null, name === "/lobby")],
+      ["staff", (name: string, _: unknown, next: Callback) => next(null, name === "/desk")],
+    ] as const;
+    for (const [role, matcher] of instanceCount++ % 2 ? [...matchers].reverse() : matchers) {
+      io.of(matcher).on("connection", (socket) => socket.on("role", () => socket.emit(role)));
+    }
+  });
+  for (const [namespace, role] of [
+    ["/match-1", "player"],
+    ["/lobby", "guest"],
+  ]) {
+    const client = await joinNamespace(tester, namespace);
+    for (let index = 0; index < 2; index++) {
+      await tester.sendMessage(client, `42${namespace},["role"]`);
+      assert.deepEqual(client.takeMessages(), [`42${namespace},["${role}"]`]);
+    }
+  }
+  assert.deepEqual(tester.refusals, []);
+});
+
+test("an adapter for several servers that has no cut starts, and refuses moves", async () => {
+  class ShardedAdapter extends Adapter {
+    override serverSideEmit(): void {}
+  }
+  const tester = await startTester(() => {}, { adapter: ShardedAdapter });
+  const client = await joinNamespace(tester);
+  assert.match(`${tester.refusals.pop()}`, /input from other servers \(ShardedAdapter\)/);
+  await tester.moveService({ isForced: true });
+  assert.equal(client.closeCode, 1012);
 });
 
 test("a polling client gets its last events before the server's disconnect", async (context) => {
@@ -171,11 +284,23 @@ test("heartbeats keep their schedule, and close a silent client", async () => {
   assert.deepEqual([client.isClosed, reasons], [true, ["ping timeout"]]);
 });
 
-test("credentials that are too deep to serialize cannot block moves", async () => {
-  const tester = await startTester(() => {});
-  const client = await tester.connectWebSocket(`${HANDSHAKE_PATH}websocket`);
-  await tester.sendMessage(client, `40{"a":${"[".repeat(100_000)}${"]".repeat(100_000)}}`);
-  assert(client.isClosed);
+test("credentials of any depth move", async () => {
+  const tester = await startTester((io) => {
+    io.on("connection", (socket) =>
+      socket.on("depth", () => {
+        let depth = 0;
+        for (let value = socket.handshake.auth.a; value; value = value[0]) depth++;
+        socket.emit("depth", depth);
+      }),
+    );
+  });
+  const client = await joinNamespace(
+    tester,
+    "",
+    `{"a":${"[".repeat(20_000)}${"]".repeat(20_000)}}`,
+  );
+  await tester.sendMessage(client, '42["depth"]');
+  assert.deepEqual([client.takeMessages(), tester.refusals], [['42["depth",20000]'], []]);
 });
 
 test("the server's own checks and middlewares decide each request", async () => {

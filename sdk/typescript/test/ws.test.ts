@@ -109,20 +109,18 @@ test("an error in a listener closes only its connection", async () => {
   );
 });
 
-test("a move finishes a request, repeats a long poll, and fails anything else visibly", async () => {
+test("a move finishes a request, and repeats a long poll", async () => {
   let pollCount = 0;
   const tester = await startTester(
     () => {},
     {},
     (request, response) => {
       if (request.url === "/echo") text(request).then((body) => response.end(body));
+      if (request.url === "/slow") setTimeout(700, "slow").then((body) => response.end(body));
       if (request.url === "/poll" && ++pollCount === 2) response.end("repeated");
-      if (request.url === "/events") response.write("event");
     },
   );
   assert.equal((await tester.sendRequest("POST", "/echo", "body")).messages.join(""), "body");
+  assert.equal((await tester.sendRequest("POST", "/slow")).messages.join(""), "slow");
   assert.equal((await tester.sendRequest("GET", "/poll")).messages.join(""), "repeated");
-  assert.equal((await tester.sendRequest("POST", "/unanswered")).status, 503);
-  const events = await tester.sendRequest("GET", "/events");
-  assert.deepEqual([events.messages.join(""), events.isClosed], ["event", true]);
 });

@@ -2,184 +2,311 @@
 
 import type { Server } from "node:http";
 
+import { waitForBlockers } from "../awaiting.js";
 import type { Context } from "../context.js";
-import type { CloseReason, HttpRequest, InstanceInfo, Service } from "../service.js";
-import { HttpConnection } from "./http-connection.js";
+import { MoveRefusedError } from "../holds.js";
+import type {
+  Awaitable,
+  CloseReason,
+  HttpRequest,
+  InstanceInfo,
+  MoveInfo,
+  Service,
+  ServiceSettings,
+} from "../service.js";
+import type { HttpConnection } from "./http-connection.js";
+import { emitRequest, HttpRequests, type RequestEvent } from "./http-requests.js";
+import { Timers, type TimersRecord } from "./movable-timers.js";
 import { Output } from "./output.js";
-import { PendingWork, type Terminable } from "./pending-work.js";
-import { deserializeValue, serializeValue } from "./serialization.js";
+import { FIRST_APPLICATION_KEY } from "./part-keys.js";
+import type { Parts } from "./parts.js";
+import type { SendWindow, WindowRecord } from "./send-window.js";
+import { deserializeValue, findProblem, serializeValue } from "./serialization.js";
+import { MoveGate } from "./work/move-gate.js";
+import type { Owner } from "./work/owner.js";
+import { PendingWork } from "./work/pending-work.js";
+import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
+import { getLoopTime, snapshotTimers } from "./work/timers.js";
 
-const SNAPSHOT_VERSION = 1;
+/** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
+const SNAPSHOT_VERSION = 2;
 const DEFAULT_CALLBACK_TIMEOUT_MS = 500;
+/** How long the target waits for connection listeners while it can refuse the move, and after that. */
+const RESTORE_TIMEOUT_MS = 400;
 const RECOVERY_TIMEOUT_MS = 5000;
+const FINISH_TIMEOUT_MS = 5000;
+/** The frameworks have no limit. This one keeps a client from taking the whole memory budget. */
+export const BACKLOG_LIMIT_BYTES = 64 << 20;
+/** A message must fit in one frame of the sidecar protocol. */
+const MAX_MESSAGE_BYTES = 255 << 20;
+const MIN_BODY_LIMIT_BYTES = 1 << 20;
 
 export interface AdapterOptions {
   /** An object whose properties move. The target replaces their values, so do not alias them. */
   state?: object;
-  /** The age up to which a move waits for a response, a middleware or an acknowledgement. */
+  /** Returns further state, such as that of class instances, as a value that can move. */
+  snapshot?(): unknown;
+  /** Loads that value on the target, after `state` and before the connection listeners. */
+  restore?(value: never): unknown;
+  /** State that is copied ahead of the pause. */
+  parts?: Pick<Parts<never>, "markDirty">;
+  /** Timers that move. */
+  timers?: Pick<Timers<never>, "clear">;
+  /** How long a move's pause waits for listeners, responses and acknowledgements. */
   callbackTimeoutMs?: number;
-  /** Runs once this process holds the service and has its connections. Start timers here. */
+  /** Runs when the process starts, before it holds the service. Create subscriptions here. */
+  handleStart?(context: Context): void;
+  /** Runs once this process holds the service and has its connections. Start background work here. */
   handleActivate?(context: Context, instance: InstanceInfo): unknown;
 }
 
-/** A restored connection, and the promise of its asynchronous connection listeners. */
-export type Recovery = [connection: Terminable, completion: Promise<unknown>];
-
-type RequestEvent = [type: "request" | "upgrade", stream: number, HttpRequest, body?: Buffer];
-
-interface Snapshot<Connections> {
+interface Snapshot<Connections> extends RecoveryRecord {
   version: number;
   state: object;
   restartedRequests: RequestEvent[];
   connections: Connections;
+  hookValue?: [unknown];
+  movableTimers?: TimersRecord;
+  windows?: WindowRecord[];
 }
 
 /** Each connection is a part. `Connections` holds what can change without the adapter's notice. */
 export abstract class AdapterService<Connections> implements Service {
+  readonly defersCommandsOfRestore = true;
+  readonly settings: ServiceSettings;
   readonly output: Output;
   readonly work: PendingWork;
-  #httpConnections = new Map<number, HttpConnection>();
-  #restartedRequests: RequestEvent[] = [];
-  #restoredSnapshot?: Snapshot<Connections>;
+  #requests: HttpRequests;
+  #gate: MoveGate;
+  #parts?: Parts;
+  #timers: Timers<Record<string, never>>;
+  #callbackTimeoutMs: number;
+  #isForced = false;
+  /** The connections whose part had a value that cannot move. */
+  #uncopiedKeys = new Set<number>();
+  /** A recovery whose connection listeners have outlasted the restore. */
+  #lateRecovery?: Recovery;
+  /** The functions that end the operations of `#findUnmovableValues`. */
+  #unmovableValues: (() => void)[] = [];
 
   constructor(
     readonly context: Context,
-    private readonly httpServer: Server,
+    protected readonly httpServer: Server,
     private readonly options: AdapterOptions,
+    messageLimitBytes: number,
   ) {
     const { state = {}, callbackTimeoutMs = DEFAULT_CALLBACK_TIMEOUT_MS } = options;
     if (Object.getPrototypeOf(state) !== Object.prototype) {
       throw new TypeError("state must be a plain object, such as { rooms: new Map() }");
     }
+    const limitBytes = Math.floor(Math.min(messageLimitBytes, MAX_MESSAGE_BYTES));
+    this.settings = {
+      messageLimitBytes: limitBytes,
+      requestBodyLimitBytes: Math.max(limitBytes, MIN_BODY_LIMIT_BYTES),
+      backlogLimitBytes: BACKLOG_LIMIT_BYTES,
+      pingIntervalMs: 0,
+      // A snapshot waits for, or refuses, work that a failover would simply lose.
+      refusesReplicas: true,
+    };
+    this.#callbackTimeoutMs = callbackTimeoutMs;
     this.output = new Output(context);
-    this.work = new PendingWork(context, callbackTimeoutMs);
+    this.work = new PendingWork(!context.state.isInTestKit);
+    this.#gate = new MoveGate(this.work, callbackTimeoutMs, !context.state.isInTestKit);
+    this.#requests = new HttpRequests(this.output, this.work, (type, connection) =>
+      this.dispatchRequest(type, connection),
+    );
+    this.#parts = options.parts as Parts | undefined;
+    if (this.#parts) this.#parts.context = context;
+    this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
+    this.#timers.attachContext(context);
+    // A module's interval must not run on the target's initial state.
+    for (const timer of this.work.listTimers())
+      timer.suspendTimer(timer.getRemainingMs(getLoopTime()));
+    this.#delayFinish();
     // A client of the server's own port could not move.
     httpServer.on("listening", () => httpServer.close());
     if (httpServer.listening) httpServer.close();
+    options.handleStart?.(context);
   }
 
+  protected abstract listConnectionParts(): Iterable<number>;
+  protected abstract snapshotConnectionPart(key: number): Buffer | string | undefined;
+  protected abstract restoreConnectionPart(key: number, part: Buffer | undefined): void;
+  /** Returns each connection with the application's values on it. */
+  protected abstract listConnectionValues(): Iterable<[Owner, unknown]>;
   protected abstract snapshotConnections(): Connections;
-  /** Registers all restored connections with the framework, and then calls their listeners. */
-  protected abstract recoverConnections(connections: Connections): Recovery[];
+  /** Registers all restored connections with the framework. Returns what calls their listeners. */
+  protected abstract restoreConnections(
+    connections: Connections,
+    recovery: Recovery,
+  ): Awaitable<() => void>;
+  protected abstract getWindow(stream: number): SendWindow | undefined;
   abstract handleClose(stream: number, reason: CloseReason): void;
 
-  snapshot(): Buffer {
+  listParts(): number[] {
+    return [...this.listConnectionParts(), ...(this.#parts?.listKeys() ?? [])];
+  }
+
+  snapshotPart(key: number): Buffer | string | undefined {
+    if (key >= FIRST_APPLICATION_KEY) return this.#parts?.snapshotPart(key);
+    try {
+      return this.snapshotConnectionPart(key);
+    } catch (error) {
+      // The drain refuses the move for this connection, or the pause closes it.
+      if (!(error instanceof MoveRefusedError) || !this.context.isActive) throw error;
+      this.#uncopiedKeys.add(key);
+    }
+  }
+
+  restorePart(key: number, part: Buffer | undefined): unknown {
+    if (key < FIRST_APPLICATION_KEY) return this.restoreConnectionPart(key, part);
+    if (!this.#parts) throw new MoveRefusedError("the target lacks the option parts");
+    return this.#parts.restorePart(key, part);
+  }
+
+  findMoveBlocker(): string | undefined {
+    return this.#gate.findBlocker();
+  }
+
+  handleDrain(move: MoveInfo): Promise<void> {
+    this.#requests.suspendRequests();
+    this.#findUnmovableValues();
+    return this.#gate.drainWork(move);
+  }
+
+  handleFreeze(move: MoveInfo): void {
+    this.#isForced = move.isForced;
+    for (const key of this.#uncopiedKeys) this.context.markDirty(key);
+    if (move.isForced) this.#findUnmovableValues();
+    this.#gate.startPause(move);
+  }
+
+  isBusy(): boolean {
+    return this.#gate.isBusy(this.#requests.hasRecentRequest(this.#callbackTimeoutMs));
+  }
+
+  async snapshot(): Promise<Buffer> {
+    const timers = snapshotTimers(this.work.listTimers());
+    const { state = {}, snapshot } = this.options;
     return serializeValue({
       version: SNAPSHOT_VERSION,
-      state: this.options.state ?? {},
-      restartedRequests: this.#restartedRequests,
+      hookValue: snapshot && [await snapshot.call(this.options)],
+      state,
+      restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
+      programKey: PROGRAM_KEY,
+      isForced: this.#isForced,
+      timers,
+      movableTimers: this.#timers.snapshotTimers(),
+      windows: Array.from(this.output.waitingWindows.values(), (it) => it.snapshotWindow()),
     } satisfies Snapshot<Connections>);
   }
 
-  restore(bytes: Buffer): void {
-    this.#restoredSnapshot = deserializeValue<Snapshot<Connections>>(bytes);
-    const { version } = this.#restoredSnapshot;
-    if (version !== SNAPSHOT_VERSION) throw new Error(`unknown snapshot version ${version}`);
-  }
-
-  /** The snapshot is applied in one step, so that no timer of the application sees half of it. */
-  async handleActivate(instance: InstanceInfo): Promise<void> {
-    const snapshot = this.#restoredSnapshot;
-    this.#restoredSnapshot = undefined;
-    if (snapshot) {
-      const { state = {} } = this.options;
-      Object.assign(state, snapshot.state);
-      this.#restartedRequests = snapshot.restartedRequests;
-      await waitForRecoveries(this.recoverConnections(snapshot.connections));
+  /** Runs the connection listeners too, because only until it returns can the target refuse. */
+  async restore(bytes: Buffer): Promise<void> {
+    const snapshot = deserializeValue<Snapshot<Connections>>(bytes);
+    const { version, hookValue, movableTimers, isForced = false } = snapshot;
+    if (version !== 1 && version !== SNAPSHOT_VERSION) {
+      throw new Error(`unknown snapshot version ${version}`);
     }
-    await this.options.handleActivate?.(this.context, instance);
-    this.#restartRequests();
+    const { state = {}, restore } = this.options;
+    if (hookValue && !restore) throw new MoveRefusedError("the target lacks the option restore");
+    Object.assign(state, snapshot.state);
+    if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
+    this.#requests.suspendRequests(snapshot.restartedRequests);
+    const recovery = new Recovery(this.work, snapshot);
+    const callListeners = await this.restoreConnections(snapshot.connections, recovery);
+    for (const record of snapshot.windows ?? []) this.getWindow(record[0])?.restoreWindow(record);
+    if (restore) await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
+    callListeners();
+    if (await recovery.waitForListeners(RESTORE_TIMEOUT_MS)) recovery.verifyConnections(true);
+    else this.#lateRecovery = recovery;
   }
 
-  handleFreeze(): void {
-    this.work.setFreezing(true);
+  async handleActivate(instance: InstanceInfo): Promise<void> {
+    // Input must wait for the listeners, which may not have subscribed to it yet.
+    await this.#lateRecovery?.waitForListeners(RECOVERY_TIMEOUT_MS);
+    this.#lateRecovery?.verifyConnections(false);
+    this.#lateRecovery = undefined;
+    this.#parts?.forgetKeys();
+    this.#timers.startInitialTimers();
+    for (const timer of this.work.listTimers()) timer.resumeTimer();
+    await this.work.backgroundOwner.callFunction(() =>
+      this.options.handleActivate?.(this.context, instance),
+    );
+    this.#requests.resumeRequests();
   }
 
   handleAbort(): void {
-    this.work.setFreezing(false);
-    this.#restartRequests();
+    this.#gate.endPause();
+    this.#parts?.forgetKeys();
+    this.#uncopiedKeys.clear();
+    for (const endOperation of this.#unmovableValues.splice(0)) endOperation();
+    for (const timer of this.work.listTimers()) timer.resumeTimer();
+    this.#requests.resumeRequests();
   }
 
   handleWebSocketUpgrade(stream: number, request: HttpRequest): void {
-    this.#startRequest(["upgrade", stream, request]);
+    this.#requests.handleRequest(["upgrade", stream, request], this.canRequestWait(request));
   }
 
   handleHttpRequest(stream: number, request: HttpRequest, body: Buffer): void {
-    this.#startRequest(["request", stream, request, body]);
+    this.#requests.handleRequest(["request", stream, request, body], this.canRequestWait(request));
   }
 
   handleHttpClose(stream: number, reason: CloseReason): void {
-    const connection = this.#httpConnections.get(stream);
-    if (connection) abandonConnection(connection);
-    else this.handleClose(stream, { ...reason, code: 1006 });
+    if (!this.#requests.handleClose(stream)) this.handleClose(stream, { ...reason, code: 1006 });
   }
 
   handleWritable(stream: number): void {
-    this.#httpConnections.get(stream)?.handleWritable();
+    (
+      this.output.waitingWindows.get(stream) ?? this.#requests.getConnection(stream)
+    )?.handleWritable();
+  }
+
+  handleTimer(key: number): void {
+    this.#timers.handleTimer(key, this.work);
   }
 
   protected dispatchRequest(type: RequestEvent[0], connection: HttpConnection): void {
-    const values =
-      type === "upgrade" ? [connection, Buffer.alloc(0)] : [connection.createResponse()];
-    if (this.httpServer.listenerCount(type) === 0) this.refuseRequest(connection, 404);
-    this.work.emitEvent(this.httpServer, type, [connection.message, ...values], {
-      terminate: () => this.refuseRequest(connection, 500),
-    });
+    emitRequest(this.httpServer, type, connection);
   }
 
-  protected refuseRequest(connection: HttpConnection, status: number): void {
-    if (connection.phase === "head") this.context.respond(connection.stream, status);
-    if (connection.phase === "body") this.context.reset(connection.stream);
-    abandonConnection(connection);
+  /** Returns whether a move may hold `request` back. */
+  protected canRequestWait(_request: HttpRequest): boolean {
+    return true;
   }
 
-  #startRequest(event: RequestEvent): void {
-    const [type, stream, request, body] = event;
-    const connection = new HttpConnection(this.output, stream, request, body);
-    const endTracking = this.work.trackRequest(() => {
-      // Only a safe method may run twice (RFC 9110, section 9.2.1).
-      if (request.method !== "GET" || connection.phase !== "head") {
-        return this.refuseRequest(connection, 503);
-      }
-      this.#restartedRequests.push(event);
-      abandonConnection(connection);
-    });
-    connection.handleDetach = () => {
-      this.#httpConnections.delete(stream);
-      endTracking();
+  /** Returns whether output waits in the adapter for a client to ask for it. */
+  protected hasUnsentOutput(): boolean {
+    return false;
+  }
+
+  /** Makes `finishService` follow the output that the adapter still holds. */
+  #delayFinish(): void {
+    const finishService = this.context.finishService.bind(this.context);
+    const finishAfterOutput = () => {
+      this.output.flushText();
+      finishService();
     };
-    this.#httpConnections.set(stream, connection);
-    this.dispatchRequest(type, connection);
+    this.context.finishService = () => {
+      if (!this.hasUnsentOutput()) return finishAfterOutput();
+      const endOperation = this.work.startOperation(this.work.serviceOwner, "finishService");
+      waitForBlockers(() => this.hasUnsentOutput() || undefined, FINISH_TIMEOUT_MS)
+        .then(finishAfterOutput)
+        .catch((error) => console.error("finishService failed:", error))
+        .finally(endOperation);
+    };
   }
 
-  #restartRequests(): void {
-    for (const event of this.#restartedRequests.splice(0)) this.#startRequest(event);
-  }
-}
-
-/** Tells the application that the client has left. */
-function abandonConnection(connection: HttpConnection): void {
-  connection.detachStream().destroy().message.destroy();
-}
-
-/** Input must wait for the listeners, which may not have subscribed to it yet. */
-async function waitForRecoveries(recoveries: Recovery[]): Promise<void> {
-  if (recoveries.length === 0) return;
-  const unfinished = new Set(recoveries);
-  await new Promise<void>((resolve) => {
-    const timer = setTimeout(resolve, RECOVERY_TIMEOUT_MS);
-    for (const recovery of recoveries) {
-      recovery[1].then(() => {
-        unfinished.delete(recovery);
-        if (unfinished.size > 0) return;
-        clearTimeout(timer);
-        resolve();
-      });
+  /** Also has V8 compile the code of the snapshot ahead of the pause. */
+  #findUnmovableValues(): void {
+    for (const [owner, value] of this.listConnectionValues()) {
+      const problem = findProblem(value);
+      if (!problem) continue;
+      this.#unmovableValues.push(
+        this.work.startOperation(owner, `a property (${problem})`, "permanent"),
+      );
     }
-  });
-  for (const [connection] of unfinished) {
-    console.error(`closing a connection whose listener has run for ${RECOVERY_TIMEOUT_MS} ms`);
-    connection.terminate();
   }
 }

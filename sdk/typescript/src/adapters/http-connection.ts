@@ -6,11 +6,23 @@ import { Duplex } from "node:stream";
 
 import type { HttpRequest } from "../service.js";
 import type { Output } from "./output.js";
+import { collectProperties, takeUnmovableProperties } from "./serialization.js";
+import { Owner } from "./work/owner.js";
+import type { PendingWork } from "./work/pending-work.js";
 
 const HEAD_END = "\r\n\r\n";
 const FRAMING_HEADER = /^(connection|keep-alive|transfer-encoding|upgrade|sec-websocket-accept):/i;
 /** After this much of a body, the writer waits until the client's backlog is empty. */
 const WINDOW_BYTES = 256 << 10;
+
+/** The properties of a request that are not the application's. */
+const REQUEST_KEYS = new Set([
+  ...Object.keys(new IncomingMessage(new Duplex() as Socket)),
+  ...["_events", "_eventsCount", "_maxListeners", "_query", "res", "recovered"],
+]);
+
+/** What the application has set on a request: the values that move, and the names of the others. */
+export type RequestProperties = [values: object, unmovableNames: string[]];
 
 export class HttpConnection extends Duplex {
   readonly remoteAddress: string;
@@ -20,6 +32,11 @@ export class HttpConnection extends Duplex {
   /** In the phase "detached", writes are discarded and the stream belongs to other code. */
   phase: "head" | "body" | "detached" = "head";
   handleDetach?: () => void;
+  readonly owner: Owner;
+  /** The properties of the request that the target must set again. */
+  missingProperties: string[] = [];
+  /** Defined while a target passes the upgrade to the application again. */
+  #handleReplayEnd?: (problem?: string) => void;
   #head = Buffer.alloc(0);
   #hasResponseObject = false;
   #windowBytes = WINDOW_BYTES;
@@ -27,11 +44,18 @@ export class HttpConnection extends Duplex {
 
   constructor(
     private readonly output: Output,
+    work: PendingWork,
     readonly stream: number,
     readonly request: HttpRequest,
     readonly body: Buffer = Buffer.alloc(0),
   ) {
     super({ read() {} });
+    this.owner = new Owner(work, {
+      key: stream,
+      description: `the ${request.method} request of ${request.client_address}`,
+      terminate: () => this.refuseRequest(500),
+      interrupt: () => this.refuseRequest(503),
+    });
     const portIndex = request.client_address.lastIndexOf(":");
     this.remoteAddress = request.client_address.slice(0, portIndex).replace(/^\[|\]$/g, "");
     this.remotePort = Number(request.client_address.slice(portIndex + 1));
@@ -67,7 +91,47 @@ export class HttpConnection extends Duplex {
   detachStream(): this {
     if (this.phase !== "detached") this.handleDetach?.();
     this.phase = "detached";
+    this.owner.isRestartable = false;
     return this;
+  }
+
+  refuseRequest(status: number): void {
+    if (this.phase === "head") this.output.flushText().respond(this.stream, status);
+    if (this.phase === "body") this.output.flushText().reset(this.stream);
+    if (this.phase !== "detached") this.abandonRequest();
+    this.#endReplay(`gets status ${status} on the target`);
+  }
+
+  /** Tells the application that the client has left. */
+  abandonRequest(): this {
+    this.detachStream().destroy().message.destroy();
+    return this;
+  }
+
+  snapshotProperties(): RequestProperties | undefined {
+    const values = collectProperties(this.message, REQUEST_KEYS);
+    return values && [values, takeUnmovableProperties(values)];
+  }
+
+  restoreProperties([values, unmovableNames]: RequestProperties = [{}, []]): void {
+    Object.assign(this.message, values, { recovered: true });
+    this.missingProperties = unmovableNames;
+  }
+
+  /** Calls `handleEnd` after `finishReplay`, or once the application refuses the request. */
+  startReplay(handleEnd: (problem?: string) => void): void {
+    this.#handleReplayEnd = handleEnd;
+  }
+
+  finishReplay(): void {
+    const name = this.missingProperties.find((name) => !(name in this.message));
+    this.#endReplay(name && `has the request property "${name}", which cannot move`);
+  }
+
+  #endReplay(problem?: string): void {
+    const handleEnd = this.#handleReplayEnd;
+    this.#handleReplayEnd = undefined;
+    handleEnd?.(problem);
   }
 
   handleWritable(): void {
@@ -84,6 +148,8 @@ export class HttpConnection extends Duplex {
 
   override _write(chunk: Buffer, _: string, callback: (error?: Error) => void): void {
     let body = chunk;
+    const status = this.#handleReplayEnd && /^HTTP\/1\.1 ([2-5]\d\d)/.exec(`${chunk}`)?.[1];
+    if (status) this.#endReplay(`gets status ${status} on the target`);
     try {
       if (this.phase === "head") body = this.#writeHead(chunk);
     } catch (error) {
@@ -105,6 +171,7 @@ export class HttpConnection extends Duplex {
 
   /** Closing the socket ends a response that was written directly, and truncates any other. */
   #endStream(): void {
+    this.#endReplay("is closed by the target's upgrade listener");
     if (this.phase === "detached") return;
     const context = this.output.flushText();
     if (this.phase === "body" && !this.#hasResponseObject) context.finish(this.stream);
@@ -130,6 +197,7 @@ export class HttpConnection extends Duplex {
     } else {
       this.output.flushText().startResponse(this.stream, status, headers);
       this.phase = "body";
+      this.owner.isRestartable = false;
     }
     return rest;
   }

@@ -1,11 +1,16 @@
 /** Turns a framework's loop over the recipients of one message into one broadcast command. */
 
 import type { Context } from "../context.js";
+import type { SendWindow } from "./send-window.js";
 
 export class Output {
+  /** By stream, the windows that await a `Writable`. */
+  readonly waitingWindows = new Map<number, SendWindow>();
   #streams: number[] = [];
   #prefix = "";
   #text = "";
+  /** The windows whose request follows the text, so that it does not split a broadcast. */
+  #fullWindows: SendWindow[] = [];
   #isFlushQueued = false;
 
   constructor(private readonly context: Context) {}
@@ -18,12 +23,13 @@ export class Output {
       this.#prefix = prefix;
     }
     this.#streams.push(stream);
-    if (this.#isFlushQueued) return;
-    this.#isFlushQueued = true;
-    queueMicrotask(() => {
-      this.#isFlushQueued = false;
-      this.flushText();
-    });
+    this.#queueFlush();
+  }
+
+  requestWritable(window: SendWindow): void {
+    this.waitingWindows.set(window.stream, window);
+    this.#fullWindows.push(window);
+    this.#queueFlush();
   }
 
   /** Returns the context, for a command that must follow all earlier text. */
@@ -34,5 +40,19 @@ export class Output {
     if (streams.length === 1) this.context.send(streams[0], this.#prefix + this.#text);
     else this.context.broadcast(streams, this.#prefix + this.#text);
     return this.context;
+  }
+
+  #queueFlush(): void {
+    if (this.#isFlushQueued) return;
+    this.#isFlushQueued = true;
+    queueMicrotask(() => {
+      this.#isFlushQueued = false;
+      if (this.context.state.phase === "stopped") return;
+      this.flushText();
+      for (const window of this.#fullWindows.splice(0)) {
+        window.requestedBytes = window.unconfirmedBytes;
+        this.context.requestWritable(window.stream);
+      }
+    });
   }
 }

@@ -2,44 +2,157 @@
 
 import { deserialize, serialize } from "node:v8";
 
-const COLLECTION_CLASSES = [Array, Map, Set];
+import { MoveRefusedError } from "../holds.js";
+
+const CONTAINER_CLASSES = [Object, Array, Map, Set];
 const LEAF_CLASSES = [Date, RegExp, ArrayBuffer];
+/** V8's serializer is recursive, and a client can send a value that overflows its stack. */
+const MAX_DIRECT_DEPTH = 256;
+/** Precedes a flattened value. V8's own output starts with 0xff. */
+const FLAT_TAG = 0;
+
+/** A container whose child containers are replaced by `[index]`, an index among the nodes. */
+type FlatNode = object;
 
 /** Throws for a function or a class instance, whose methods the target would lack. */
-export function serializeValue(value: unknown): Buffer {
-  checkValue(value);
-  return serialize(value);
+export function serializeValue(value: unknown, name?: string): Buffer {
+  if (checkValue(value, name) <= MAX_DIRECT_DEPTH) return serialize(value);
+  return Buffer.concat([Buffer.of(FLAT_TAG), serialize(flattenValue(value as object))]);
 }
 
 export function deserializeValue<T>(bytes: Buffer): T {
-  return deserialize(bytes);
+  if (bytes[0] !== FLAT_TAG) return deserialize(bytes);
+  const nodes: FlatNode[] = deserialize(bytes.subarray(1));
+  for (const node of nodes) {
+    replaceChildren(node, (child) => (Array.isArray(child) ? nodes[child[0]] : child));
+  }
+  return nodes[0] as T;
 }
 
 /**
- * Returns the properties that the application has set on `socket`. Functions and timers are omitted,
- * because the connection listener sets them again.
+ * Returns the properties that the application has set on `socket`, or undefined if there are none.
+ * Functions and timers are omitted, because the connection listener sets them again.
  */
-export function collectProperties(socket: object, frameworkKeys: ReadonlySet<string>): object {
-  const properties: Record<string, unknown> = {};
+export function collectProperties(
+  socket: object,
+  frameworkKeys: ReadonlySet<string>,
+): Record<string, unknown> | undefined {
+  let properties: Record<string, unknown> | undefined;
   for (const key of Object.keys(socket)) {
     if (frameworkKeys.has(key)) continue;
     const value = Reflect.get(socket, key);
-    if (typeof value !== "function" && typeof value?.hasRef !== "function") properties[key] = value;
+    if (typeof value === "function" || typeof value?.hasRef === "function") continue;
+    properties ??= {};
+    properties[key] = value;
   }
   return properties;
 }
 
-/** Throws if `value` cannot move. `name` is the nearest property name. */
-export function checkValue(value: unknown, name = "state", visited = new Set()): void {
-  if (typeof value === "function") throw new TypeError(`cannot move "${name}": it is a function`);
-  if (typeof value !== "object" || value === null || visited.has(value)) return;
-  visited.add(value);
-  const prototype = Object.getPrototypeOf(value);
-  if (prototype === Object.prototype || prototype === null) {
-    for (const key in value) checkValue(value[key as keyof object], key, visited);
-  } else if (COLLECTION_CLASSES.includes(prototype.constructor)) {
-    for (const item of value as Iterable<unknown>) checkValue(item, name, visited);
-  } else if (!ArrayBuffer.isView(value) && !LEAF_CLASSES.includes(prototype.constructor)) {
-    throw new TypeError(`cannot move "${name}": it has an instance of ${value.constructor?.name}`);
+/** Deletes the `properties` that cannot move, and returns their names. */
+export function takeUnmovableProperties(properties: Record<string, unknown> = {}): string[] {
+  const names = Object.keys(properties).filter((name) => findProblem(properties[name]));
+  for (const name of names) delete properties[name];
+  return names;
+}
+
+/** Returns why `value` cannot move. */
+export function findProblem(value: unknown): string | undefined {
+  try {
+    checkValue(value);
+  } catch (error) {
+    return (error as Error).message;
   }
+}
+
+/** Throws if `value` cannot move. Returns the depth that a depth-first serializer reaches. */
+export function checkValue(value: unknown, rootName = "state"): number {
+  const visited = new Set<object>();
+  const stack: Iterator<unknown>[] = [[value].values()];
+  /** The keys of each level of `stack` that is a plain object, and how many of them were visited. */
+  const levels: ({ keys: string[]; count: number } | undefined)[] = [undefined];
+  const refuseValue = (problem: string) => {
+    const level = levels.filter((it) => it !== undefined).at(-1);
+    return new MoveRefusedError(
+      `cannot move "${level?.keys[level.count - 1] ?? rootName}": ${problem}`,
+    );
+  };
+  let maxDepth = 0;
+  while (stack.length > 0) {
+    const { done, value: item } = stack[stack.length - 1].next();
+    if (done) {
+      stack.pop();
+      levels.pop();
+      continue;
+    }
+    const level = levels[levels.length - 1];
+    if (level) level.count++;
+    if (typeof item !== "object") {
+      if (typeof item === "function" || typeof item === "symbol") {
+        throw refuseValue(`it is a ${typeof item}`);
+      }
+      continue;
+    }
+    if (item === null || visited.has(item)) continue;
+    visited.add(item);
+    const itemClass = getClass(item);
+    if (itemClass === Object) {
+      stack.push(Object.values(item).values());
+      levels.push({ keys: Object.keys(item), count: 0 });
+    } else if (isContainer(item)) {
+      stack.push((item as Iterable<unknown>)[Symbol.iterator]());
+      levels.push(undefined);
+    } else if (!ArrayBuffer.isView(item) && !LEAF_CLASSES.includes(itemClass as never)) {
+      throw refuseValue(`it has an instance of ${(item as object).constructor?.name}`);
+    }
+    if (stack.length > maxDepth) maxDepth = stack.length;
+  }
+  return maxDepth;
+}
+
+function getClass(value: object): unknown {
+  const prototype = Object.getPrototypeOf(value);
+  if (prototype === Object.prototype || prototype === null) return Object;
+  return prototype.constructor === Object ? undefined : prototype.constructor;
+}
+
+function isContainer(value: unknown): boolean {
+  return (
+    typeof value === "object" &&
+    value !== null &&
+    CONTAINER_CLASSES.includes(getClass(value) as never)
+  );
+}
+
+function flattenValue(root: object): FlatNode[] {
+  const indexes = new Map([[root, 0]]);
+  const nodes: FlatNode[] = [];
+  for (const container of indexes.keys()) {
+    const node = copyContainer(container);
+    nodes.push(node);
+    replaceChildren(node, (child) => {
+      if (!isContainer(child)) return child;
+      const index = indexes.get(child as object) ?? indexes.size;
+      indexes.set(child as object, index);
+      return [index];
+    });
+  }
+  return nodes;
+}
+
+function copyContainer(container: object): object {
+  if (container instanceof Map) return new Map(container);
+  if (container instanceof Set) return new Set(container);
+  return Array.isArray(container) ? Object.assign(container.slice(), container) : { ...container };
+}
+
+function replaceChildren(node: FlatNode, replace: (child: unknown) => unknown): void {
+  if (node instanceof Map) {
+    const entries = [...node];
+    node.clear();
+    for (const [key, child] of entries) node.set(replace(key), replace(child));
+  } else if (node instanceof Set) {
+    const children = [...node];
+    node.clear();
+    for (const child of children) node.add(replace(child));
+  } else for (const [key, child] of Object.entries(node)) Reflect.set(node, key, replace(child));
 }

@@ -4,9 +4,10 @@ import { on, once } from "node:events";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import { io } from "socket.io-client";
 import { WebSocket } from "ws";
 
-const TIMEOUT_MS = 30_000;
+const TIMEOUT_MS = 20_000;
 const inputLines = createInterface({ input: process.stdin })[Symbol.asyncIterator]();
 
 export const address = process.argv.at(-1);
@@ -45,6 +46,31 @@ export async function recordSequence(name, numbers, count) {
   const index = numbers.findIndex((number, index) => number !== index);
   recordValues(name, index < 0 ? "complete" : `${numbers[index]} at index ${index}`);
   numbers.length = 0;
+}
+
+/** Returns a connected Socket.IO client. `received[name]` lists the first argument of each event. */
+export async function connectSocketIo(namespace, options = {}) {
+  const socket = io(`http://${address}${namespace}`, {
+    forceNew: true,
+    reconnection: false,
+    ackTimeout: TIMEOUT_MS,
+    ...options,
+  });
+  socket.received = new Proxy(
+    {},
+    {
+      get(lists, name) {
+        lists[name] ??= [];
+        return lists[name];
+      },
+    },
+  );
+  socket.onAny((name, value) => socket.received[name].push(value));
+  socket.on("disconnect", (reason) => recordValues("disconnect", namespace, reason));
+  await new Promise((resolve, reject) =>
+    socket.once("connect", resolve).once("connect_error", reject),
+  );
+  return socket;
 }
 
 /** Returns a WebSocket with the method `receive`, and the promise `closed`. */

@@ -1,6 +1,7 @@
 /** Routes requests to sessions. Engine.IO's own server runs its middlewares and checks first. */
 
 import type { ResponseHeaders } from "../../response-head.js";
+import type { HttpRequest } from "../../service.js";
 import type { HttpConnection } from "../http-connection.js";
 import type { Output } from "../output.js";
 import { getQuery, type InternalEngine, type InternalServer } from "./internals.js";
@@ -26,6 +27,8 @@ export class Engine {
   constructor(
     readonly io: InternalServer,
     readonly output: Output,
+    /** Whether ids derive from streams, so that the test kit can compare two instances. */
+    readonly hasPredictableIds: boolean,
   ) {
     this.options = io.engine.opts;
     this.#path = io.engine._computePath(this.options);
@@ -61,6 +64,18 @@ export class Engine {
     return getQuery(message).transport !== undefined;
   }
 
+  continuesSession({ path }: HttpRequest): boolean {
+    return path.startsWith(this.#path) && /[?&]sid=/.test(path);
+  }
+
+  /** Has the middlewares set the properties of a moved request again, such as its HTTP session. */
+  replayMiddlewares(connection: HttpConnection, handleEnd: (problem?: string) => void): void {
+    connection.startReplay(handleEnd);
+    this.io.engine._applyMiddlewares(connection.message, connection.createResponse(), (error) =>
+      error ? connection.refuseRequest(400) : connection.finishReplay(),
+    );
+  }
+
   async handleRequest(connection: HttpConnection, isUpgrade: boolean): Promise<void> {
     const { engine } = this.io;
     const { message } = connection;
@@ -81,8 +96,10 @@ export class Engine {
       return;
     }
     const { sid } = getQuery(message);
-    const id = sid || (await engine.generateId(message));
-    // The client has left, or a move will repeat the request.
+    const id =
+      sid ||
+      (this.hasPredictableIds ? `session-${connection.stream}` : await engine.generateId(message));
+    // The client has left.
     if (connection.phase !== "head") return;
     const headers = isUpgrade
       ? {}
@@ -115,10 +132,10 @@ export class Engine {
   }
 
   #createSession(connection: HttpConnection, id: string, isUpgrade: boolean): Session {
-    const { stream: key, request, message } = connection;
+    const { stream: key, request } = connection;
     const webSocket = isUpgrade ? key : undefined;
     const record = { key, id, request, webSocket, outbox: [], outboxBytes: 0, partialPacket: [] };
-    const session = new Session(this, record, message);
+    const session = new Session(this, record, connection);
     this.addSession(session);
     return session;
   }

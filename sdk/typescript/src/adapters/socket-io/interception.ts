@@ -4,11 +4,19 @@
  * in a move's pause. Servers without the adapter keep their behaviour.
  */
 
-import type { PendingWork } from "../pending-work.js";
-import type { Acknowledgements } from "./acknowledgements.js";
+import { type Listener, observeListeners } from "../work/listeners.js";
+import { Owner } from "../work/owner.js";
+import { AcknowledgementError, type PendingWork } from "../work/pending-work.js";
 import {
+  tolerateAcknowledgementErrors,
+  trackAcknowledgement,
+  trackBroadcast,
+} from "./acknowledgements.js";
+import {
+  Adapter,
   type Callback,
   Client,
+  type InternalAdapter,
   type InternalBroadcast,
   type InternalClient,
   type InternalServer,
@@ -16,22 +24,21 @@ import {
   Namespace,
   Socket,
 } from "./internals.js";
-import type { Session } from "./session.js";
+import { getOwner } from "./socket-connection.js";
 
 /** The packet types CONNECT and CONNECT_ERROR. */
 const CONNECT_ANSWERS = [0, 4];
-/** `handshake.auth` is the client's, and serializing a very deep one would abort every move. */
-const MAX_AUTH_DEPTH = 64;
 
 interface Observer {
   work: PendingWork;
-  acknowledgements: Acknowledgements;
   handleConnection(socket: InternalSocket): void;
 }
 
 const observers = new WeakMap<InternalServer, Observer>();
 /** By namespace, the function that ends the tracking of a client's unanswered CONNECT packet. */
 const pendingConnects = new WeakMap<InternalClient, Map<string, () => void>>();
+/** The `reject` functions of each socket's unanswered `emitWithAck` calls without a timeout. */
+const rejecters = new WeakMap<InternalSocket, Map<Callback, Callback>>();
 let isPatched = false;
 
 export function observeServer(io: InternalServer, observer: Observer): void {
@@ -43,15 +50,22 @@ export function observeServer(io: InternalServer, observer: Observer): void {
   observers.set(io, observer);
   if (isPatched) return;
   isPatched = true;
+  tolerateAcknowledgementErrors();
+  observeListeners(
+    Socket.prototype,
+    ["onAny", "prependAny", "onAnyOutgoing", "prependAnyOutgoing", "use"],
+    ["offAny", "offAnyOutgoing"],
+  );
   interceptConnects();
   interceptEvents();
   interceptAcknowledgements(Object.getPrototypeOf(io.local));
 }
 
-type ServerObject = { server: InternalServer } | InternalBroadcast;
+type ServerObject = { server: InternalServer } | InternalBroadcast | InternalAdapter;
 
 function getServer(object: ServerObject): InternalServer {
-  return "server" in object ? object.server : object.adapter.nsp.server;
+  if ("server" in object) return object.server;
+  return ("nsp" in object ? object : object.adapter).nsp.server;
 }
 
 type Method<T, K extends keyof T> = Extract<T[K], (...values: never[]) => unknown>;
@@ -75,26 +89,15 @@ function interceptMethod<T extends ServerObject, K extends keyof T>(
   } as T[K];
 }
 
-function trackCallback(work: PendingWork, session: Session, description: string): () => void {
-  return work.trackCallback(() => {
-    if (session.record.isClosed) return;
-    console.warn(`a move disconnects a client, because ${description} is still pending`);
-    session.terminate();
-  });
-}
-
-function exceedsDepth(value: unknown, maxDepth: number): boolean {
-  if (typeof value !== "object" || value === null) return false;
-  return maxDepth === 0 || Object.values(value).some((item) => exceedsDepth(item, maxDepth - 1));
-}
-
 /** Covers the matchers of dynamic namespaces and the middlewares, which all precede the answer. */
 function interceptConnects(): void {
   interceptMethod(Client.prototype, "connect", (client, values, { work }, connect) => {
-    if (exceedsDepth(values[1], MAX_AUTH_DEPTH)) return client.conn.terminate("parse error");
     const connects = pendingConnects.get(client) ?? new Map();
     connects.get(values[0])?.();
-    connects.set(values[0], trackCallback(work, client.conn, "a namespace's middleware"));
+    connects.set(
+      values[0],
+      work.startOperation(client.conn.owner, "a namespace's middleware", "callback"),
+    );
     pendingConnects.set(client, connects);
     connect.apply(client, values);
   });
@@ -106,6 +109,11 @@ function interceptConnects(): void {
     }
     sendPacket.apply(client, values);
   });
+  interceptMethod(Namespace.prototype, "run", (namespace, values, _, run) => {
+    const [socket] = values;
+    socket.conn.assignPredictableId(socket);
+    getOwner(socket).callFunction(run, namespace, values);
+  });
 }
 
 function interceptEvents(): void {
@@ -113,79 +121,129 @@ function interceptEvents(): void {
     const [name, socket] = values as [string, InternalSocket];
     if (name !== "connect" && name !== "connection") return emit.apply(namespace, values);
     if (name === "connect") observer.handleConnection(socket);
-    return observer.work.emitEvent(namespace, name, [socket], socket.conn);
+    observer.work.emitEvent(namespace, name, [socket], getOwner(socket), "setup");
   });
-  interceptMethod(Socket.prototype, "emitReserved", (socket, [name, ...values], observer) => {
+  interceptMethod(Namespace.prototype, "_onServerSideEmit", (namespace, [event], { work }) => {
+    work.emitEvent(namespace, event[0] as string, event.slice(1), work.serviceOwner);
+  });
+  interceptMethod(Socket.prototype, "emitReserved", (socket, [name, ...values], { work }) => {
+    const owner = getOwner(socket);
+    owner.hasInput = true;
     if (name === "disconnect") {
-      observer.acknowledgements.removeSocket(socket);
       socket.conn.markDirty();
+      work.releaseOwner(owner);
+      // A listener that awaited a disconnected client forever would block every move.
+      for (const reject of rejecters.get(socket)?.values() ?? []) {
+        reject(new AcknowledgementError("the client has disconnected"));
+      }
     }
-    return observer.work.emitEvent(socket, name, values, socket.conn);
+    work.emitEvent(socket, name, values, owner);
   });
-  // The original waits one more tick, in which a disconnect of the same batch would drop the event.
-  interceptMethod(Socket.prototype, "dispatch", (socket, [event], { work }) => {
-    if (socket.fns.length === 0) return emitClientEvent(work, socket, event);
-    const endTracking = trackCallback(work, socket.conn, "a socket's middleware");
-    socket.run(event, (error) => {
+  interceptMethod(Socket.prototype, "onevent", (socket, [{ id, data = [] }], { work }) => {
+    const owner = getOwner(socket);
+    owner.hasInput = true;
+    if (id !== undefined && id !== null) data.push(createAcknowledgement(socket, id, data));
+    const name = data[0] as string;
+    if (socket._anyListeners) {
+      for (const listener of [...socket._anyListeners])
+        work.callListener(listener, socket, name, data, owner);
+    }
+    // The original waits one more tick, in which a disconnect of the same batch would drop the event.
+    const emitEvent = () =>
+      socket.connected && work.emitEvent(socket, data[0] as string, data.slice(1), owner);
+    if (socket.fns.length === 0) return emitEvent();
+    const endOperation = work.startOperation(owner, "a middleware", "callback");
+    const handleResult = (error?: unknown) => {
+      endOperation();
       if (error) socket._onerror(error);
-      else emitClientEvent(work, socket, event);
-      endTracking();
-    });
+      else emitEvent();
+    };
+    work.callListener(socket.run, socket, name, [data, handleResult], owner);
   });
 }
 
-/** Tracks the acknowledgement that the client awaits, if the listeners end without sending it. */
-function emitClientEvent(work: PendingWork, socket: InternalSocket, event: unknown[]): void {
-  if (!socket.connected) return;
-  const name = event[0] as string;
-  const values = event.slice(1);
-  const acknowledge = values.at(-1);
-  if (typeof acknowledge !== "function" || socket.listenerCount(name) === 0) {
-    work.emitEvent(socket, name, values, socket.conn);
-    return;
-  }
-  let isAcknowledged = false;
-  let endTracking: (() => void) | undefined;
-  values[values.length - 1] = (...answer: unknown[]) => {
-    isAcknowledged = true;
+/** Returns the callback that answers the client. Until its call, it blocks a move. */
+function createAcknowledgement(socket: InternalSocket, id: number, event: unknown[]): Callback {
+  const acknowledge = socket.ack(id);
+  const isReachable =
+    socket.fns.length > 0 ||
+    socket._anyListeners?.some((listener) => canReadArgument(listener, event.length)) ||
+    socket
+      .listeners(event[0] as string)
+      .some((it) => canReadArgument(it as Listener, event.length - 1));
+  if (!isReachable || !socket.connected) return acknowledge;
+  const owner = getOwner(socket);
+  const endOperation = owner.work.startOperation(
+    owner,
+    "an acknowledgement that the client awaits",
+    "callback",
+  );
+  return (...answer) => {
+    endOperation();
     acknowledge(...answer);
-    endTracking?.();
   };
-  const startTracking = () => {
-    if (!isAcknowledged) endTracking = trackCallback(work, socket.conn, "its acknowledgement");
-  };
-  const completion = work.emitEvent(socket, name, values, socket.conn);
-  if (completion) completion.then(startTracking);
-  else startTracking();
+}
+
+/** Any client can ask for an acknowledgement of an event that has none. That must block no move. */
+function canReadArgument(listener: Listener, index: number): boolean {
+  return (
+    listener.length > index ||
+    /^[^)]*(\.\.\.|=(?!>))|\barguments\b|\[native code]/.test(`${listener}`)
+  );
 }
 
 function interceptAcknowledgements(broadcastPrototype: InternalBroadcast): void {
-  const rejecters = new WeakMap<Callback, Callback>();
   interceptMethod(Socket.prototype, "emitWithAck", (socket, values, _, emitWithAck) => {
     if (socket.flags.timeout !== undefined) return emitWithAck.apply(socket, values);
+    const socketRejecters = rejecters.get(socket) ?? new Map();
+    rejecters.set(socket, socketRejecters);
     return new Promise((resolve, reject) => {
-      rejecters.set(resolve, reject);
-      socket.emit(...values, resolve);
+      if (!socket.connected) return reject(new AcknowledgementError("the client has disconnected"));
+      const handleAnswer = (answer: unknown) => {
+        socketRejecters.delete(handleAnswer);
+        resolve(answer);
+      };
+      socketRejecters.set(handleAnswer, reject);
+      socket.emit(...values, handleAnswer);
     });
   });
-  interceptMethod(Socket.prototype, "registerAckCallback", (socket, values, observer, register) => {
-    const [id, callback] = values;
-    // Only a callback with a timeout has a parameter for an error.
-    const reject = socket.flags.timeout === undefined ? rejecters.get(callback) : callback;
-    const fail = (error: unknown) => {
-      if (reject) return reject(error);
-      if (!socket.connected) return;
-      console.error(`socket ${socket.id} has lost a callback without a timeout:`, error);
-      socket._onerror(error);
-    };
-    const owner = socket.flags.timeout === undefined ? socket : undefined;
-    register.call(socket, id, observer.acknowledgements.trackCallback(callback, fail, owner));
-  });
-  interceptMethod(broadcastPrototype, "emit", (broadcast, values, { acknowledgements }, emit) => {
+  interceptMethod(
+    Socket.prototype,
+    "registerAckCallback",
+    (socket, [id, callback], { work }, register) => {
+      // A callback with a timeout runs even if its client leaves, and has a parameter for an error.
+      if (socket.flags.timeout !== undefined) {
+        const owner = new Owner(work, getOwner(socket).connection);
+        return register.call(
+          socket,
+          id,
+          trackAcknowledgement(Object.assign(owner, { hasInput: true }), callback, callback),
+        );
+      }
+      register.call(
+        socket,
+        id,
+        socket.connected ? trackAcknowledgement(getOwner(socket), callback) : callback,
+      );
+    },
+  );
+  interceptMethod(broadcastPrototype, "emit", (broadcast, values, { work }, emit) => {
     if (typeof values.at(-1) === "function") {
       const callback = values.pop() as Callback;
-      values.push(acknowledgements.trackCallback(callback, (error) => callback(error, [])));
+      values.push(
+        trackAcknowledgement(work.serviceOwner, callback, (error) => callback(error, [])),
+      );
     }
     return emit.apply(broadcast, values);
+  });
+  interceptMethod(Adapter.prototype, "broadcastWithAck", (adapter, values, { work }, broadcast) => {
+    const [packet, options, ...callbacks] = values;
+    const timeoutMs = options.flags?.timeout;
+    broadcast.call(
+      adapter,
+      packet,
+      options,
+      ...trackBroadcast(work.serviceOwner, timeoutMs, ...callbacks),
+    );
   });
 }

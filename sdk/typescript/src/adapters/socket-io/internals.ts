@@ -4,6 +4,9 @@ import type { EventEmitter } from "node:events";
 import type { IncomingMessage, Server, ServerResponse } from "node:http";
 import { createRequire } from "node:module";
 
+import type { RedisClient } from "../../redis.js";
+import type { Listener } from "../work/listeners.js";
+import type { Owned } from "../work/owner.js";
 import type { Session } from "./session.js";
 
 export type Callback = (...values: unknown[]) => void;
@@ -38,19 +41,65 @@ export interface InternalServer {
   httpServer: Server;
   local: object;
   _nsps: Map<string, InternalNamespace>;
-  parentNsps: Map<
-    unknown,
-    { children: Set<InternalNamespace>; createChild(name: string): InternalNamespace }
-  >;
+  parentNsps: Map<unknown, InternalParent>;
+  parentNamespacesFromRegExp: Map<RegExp, InternalParent>;
+  encoder: { encode(packet: object): unknown[] };
+  _parser: { Decoder: new () => EventEmitter & { add(chunk: unknown): void } };
+  _checkNamespace(
+    name: string,
+    auth: unknown,
+    done: (namespace: InternalNamespace | false) => void,
+  ): void;
   of(name: string): InternalNamespace;
+}
+
+export interface InternalParent {
+  children: Set<InternalNamespace>;
+  createChild(name: string): InternalNamespace;
+}
+
+export interface LoggedPacket {
+  data: unknown[];
+}
+
+export interface InternalAdapter extends EventEmitter {
+  nsp: InternalNamespace;
+  rooms: Map<string, Set<string>>;
+  sids: Map<string, Set<string>>;
+  uid?: string;
+  /** With `connectionStateRecovery`. */
+  packets?: LoggedPacket[];
+  sessions?: Map<string, object>;
+  serverSideEmit: unknown;
+  broadcastWithAck(
+    packet: object,
+    options: { flags?: { timeout?: number } },
+    handleCount: (count: number) => void,
+    handleAnswer: Callback,
+  ): void;
+  close(): void;
+}
+
+/** Of `@socket.io/redis-adapter` 8. */
+export interface InternalRedisAdapter extends InternalAdapter {
+  pubClient: RedisClient;
+  subClient: RedisClient;
+  channel: string;
+  requestChannel: string;
+  friendlyErrorHandler(): void;
+  onmessage(pattern: null, channel: string, message: Buffer): void;
+  onrequest(channel: string, message: Buffer): Promise<void>;
 }
 
 export interface InternalNamespace extends EventEmitter {
   name: string;
   server: InternalServer;
   sockets: Map<string, InternalSocket>;
-  adapter: EventEmitter & Record<"rooms" | "sids", Map<string, Set<string>>>;
+  adapter: InternalAdapter;
   _ids: number;
+  _initAdapter(): void;
+  _onServerSideEmit(event: unknown[]): void;
+  run(socket: InternalSocket, done: Callback): void;
   emitReserved(name: string, ...values: unknown[]): unknown;
 }
 
@@ -66,7 +115,7 @@ export interface InternalClient {
   destroy(): void;
 }
 
-export interface InternalSocket extends EventEmitter {
+export interface InternalSocket extends EventEmitter, Owned {
   id: string;
   pid?: string;
   nsp: InternalNamespace;
@@ -74,13 +123,19 @@ export interface InternalSocket extends EventEmitter {
   client: InternalClient;
   conn: Session;
   rooms: Set<string>;
-  handshake: object;
+  handshake: { auth: unknown };
+  recovered: boolean;
   connected: boolean;
   flags: { timeout?: number };
   acks: Map<number, Callback>;
-  fns: unknown[];
+  fns: Listener[];
+  _anyListeners?: Listener[];
+  _anyOutgoingListeners?: Listener[];
+  offAny(listener: Listener): void;
+  offAnyOutgoing(listener: Listener): void;
+  ack(id: number): Callback;
+  onevent(packet: { id?: number; data?: unknown[] }): void;
   run(event: unknown[], done: Callback): void;
-  dispatch(event: unknown[]): void;
   emitReserved(name: string, ...values: unknown[]): unknown;
   emitWithAck(name: string, ...values: unknown[]): Promise<unknown>;
   registerAckCallback(id: number, callback: Callback): void;
@@ -88,11 +143,14 @@ export interface InternalSocket extends EventEmitter {
 }
 
 export interface InternalBroadcast {
-  adapter: { nsp: InternalNamespace };
+  adapter: InternalAdapter;
   emit(...values: unknown[]): unknown;
 }
 
 const requireFromSocketIo = createRequire(createRequire(import.meta.url).resolve("socket.io"));
+
+export const Adapter: { prototype: InternalAdapter } =
+  requireFromSocketIo("socket.io-adapter").Adapter;
 
 export const Client: {
   new (server: InternalServer, session: Session): InternalClient;

@@ -8,11 +8,14 @@ import type { IncomingMessage } from "node:http";
 
 import type { ResponseHeaders } from "../../response-head.js";
 import type { HttpRequest } from "../../service.js";
+import { BACKLOG_LIMIT_BYTES } from "../adapter-service.js";
+import type { HttpConnection } from "../http-connection.js";
+import { SendWindow } from "../send-window.js";
+import { type Connection, Owner } from "../work/owner.js";
 import type { Engine } from "./engine.js";
-import { Client, type InternalClient } from "./internals.js";
+import { Client, type InternalClient, type InternalSocket } from "./internals.js";
 
 const PACKET_SEPARATOR = "\x1e";
-const MAX_OUTBOX_BYTES = 4 << 20;
 
 enum Packet {
   Open = "0",
@@ -40,26 +43,51 @@ export interface SessionRecord {
   outboxBytes: number;
   /** The messages so far of a Socket.IO packet that lacks some of its binary attachments. */
   partialPacket: (string | Buffer)[];
+  /** Numbers the sockets' ids in the test kit. */
+  socketCount?: number;
   isAwaitingPong?: boolean;
   /** A closed session remains until its client has polled the close, or its timer expires. */
   isClosed?: boolean;
 }
 
-export class Session extends EventEmitter {
+export class Session extends EventEmitter implements Connection {
   readonly protocol = 4;
   readonly client: InternalClient;
+  /** Owns the work that precedes a socket. */
+  readonly owner: Owner;
+  #window?: SendWindow;
 
   constructor(
     private readonly engine: Engine,
     readonly record: SessionRecord,
-    readonly request: IncomingMessage,
+    readonly connection: HttpConnection,
   ) {
     super();
+    this.owner = new Owner(connection.owner.work, this);
     this.client = new Client(engine.io, this);
   }
 
   get id(): string {
     return this.record.id;
+  }
+
+  get key(): number {
+    return this.record.key;
+  }
+
+  get description(): string {
+    return `the session of ${this.record.request.client_address}`;
+  }
+
+  get request(): IncomingMessage {
+    return this.connection.message;
+  }
+
+  /** Undefined while the transport is polling. */
+  get window(): SendWindow | undefined {
+    const { webSocket } = this.record;
+    if (webSocket) this.#window ??= new SendWindow(this.engine.output, webSocket);
+    return this.#window;
   }
 
   get readyState(): string {
@@ -72,22 +100,25 @@ export class Session extends EventEmitter {
 
   get transport(): { name: string; writable: boolean } {
     const { webSocket, poll } = this.record;
-    return { name: webSocket ? "websocket" : "polling", writable: Boolean(webSocket ?? poll) };
+    const writable = webSocket ? this.window?.bufferedBytes === 0 : poll !== undefined;
+    return { name: webSocket ? "websocket" : "polling", writable };
   }
 
   write(data: string | Uint8Array | ArrayBuffer): void {
     const { webSocket, isClosed } = this.record;
     if (isClosed) return;
     if (typeof data === "string") this.#sendPacket(Packet.Message, data);
-    else if (webSocket) this.engine.output.flushText().send(webSocket, data);
-    else this.#sendPacket(Packet.Base64Message, encodeBase64(data));
+    else if (webSocket) {
+      this.engine.output.flushText().send(webSocket, data);
+      this.window?.recordOutput(data.byteLength);
+    } else this.#sendPacket(Packet.Base64Message, encodeBase64(data));
   }
 
   /** Closes the session after its output. */
   close(): void {
     if (this.record.isClosed) return;
     this.#reportClose("forced close");
-    if (this.transport.writable) this.terminate();
+    if (this.record.webSocket || this.record.poll) this.terminate();
     else this.#setHeartbeatTimer(this.engine.options.pingTimeout);
   }
 
@@ -101,7 +132,16 @@ export class Session extends EventEmitter {
     this.#cancelProbe();
     this.#reportClose(reason);
     context.cancelTimer(this.record.key);
+    this.#window?.closeWindow();
+    this.owner.work.releaseOwner(this.owner);
     this.engine.removeSession(this);
+  }
+
+  /** Closes the session for a forced move. The stock client reconnects. */
+  interrupt(): void {
+    const { webSocket } = this.record;
+    if (webSocket) this.markDirty().interrupt(webSocket);
+    this.terminate("transport close");
   }
 
   /** Marks the session's part dirty, and returns the context for the command of that change. */
@@ -109,6 +149,15 @@ export class Session extends EventEmitter {
     const context = this.engine.output.flushText();
     context.markDirty(this.record.key);
     return context;
+  }
+
+  /** In the test kit, replaces the random ids of a new `socket`. */
+  assignPredictableId(socket: InternalSocket): void {
+    if (!this.engine.hasPredictableIds || socket.recovered) return;
+    this.record.socketCount = (this.record.socketCount ?? 0) + 1;
+    this.markDirty();
+    socket.id = `socket-${this.key}-${this.record.socketCount}`;
+    socket.pid &&= `private-${socket.id}`;
   }
 
   sendHandshake(): void {
@@ -159,10 +208,10 @@ export class Session extends EventEmitter {
     else this.#deliverData(Buffer.from(message));
   }
 
-  handleClose(stream: number): void {
+  handleClose(stream: number, reason: string): void {
     const { webSocket, poll, probe } = this.record;
     if (stream === probe?.stream) this.#cancelProbe();
-    else if (stream === webSocket || stream === poll?.stream) this.terminate("transport close");
+    else if (stream === webSocket || stream === poll?.stream) this.terminate(reason);
   }
 
   handleTimer(key: number): void {
@@ -234,11 +283,12 @@ export class Session extends EventEmitter {
     const { record } = this;
     if (record.webSocket) {
       this.engine.output.sendText(record.webSocket, data, type);
+      this.window?.recordOutput(data.length);
       return;
     }
     record.outbox.push(type + data);
     record.outboxBytes += Buffer.byteLength(data) + type.length + PACKET_SEPARATOR.length;
-    if (record.outboxBytes > MAX_OUTBOX_BYTES) this.terminate();
+    if (record.outboxBytes > BACKLOG_LIMIT_BYTES) this.terminate();
     else this.#answerPoll();
   }
 

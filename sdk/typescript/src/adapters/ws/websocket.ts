@@ -1,15 +1,35 @@
 /** A `WebSocket` of the `ws` package whose frames the sidecar reads and writes. */
 
-import type { EventEmitter } from "node:events";
+import { EventEmitter, on } from "node:events";
+import { createRequire } from "node:module";
 
 import { WebSocket } from "ws";
 
 import type { CloseReason } from "../../service.js";
-import { normalizePayload } from "../../values.js";
-import type { AdapterService } from "../adapter-service.js";
+import { checkCloseCode, normalizePayload } from "../../values.js";
 import type { HttpConnection } from "../http-connection.js";
+import type { Output } from "../output.js";
+import { SendWindow } from "../send-window.js";
+import { getFunctionKey } from "../work/function-key.js";
+import {
+  type Listener,
+  type ListenerSet,
+  listStringEvents,
+  observeListeners,
+} from "../work/listeners.js";
+import { type Connection, getCurrentOwner, OWNER, type Owner } from "../work/owner.js";
 
 type Callback = (error?: Error) => void;
+type SendOptions = { binary?: boolean; fin?: boolean };
+
+const NO_STATUS_CODE = 1005;
+const MAX_REASON_BYTES = 123;
+/** The servers of these protocols keep each connection's subscriptions in closures. */
+const UNMOVABLE_PROTOCOLS = ["graphql-transport-ws", "graphql-ws"];
+
+const requireFromWs = createRequire(createRequire(import.meta.url).resolve("ws"));
+const { kForOnEventAttribute, kListener } = requireFromWs("./lib/constants.js");
+const ITERATOR_LISTENER_KEY = getIteratorListenerKey();
 
 /** The fields behind the getters of `WebSocket`, which its type declarations omit. */
 const BaseWebSocket = WebSocket as unknown as new (
@@ -20,6 +40,8 @@ const BaseWebSocket = WebSocket as unknown as new (
   _readyState: number;
   _protocol: string;
   _paused: boolean;
+  _closeFrameSent: boolean;
+  _closeFrameReceived: boolean;
   binaryType: string;
 };
 
@@ -27,107 +49,314 @@ export class MovableWebSocket extends BaseWebSocket {
   /** Whether the connection was opened in an earlier process. */
   recovered = false;
   _connection!: HttpConnection;
-  readonly #service: AdapterService<unknown>;
-  readonly #maxPayloadBytes: number;
+  _window!: SendWindow;
+  [OWNER]!: Owner;
+  /** The message so far of `send` with `fin: false`. */
+  #fragments?: { chunks: Buffer[]; isBinary: boolean; endOperation(): void };
+  #endPause?: () => void;
+  readonly #output: Output;
+  _options: { maxPayload?: number; autoPong?: boolean };
+  readonly #handleClosed: (stream: number) => void;
 
-  constructor(service: AdapterService<unknown>, maxPayloadBytes = 0) {
+  constructor(
+    output: Output,
+    options: { maxPayload?: number; autoPong?: boolean },
+    handleClosed: (stream: number) => void,
+  ) {
     super(null, undefined, {});
-    this.#service = service;
-    this.#maxPayloadBytes = maxPayloadBytes || Infinity;
+    this.#output = output;
+    this._options = options;
+    this.#handleClosed = handleClosed;
   }
 
-  /** `WebSocketServer` calls this once it has written the response. */
+  /** `WebSocketServer` calls this once it has written the response, and again in a replay. */
   setSocket(connection: HttpConnection): void {
+    if (this._connection) return;
+    const { owner, stream } = connection;
     this._connection = connection;
+    this._window = new SendWindow(this.#output, stream);
     this._readyState = WebSocket.OPEN;
     // Applications read the client's address from this field.
     Reflect.set(this, "_socket", connection);
-  }
-
-  /** The sidecar holds the backlog, and resets a client at its limit. */
-  get bufferedAmount(): number {
-    return 0;
-  }
-
-  send(data: unknown, options?: { binary?: boolean; fin?: boolean } | Callback, done?: Callback) {
-    const callback = typeof options === "function" ? options : done;
-    if (this._readyState !== WebSocket.OPEN) {
-      const message = `WebSocket is not open: readyState ${this._readyState}`;
-      if (callback) process.nextTick(callback, new Error(message));
-      return;
+    this[OWNER] = owner;
+    owner.connection = new WebSocketConnection(this);
+    if (UNMOVABLE_PROTOCOLS.includes(this._protocol)) {
+      owner.work.startOperation(owner, `the ${this._protocol} session`, "permanent");
     }
-    const payload = normalizePayload(typeof data === "number" ? String(data) : data);
-    const { binary = typeof payload !== "string", fin = true } = Object(options);
-    if (!fin) throw new TypeError("the option fin: false is not supported; send whole messages");
-    const { output } = this.#service;
-    const { stream } = this._connection;
-    if (binary) output.flushText().send(stream, toBuffer(payload));
-    else output.sendText(stream, typeof payload === "string" ? payload : `${toBuffer(payload)}`);
-    if (callback) process.nextTick(callback);
   }
 
-  close(code = 1000, reason: string | Buffer = ""): void {
+  get bufferedAmount(): number {
+    return this._window.bufferedBytes;
+  }
+
+  send(data: unknown, options?: SendOptions | Callback, done?: Callback): void {
+    const callback = typeof options === "function" ? options : done;
+    if (!this.#checkOpen(callback)) return;
+    let payload = convertData(data);
+    let { binary = typeof payload !== "string", fin = true } = Object(options) as SendOptions;
+    if (!fin || this.#fragments) {
+      const fragments = this.#addFragment(payload, binary);
+      if (!fin) {
+        this.#finishSend(0, callback);
+        return;
+      }
+      fragments.endOperation();
+      this.#fragments = undefined;
+      [payload, binary] = [Buffer.concat(fragments.chunks), fragments.isBinary];
+    }
+    const { stream } = this._connection;
+    if (binary) this.#output.flushText().send(stream, toBuffer(payload));
+    else
+      this.#output.sendText(stream, typeof payload === "string" ? payload : `${toBuffer(payload)}`);
+    this.#finishSend(payload.length, callback);
+  }
+
+  ping(...values: unknown[]): void {
+    this.#sendControlFrame("sendPing", values);
+  }
+
+  pong(...values: unknown[]): void {
+    this.#sendControlFrame("sendPong", values);
+  }
+
+  close(code?: number, reason: string | Buffer = ""): void {
     if (this._readyState !== WebSocket.OPEN) return;
-    this.#markDirty().closeWebSocket(this._connection.stream, code, reason.toString());
+    if (code !== undefined) checkCloseCode(code);
+    const text = code === undefined ? "" : `${Buffer.from(reason ?? "")}`;
+    if (Buffer.byteLength(text) > MAX_REASON_BYTES) {
+      throw new RangeError(`The message must not be greater than ${MAX_REASON_BYTES} bytes`);
+    }
+    this._markDirty().closeWebSocketUnchecked(
+      this._connection.stream,
+      code ?? NO_STATUS_CODE,
+      text,
+    );
     this._readyState = WebSocket.CLOSING;
   }
 
   terminate(): void {
     if (this._readyState === WebSocket.CLOSED) return;
-    this.#markDirty().reset(this._connection.stream);
+    this._markDirty().reset(this._connection.stream);
     this._readyState = WebSocket.CLOSING;
   }
 
   pause(): void {
-    this.#markDirty().pauseReading(this._connection.stream);
+    if (this._readyState === WebSocket.CLOSED || this._paused) return;
+    this._markDirty().pauseReading(this._connection.stream);
     this._paused = true;
+    const owner = this[OWNER];
+    if (owner.hasIterator)
+      this.#endPause = owner.work.startOperation(owner, "a stream's unread input");
   }
 
   resume(): void {
-    this.#markDirty().resumeReading(this._connection.stream);
+    if (this._readyState === WebSocket.CLOSED || !this._paused) return;
+    this._markDirty().resumeReading(this._connection.stream);
     this._paused = false;
+    this.#endPause?.();
   }
 
-  /** The sidecar's own pings close a dead connection, so an open one counts as having answered. */
-  ping(...values: unknown[]): void {
-    const [data] = values;
-    const payload = Buffer.from(typeof data === "string" || Buffer.isBuffer(data) ? data : "");
-    this.pong(...values);
-    if (this._readyState === WebSocket.OPEN)
-      process.nextTick(() => this.#emitEvent("pong", payload));
+  /** The wrapper of `ws` drops the promise of `handler`. */
+  addEventListener(
+    type: string,
+    handler: Listener | { handleEvent: Listener },
+    options = {},
+  ): void {
+    const isHandler = (wrapper: object) =>
+      Reflect.get(wrapper, kListener) === handler && !Reflect.get(wrapper, kForOnEventAttribute);
+    if (!Reflect.get(options, kForOnEventAttribute) && this.listeners(type).some(isHandler)) return;
+    const callHandler = (event: unknown) => {
+      const [listener, self] =
+        "handleEvent" in handler ? [handler.handleEvent, handler] : [handler, this];
+      this[OWNER].work.callListener(listener, self, type, [event], this[OWNER]);
+    };
+    Reflect.apply(WebSocket.prototype.addEventListener, this, [type, callHandler, options]);
+    const wrapper = this.listeners(type).find((it) => Reflect.get(it, kListener) === callHandler);
+    if (wrapper) Reflect.set(wrapper, kListener, handler);
   }
 
-  pong(...values: unknown[]): void {
-    const callback = values.at(-1);
-    if (typeof callback === "function") process.nextTick(callback);
+  override on(event: string | symbol, listener: (...values: unknown[]) => void): this {
+    if (event === "message" && isIteratorListener(listener)) this[OWNER].hasIterator = true;
+    return super.on(event, listener);
+  }
+
+  override removeListener(event: string | symbol, listener: (...values: unknown[]) => void): this {
+    if (event === "message" && isIteratorListener(listener)) this.#endIteration();
+    return super.removeListener(event, listener);
   }
 
   _handleMessage(message: string | Buffer): void {
     const data = Buffer.from(message);
-    if (data.length > this.#maxPayloadBytes) {
+    // The sidecar's limit is the highest of all servers.
+    if (data.length > (this._options.maxPayload || Infinity)) {
       this.close(1009);
-      this.#emitEvent("error", new RangeError("Max payload size exceeded"));
+      this.#emitSizeError();
     } else if (typeof message === "string") this.#emitEvent("message", data, false);
     else this.#emitEvent("message", convertBinary(data, this.binaryType), true);
   }
 
-  _handleClose({ code, reason }: CloseReason): void {
+  _handlePing(data: Buffer): void {
+    if (this._options.autoPong) this.pong(data);
+    this.#emitEvent("ping", Buffer.from(data));
+  }
+
+  _handlePong(data: Buffer): void {
+    this.#emitEvent("pong", Buffer.from(data));
+  }
+
+  _handleClose({ name, code, reason }: CloseReason): void {
+    if (this._readyState === WebSocket.CLOSED) return;
+    this.#handleClosed(this._connection.stream);
+    this._readyState = WebSocket.CLOSING;
+    if (name === "message_too_large") this.#emitSizeError();
     this._readyState = WebSocket.CLOSED;
+    this._closeFrameSent = this._closeFrameReceived = name === "finished";
+    this._window.closeWindow();
+    this.#endPause?.();
+    this.#endIteration();
+    this[OWNER].work.releaseOwner(this[OWNER]);
+    // `createWebSocketStream` waits for the end of this socket.
+    this._connection.end(() => this._connection.destroy());
     this.#emitEvent("close", code || 1006, Buffer.from(reason));
   }
 
-  #emitEvent(name: string, ...values: unknown[]): void {
-    this.#service.work.emitEvent(this, name, values, this);
+  /** Marks the socket's part dirty, and returns the context for the command of that change. */
+  _markDirty() {
+    const context = this.#output.flushText();
+    context.markDirty(this._connection.stream);
+    return context;
   }
 
-  #markDirty() {
-    this.#service.context.markDirty(this._connection.stream);
-    return this.#service.output.flushText();
+  #checkOpen(callback?: Callback): boolean {
+    if (this._readyState === WebSocket.OPEN) return true;
+    const name = this._readyState === WebSocket.CLOSED ? "CLOSED" : "CLOSING";
+    const message = `WebSocket is not open: readyState ${this._readyState} (${name})`;
+    if (callback) process.nextTick(callback, new Error(message));
+    return false;
+  }
+
+  #sendControlFrame(method: "sendPing" | "sendPong", values: unknown[]): void {
+    const callback = values.find((value) => typeof value === "function") as Callback | undefined;
+    if (!this.#checkOpen(callback)) return;
+    const payload = convertData(values[0] === callback ? "" : values[0]);
+    this.#output.flushText()[method](this._connection.stream, payload);
+    this.#finishSend(payload.length, callback);
+  }
+
+  #finishSend(byteCount: number, callback?: Callback): void {
+    this._window.recordOutput(byteCount);
+    if (!callback) return;
+    const owner = this[OWNER];
+    const { work } = owner;
+    const caller = getCurrentOwner() ?? work.backgroundOwner;
+    if (this._window.bufferedBytes === 0) {
+      process.nextTick(callback, null);
+      return;
+    }
+    const endOperation = work.startOperation(owner, "a send that waits for its client", "client");
+    this._window.waitForSpace((error) => {
+      endOperation();
+      work.callListener(callback, undefined, "send", [error ?? null], caller);
+    });
+  }
+
+  #addFragment(payload: string | Uint8Array, isBinary: boolean) {
+    const owner = this[OWNER];
+    this.#fragments ??= {
+      chunks: [],
+      isBinary,
+      endOperation: owner.work.startOperation(owner, "a fragmented message", "callback"),
+    };
+    this.#fragments.chunks.push(Buffer.from(payload));
+    return this.#fragments;
+  }
+
+  #endIteration(): void {
+    const owner = this[OWNER];
+    owner.hasIterator = false;
+    owner.endLoopIteration?.();
+  }
+
+  #emitSizeError(): void {
+    const error = new RangeError("Max payload size exceeded");
+    this.#emitEvent("error", Object.assign(error, { code: "WS_ERR_UNSUPPORTED_MESSAGE_LENGTH" }));
+  }
+
+  #emitEvent(name: string, ...values: unknown[]): void {
+    const owner = this[OWNER];
+    owner.hasInput = true;
+    owner.work.emitEvent(this, name, values, owner);
   }
 }
 
-function toBuffer(payload: string | Uint8Array): Buffer {
-  return Buffer.isBuffer(payload) ? payload : Buffer.from(payload);
+observeListeners(MovableWebSocket.prototype);
+
+class WebSocketConnection implements Connection, ListenerSet {
+  readonly listenerSet = this;
+
+  constructor(private readonly socket: MovableWebSocket) {}
+
+  get key(): number {
+    return this.socket._connection.stream;
+  }
+
+  get description(): string {
+    return `the WebSocket of ${this.socket._connection.request.client_address}`;
+  }
+
+  terminate(): void {
+    this.socket.terminate();
+  }
+
+  /** The close listeners run here, where the closures of the unfinished work are. */
+  interrupt(): void {
+    this.socket._markDirty().interrupt(this.key);
+    this.socket._handleClose({ name: "finished", code: 1012, reason: "" });
+  }
+
+  markDirty(): void {
+    this.socket._markDirty();
+  }
+
+  listEvents(): string[] {
+    return listStringEvents(this.socket);
+  }
+
+  getListeners(event: string): Listener[] {
+    return this.socket.rawListeners(event) as Listener[];
+  }
+
+  removeListener(event: string, listener: Listener): void {
+    this.socket.removeListener(event, listener as () => void);
+  }
+
+  unwrapListener(listener: Listener): unknown {
+    const handler = Reflect.get(listener, kListener);
+    return handler?.handleEvent ?? handler;
+  }
+}
+
+function getIteratorListenerKey(): number {
+  const emitter = new EventEmitter();
+  on(emitter, "message");
+  return getFunctionKey(emitter.listeners("message")[0]);
+}
+
+/** Recognizes the listeners of `events.on` and of `createWebSocketStream`. */
+function isIteratorListener(listener: Listener): boolean {
+  if (typeof listener !== "function") return false;
+  if (listener.name === "message") return `${listener}`.includes("duplex.push");
+  return getFunctionKey(listener) === ITERATOR_LISTENER_KEY;
+}
+
+function convertData(data: unknown): string | Uint8Array {
+  if (typeof data === "number") return String(data);
+  if (Array.isArray(data)) return Buffer.from(data);
+  return data || data === "" ? normalizePayload(data) : Buffer.alloc(0);
+}
+
+function toBuffer(payload: string | Uint8Array): Uint8Array {
+  return typeof payload === "string" || !Buffer.isBuffer(payload) ? Buffer.from(payload) : payload;
 }
 
 function convertBinary(data: Buffer, binaryType: string): unknown {

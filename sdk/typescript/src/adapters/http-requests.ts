@@ -1,0 +1,97 @@
+/** The HTTP requests and upgrades that the application has not answered yet. */
+
+import type { Server } from "node:http";
+
+import type { HttpRequest } from "../service.js";
+import { HttpConnection } from "./http-connection.js";
+import type { Output } from "./output.js";
+import type { PendingWork } from "./work/pending-work.js";
+
+export type RequestEvent = [
+  type: "request" | "upgrade",
+  stream: number,
+  HttpRequest,
+  body?: Buffer,
+];
+
+interface Entry {
+  event: RequestEvent;
+  connection: HttpConnection;
+  startTime: number;
+}
+
+export class HttpRequests {
+  #entries = new Map<number, Entry>();
+  /** Defined while new requests wait for a move, and on a target until its activation. */
+  #queuedEvents?: Map<number, RequestEvent>;
+
+  constructor(
+    private readonly output: Output,
+    private readonly work: PendingWork,
+    private readonly dispatchRequest: (type: RequestEvent[0], connection: HttpConnection) => void,
+  ) {}
+
+  getConnection(stream: number): HttpConnection | undefined {
+    return this.#entries.get(stream)?.connection;
+  }
+
+  handleRequest(event: RequestEvent, canWait: boolean): void {
+    const [type, stream, request, body] = event;
+    if (this.#queuedEvents && canWait) return void this.#queuedEvents.set(stream, event);
+    const connection = new HttpConnection(this.output, this.work, stream, request, body);
+    const { owner } = connection;
+    // Only a safe method may run twice (RFC 9110, section 9.2.1).
+    owner.isRestartable = request.method === "GET";
+    const endOperation = this.work.startOperation(owner, "the response");
+    connection.handleDetach = () => {
+      this.#entries.delete(stream);
+      endOperation();
+    };
+    this.#entries.set(stream, { event, connection, startTime: performance.now() });
+    this.dispatchRequest(type, connection);
+  }
+
+  /** Returns whether `stream` was a request. */
+  handleClose(stream: number): boolean {
+    return Boolean(
+      this.getConnection(stream)?.abandonRequest() ?? this.#queuedEvents?.delete(stream),
+    );
+  }
+
+  /** Returns whether a request has started within `ageMs`, and may thus be answered soon. */
+  hasRecentRequest(ageMs: number): boolean {
+    const time = performance.now() - ageMs;
+    return [...this.#entries.values()].some(({ startTime }) => startTime > time);
+  }
+
+  /** Holds new requests back, so that overlapping ones cannot block a move. */
+  suspendRequests(events: RequestEvent[] = []): void {
+    this.#queuedEvents ??= new Map(events.map((event) => [event[1], event]));
+  }
+
+  resumeRequests(): void {
+    const events = this.#queuedEvents?.values() ?? [];
+    this.#queuedEvents = undefined;
+    for (const event of events) this.handleRequest(event, false);
+  }
+
+  /** Returns the requests for the target to handle. If the move is aborted, they go on here. */
+  snapshotRequests(): RequestEvent[] {
+    const running = [...this.#entries.values()].filter((it) => it.connection.owner.isRestartable);
+    return [...running.map(({ event }) => event), ...(this.#queuedEvents?.values() ?? [])];
+  }
+}
+
+/** Passes a request to the listeners of `server`. */
+export function emitRequest(server: Server, type: RequestEvent[0], connection: HttpConnection) {
+  const { message, owner } = connection;
+  const values = type === "upgrade" ? [connection, Buffer.alloc(0)] : [connection.createResponse()];
+  if (server.listenerCount(type) === 0) connection.refuseRequest(404);
+  owner.work.emitEvent(
+    server,
+    type,
+    [message, ...values],
+    owner,
+    type === "upgrade" ? "setup" : "task",
+  );
+}

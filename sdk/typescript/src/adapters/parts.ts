@@ -1,0 +1,66 @@
+/** An application's large state, which is copied ahead of a move's pause. */
+
+import type { Context } from "../context.js";
+import { FIRST_APPLICATION_KEY } from "./part-keys.js";
+import { deserializeValue, serializeValue } from "./serialization.js";
+
+export interface PartHooks<Value> {
+  list(): Iterable<string>;
+  /** Returns a value that can move, or undefined if the part no longer exists. */
+  snapshot(name: string): Value | undefined;
+  /** Loads a part on the target, or removes it if `value` is undefined. A name may repeat. */
+  restore(name: string, value: Value | undefined): unknown;
+}
+
+/** Pass it as the option `parts`. Without an adapter, `markDirty` does nothing. */
+export class Parts<Value = unknown> {
+  /** @internal */
+  context?: Context;
+  /** The index of a name is its key in the current move. */
+  #names: string[] = [];
+  #indexes = new Map<string, number>();
+  /** On a target, by key. */
+  #restoredNames = new Map<number, string>();
+
+  constructor(private readonly hooks: PartHooks<Value>) {}
+
+  /** Records that the part `name` was changed, added or removed. */
+  markDirty(name: string): void {
+    if (this.context?.state.dirtyParts) this.context.markDirty(this.#getKey(name));
+  }
+
+  /** @internal */
+  listKeys(): number[] {
+    return Array.from(this.hooks.list(), (name) => this.#getKey(name));
+  }
+
+  /** @internal */
+  forgetKeys(): void {
+    this.#names = [];
+    this.#indexes.clear();
+    this.#restoredNames.clear();
+  }
+
+  /** @internal */
+  snapshotPart(key: number): Buffer | undefined {
+    const name = this.#names[key - FIRST_APPLICATION_KEY];
+    const value = this.hooks.snapshot(name);
+    return value === undefined ? undefined : serializeValue([name, value], `part ${name}`);
+  }
+
+  /** @internal */
+  restorePart(key: number, part: Buffer | undefined): unknown {
+    const [name, value] = part
+      ? deserializeValue<[string, Value]>(part)
+      : [this.#restoredNames.get(key)];
+    if (name === undefined) return;
+    this.#restoredNames.set(key, name);
+    return this.hooks.restore(name, value);
+  }
+
+  #getKey(name: string): number {
+    const index = this.#indexes.get(name) ?? this.#names.push(name) - 1;
+    this.#indexes.set(name, index);
+    return FIRST_APPLICATION_KEY + index;
+  }
+}

@@ -1,0 +1,117 @@
+/** Decides when the source's work lets a move go on, and what a forced move closes. */
+
+import { setImmediate } from "node:timers/promises";
+
+import { waitForBlockers } from "../../awaiting.js";
+import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
+import type { MoveInfo } from "../../service.js";
+import { describeOperation, type Operation, type PendingWork } from "./pending-work.js";
+
+/** How long a forced move waits for the close listeners of the connections that it has closed. */
+const CLOSE_LISTENER_TIMEOUT_MS = 100;
+
+export class MoveGate {
+  /** Defined during the pause. */
+  #pause?: { isForced: boolean; deadline: number; isExtended?: boolean };
+
+  constructor(
+    private readonly work: PendingWork,
+    private readonly timeoutMs: number,
+    /** False in the test kit, whose clients wait while it moves the service. */
+    private readonly servesClients: boolean,
+  ) {}
+
+  /** Returns the cause that would refuse a move now. */
+  findBlocker(): string | undefined {
+    const time = performance.now() - BLOCKING_AGE_MS;
+    this.work.listPromiseOwners(time);
+    return describeBlockers(
+      this.work.listOperations().filter((it) => it.kind === "permanent" || it.startTime < time),
+    );
+  }
+
+  /** Waits for the work that is running now, and for a moment at which no client's answer is due. */
+  async drainWork({ isForced, signal }: MoveInfo): Promise<void> {
+    const { work } = this;
+    // The frameworks handle input a few ticks after its arrival.
+    await setImmediate();
+    const startTime = performance.now();
+    const timers = work.listExpiringTimers(BLOCKING_AGE_MS);
+    const listBlockers = () =>
+      work.listOperations().filter((it) => needsClient(it) || it.startTime <= startTime);
+    const findWork = () => {
+      if (!isForced && this.findBlocker()) return;
+      if (!this.servesClients && listBlockers().some(needsClient)) return;
+      const isWaiting =
+        listBlockers().some(
+          (it) => it.kind !== "permanent" && it.startTime > startTime - BLOCKING_AGE_MS,
+        ) ||
+        timers.some(({ timer }) => !timer._destroyed) ||
+        work.listPromiseOwners(startTime).size > 0;
+      return isWaiting || undefined;
+    };
+    await waitForBlockers(findWork, BLOCKING_AGE_MS, signal);
+    const cause = describeBlockers(listBlockers());
+    if (cause && !isForced) throw new MoveRefusedError(cause);
+  }
+
+  startPause({ isForced }: MoveInfo): void {
+    this.#pause = { isForced, deadline: performance.now() + this.timeoutMs };
+  }
+
+  endPause(): void {
+    this.#pause = undefined;
+  }
+
+  /**
+   * Returns whether the snapshot must wait. Throws for work that cannot finish in the pause. That
+   * work has started since the drain, so another attempt may succeed.
+   */
+  isBusy(hasRecentRequest: boolean): boolean {
+    const { work } = this;
+    const pause = this.#pause;
+    const operations = work.listOperations();
+    if (!pause) {
+      // The test kit asks so about the instance that never moves.
+      return (
+        operations.some((it) => it.kind === "task" || it.kind === "setup") ||
+        work.listPromiseOwners().size > 0 ||
+        work.listExpiringTimers(BLOCKING_AGE_MS).length > 0
+      );
+    }
+    const remainingMs = pause.deadline - performance.now();
+    const blockers =
+      remainingMs > 0
+        ? operations.filter(needsClient)
+        : [...operations, ...work.listPromiseOperations(operations)];
+    if (blockers.length > 0) {
+      if (!pause.isForced) throw new Error(describeBlockers(blockers));
+      work.interruptOperations(blockers);
+      if (remainingMs > 0) return true;
+      if (pause.isExtended) return false;
+      pause.isExtended = true;
+      pause.deadline = performance.now() + CLOSE_LISTENER_TIMEOUT_MS;
+      return true;
+    }
+    return (
+      remainingMs > 0 &&
+      (hasRecentRequest ||
+        operations.length > 0 ||
+        work.listPromiseOwners().size > 0 ||
+        work.listExpiringTimers(remainingMs).length > 0)
+    );
+  }
+}
+
+function needsClient({ kind }: Operation): boolean {
+  return kind === "client" || kind === "permanent";
+}
+
+function describeBlockers(operations: Operation[]): string | undefined {
+  const first = operations.find(({ kind }) => kind === "permanent") ?? operations[0];
+  if (!first) return;
+  const verb = first.kind === "permanent" ? "cannot move" : "has not finished";
+  const otherCount = new Set(operations.map(({ owner }) => owner.connection)).size - 1;
+  const others = otherCount > 0 ? ` (other blocking connections: ${otherCount})` : "";
+  return `${describeOperation(first)} ${verb}${others}`;
+}

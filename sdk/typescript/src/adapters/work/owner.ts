@@ -1,0 +1,65 @@
+/** Attributes timers and promises to the connection whose listener has started them. */
+
+import { executionAsyncResource } from "node:async_hooks";
+
+import type { ListenerEntry, ListenerSet } from "./listeners.js";
+import type { Operation, PendingWork } from "./pending-work.js";
+
+/** The property by which an asynchronous resource inherits its owner. */
+export const OWNER = Symbol("owner");
+
+export interface Owned {
+  [OWNER]?: Owner;
+}
+
+/** What the shared code needs of a framework's connection or request. */
+export interface Connection {
+  /** Identifies the connection across moves. */
+  readonly key: number | string;
+  readonly description: string;
+  readonly listenerSet?: ListenerSet;
+  /** Closes it after an error in its listener. */
+  terminate(): void;
+  /** Closes it for a forced move, with a code that tells the client to come back. */
+  interrupt(): void;
+  markDirty?(): unknown;
+}
+
+export class Owner {
+  /** Whether a listener has had input. Until then, all that happens counts as the setup. */
+  hasInput = false;
+  /** Whether the target runs this request again, so that its work need not finish. */
+  isRestartable = false;
+  /** The operations that end with the connection. */
+  connectionOperations?: Set<Operation>;
+  /** The keys of the timers that the setup has started. */
+  setupTimerKeys?: Set<number>;
+  /** The listeners of the setup, once they have changed. */
+  setupListeners?: ListenerEntry[];
+  /** Whether a `for await` loop may read the connection. */
+  hasIterator = false;
+  /** The promise by which that loop awaits a message: undefined before its first, and 0 between two. */
+  inputPromiseId?: number;
+  endLoopIteration?: () => void;
+
+  constructor(
+    readonly work: PendingWork,
+    public connection: Connection,
+  ) {}
+
+  /** Calls `listener`, and owns the asynchronous resources that descend from that call. */
+  callFunction<T>(listener: (...values: never[]) => T, self?: unknown, values: unknown[] = []): T {
+    const resource: Owned = executionAsyncResource();
+    const previousOwner = resource[OWNER];
+    resource[OWNER] = this;
+    try {
+      return Reflect.apply(listener, self, values);
+    } finally {
+      resource[OWNER] = previousOwner;
+    }
+  }
+}
+
+export function getCurrentOwner(): Owner | undefined {
+  return (executionAsyncResource() as Owned)[OWNER];
+}

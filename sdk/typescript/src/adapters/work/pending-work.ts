@@ -1,0 +1,204 @@
+/** The work that an application's listeners have started, and that a move must not lose. */
+
+import type { EventEmitter } from "node:events";
+
+import { isPending } from "../../awaiting.js";
+import { BLOCKING_AGE_MS } from "../../holds.js";
+import { NATIVE_KEY } from "./function-key.js";
+import type { Listener } from "./listeners.js";
+import { Owner } from "./owner.js";
+import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
+import { getLoopTime, SERVICE_KEY, type TrackedTimer } from "./timers.js";
+
+/** An application that has not called a callback within this time is assumed never to call it. */
+const ABANDONED_CALLBACK_MS = 60_000;
+
+/**
+ * - "task" ends by itself, and "setup" is the task of a connection listener.
+ * - "callback" ends when the application calls back, which it may never do.
+ * - "client" ends only by a client's input, of which the pause has none.
+ * - "permanent" lasts as long as its connection.
+ */
+export type OperationKind = "task" | "setup" | "callback" | "client" | "permanent";
+
+export interface Operation {
+  owner: Owner;
+  description: string;
+  kind: OperationKind;
+  startTime: number;
+  /** Ends the operation for a forced move, besides the closing of its connection. */
+  failOperation?(): void;
+}
+
+/** A move or a disconnect has ended the wait for an answer. The client may have got the event. */
+export class AcknowledgementError extends Error {
+  override name = "AcknowledgementError";
+}
+
+export class PendingWork {
+  /** Owns what no client has caused, such as a subscription's message. */
+  readonly serviceOwner = this.#createOwner(SERVICE_KEY);
+  /** Owns what `handleActivate` starts, which the target starts again. */
+  readonly backgroundOwner = this.#createOwner("background");
+  /** Oldest first. */
+  #operations = new Set<Operation>();
+  /** Whether some of the application's promises stay pending, as the loser of a race does. */
+  #hasStalePromises = false;
+
+  /** With `ownsProcess`, the intervals that no listener has started count as the service's. */
+  constructor(private readonly ownsProcess: boolean) {
+    observeResources();
+  }
+
+  /** Like `emitter.emit`, but it awaits the listeners, and an error closes only their connection. */
+  emitEvent(
+    emitter: Pick<EventEmitter, "rawListeners">,
+    name: string,
+    values: unknown[],
+    owner: Owner,
+    kind: OperationKind = "task",
+  ): void {
+    for (const listener of emitter.rawListeners(name)) {
+      this.callListener(listener as Listener, emitter, name, values, owner, kind);
+    }
+  }
+
+  callListener(
+    listener: Listener,
+    self: unknown,
+    name: string,
+    values: unknown[],
+    owner: Owner,
+    kind: OperationKind = "task",
+  ): void {
+    try {
+      const result = owner.callFunction(listener, self, values);
+      if (!isPending(result)) return;
+      const description = `a listener of ${JSON.stringify(String(name).slice(0, 64))}`;
+      const endOperation = this.startOperation(owner, description, kind);
+      result.then(endOperation, (error) => {
+        endOperation();
+        handleListenerError(name, error, owner);
+      });
+    } catch (error) {
+      handleListenerError(name, error, owner);
+    }
+  }
+
+  /** Returns the function that ends the operation. */
+  startOperation(
+    owner: Owner,
+    description: string,
+    kind: OperationKind = "task",
+    failOperation?: () => void,
+  ): () => void {
+    const operation = { owner, description, kind, startTime: performance.now(), failOperation };
+    this.#operations.add(operation);
+    if (kind !== "task" && kind !== "setup") {
+      owner.connectionOperations = (owner.connectionOperations ?? new Set<Operation>()).add(
+        operation,
+      );
+    }
+    return () => {
+      this.#operations.delete(operation);
+      owner.connectionOperations?.delete(operation);
+    };
+  }
+
+  /** Ends the operations that a closed connection no longer waits for. Its tasks go on. */
+  releaseOwner(owner: Owner): void {
+    for (const operation of owner.connectionOperations ?? []) this.#operations.delete(operation);
+    owner.connectionOperations = undefined;
+  }
+
+  /** Returns the operations that a move now would lose. */
+  listOperations(): Operation[] {
+    const abandonmentTime = performance.now() - ABANDONED_CALLBACK_MS;
+    return [...this.#operations].filter((operation) => {
+      const { owner, kind, startTime } = operation;
+      if (kind === "callback" && startTime < abandonmentTime) {
+        this.#operations.delete(operation);
+        owner.connectionOperations?.delete(operation);
+        return false;
+      }
+      // The target's connection listener starts the same loop.
+      const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
+      return !isLoop && !owner.isRestartable;
+    });
+  }
+
+  /** Closes the connections of `operations`, and forgets them. */
+  interruptOperations(operations: Operation[]): void {
+    for (const operation of operations) {
+      console.warn(`a forced move ends ${describeOperation(operation)}`);
+      this.#operations.delete(operation);
+      operation.failOperation?.();
+      operation.owner.connection.interrupt();
+    }
+  }
+
+  listTimers(): TrackedTimer[] {
+    return [...listPendingTimers()].filter(({ owner }) =>
+      owner ? owner.work === this : this.ownsProcess,
+    );
+  }
+
+  /** Returns the timers that fire within `delayMs`, and that the target would not start again. */
+  listExpiringTimers(delayMs: number): TrackedTimer[] {
+    const now = getLoopTime();
+    return this.listTimers().filter((tracked) => {
+      if (!tracked.isRequired || tracked.isRepeating) return false;
+      const { key, owner, timer } = tracked;
+      // Of many long timers from connection listeners, one is always about to fire.
+      const isOfSetup = key !== NATIVE_KEY && owner?.setupTimerKeys?.has(key);
+      return (isOfSetup ? timer._idleTimeout : tracked.getRemainingMs(now)) <= delayMs;
+    });
+  }
+
+  /**
+   * Returns the owners of the promises from before `time` that no listener has returned. A promise
+   * may never settle, so one that is older than `BLOCKING_AGE_MS` is forgotten.
+   */
+  listPromiseOwners(time = Infinity): Set<Owner> {
+    const staleTime = performance.now() - BLOCKING_AGE_MS;
+    const owners = new Set<Owner>();
+    for (const [id, { owner, startTime }] of pendingPromises) {
+      if (startTime > time) break;
+      if (owner.work !== this || owner.inputPromiseId === id) continue;
+      const isAwaited = !owner.inputPromiseId && !owner.isRestartable;
+      if (startTime < staleTime) {
+        pendingPromises.delete(id);
+        this.#hasStalePromises ||= isAwaited && !owner.hasIterator;
+      } else if (isAwaited) owners.add(owner);
+    }
+    return owners;
+  }
+
+  /** Returns the pending promises as operations, if the application's promises do settle. */
+  listPromiseOperations(knownOperations: Operation[]): Operation[] {
+    const owners = this.listPromiseOwners();
+    for (const { owner } of knownOperations) owners.delete(owner);
+    if (this.#hasStalePromises) return [];
+    return [...owners].map((owner) => ({
+      owner,
+      description: "a promise",
+      kind: "task",
+      startTime: 0,
+    }));
+  }
+
+  #createOwner(key: string): Owner {
+    const ignore = () => {};
+    const connection = { key, description: "the service", terminate: ignore, interrupt: ignore };
+    return Object.assign(new Owner(this, connection), { hasInput: true });
+  }
+}
+
+export function describeOperation({ description, owner }: Operation): string {
+  return `${description} on ${owner.connection.description}`;
+}
+
+function handleListenerError(name: string, error: unknown, owner: Owner): void {
+  console.error("a listener of the event %j failed:", name, error);
+  if (!(error instanceof AcknowledgementError)) owner.connection.terminate();
+}

@@ -1,0 +1,101 @@
+/** Observes the timers and promises that listeners start and do not return. */
+
+import { createHook, executionAsyncResource } from "node:async_hooks";
+import { fileURLToPath } from "node:url";
+
+import { getFunctionKey } from "./function-key.js";
+import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
+import { type InternalTimeout, TrackedTimer } from "./timers.js";
+
+const LIBRARY_URL = new URL("../..", import.meta.url).href;
+const LIBRARY_DIRECTORY = fileURLToPath(LIBRARY_URL);
+const TIMER_INTERNALS = /^node:(internal\/)?(async_hooks|timers)/;
+const PROMISE_INTERNALS = /^node:internal\/(async_hooks|promise_hooks|util)$/;
+const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
+const MAX_FRAME_COUNT = 10;
+const MIN_PURGE_COUNT = 1024;
+
+/** By asynchronous id, oldest first. */
+export const pendingPromises = new Map<number, { owner: Owner; startTime: number }>();
+const timers = new Map<InternalTimeout, TrackedTimer>();
+let nextPurgeCount = MIN_PURGE_COUNT;
+
+const hook = createHook({ init: handleResource, promiseResolve: handleResolution });
+
+export function observeResources(): void {
+  hook.enable();
+}
+
+// A module that imports an adapter starts its own intervals before it calls the adapter.
+if (process.env.SPLICE_SIDECAR_SOCKET) observeResources();
+
+/** Returns the timers that have not fired or been cleared. */
+export function listPendingTimers(): Iterable<TrackedTimer> {
+  for (const timer of timers.keys()) if (timer._destroyed) timers.delete(timer);
+  nextPurgeCount = MIN_PURGE_COUNT + 2 * timers.size;
+  return timers.values();
+}
+
+function handleResource(id: number, type: string, _: number, resource: Owned): void {
+  const owner = getCurrentOwner();
+  if (type === "Timeout") trackTimer(resource as InternalTimeout, owner);
+  if (!owner) return;
+  resource[OWNER] = owner;
+  if (type !== "PROMISE" || owner === owner.work.backgroundOwner) return;
+  pendingPromises.set(id, { owner, startTime: performance.now() });
+  if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput()) {
+    owner.inputPromiseId = id;
+    owner.endLoopIteration?.();
+  }
+}
+
+function handleResolution(id: number): void {
+  const owner = pendingPromises.get(id)?.owner;
+  if (!owner) return;
+  pendingPromises.delete(id);
+  if (owner.inputPromiseId !== id) return;
+  owner.inputPromiseId = 0;
+  if (owner.hasIterator) owner.endLoopIteration = owner.work.startOperation(owner, "a loop's body");
+}
+
+/** Returns whether the promise that is being created is that of an iterator's `next`. */
+function isAwaitingInput(): boolean {
+  const caller = findCaller(PROMISE_INTERNALS);
+  return (
+    ITERATOR_MODULES.includes(caller?.getFileName() ?? "") &&
+    /^(next|createAsyncIterator)$/.test(caller?.getFunctionName() ?? "")
+  );
+}
+
+function trackTimer(timer: InternalTimeout, owner?: Owner): void {
+  if (!owner && timer._repeat === null) return;
+  const caller = findCaller(TIMER_INTERNALS);
+  const file = caller?.getFileName() ?? "node:";
+  if (["node:", LIBRARY_URL, LIBRARY_DIRECTORY].some((prefix) => file.startsWith(prefix))) return;
+  const isApplication = !file.includes("/node_modules/");
+  if (!owner && !isApplication) return;
+  const key = getFunctionKey(timer._onTimeout);
+  const isRepeating =
+    timer._repeat !== null || timers.get(executionAsyncResource() as InternalTimeout)?.key === key;
+  const location = isApplication ? `${file.split("/").at(-1)}:${caller?.getLineNumber()}` : "";
+  timers.set(timer, new TrackedTimer(timer, key, location, isRepeating, owner));
+  if (timers.size > nextPurgeCount) listPendingTimers();
+  if (!owner || owner.hasInput || owner.setupTimerKeys?.has(key)) return;
+  owner.setupTimerKeys = (owner.setupTimerKeys ?? new Set<number>()).add(key);
+  owner.connection.markDirty?.();
+}
+
+/** Returns the first frame below the hook whose file does not match `internals`. */
+function findCaller(internals: RegExp): NodeJS.CallSite | undefined {
+  const { prepareStackTrace, stackTraceLimit } = Error;
+  const holder: { stack?: NodeJS.CallSite[] } = {};
+  Error.prepareStackTrace = (_, frames) => frames;
+  Error.stackTraceLimit = MAX_FRAME_COUNT;
+  Error.captureStackTrace(holder, handleResource);
+  const frames = holder.stack;
+  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
+  return frames?.find((frame) => {
+    const file = frame.getFileName();
+    return file && !internals.test(file);
+  });
+}

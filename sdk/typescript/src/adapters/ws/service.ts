@@ -1,0 +1,243 @@
+/** Attaches `WebSocketServer` objects to the sidecar, and moves their sockets. */
+
+import type { IncomingMessage, Server } from "node:http";
+
+import type { WebSocket, WebSocketServer } from "ws";
+
+import type { Context } from "../../context.js";
+import type { CloseReason, HttpRequest } from "../../service.js";
+import { type AdapterOptions, AdapterService } from "../adapter-service.js";
+import { HttpConnection, type RequestProperties } from "../http-connection.js";
+import { emitRequest } from "../http-requests.js";
+import type { SendWindow } from "../send-window.js";
+import { collectProperties } from "../serialization.js";
+import { describeSetup, type SetupRecord } from "../work/listeners.js";
+import { OWNER, type Owner } from "../work/owner.js";
+import type { Recovery } from "../work/recovery.js";
+import { MovableWebSocket } from "./websocket.js";
+
+interface SocketPart {
+  /** Undefined if only a replay of the upgrade finds the socket's server and handlers. */
+  serverName?: string;
+  /** Release 0.2.0 sends this instead. */
+  serverIndex?: number;
+  request: HttpRequest;
+  fields: Pick<MovableWebSocket, "_protocol" | "_readyState" | "_paused">;
+  setup?: SetupRecord;
+}
+
+/** The application's properties on the socket of each stream, and on its request. */
+interface SocketProperties {
+  streams: number[];
+  properties: (object | undefined)[];
+  requests?: (RequestProperties | undefined)[];
+}
+
+interface Entry {
+  socket: MovableWebSocket;
+  /** Undefined on a target until the replay. */
+  server?: WebSocketServer;
+  /** Whether the callback of `handleUpgrade` did more than emit "connection". */
+  needsReplay: boolean;
+  setup?: SetupRecord;
+}
+
+export class WebSocketService extends AdapterService<SocketProperties> {
+  #entries = new Map<number, Entry>();
+  #frameworkKeys = new Set(Object.keys(this.#createSocket({})));
+  /** The socket that the running `completeUpgrade` constructs. */
+  #upgradedSocket?: MovableWebSocket;
+  /** The listener count of the latest socket before and after its "connection" event. */
+  #emittedCounts?: [before: number, after: number];
+
+  constructor(
+    context: Context,
+    httpServer: Server,
+    options: AdapterOptions,
+    private readonly serverNames: Map<WebSocketServer, string | undefined>,
+  ) {
+    const limits = [...serverNames.keys()].map(({ options }) => options.maxPayload || Infinity);
+    super(context, httpServer, options, Math.max(...limits));
+    this.settings.answersPings = true;
+    for (const server of serverNames.keys()) this.#attachServer(server);
+  }
+
+  handleMessage(stream: number, message: string | Buffer): void {
+    this.#entries.get(stream)?.socket._handleMessage(message);
+  }
+
+  handlePing(stream: number, data: Buffer): void {
+    this.#entries.get(stream)?.socket._handlePing(data);
+  }
+
+  handlePong(stream: number, data: Buffer): void {
+    this.#entries.get(stream)?.socket._handlePong(data);
+  }
+
+  handleClose(stream: number, reason: CloseReason): void {
+    this.#entries.get(stream)?.socket._handleClose(reason);
+  }
+
+  protected getWindow(stream: number): SendWindow | undefined {
+    return this.#entries.get(stream)?.socket._window;
+  }
+
+  protected listConnectionParts(): Iterable<number> {
+    return this.#entries.keys();
+  }
+
+  protected snapshotConnectionPart(stream: number): string | undefined {
+    const entry = this.#entries.get(stream);
+    if (!entry) return;
+    const { socket, server, needsReplay } = entry;
+    const { _connection, _protocol, _readyState, _paused } = socket;
+    return JSON.stringify({
+      serverName: needsReplay || !server ? undefined : this.serverNames.get(server),
+      request: _connection.request,
+      fields: { _protocol, _readyState, _paused },
+      setup: describeSetup(socket[OWNER]),
+    } satisfies SocketPart);
+  }
+
+  protected restoreConnectionPart(stream: number, bytes: Buffer | undefined): void {
+    const previous = this.#entries.get(stream);
+    if (previous) this.work.releaseOwner(previous.socket[OWNER]);
+    this.#entries.delete(stream);
+    if (!bytes) return;
+    const part: SocketPart = JSON.parse(bytes.toString());
+    const name = part.serverIndex === undefined ? part.serverName : "";
+    const [server] = [...this.serverNames].find((it) => name !== undefined && it[1] === name) ?? [];
+    const socket = this.#createSocket(server?.options ?? {});
+    const connection = new HttpConnection(this.output, this.work, stream, part.request);
+    socket._protocol = part.fields._protocol;
+    socket.setSocket(connection.detachStream());
+    Object.assign(socket, part.fields, { recovered: true });
+    this.#entries.set(stream, { socket, server, needsReplay: !server, setup: part.setup });
+  }
+
+  protected *listConnectionValues(): Iterable<[Owner, unknown]> {
+    for (const { socket } of this.#entries.values()) {
+      socket._connection.snapshotProperties();
+      yield [socket[OWNER], collectProperties(socket, this.#frameworkKeys)];
+    }
+  }
+
+  protected snapshotConnections(): SocketProperties {
+    const sockets = Array.from(this.#entries.values(), ({ socket }) => socket);
+    return {
+      streams: [...this.#entries.keys()],
+      properties: sockets.map((socket) => collectProperties(socket, this.#frameworkKeys)),
+      requests: sockets.map((socket) => socket._connection.snapshotProperties()),
+    };
+  }
+
+  protected restoreConnections(
+    { streams, properties, requests }: SocketProperties,
+    recovery: Recovery,
+  ) {
+    // Parts arrive in any order, and `clients` must keep that of the source.
+    const restoredEntries = this.#entries;
+    this.#entries = new Map();
+    streams.forEach((stream, index) => {
+      const entry = restoredEntries.get(stream);
+      if (!entry) throw new Error(`the part of stream ${stream} is missing`);
+      const { socket, server } = entry;
+      this.#entries.set(stream, entry);
+      Object.assign(socket, properties[index]);
+      socket._connection.restoreProperties(requests?.[index]);
+      entry.needsReplay ||= socket._connection.missingProperties.length > 0;
+      recovery.addConnection(socket[OWNER], entry.setup);
+      (server ?? this.#getOnlyServer())?.clients?.add(socket as unknown as WebSocket);
+    });
+    return () => {
+      for (const entry of [...this.#entries.values()]) this.#recoverSocket(entry, recovery);
+    };
+  }
+
+  #recoverSocket({ socket, server, needsReplay }: Entry, recovery: Recovery): void {
+    const { _connection: connection, [OWNER]: owner } = socket;
+    if (server && !needsReplay) {
+      if (server.clients) {
+        const removeClient = () => server.clients.delete(socket as unknown as WebSocket);
+        owner.callFunction(() => socket.on("close", removeClient));
+      }
+      this.work.emitEvent(server, "connection", [socket, connection.message], owner, "setup");
+      return;
+    }
+    const endOperation = this.work.startOperation(owner, "the replay of the upgrade", "setup");
+    connection.startReplay((problem) => {
+      endOperation();
+      if (problem) recovery.addFailure(owner.connection, problem);
+    });
+    emitRequest(this.httpServer, "upgrade", connection);
+  }
+
+  #getOnlyServer(): WebSocketServer | undefined {
+    return this.serverNames.size === 1 ? [...this.serverNames.keys()][0] : undefined;
+  }
+
+  #createSocket(options: WebSocketServer["options"]): MovableWebSocket {
+    return new MovableWebSocket(this.output, options, (stream) => {
+      const { socket, server = this.#getOnlyServer() } = this.#entries.get(stream) ?? {};
+      server?.clients?.delete(socket as unknown as WebSocket);
+      this.#entries.delete(stream);
+      this.context.markDirty(stream);
+    });
+  }
+
+  #attachServer(server: WebSocketServer): void {
+    if (server.options.WebSocket?.name !== "WebSocket") {
+      throw new TypeError("the option WebSocket of WebSocketServer is not supported");
+    }
+    const service = this;
+    function getUpgradedSocket() {
+      return service.#upgradedSocket;
+    }
+    Object.assign(server.options, { perMessageDeflate: false, WebSocket: getUpgradedSocket });
+    const emit = server.emit.bind(server);
+    server.emit = (name, ...values) => {
+      const owner: Owner | undefined = name === "connection" ? values[0]?.[OWNER] : undefined;
+      if (!owner) return emit(name, ...values);
+      const countBefore = countListeners(values[0]);
+      this.work.emitEvent(server, "connection", values, owner, "setup");
+      // A target could not repeat further arguments.
+      const isRepeatable = values.length <= 2;
+      this.#emittedCounts = isRepeatable ? [countBefore, countListeners(values[0])] : undefined;
+      return true;
+    };
+    const completeUpgrade = Reflect.get(server, "completeUpgrade").bind(server);
+    Reflect.set(server, "completeUpgrade", (...values: unknown[]) => {
+      const connection = values.find((value) => value instanceof HttpConnection);
+      if (!connection) throw new TypeError("handleUpgrade needs the socket of an upgrade event");
+      const ownCallback = values.pop() as (socket: unknown, request: IncomingMessage) => unknown;
+      // The server's own "upgrade" listener passes a callback that is bound to the original `emit`.
+      const callback = server.options.noServer
+        ? ownCallback
+        : server.emit.bind(server, "connection");
+      const socket =
+        this.#entries.get(connection.stream)?.socket ?? this.#createSocket(server.options);
+      socket._options = server.options;
+      this.#upgradedSocket = socket;
+      const acceptSocket = (_: unknown, request: IncomingMessage) =>
+        this.#acceptSocket(server, socket, () => callback(socket, request));
+      connection.owner.callFunction(completeUpgrade, server, [...values, acceptSocket]);
+    });
+  }
+
+  #acceptSocket(server: WebSocketServer, socket: MovableWebSocket, callback: () => unknown): void {
+    const { _connection: connection, [OWNER]: owner } = socket;
+    const entry = { socket, server, needsReplay: true };
+    this.#entries.set(connection.stream, entry);
+    this.context.markDirty(connection.stream);
+    const initialCount = countListeners(socket);
+    this.#emittedCounts = undefined;
+    this.work.callListener(callback, undefined, "upgrade", [], owner, "setup");
+    const [before, after] = (this.#emittedCounts as number[] | undefined) ?? [];
+    entry.needsReplay = before !== initialCount || after !== countListeners(socket);
+    connection.finishReplay();
+  }
+}
+
+function countListeners(socket: MovableWebSocket): number {
+  return socket.eventNames().reduce((count, name) => count + socket.listenerCount(name), 0);
+}

@@ -1,0 +1,40 @@
+// A ws or Socket.IO server whose clients can block a move, or finish the service.
+
+import { createServer } from "node:http";
+
+import { Server } from "socket.io";
+import { serveSocketIo } from "splice-sdk/socket.io";
+import { serveWebSockets } from "splice-sdk/ws";
+import { WebSocketServer } from "ws";
+
+const state = { count: 0 };
+const server = createServer();
+let context;
+const options = {
+  state,
+  handleActivate(value) {
+    context = value;
+  },
+};
+
+function handleCommand(command, send) {
+  if (command === "block") return new Promise(() => send("blocking"));
+  send(`count ${++state.count}`);
+  if (command !== "finish") return;
+  send("last");
+  context.finishService();
+}
+
+if (process.argv[2] === "ws") {
+  const sockets = new WebSocketServer({ server }).on("connection", (socket) => {
+    socket.on("message", (data) => handleCommand(`${data}`, (text) => socket.send(text)));
+  });
+  await serveWebSockets(sockets, options);
+} else {
+  const io = new Server(server);
+  io.on("connection", (socket) => {
+    socket.on("message", (command) => handleCommand(command, (text) => io.send(text)));
+  });
+  await serveSocketIo(io, options);
+}
+process.exit();

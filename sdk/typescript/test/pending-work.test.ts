@@ -1,0 +1,202 @@
+// What an adapter does with a connection's timers, listeners and unfinished work in a move.
+
+import assert from "node:assert/strict";
+import { createServer, type Server } from "node:http";
+import { test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
+
+import { ServiceTester } from "splice-sdk/testing";
+import {
+  createWebSocketService,
+  isRecovered,
+  Parts,
+  Timers,
+  type WebSocketOptions,
+} from "splice-sdk/ws";
+import { type WebSocket, WebSocketServer } from "ws";
+
+type Member = WebSocket & { value?: unknown };
+
+function startTester(
+  configure: (sockets: WebSocketServer, server: Server) => WebSocketOptions | unknown,
+  noServer = false,
+) {
+  return ServiceTester.start(
+    (context) => {
+      const server = createServer();
+      const sockets = new WebSocketServer(noServer ? { noServer } : { server });
+      const options = configure(sockets, server);
+      const isOptions = Object.getPrototypeOf(options ?? 0) === Object.prototype;
+      return createWebSocketService(context, sockets, {
+        server,
+        ...(isOptions ? (options as object) : {}),
+      });
+    },
+    { comparesOutput: false, allowsRefusals: true },
+  );
+}
+
+async function sendMessages(tester: ServiceTester, ...messages: string[]) {
+  const client = await tester.connectWebSocket();
+  for (const message of messages) await tester.sendMessage(client, message);
+  return client;
+}
+
+function listenWith(listen: (socket: Member) => unknown) {
+  return startTester((sockets) => sockets.on("connection", listen));
+}
+
+const echoLater = (socket: WebSocket, data: unknown) =>
+  sleep(20).then(() => socket.send(`${data}`));
+const listenerStyles: Record<string, (socket: WebSocket) => unknown> = {
+  handleEvent: (socket) =>
+    socket.addEventListener("message", { handleEvent: ({ data }) => echoLater(socket, data) }),
+  setTimeout: (socket) =>
+    socket.on("message", (data) => void setTimeout(() => socket.send(`${data}`), 700)),
+  "an unreturned promise": (socket) =>
+    socket.on("message", (data) => {
+      new Promise((resolve) => setTimeout(resolve, 20).unref()).then(() => socket.send(`${data}`));
+    }),
+};
+for (const [name, listen] of Object.entries(listenerStyles)) {
+  test(`a move waits for a listener with ${name}`, async () => {
+    const tester = await listenWith(listen);
+    const client = await sendMessages(tester, "a", "b");
+    assert.deepEqual([client.takeMessages(), tester.refusals], [["a", "b"], []]);
+  });
+}
+
+test("a timer that the target lacks refuses moves, and a forced one closes its client", async () => {
+  const tester = await listenWith((socket) =>
+    socket.on("message", () => void setInterval(() => {}, 60_000)),
+  );
+  const [subscriber, other] = [await sendMessages(tester, "subscribe"), await sendMessages(tester)];
+  assert.match(tester.refusals[0], /the timer from pending-work.test.js:\d+ is pending/);
+  await tester.moveService({ isForced: true });
+  assert.deepEqual([subscriber.closeCode, other.isClosed], [1012, false]);
+});
+
+test("the timer of a connection listener keeps its deadline, and fires once", async () => {
+  const tester = await listenWith((socket) => void setTimeout(() => socket.send("fired"), 600));
+  const client = await sendMessages(tester);
+  // Each move would start it anew, so that it never fired.
+  while (client.takeMessages().length === 0) await sleep(50).then(() => tester.moveService());
+  await sleep(700);
+  await tester.moveService();
+  assert.deepEqual([client.takeMessages(), tester.refusals], [[], []]);
+});
+
+test("a replaced onmessage refuses moves", async () => {
+  const tester = await listenWith((socket) => {
+    socket.onmessage = () => {
+      socket.onmessage = () => socket.send("second");
+    };
+  });
+  assert.deepEqual((await sendMessages(tester, "", "")).takeMessages(), ["second"]);
+  assert.match(tester.refusals[0], /has a listener of "message"/);
+});
+
+test("a connection listener that skips a moved socket refuses moves", async () => {
+  const tester = await listenWith(
+    (socket) => isRecovered(socket) || socket.on("message", () => socket.send("served")),
+  );
+  assert.deepEqual((await sendMessages(tester, "")).takeMessages(), ["served"]);
+  assert.match(tester.refusals[0], /has a listener of "message"/);
+});
+
+test("the callback of handleUpgrade runs again, and a refusal of its request refuses the move", async () => {
+  let isAllowed = true;
+  const tester = await startTester(
+    (sockets, server) =>
+      server.on("upgrade", (request, connection, head) => {
+        if (!isAllowed) return connection.end("HTTP/1.1 401 Unauthorized\r\n\r\n");
+        sockets.handleUpgrade(request, connection, head, (socket) =>
+          socket.on("message", (data) => socket.send(`${data}`)),
+        );
+      }),
+    true,
+  );
+  const client = await sendMessages(tester, "a");
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["a"], []]);
+  isAllowed = false;
+  await tester.sendMessage(client, "b");
+  assert.deepEqual(client.takeMessages(), ["b"]);
+  assert.match(tester.refusals[0], /gets status 401 on the target/);
+});
+
+test("a forced move closes only the socket with a value that cannot move", async () => {
+  const tester = await listenWith((socket) =>
+    socket.on("message", () => Object.assign(socket, { value: new URL("ws://a") })),
+  );
+  const [blocker, other] = [await sendMessages(tester, ""), await sendMessages(tester)];
+  assert.match(tester.refusals[0], /instance of URL/);
+  await tester.moveService({ isForced: true });
+  assert.deepEqual([blocker.closeCode, other.isClosed], [1012, false]);
+});
+
+test("a streamed response refuses moves, and a forced one resets it", async () => {
+  const tester = await startTester((_, server) =>
+    server.on("request", (_, response) => response.write("event")),
+  );
+  const events = await tester.sendRequest("GET", "/events");
+  assert.deepEqual([events.messages.join(""), events.isClosed], ["event", false]);
+  assert.match(tester.refusals[0], /the response on the GET request/);
+  await tester.moveService({ isForced: true });
+  assert(events.isClosed);
+});
+
+test("hooks, parts and timers carry state that is not plain data", async () => {
+  const tester = await startTester((sockets) => {
+    const notes = new Map<string, string>();
+    let url = new URL("ws://initial");
+    const parts = new Parts<string>({
+      list: () => notes.keys(),
+      snapshot: (name) => notes.get(name),
+      restore: (name, text) => (text ? notes.set(name, text) : notes.delete(name)),
+    });
+    const timers = new Timers({
+      report(label: string) {
+        for (const socket of sockets.clients)
+          socket.send(`${label} ${url.host} ${[...notes.keys()]}`);
+      },
+    });
+    sockets.on("connection", (socket: Member) =>
+      socket.on("message", (data) => {
+        const name = `${data}`;
+        if (!notes.delete(name)) notes.set(name, "text");
+        parts.markDirty(name);
+        url = new URL(`ws://${name}`);
+        timers.clear(socket.value as number);
+        socket.value = timers.set("report", 1000, name);
+      }),
+    );
+    const restore = (text: string) => {
+      url = new URL(text);
+    };
+    return { parts, timers, snapshot: () => url.href, restore };
+  });
+  const client = await sendMessages(tester, "a", "b", "a");
+  await tester.advanceTime(5000);
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["a a b"], []]);
+});
+
+test("a send's callback waits for the client, and bufferedAmount counts what waits", async () => {
+  const events: unknown[] = [];
+  const tester = await listenWith((socket) =>
+    socket.on("message", () => {
+      socket.send(Buffer.alloc(1 << 20), () => events.push("sent", socket.bufferedAmount));
+      events.push(socket.bufferedAmount);
+    }),
+  );
+  await sendMessages(tester, "");
+  assert.deepEqual(events, [768 << 10, "sent", 0]);
+  assert.match(tester.refusals[0], /a send that waits for its client/);
+});
+
+test("an adapter refuses replicas", async () => {
+  const start = ServiceTester.start(
+    (context) => createWebSocketService(context, new WebSocketServer({ server: createServer() })),
+    { failsOver: true },
+  );
+  await assert.rejects(start, /refuses replicas/);
+});
