@@ -1,6 +1,7 @@
 """Put bugs into a copy of the protocol code, and check that the simulator catches each one."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
@@ -10,16 +11,16 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parent.parent
 SEED_COUNT = 2000
 # One build holds all bugs, and this expression selects one of them at run time.
-SELECTOR_SOURCE = """({{
+SELECTOR_SOURCE = """{{
     static IS_SELECTED: std::sync::LazyLock<bool> =
         std::sync::LazyLock::new(|| std::env::var("SEEDED_BUG").unwrap() == "{name}");
     *IS_SELECTED
-}})"""
+}}"""
 
 
 @dataclass(frozen=True)
 class Bug:
-    """A replacement in one file under crates/, and the promise that it must break.
+    """A replacement in one file under crates/, and a pattern of the promises that it may break.
 
     `IS_ENABLED` in `replacement` stands for whether the bug is selected. Replacements with the same
     `name` form one bug.
@@ -160,6 +161,144 @@ BUGS = [
         "P1",
         ("--change-routes",),
     ),
+    # Invariant 1 of replicas: output commit.
+    Bug(
+        "send output past the gate",
+        "splice-sdk/src/instance/links.rs",
+        "if !is_gated && holder.has_output(link) {",
+        "if (!is_gated || IS_ENABLED) && holder.has_output(link) {",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
+        "release the output of an unacknowledged checkpoint",
+        "splice-sdk/src/instance/links.rs",
+        "self.released_sequence = sequence;",
+        "self.released_sequence = sequence + u64::from(IS_ENABLED);",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
+        "issue a tunnel id again after a failover",
+        "splice-proto/src/holder/replica.rs",
+        "Some((versions, self.next_tunnel_id))",
+        "Some((versions, if IS_ENABLED { 0 } else { self.next_tunnel_id }))",
+        "P[129]",
+        ("--replicas",),
+    ),
+    # 2: checkpointed log bytes never change.
+    Bug(
+        "extend a frame that the replica has",
+        "splice-proto/src/tunnel/writer.rs",
+        "(self.log.end(), None);",
+        "(self.log.end(), self.unsent_data.filter(|_| IS_ENABLED));",
+        "P[29]",
+        ("--replicas",),
+    ),
+    # 3: checkpoints are atomic.
+    Bug(
+        "apply a checkpoint before it is complete",
+        "splice-sdk/src/transfer/replica.rs",
+        "if self.sequence.is_none() =>",
+        "if self.sequence.is_none() || IS_ENABLED =>",
+        "P[29]",
+        ("--replicas",),
+    ),
+    # 4: the gate closes first.
+    Bug(
+        "report a replica in sync before its first checkpoint",
+        "splice-sdk/src/instance/replication.rs",
+        "driver.start_heartbeats(&replica)?;",
+        """driver.start_heartbeats(&replica)?;
+        if IS_ENABLED {
+            driver.queue_report(InstanceReport::ReplicaInSync { epoch: replica.epoch });
+        }""",
+        "P9",
+        ("--replicas",),
+    ),
+    # 5: Raft chooses once.
+    Bug(
+        "open the gate on a timeout",
+        "splice-sdk/src/instance/replication.rs",
+        "*next_request_time = Some(now + REQUEST_INTERVAL);",
+        """*next_request_time = Some(now + REQUEST_INTERVAL);
+        if IS_ENABLED { self.links.open_gate(); }""",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
+        "promote a replica that is not in sync",
+        "splice-map/src/service/replica.rs",
+        ".filter(|_| self.replication.is_in_sync())?;",
+        ".filter(|_| self.replication.is_in_sync() || IS_ENABLED)?;",
+        "P9",
+        ("--replicas",),
+    ),
+    # 6: a replica never coexists with a move.
+    Bug(
+        "keep a replica through a move",
+        "splice-map/src/service/moves.rs",
+        "self.drop_replica();",
+        "if !IS_ENABLED { self.drop_replica(); }",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
+        "keep a replica through a move",
+        "splice-sdk/src/instance/replication.rs",
+        "if view.dropped_replica_epoch >= replication.epoch",
+        """let is_moving = view.route.as_ref().is_some_and(|route| route.pending.is_some());
+        if IS_ENABLED && is_moving || view.dropped_replica_epoch >= replication.epoch""",
+        "P[29]",
+        ("--replicas",),
+    ),
+    # 7: fences cover the replica.
+    Bug(
+        "leave a replica out of fences",
+        "splice-map/src/service/reports.rs",
+        "self.advance_replica(placement.epoch, ReplicaState::Starting, cluster);",
+        """self.advance_replica(placement.epoch, ReplicaState::Starting, cluster);
+        self.instances.iter_mut().filter(|it| IS_ENABLED && it.id() == instance_id)
+            .for_each(|it| it.may_be_active = false);""",
+        "P[19]",
+        ("--replicas", "--change-routes"),
+    ),
+    # 8: a slow handler is not a failure.
+    Bug(
+        "ignore heartbeats",
+        "splice-sdk/src/transfer/replica.rs",
+        "if channel.has_progressed {",
+        "if channel.has_progressed && !(IS_ENABLED && self.checkpoint_index != Some(index)) {",
+        "P9",
+        ("--replicas",),
+    ),
+    # 9: a blocked holder pauses.
+    Bug(
+        "deliver events without acknowledgements",
+        "splice-sdk/src/instance/mod.rs",
+        "|| self.is_blocked()",
+        "|| self.is_blocked() && !IS_ENABLED",
+        "P9",
+        ("--replicas",),
+    ),
+    # 10: failover cannot loop.
+    Bug(
+        "fail over after every exit",
+        "splice-map/src/service/replica.rs",
+        "let exited_at_ms = self.replication.exited_at_ms;",
+        "let exited_at_ms = self.replication.exited_at_ms.filter(|_| !IS_ENABLED);",
+        "P9",
+        ("--replicas",),
+    ),
+    # 11: a checkpoint has what changed.
+    Bug(
+        "omit bytes that were appended to a backlog",
+        "splice-proto/src/tunnel/backlog.rs",
+        "*self.pushed_bytes.get_mut() += bytes.len();",
+        "if !IS_ENABLED { *self.pushed_bytes.get_mut() += bytes.len(); }",
+        "P[29]",
+        ("--replicas",),
+    ),
 ]
 
 
@@ -190,7 +329,8 @@ def find_violation(simulator: Path, bug: Bug) -> str | None:
     command = [str(simulator), "--count", str(SEED_COUNT), *bug.simulator_options]
     environment = os.environ | {"SEEDED_BUG": bug.name}
     result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-    return next((line for line in result.stderr.splitlines() if f"{bug.promise}: " in line), None)
+    lines = result.stderr.splitlines()
+    return next((line for line in lines if re.search(f"{bug.promise}: ", line)), None)
 
 
 def main() -> int:

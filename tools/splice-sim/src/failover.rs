@@ -91,6 +91,9 @@ impl World {
     }
 
     fn fail_host(&mut self, services: &[Service]) {
+        if self.environment.draw_bool(0.3) {
+            self.detach_tunnels();
+        }
         let Self { environment, agents, instances, .. } = self;
         let leader_delay_ms =
             if environment.draw_bool(0.2) { environment.draw_index(1_000) } else { 0 };
@@ -136,6 +139,16 @@ impl World {
             assert_eq!(generation, service.generation, "P9: the loss of one host cost the state");
         }
         self.environment.count_event("host failures in sync");
+    }
+
+    /// Lets output gather in logs that no link reads, until after the next failure.
+    fn detach_tunnels(&mut self) {
+        let now_ms = self.environment.now_ms;
+        let index = self.environment.draw_index(self.gateways.len());
+        self.gateways[index].health.should_break_links = true;
+        self.run_step(MAX_STEP_MS);
+        self.gateways[index].health.data_cut_until_ms = now_ms + 500;
+        self.run_until(now_ms + 300);
     }
 
     fn block_event_loop(&mut self, service: &Service) {

@@ -6,7 +6,7 @@ use splice_api::{Directive, InstanceReport, InstanceView};
 use splice_proto::{frame::AbortReason, id::MapVersion};
 
 use super::{Driver, Instance, Links, Socket};
-use crate::{Result, Service, StopReason, transfer::target::Target};
+use crate::{Error, Result, Service, StopReason, transfer::target::Target};
 
 /// A terminating holder repeats its request this often, because control may have given a move up.
 const MOVE_REQUEST_INTERVAL: Duration = Duration::from_secs(2);
@@ -90,6 +90,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns why the driver must call [`Self::shut_down`] instead of running another turn.
     pub fn exit_reason(&self) -> Option<StopReason> {
         self.lifecycle.exit_reason
+    }
+
+    /// Returns the error with which the instance must stop, if the last turn had one.
+    pub fn take_failure(&mut self) -> Option<Error> {
+        self.context.failure.take()
     }
 
     /// Resets the clients, which can then reconnect before the takeover, and stops the service.

@@ -109,7 +109,7 @@ impl EventLoop {
             instance.run_turn(self);
             self.control.send_reports();
             self.admit_peer(instance)?;
-            if let Some(error) = instance.context.failure.take() {
+            if let Some(error) = instance.take_failure() {
                 return Err(RunError::Service(error));
             }
             let turn_time = instance.context.now;

@@ -19,6 +19,9 @@ use crate::{
     fault::{Direction, Health},
 };
 
+/// TCP sends no new data once it has had no acknowledgement for this long.
+const RETRANSMISSION_TIMEOUT_MS: u64 = 200;
+
 pub struct Instance {
     pub health: Health,
     pub launch: Launch,
@@ -38,6 +41,7 @@ struct Outbox {
     /// Carries heartbeats to the replica.
     heartbeat_socket: Option<InstanceSocket>,
     next_heartbeat_ms: u64,
+    tcp_timeout_ms: u64,
 }
 
 impl Instance {
@@ -114,16 +118,27 @@ impl Instance {
             outbox: &mut self.outbox,
             environment,
         });
+        if let Some(error) = self.core.take_failure() {
+            panic!("P9: {error}");
+        }
         self.core.service.check_calls(&self.launch, environment);
     }
 
     fn send_replica_heartbeat(&mut self, environment: &mut Environment) {
-        let Outbox { heartbeat_socket: Some(socket), next_heartbeat_ms, .. } = &mut self.outbox
+        let Outbox { heartbeat_socket: Some(socket), next_heartbeat_ms, tcp_timeout_ms, .. } =
+            &mut self.outbox
         else {
             return;
         };
         socket.poll_network(&self.health, environment);
-        if *next_heartbeat_ms <= environment.now_ms && socket.is_writable() {
+        let is_deaf = self.health.open_direction == Some(Direction::Outbound)
+            && environment.now_ms < self.health.data_cut_until_ms;
+        if !is_deaf {
+            *tcp_timeout_ms = environment.now_ms + RETRANSMISSION_TIMEOUT_MS;
+        }
+        if (*next_heartbeat_ms..*tcp_timeout_ms).contains(&environment.now_ms)
+            && socket.is_writable()
+        {
             *next_heartbeat_ms = environment.now_ms + HEARTBEAT_INTERVAL.as_millis() as u64;
             socket.write_whole(&encode_heartbeat());
         }
