@@ -192,7 +192,7 @@ BUGS = [
         "splice-proto/src/tunnel/writer.rs",
         "(self.log.end(), None);",
         "(self.log.end(), self.unsent_data.filter(|_| IS_ENABLED));",
-        "P[29]",
+        "P[279]",
         ("--replicas",),
     ),
     # 3: checkpoints are atomic.

@@ -270,6 +270,11 @@ impl Service for TestService<'_> {
         Poll::Ready(Ok(()))
     }
 
+    fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
+        self.server.report_changes(context);
+        Poll::Ready(Ok(()))
+    }
+
     fn snapshot(&mut self) -> Result<Vec<u8>> {
         self.server.encode_snapshot(self.pause.start)
     }
