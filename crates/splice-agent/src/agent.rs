@@ -10,8 +10,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use splice_api::{
-    AgentInstance, AgentInventory, AgentOrigin, AgentView, Committed, ErrorCode, HostRegistration,
-    InventoryInstance, WatchEvent, path,
+    AgentInstance, AgentOrigin, AgentView, Committed, ErrorCode, HostRegistration, WatchEvent, path,
 };
 use splice_client::ControlClient;
 use splice_identity::Credentials;
@@ -26,6 +25,7 @@ use crate::{
     discovery, heartbeat,
     host::Host,
     instance::{self, Origin},
+    inventory,
     launcher::Launcher,
     logs::{Logs, answer_log_queries},
     metrics::Metrics,
@@ -142,7 +142,7 @@ async fn register_host(client: &ControlClient, config: &Config, origin: AgentOri
 async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readiness) -> Result<()> {
     let mut watch = client.watch::<AgentView>(path::AGENT_WATCH);
     let mut supervisors = Supervisors { host: host.clone(), assignments: HashMap::new() };
-    let mut has_adopted = false;
+    let (mut has_adopted, mut revocations) = (false, None);
     loop {
         match timeout(STALE_VIEW_TIMEOUT, watch.next_event()).await {
             Ok(Ok(event)) => {
@@ -152,6 +152,10 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
                         view.origin.is_none_or(|origin| origin == host.origin),
                         "another agent registered as this host while this one was silent"
                     );
+                    if let Some(latest) = &view.revocations {
+                        inventory::save_revocations(&host.directory, latest);
+                        revocations = Some(latest.clone());
+                    }
                 }
                 match event {
                     WatchEvent::Snapshot { view, .. } => {
@@ -173,9 +177,19 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
             }
             Ok(Err(error)) => {
                 if error.code() == Some(ErrorCode::Conflict) {
-                    let request =
-                        client.post(path::AGENT_INVENTORY).json(&supervisors.build_inventory()?);
-                    if let Err(error) = request.send::<()>().await {
+                    let answer = async {
+                        let assignments = supervisors.copy_assignments();
+                        let inventory =
+                            inventory::build_inventory(&host, assignments, revocations.clone())?;
+                        anyhow::Ok(
+                            client
+                                .post(path::AGENT_INVENTORY)
+                                .json(&inventory)
+                                .send::<()>()
+                                .await?,
+                        )
+                    };
+                    if let Err(error) = answer.await {
                         tracing::warn!(%error, "cannot list the instances for a restore");
                     }
                 }
@@ -215,17 +229,8 @@ impl Supervisors {
         Ok(())
     }
 
-    fn build_inventory(&self) -> Result<AgentInventory> {
-        let mut instance_ids = HashSet::<_>::from_iter(self.host.directory.list_instances()?);
-        instance_ids.extend(self.assignments.keys());
-        let instances = instance_ids.into_iter().map(|instance_id| {
-            let assignment = self.assignments.get(&instance_id).map(|it| it.borrow().clone());
-            let (pid, command, environment, working_directory) = assignment
-                .map(|it| (it.pid, it.command, it.environment, it.working_directory))
-                .unwrap_or_default();
-            InventoryInstance { instance_id, pid, command, environment, working_directory }
-        });
-        Ok(AgentInventory { origin: Some(self.host.origin), instances: instances.collect() })
+    fn copy_assignments(&self) -> HashMap<InstanceId, AgentInstance> {
+        self.assignments.iter().map(|(&id, sender)| (id, sender.borrow().clone())).collect()
     }
 
     fn apply_snapshot(&mut self, view: AgentView) {

@@ -129,6 +129,7 @@ impl Supervisor {
         let (log, directory) = (self.log.clone(), self.working_directory.path().to_owned());
         let (process, relay) =
             self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
+        crate::inventory::save_assignment(&self.host.directory, self.assignment.borrow().clone());
         self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
         Ok(Some((process, relay)))

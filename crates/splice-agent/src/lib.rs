@@ -14,6 +14,7 @@ mod discovery;
 mod heartbeat;
 mod host;
 mod instance;
+mod inventory;
 mod launcher;
 mod logs;
 mod metrics;

@@ -1,6 +1,6 @@
 //! Cluster status, membership, the audit trail, and parameters that several calls share.
 
-use std::net::SocketAddr;
+use std::{collections::BTreeMap, net::SocketAddr};
 
 use serde::{Deserialize, Serialize};
 use splice_proto::id::MapVersion;
@@ -154,6 +154,16 @@ pub struct Key {
     pub subject: String,
     pub key_id: String,
     pub is_revoked: bool,
+}
+
+/// The keys that are revoked. Agents keep a copy, which outlasts the loss of every control disk.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct Revocations {
+    /// The subject of each key id.
+    pub keys: BTreeMap<String, String>,
+    /// A subject's unused keys are revoked if their certificate predates this Unix time.
+    pub min_issue_times_s: BTreeMap<String, u64>,
 }
 
 /// Revokes one key, or every key of a subject except the caller's own.

@@ -22,6 +22,7 @@ mod problem;
 mod release;
 mod replica;
 mod report;
+mod restore;
 mod rollout;
 #[cfg(feature = "openapi")]
 mod schema;
@@ -46,6 +47,7 @@ pub use problem::*;
 pub use release::*;
 pub use replica::*;
 pub use report::*;
+pub use restore::*;
 pub use rollout::*;
 pub use service::*;
 pub use splice_proto::{

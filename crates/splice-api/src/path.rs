@@ -100,7 +100,7 @@ pub const MEMBERS: &str = "/v1/members";
 pub const MEMBER: &str = "/v1/members/{name}";
 /// GET: a map snapshot as `application/octet-stream`.
 pub const BACKUP: &str = "/v1/backup";
-/// POST a backup as `application/octet-stream`: `Committed`.
+/// POST a backup as `application/octet-stream`, with `RestoreQuery`: `RestoreResult`.
 pub const RESTORE: &str = "/v1/restore";
 
 /// Gateway role. POST `GatewayRegistration`: `Committed`, whose version is the incarnation.
@@ -143,6 +143,8 @@ pub const AGENT_UNKNOWN_SERVICES: &str = "/v1/agent/unknown-services";
 pub const INSTANCE_WATCH: &str = "/v1/instance/watch";
 /// Instance role. POST `InstanceHeartbeat`: `null`.
 pub const INSTANCE_HEARTBEAT: &str = "/v1/instance/heartbeat";
+/// Instance role. POST `InstanceInventory`: `null`.
+pub const INSTANCE_INVENTORY: &str = "/v1/instance/inventory";
 /// Instance role. POST `Vec<InstanceReport>`: `Committed`.
 pub const INSTANCE_REPORTS: &str = "/v1/instance/reports";
 

@@ -29,6 +29,8 @@ pub enum Severity {
 #[serde(rename_all = "snake_case")]
 pub enum ProblemKind {
     QuorumMargin,
+    /// A restore would stop live instances, and waits for the operator.
+    RestoreBlocked,
     ControlNodeSilent,
     GatewaySilent,
     HostSilent,

@@ -145,6 +145,9 @@ pub struct AgentView {
     pub removed_instances: Vec<InstanceId>,
     /// The registered agent. Any other must exit without acting on the view.
     pub origin: Option<AgentOrigin>,
+    /// Present in each snapshot, and in a delta if it changed. It is for `AgentInventory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub revocations: Option<crate::Revocations>,
 }
 
 /// One instance, as its agent sees it. It stays in the view until `AgentReport::Exited`.

@@ -79,6 +79,10 @@ pub fn recover_node(config: &Config, recovery: Recovery) -> anyhow::Result<()> {
                 None => own_backup.context(empty_message)?,
             };
             RouteMap::decode_snapshot(&backup).context("the backup is invalid")?;
+            tracing::warn!(
+                "control learns later revocations from the agents. If none of them has its data \
+                 directory, check `splice key list`"
+            );
             // The new id keeps the former members from reaching this node.
             let member_id = generate_member_id();
             let peer =

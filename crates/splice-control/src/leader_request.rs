@@ -74,7 +74,11 @@ impl LeaderRequest {
     /// Returns the time that the request may need beyond an election.
     pub fn get_extra_timeout(&self) -> Duration {
         Duration::from_secs(match self {
-            Self::Propose { command, .. } if matches!(**command, Command::Restore { .. }) => 60,
+            Self::Propose { command, .. }
+                if matches!(**command, Command::Restore { .. } | Command::ForceRestore { .. }) =>
+            {
+                60
+            }
             Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
             Self::Propose { .. } => 2,
             Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),

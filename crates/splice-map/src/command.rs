@@ -9,8 +9,8 @@ use serde_with::As;
 use splice_api::{
     AgentReport, ApiError, ApplyResult, Committed, EvacuateRequest, GatewayRegistration,
     HostRegistration, InstanceReport, Launch, Move, MoveBatchRequest, MoveRequest, Operation,
-    OperationId, OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, RollbackRequest,
-    RolloutRequest, Service, ServiceSpec, ServiceUpdate,
+    OperationId, OperationPlan, PolicyStatus, PolicyUpdate, ReshuffleRequest, RestoreResult,
+    RollbackRequest, RolloutRequest, Service, ServiceSpec, ServiceUpdate,
 };
 use splice_proto::id::{Epoch, Incarnation, InstanceId, MapVersion, MoveId, ServiceId};
 
@@ -133,6 +133,12 @@ pub enum Command {
     StartRollback(#[serde(with = "As::<Stored>")] RollbackRequest),
     ApplyServices(#[serde(with = "As::<Vec<Stored>>")] Vec<ServiceSpec>),
     Template(TemplateCommand),
+    /// Unlike `Restore`, it also changes what is alive. During an adoption, it only ends the wait
+    /// for an operator.
+    ForceRestore {
+        #[serde(with = "serde_bytes")]
+        backup: Vec<u8>,
+    },
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
@@ -250,6 +256,7 @@ pub enum Reply {
     Policy(#[serde(with = "As::<Stored>")] PolicyStatus),
     Launch(#[serde(with = "As::<Box<Stored>>")] Box<Launch>),
     Changes(#[serde(with = "As::<Stored>")] ApplyResult),
+    Restored(#[serde(with = "As::<Stored>")] RestoreResult),
 }
 
 impl Reply {
@@ -262,6 +269,7 @@ impl Reply {
             Self::Plan(document) => serde_json::to_vec(document),
             Self::Operation(document) => serde_json::to_vec(document),
             Self::Policy(document) => serde_json::to_vec(document),
+            Self::Restored(document) => serde_json::to_vec(document),
             Self::Changes(document) => serde_json::to_vec(document),
             Self::Launch(document) => serde_json::to_vec(document),
         };

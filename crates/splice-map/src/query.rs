@@ -109,8 +109,9 @@ impl RouteMap {
     }
 
     /// Returns whether the service exists, or is deleted and may still have an instance.
+    /// During an adoption, any service may.
     pub fn has_service(&self, service_id: ServiceId) -> bool {
-        self.services.contains_key(&service_id)
+        self.services.contains_key(&service_id) || self.cluster.adoption.is_some()
     }
 
     /// Returns the launch of an instance that the agent of `host` has yet to start.

@@ -70,14 +70,21 @@ impl RouteMap {
         let version = self.check_not_behind(since)?;
         let origin = self.cluster.get_host(host)?.registration.origin;
         self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
+        let has_revocation = Some(self.keys().revocation_version) > since;
         Ok(match since.and_then(|since| self.host_changes.get_changes(host, since)) {
-            Some(changes) if changes.is_empty() => WatchEvent::Keepalive { version },
+            Some(changes) if changes.is_empty() && !has_revocation => {
+                WatchEvent::Keepalive { version }
+            }
             Some(changes) => {
-                WatchEvent::Delta { version, view: self.build_agent_view(&changes, origin) }
+                let revocations = has_revocation.then(|| self.keys().copy_revocations());
+                let view = AgentView { revocations, ..self.build_agent_view(&changes, origin) };
+                WatchEvent::Delta { version, view }
             }
             None => {
                 let instances = self.index.host_instances.get(host).into_iter().flatten();
-                WatchEvent::Snapshot { version, view: self.build_agent_view(instances, origin) }
+                let revocations = Some(self.keys().copy_revocations());
+                let view = AgentView { revocations, ..self.build_agent_view(instances, origin) };
+                WatchEvent::Snapshot { version, view }
             }
         })
     }
@@ -89,7 +96,7 @@ impl RouteMap {
         since: Option<MapVersion>,
     ) -> Result<WatchEvent<InstanceView>, ApiError> {
         let version = self.check_not_behind(since)?;
-        self.cluster.check_adoption_finished(ErrorCode::Unavailable)?;
+        self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
         let Some((service, instance)) = self.find_instance(instance_id) else {
             let view = InstanceView {
                 route: None,

@@ -11,7 +11,8 @@ use anyhow::{Context, Result};
 use clap::Subcommand;
 use serde_json::json;
 use splice_api::{
-    AddMemberRequest, AuditEntry, AuditQuery, Committed, Member, Status,
+    AddMemberRequest, AuditEntry, AuditQuery, Member, ProblemKind, RestoreQuery, RestoreResult,
+    Status,
     path::{self, fill_parameter},
 };
 use splice_identity::write_private_file;
@@ -33,9 +34,15 @@ pub enum ClusterCommand {
     Member(MemberCommand),
     /// Write a consistent snapshot of the route map to a file. It holds secrets.
     Backup { file: PathBuf },
-    /// Merge a backup into the cluster. No version, epoch or generation goes backward.
+    /// Add what a backup has and the cluster lacks. No version, epoch or generation goes backward.
     Restore {
         file: PathBuf,
+        /// Show the changes, and make none.
+        #[arg(long)]
+        dry_run: bool,
+        /// Also change live services and the reshuffle policy, and restart matches that have ended.
+        #[arg(long)]
+        force: bool,
         /// Return without waiting until every service has a holder.
         #[arg(long)]
         no_wait: bool,
@@ -96,7 +103,9 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
             let document = json!({ "file": file_name, "byte_count": byte_count });
             output.print(&document, |_| format!("wrote {byte_count} bytes to {file_name}"))
         }
-        ClusterCommand::Restore { file, no_wait } => restore_backup(session, &file, no_wait).await,
+        ClusterCommand::Restore { file, dry_run, force, no_wait } => {
+            restore_backup(session, &file, RestoreQuery { dry_run, force }, no_wait).await
+        }
         ClusterCommand::Audit { since, limit } => {
             let query = AuditQuery { since: since.map(MapVersion), limit: Some(limit) };
             output.print_response(client.get(path::AUDIT).query(&query), format_audit).await
@@ -127,26 +136,34 @@ async fn check_is_member(session: &Session, name: &str) -> Result<()> {
     Ok(())
 }
 
-async fn restore_backup(session: &Session, file: &Path, no_wait: bool) -> Result<()> {
+async fn restore_backup(
+    session: &Session,
+    file: &Path,
+    query: RestoreQuery,
+    no_wait: bool,
+) -> Result<()> {
     let backup = fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
-    let committed: Committed = session
-        .client
-        .post(path::RESTORE)
-        .bytes(backup)
-        .timeout(session.timeout.unwrap_or(DEFAULT_LONG_TIMEOUT))
-        .send()
-        .await?;
-    let version = committed.version;
-    let query = AuditQuery { since: Some(MapVersion(version.0 - 1)), limit: None };
-    for entry in session.client.get(path::AUDIT).query(&query).send::<Vec<AuditEntry>>().await? {
-        if entry.version == version && entry.actor == splice_api::RESTORE_ACTOR {
-            eprintln!("warning: {}", entry.action);
-        }
-    }
-    if !no_wait {
+    let request = session.client.post(path::RESTORE).query(&query).bytes(backup);
+    let result = request.timeout(session.timeout.unwrap_or(DEFAULT_LONG_TIMEOUT)).send().await?;
+    if !no_wait && !query.dry_run {
         wait_for_holders(session).await.context("the backup is restored")?;
     }
-    session.output.print(&committed, |_| format!("restored at map version {version}"))
+    session.output.print(&result, |result| format_restore(result, query.dry_run))
+}
+
+fn format_restore(
+    RestoreResult { version, applied, withheld, skipped }: &RestoreResult,
+    dry_run: bool,
+) -> String {
+    let sections = [("", applied), ("needs --force: ", withheld), ("skipped: ", skipped)];
+    let lines = (sections.into_iter()).flat_map(|(prefix, actions)| {
+        actions.iter().map(move |action| format!("{prefix}{action}\n"))
+    });
+    lines.collect::<String>()
+        + &match dry_run {
+            true => "dry run: nothing was changed".to_owned(),
+            false => format!("restored at map version {version}"),
+        }
 }
 
 async fn wait_for_holders(session: &Session) -> Result<()> {
@@ -154,6 +171,10 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
     let poll = async || {
         let status: Status = session.client.get(path::STATUS).send().await?;
         let (total_count, count) = (status.service_count, status.unavailable_service_count);
+        let mut problems = status.problems.into_iter().flatten();
+        if let Some(problem) = problems.find(|it| it.kind == ProblemKind::RestoreBlocked) {
+            anyhow::bail!(problem.message);
+        }
         if count == 0 {
             return Ok(Progress::Done(()));
         }

@@ -1,12 +1,13 @@
 //! Operators' calls on the cluster as a whole.
 
 use splice_api::{
-    AddMemberRequest, ApiError, AuditEntry, AuditQuery, Committed, ErrorCode, Member, Status,
+    AddMemberRequest, ApiError, AuditEntry, AuditQuery, ErrorCode, Member, RestoreQuery,
+    RestoreResult, Status,
 };
-use splice_map::{Command, RouteMap};
+use splice_map::{Command, FormatVersion, RouteMap};
 
 use super::{
-    body::{Binary, NoBody},
+    body::{Binary, Json, NoBody},
     call::{Call, JsonResult},
 };
 use crate::{Peer, leader_request::LeaderRequest, replica::run_in_background};
@@ -38,12 +39,36 @@ pub(super) async fn get_backup(call: Call, _: NoBody) -> Result<Binary, ApiError
     Ok(Binary(call.consensus.replica.read_in_background(RouteMap::encode_snapshot).await.into()))
 }
 
-pub(super) async fn restore_backup(call: Call, Binary(backup): Binary) -> JsonResult<Committed> {
-    let backup =
+pub(super) async fn restore_backup(
+    call: Call<RestoreQuery>,
+    Binary(backup): Binary,
+) -> JsonResult<RestoreResult> {
+    let RestoreQuery { dry_run, force } = call.query;
+    let backup: Vec<u8> =
         run_in_background(move || RouteMap::decode_snapshot(&backup).map(|_| backup.into()))
             .await
             .map_err(|error| {
                 ApiError::new(ErrorCode::InvalidRequest, format!("invalid backup: {error}"))
             })?;
-    call.write(Command::Restore { backup }).await
+    // Before version 3, every restore applies as a forced one.
+    let can_withhold = call.consensus.read_map().await?.format_version() >= FormatVersion::V3;
+    if dry_run || !(force || can_withhold) {
+        let copy = backup.clone();
+        let preview =
+            call.consensus.replica.read_in_background(move |map| map.preview_restore(copy, force));
+        let result = preview.await?;
+        if dry_run {
+            return Ok(Json::new(&result));
+        }
+        if let Some(action) = result.withheld.first() {
+            let message =
+                format!("the restore would {action}: upgrade every control node, or use force");
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
+    }
+    call.write(match force && can_withhold {
+        true => Command::ForceRestore { backup },
+        false => Command::Restore { backup },
+    })
+    .await
 }

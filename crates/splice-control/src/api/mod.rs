@@ -174,6 +174,7 @@ fn register_endpoints() -> Registry {
         Access::Role(Role::Instance) => {
             Get INSTANCE_WATCH watch::watch_instance, "Watch the instance's route";
             Post INSTANCE_HEARTBEAT nodes::record_instance_heartbeat, "Report liveness";
+            Post INSTANCE_INVENTORY nodes::record_instance_inventory, "Give the route after a restore";
             Post INSTANCE_REPORTS nodes::commit_instance_reports, "Report handover steps";
         }
         Access::AnyRole => {

@@ -3,7 +3,7 @@
 use splice_api::{
     AgentHeartbeat, AgentInventory, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
     GatewayInventory, GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat,
-    InstanceReport, TicketKeys,
+    InstanceInventory, InstanceReport, TicketKeys,
 };
 use splice_map::{Command, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -102,6 +102,18 @@ pub(super) async fn record_agent_inventory(
     let host = call.caller.get_name()?;
     if call.consensus.read_map().await?.needs_agent_inventory(&host) {
         let step = RecoveryStep::RecordAgentInventory { host, inventory };
+        call.propose_command::<Committed>(step.into(), None).await?;
+    }
+    Ok(Json::new(&()))
+}
+
+pub(super) async fn record_instance_inventory(
+    call: Call,
+    inventory: InstanceInventory,
+) -> JsonResult<()> {
+    let (service_id, instance_id) = call.caller.get_instance()?;
+    if call.consensus.read_map().await?.needs_instance_inventory(instance_id) {
+        let step = RecoveryStep::RecordInstanceInventory { service_id, instance_id, inventory };
         call.propose_command::<Committed>(step.into(), None).await?;
     }
     Ok(Json::new(&()))

@@ -3,11 +3,22 @@
 //! Until then the map has no services, and sends no views. Gateways and instances carry on as in
 //! any outage of control.
 
+use std::collections::BTreeMap;
+
 use splice_api::{
-    AgentInventory, ApiError, ErrorCode, GatewayInventory, InventoryService, ServiceSpec,
+    AgentInventory, ApiError, ErrorCode, GatewayInventory, InstanceInventory, InventoryService,
+    ServiceSpec, TEMPLATE_LABEL,
+};
+use splice_proto::{
+    id::{InstanceId, ServiceId},
+    route::Route,
 };
 
-use crate::{Command, RouteMap, service::ServiceRecord, state::Adoption};
+use crate::{
+    Command, RouteMap,
+    service::ServiceRecord,
+    state::{Adoption, iter_placements},
+};
 
 impl RouteMap {
     /// Fails with `ErrorCode::Unavailable` if `command` must wait for the end of an adoption.
@@ -17,6 +28,7 @@ impl RouteMap {
             | Command::RemoveHost { .. }
             | Command::RegisterGateway { .. }
             | Command::RemoveGateway { .. }
+            | Command::ForceRestore { .. }
             | Command::RecordAudit { .. }
             | Command::RecordKey(_)
             | Command::RevokeKeys { .. }
@@ -35,10 +47,39 @@ impl RouteMap {
         self.cluster.adoption.as_ref().is_some_and(|it| !it.answered_hosts.contains(host))
     }
 
+    /// Returns whether an adoption lacks the inventory of an instance, and can record it.
+    pub fn needs_instance_inventory(&self, instance_id: InstanceId) -> bool {
+        self.cluster.is_version_3()
+            && self
+                .cluster
+                .adoption
+                .as_ref()
+                .is_some_and(|it| !it.answers.contains_key(&instance_id))
+    }
+
+    pub(super) fn record_instance_inventory(
+        &mut self,
+        service_id: ServiceId,
+        instance_id: InstanceId,
+        mut inventory: InstanceInventory,
+    ) {
+        let version = self.version().0;
+        let Some(adoption) = &mut self.cluster.adoption else { return };
+        // The restore has skipped every number that the lost cluster can have issued.
+        inventory.route.take_if(|route| {
+            let epochs = iter_placements(route).map(|placement| placement.epoch.0);
+            route.service_id != service_id
+                || epochs.chain([route.version.0, route.generation.0]).any(|it| it > version)
+        });
+        adoption.answers.insert(instance_id, (service_id, inventory));
+        adoption.losses.clear();
+    }
+
     pub(super) fn record_gateway_inventory(&mut self, name: String, inventory: GatewayInventory) {
         let Ok(group) = self.get_gateway_group(&name).map(str::to_owned) else { return };
         let Some(adoption) = &mut self.cluster.adoption else { return };
         adoption.answered_gateways.insert(name);
+        adoption.losses.clear();
         let latest_version =
             adoption.views.get(&group).map_or(adoption.backup_version, |it| it.version);
         if inventory.quic_secret == adoption.quic_secret && inventory.version > latest_version {
@@ -56,6 +97,10 @@ impl RouteMap {
         let instances = inventory.instances.into_iter();
         adoption.instances.extend(instances.map(|it| (it.instance_id, (host.clone(), it))));
         adoption.answered_hosts.insert(host);
+        adoption.losses.clear();
+        if inventory.revocations != Default::default() {
+            self.get_keys_mut().merge_revocations(inventory.revocations);
+        }
     }
 
     /// Stops waiting for a gateway that an operator removes. Returns whether it was awaited.
@@ -71,16 +116,30 @@ impl RouteMap {
 
     pub(super) fn finish_adoption(&mut self) {
         let adoption = self.cluster.adoption.as_ref();
-        let is_due = adoption.is_some_and(|it| it.list_awaited_gateways(&self.cluster).is_empty());
-        let Some(mut adoption) = self.cluster.adoption.take_if(|_| is_due) else { return };
+        if !adoption.is_some_and(|it| it.list_awaited_gateways(&self.cluster).is_empty()) {
+            return;
+        }
+        let losses = self.list_adoption_losses();
+        match &mut self.cluster.adoption {
+            Some(adoption) if !losses.is_empty() => adoption.losses = losses,
+            _ => self.adopt_services(),
+        }
+    }
+
+    pub(super) fn adopt_services(&mut self) {
+        let Some(mut adoption) = self.cluster.adoption.take() else { return };
         if let Some(latest_version) = adoption.views.values().map(|view| view.version).max() {
             self.cluster.version.0 = self.cluster.version.0.max(latest_version.0 + 1);
         }
+        let routes: BTreeMap<_, _> =
+            adoption.resolve_routes().into_iter().map(|(id, route)| (id, route.clone())).collect();
         let mut services = std::mem::take(&mut adoption.services);
         // These go first, so that a live service keeps a name or URL that a deleted one had.
         for (group, view) in &adoption.views {
             for entry in &view.services {
                 let service = services.remove(&entry.route.service_id);
+                let route = routes[&entry.route.service_id].clone();
+                let entry = &InventoryService { route, ..entry.clone() };
                 let result = (service
                     .map_or_else(|| self.rebuild_service(entry, group, &adoption), Ok))
                 .and_then(|service| self.adopt_service(service, entry, &adoption));
@@ -88,13 +147,25 @@ impl RouteMap {
             }
         }
         for mut service in services.into_values() {
-            // A later view lacks the service, so it was deleted, and its holder told to stop.
-            if adoption.views.contains_key(service.spec.group_name()) {
-                service.instances.clear();
+            match routes.get(&service.id()) {
+                Some(route) if *route == service.route => {}
+                Some(route) => self.adopt_route(&mut service, route, &adoption),
+                // A later view lacks the service, so it was deleted, and its holder told to stop.
+                None if self.cluster.is_version_3()
+                    && service.spec.labels.contains_key(TEMPLATE_LABEL) =>
+                {
+                    continue;
+                }
+                None => service.instances.clear(),
             }
-            self.restore_or_skip_service(service);
+            let _ = self.restore_or_skip_service(service);
         }
-        self.restore_policy(adoption.policy.policy);
+        if self.cluster.policy.policy.is_none()
+            || adoption.is_forced
+            || !self.cluster.is_version_3()
+        {
+            let _ = self.restore_policy(adoption.policy.policy);
+        }
         self.fence_lost_history();
         self.invalidate_views();
     }
@@ -107,10 +178,21 @@ impl RouteMap {
     ) -> Result<(), ApiError> {
         // The backup's URLs may belong to another service by now.
         service.spec.listen = entry.listen.clone();
-        if service.adopt_route(&entry.route, adoption, &mut self.cluster).is_none() {
+        self.adopt_route(&mut service, &entry.route, adoption);
+        self.restore_service(service)
+    }
+
+    fn adopt_route(&mut self, service: &mut ServiceRecord, route: &Route, adoption: &Adoption) {
+        if service.adopt_route(route, adoption, &mut self.cluster).is_none() {
             service.instances.clear();
         }
-        self.restore_service(service)
+    }
+
+    fn has_silent_agent(&self, route: &Route, adoption: &Adoption) -> bool {
+        let answer = route.holder.and_then(|holder| adoption.answers.get(&holder.instance_id));
+        answer.is_some_and(|(_, it)| {
+            self.cluster.hosts.contains_key(&it.host) && !adoption.answered_hosts.contains(&it.host)
+        })
     }
 
     /// Builds the record of a service that was created after the backup. Its labels and join tokens
@@ -128,7 +210,7 @@ impl RouteMap {
                 instance.environment.clone(),
                 instance.working_directory.clone(),
             ),
-            Some(None) => Default::default(),
+            Some(None) if !self.has_silent_agent(&entry.route, adoption) => Default::default(),
             _ => {
                 let message = "it was created after the backup, and no agent knows its command";
                 return Err(ApiError::new(ErrorCode::NotFound, message));

@@ -54,6 +54,9 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
             format!("join an instance on {host} at {private_address}")
         }
         Command::Restore { backup } => format!("restore a backup of {} bytes", backup.len()),
+        Command::ForceRestore { backup } => {
+            format!("restore a backup of {} bytes with force", backup.len())
+        }
         Command::Template(command) => command.describe_action(),
         Command::RecordKey(_) => return None,
         Command::RevokeKeys { target, .. } => format!("revoke {target}"),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use splice_api::ApiError;
 
-use crate::{KeyRegistry, RouteMap, state::not_found_error};
+use crate::{KeyRegistry, RouteMap, Topic, state::not_found_error};
 
 impl RouteMap {
     pub fn keys(&self) -> &Arc<KeyRegistry> {
@@ -22,6 +22,7 @@ impl RouteMap {
         kept_key_id: Option<&str>,
         min_issue_time_s: Option<u64>,
     ) -> Result<(), ApiError> {
+        let version = self.version();
         let keys = self.get_keys_mut();
         let gateway_key_count = keys.list_revoked_gateway_keys().len();
         if target.contains('/') {
@@ -30,14 +31,15 @@ impl RouteMap {
         } else if !keys.revoke_key(target) {
             return Err(not_found_error("key", target));
         }
+        keys.revocation_version = version;
         if keys.list_revoked_gateway_keys().len() > gateway_key_count {
             // Instances get the revoked keys with the roster.
-            let version = self.version();
             self.update_groups(|group| {
                 group.roster_version = version;
                 true
             });
         }
+        self.cluster.topics.extend(self.cluster.hosts.keys().cloned().map(Topic::Host));
         Ok(())
     }
 

@@ -1,6 +1,7 @@
 //! Applies proposals. Each command validates first, so one that fails changes nothing.
 
 mod adoption;
+mod adoption_losses;
 mod audit;
 mod clock;
 mod decisions;
@@ -13,6 +14,7 @@ mod ownership;
 mod policy;
 mod recovery;
 mod restore;
+mod restore_plan;
 mod rollouts;
 mod selection;
 mod service_batch;
@@ -156,7 +158,8 @@ impl RouteMap {
                 self.add_join_token(&service, token_hash, lifetime_ms)?;
             }
             Command::RevokeJoinTokens { service } => self.revoke_join_tokens(&service)?,
-            Command::Restore { backup } => self.restore_backup(&backup)?,
+            Command::Restore { backup } => return self.restore_backup(&backup, false),
+            Command::ForceRestore { backup } => return self.restore_backup(&backup, true),
             Command::RecordKey(key) => self.get_keys_mut().record_key(key)?,
             Command::RevokeKeys { target, kept_key_id, min_issue_time_s } => {
                 self.revoke_keys(&target, kept_key_id.as_deref(), min_issue_time_s)?;

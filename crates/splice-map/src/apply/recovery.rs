@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{AgentInventory, GatewayInventory};
+use splice_api::{AgentInventory, GatewayInventory, InstanceInventory};
 use splice_proto::id::{Epoch, Incarnation, InstanceId, ServiceId};
 
 use crate::{Command, Decision, HolderFault, RouteMap, Stored};
@@ -42,6 +42,13 @@ pub enum RecoveryStep {
     },
     /// Restores the services with the holders that the inventories name.
     FinishAdoption,
+    /// The answer of an instance after a restore.
+    RecordInstanceInventory {
+        service_id: ServiceId,
+        instance_id: InstanceId,
+        #[serde(with = "As::<Stored>")]
+        inventory: InstanceInventory,
+    },
 }
 
 impl From<RecoveryStep> for Decision {
@@ -152,6 +159,9 @@ impl RouteMap {
             }
             RecoveryStep::RecordAgentInventory { host, inventory } => {
                 self.record_agent_inventory(host, inventory)
+            }
+            RecoveryStep::RecordInstanceInventory { service_id, instance_id, inventory } => {
+                self.record_instance_inventory(service_id, instance_id, inventory)
             }
             RecoveryStep::FinishAdoption => self.finish_adoption(),
             // `Self::set_time` has applied it.

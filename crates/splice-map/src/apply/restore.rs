@@ -1,17 +1,20 @@
 //! Restores a backup without taking a version, epoch or generation backward.
 //!
-//! A restore merges. A service that the map still has gets the backup's definition and keeps its
-//! route. One that it lacks is added, and keeps its holder only if that holder confirms that it is
-//! still active at the same epoch. An empty map first learns the current holders from the nodes.
+//! A restore merges. A service that the map still has keeps its route. One that it lacks is added,
+//! and keeps its holder only if that holder confirms that it is still active at the same epoch. An
+//! empty map first learns the current holders from the nodes.
+
+use std::collections::btree_map::Entry;
 
 use splice_api::{
-    ApiError, ErrorCode, HostRegistration, MovePhase, RESTORE_ACTOR, ReshufflePolicy,
+    ApiError, Committed, ErrorCode, HostRegistration, MovePhase, RESTORE_ACTOR, ReshufflePolicy,
+    RestoreResult,
 };
 use splice_proto::id::{Epoch, Generation, MapVersion, MoveId};
 
-use super::check_range;
+use super::{check_range, restore_plan::Change};
 use crate::{
-    RouteMap, Topic,
+    Reply, RouteMap, Topic,
     service::{ActivityQuery, Recovery, ServiceRecord},
     snapshot::decode_parts,
     state::{Adoption, Cluster, Group},
@@ -23,14 +26,31 @@ const VERSION_INCREMENT: u64 = 1 << 40;
 const MAX_VERSION: u64 = 1 << 53;
 
 impl RouteMap {
-    pub(super) fn restore_backup(&mut self, bytes: &[u8]) -> Result<(), ApiError> {
+    pub(super) fn restore_backup(&mut self, bytes: &[u8], force: bool) -> Result<Reply, ApiError> {
+        let mut result = RestoreResult::default();
+        if let Some(adoption) = &mut self.cluster.adoption {
+            (adoption.is_forced, result.applied) = (true, std::mem::take(&mut adoption.losses));
+            return Ok(self.build_restore_reply(result));
+        }
         let (mut backup, mut services) = decode_parts(bytes, self.format_version())
             .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
         check_range("the backup's version", backup.version.0, 0..=MAX_VERSION)?;
+        let is_other_cluster =
+            backup.quic_secret != self.cluster.quic_secret || backup.version >= self.version();
+        let force = force || !self.cluster.is_version_3();
+        if is_other_cluster && !self.services.is_empty() && !force {
+            let message = "the backup is of another control cluster, and this one has services. \
+                           Takeovers would wait for its gateways, and its services that have moved \
+                           would restart empty: restore it into an empty cluster, or use force";
+            return Err(ApiError::new(ErrorCode::Refused, message));
+        }
         self.get_keys_mut().merge_backup(&backup.keys);
         // A template that still exists is kept, so that a removed matchmaker does not return.
         for (name, template) in std::mem::take(&mut backup.templates) {
-            self.cluster.templates.entry(name).or_insert(template);
+            if let Entry::Vacant(entry) = self.cluster.templates.entry(name) {
+                result.applied.push(format!("add template {}", entry.key()));
+                entry.insert(template);
+            }
         }
 
         let mut adoption = backup.adoption.take().unwrap_or_else(|| {
@@ -45,40 +65,80 @@ impl RouteMap {
                 ..Adoption::default()
             })
         });
-        let is_other_cluster =
-            backup.quic_secret != self.cluster.quic_secret || backup.version >= self.version();
         if is_other_cluster {
             self.skip_lost_versions(backup.version);
             self.restore_nodes(backup);
         }
         if is_other_cluster && self.services.is_empty() && !self.cluster.is_version_1() {
+            let service_count = adoption.services.len();
+            result
+                .applied
+                .push(format!("add {service_count} services, and adopt every live holder"));
+            adoption.is_forced = force;
             self.cluster.adoption = Some(adoption);
         } else {
-            for mut service in adoption.services.into_values() {
+            let changes = self.list_service_changes(&adoption.services);
+            for (mut service, change) in adoption.services.into_values().zip(changes) {
                 // This cluster would still have the record if one of its instances could be running.
                 // Without the gateways' inventories, a deposed holder could pass for the current one.
                 let may_be_holder = is_other_cluster && service.spec.replicas == 0;
                 service.instances.retain(|_| may_be_holder);
-                self.restore_or_skip_service(service);
+                match change {
+                    Some(change) if change.needs_force && !force => {
+                        result.withheld.push(change.action)
+                    }
+                    Some(Change { action, .. }) => match self.restore_or_skip_service(service) {
+                        Ok(()) => result.applied.push(action),
+                        Err(error) => result.skipped.push(format!("{action}: {error}")),
+                    },
+                    None if self.cluster.is_version_3() => {}
+                    None => drop(self.restore_or_skip_service(service)),
+                }
             }
-            self.restore_policy(adoption.policy.policy.take());
+            let policy = adoption.policy.policy.take();
+            let action = self.describe_policy_change(policy.as_ref());
+            if !force {
+                result.withheld.extend(action);
+            } else if action.is_some() || !self.cluster.is_version_3() {
+                match self.restore_policy(policy) {
+                    Ok(()) => result.applied.extend(action),
+                    Err(error) => result.skipped.extend(action.map(|it| format!("{it}: {error}"))),
+                }
+            }
         }
         if is_other_cluster {
             self.fence_lost_history();
             self.invalidate_views();
         }
-        Ok(())
+        Ok(self.build_restore_reply(result))
     }
 
-    pub(super) fn restore_or_skip_service(&mut self, service: Box<ServiceRecord>) {
+    fn build_restore_reply(&self, result: RestoreResult) -> Reply {
+        let version = self.version();
+        match self.cluster.is_version_3() {
+            true => Reply::Restored(RestoreResult { version, ..result }),
+            false => Reply::Committed(Committed { version }),
+        }
+    }
+
+    /// A failure is in the audit trail too.
+    pub(super) fn restore_or_skip_service(
+        &mut self,
+        service: Box<ServiceRecord>,
+    ) -> Result<(), ApiError> {
         let subject = format!("service {}", service.spec.name);
         let result = self.restore_service(service);
-        self.record_if_skipped(&subject, result);
+        self.record_if_skipped(&subject, result.clone());
+        result
     }
 
-    pub(super) fn restore_policy(&mut self, policy: Option<ReshufflePolicy>) {
+    pub(super) fn restore_policy(
+        &mut self,
+        policy: Option<ReshufflePolicy>,
+    ) -> Result<(), ApiError> {
         let result = self.replace_policy(policy);
-        self.record_if_skipped("the reshuffle policy", result);
+        self.record_if_skipped("the reshuffle policy", result.clone());
+        result
     }
 
     /// Watchers may have applied changes that this map never had, so each needs a snapshot.

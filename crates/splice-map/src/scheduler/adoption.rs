@@ -13,7 +13,10 @@ pub(super) fn plan_adoption(
     let cluster = &observation.map.cluster;
     let is_overdue = observation.has_elapsed(started_at_ms, observation.config.outage_timeout_ms);
     let awaited = adoption.list_awaited_gateways(cluster);
-    if awaited.is_empty() && (is_overdue || adoption.has_all_instances(cluster)) {
+    if awaited.is_empty()
+        && adoption.losses.is_empty()
+        && (is_overdue || adoption.has_all_instances(cluster))
+    {
         return vec![RecoveryStep::FinishAdoption.into()];
     }
     // Release 0.1.0 sends no inventory. That of a later gateway may follow its first heartbeat.

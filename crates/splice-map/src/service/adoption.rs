@@ -55,13 +55,16 @@ impl ServiceRecord {
                 match previous_instances.iter().find(|previous| previous.id() == instance_id) {
                     Some(previous) => previous.clone(),
                     None => {
-                        let host = listed.map(|(host, _)| host.as_str());
+                        let answer = adoption.answers.get(&instance_id).map(|(_, it)| &it.host);
+                        let host = listed.map(|(host, _)| host).or(answer).map(String::as_str);
                         let host = host.or_else(|| self.infer_host(placement, cluster))?;
                         self.build_instance(placement, host, cluster)
                     }
                 };
             if let Some((_, listed)) = listed.filter(|(_, it)| !it.command.is_empty()) {
-                record.build.revision_index = self.adopt_revision(listed.into());
+                record.build.revision_index = self.adopt_revision(listed.into(), cluster);
+                record.build.program_digest =
+                    listed.program_digest.unwrap_or(record.build.program_digest);
             }
             let pid = record.pid.or(listed.and_then(|(_, instance)| instance.pid));
             self.instances.push(InstanceRecord {

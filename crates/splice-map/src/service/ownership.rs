@@ -10,7 +10,10 @@ use splice_proto::{
 };
 
 use super::{InstanceRecord, ServiceRecord};
-use crate::{Stored, state::Cluster};
+use crate::{
+    Stored,
+    state::{Cluster, iter_placements},
+};
 
 /// What a service has lost to other services, and what it waits to gain from them.
 #[derive(Default, Serialize, Deserialize)]
@@ -120,7 +123,7 @@ impl ServiceRecord {
 
     /// Iterates over the placements of the route.
     pub fn iter_placements(&self) -> impl Iterator<Item = Placement> + use<> {
-        self.route.holder.into_iter().chain(self.route.pending.map(|grant| grant.target))
+        iter_placements(&self.route)
     }
 
     /// Records that `url` takes its clients from the service, which has released it or is shadowed.

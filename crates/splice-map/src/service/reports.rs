@@ -138,6 +138,10 @@ impl ServiceRecord {
         }
         self.definition_version.get_or_insert(self.version);
         (self.recovery.is_finished, self.version) = (true, cluster.version);
+        // A template's label already tells a restore that the service is a match.
+        if !self.spec.labels.contains_key(splice_api::TEMPLATE_LABEL) {
+            cluster.history.push_finished_service(self.id());
+        }
         cluster.record_audit("instance", format!("finish service {}", self.spec.name));
     }
 

@@ -222,12 +222,18 @@ impl ServiceRecord {
         indexes.into_iter().map(describe_revision).collect()
     }
 
-    /// Returns the index of `revision`, which an instance from after a backup runs.
-    pub(super) fn adopt_revision(&mut self, revision: Revision) -> u32 {
-        match revision == Revision::from_spec(&self.spec) {
-            true => self.revisions.latest_index,
-            false => self.revisions.insert_other(revision),
+    /// Returns the index of `revision`, which an instance from after a backup runs. One that the
+    /// backup lacks is later than its definition, which must not become pending again.
+    pub(super) fn adopt_revision(&mut self, revision: Revision, cluster: &Cluster) -> u32 {
+        if revision == Revision::from_spec(&self.spec) {
+            return self.revisions.latest_index;
         }
+        let max_index = self.revisions.max_index;
+        let index = self.revisions.insert_other(revision);
+        if index > max_index && cluster.is_version_3() {
+            self.revert_definition(index, cluster);
+        }
+        index
     }
 
     /// Returns the build that is known to work, against which the target of `record` is compared.

@@ -4,11 +4,16 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
-use splice_api::{ApiError, ErrorCode, GatewayInventory, InventoryInstance, PolicyStatus};
-use splice_proto::id::{InstanceId, LinkSecret, MapVersion};
+use splice_api::{
+    ApiError, ErrorCode, GatewayInventory, InstanceInventory, InventoryInstance, PolicyStatus,
+};
+use splice_proto::{
+    id::{InstanceId, LinkSecret, MapVersion, ServiceId},
+    route::{Placement, Route},
+};
 
 use super::Cluster;
-use crate::{Stored, map::Services};
+use crate::{Since3, Stored, map::Services};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Adoption {
@@ -20,7 +25,6 @@ pub(crate) struct Adoption {
     #[serde(with = "As::<Stored>")]
     pub policy: PolicyStatus,
     /// For each group, the latest view that any of its gateways has, if it is later than the backup.
-    /// Within a cluster's history, it has the highest generation and epoch of every service.
     #[serde(with = "As::<BTreeMap<Same, Stored>>")]
     pub views: BTreeMap<String, GatewayInventory>,
     /// The instances that agents have listed, each with its host.
@@ -29,6 +33,14 @@ pub(crate) struct Adoption {
     /// Includes the gateways that an operator has removed.
     pub answered_gateways: BTreeSet<String>,
     pub answered_hosts: BTreeSet<String>,
+    /// What the instances themselves have answered, each with the service of its certificate.
+    #[serde(with = "As::<Since3<BTreeMap<Same, (Same, Stored)>>>")]
+    pub answers: BTreeMap<InstanceId, (ServiceId, InstanceInventory)>,
+    /// The live instances that the adoption would stop. It waits for a further answer, or for force.
+    #[serde(with = "As::<Since3>")]
+    pub losses: Vec<String>,
+    #[serde(with = "As::<Since3>")]
+    pub is_forced: bool,
 }
 
 impl Adoption {
@@ -42,28 +54,84 @@ impl Adoption {
             .collect()
     }
 
-    /// Returns whether every agent has answered, and the host of every routed instance is known.
+    /// Returns the latest route that anyone knows of each service that is not known as deleted.
+    /// Within a cluster's history, that has the highest generation and epoch.
+    pub fn resolve_routes(&self) -> BTreeMap<ServiceId, &Route> {
+        let unlisted =
+            self.services.values().filter(|it| !self.views.contains_key(it.spec.group_name()));
+        let listed = self.views.values().flat_map(|view| &view.services).map(|it| &it.route);
+        let mut routes: BTreeMap<_, _> =
+            unlisted.map(|it| &it.route).chain(listed).map(|it| (it.service_id, it)).collect();
+        for route in self.answers.values().filter_map(|(_, answer)| answer.route.as_ref()) {
+            // An instance runs users' code, and speaks only for its own service.
+            let is_own = |placement: Placement| {
+                self.get_service_id(placement.instance_id).is_none_or(|id| id == route.service_id)
+            };
+            if let Some(known) = routes.get_mut(&route.service_id)
+                && route.version > known.version
+                && iter_placements(route).all(is_own)
+            {
+                *known = route;
+            }
+        }
+        routes
+    }
+
+    pub fn get_service_id(&self, instance_id: InstanceId) -> Option<ServiceId> {
+        let listed = self.instances.get(&instance_id).and_then(|(_, it)| it.service_id);
+        self.answers.get(&instance_id).map(|&(service_id, _)| service_id).or(listed)
+    }
+
+    /// Iterates over the instances that are known to run, and were not told to end.
+    pub fn iter_live_instances(&self) -> impl Iterator<Item = InstanceId> {
+        let get_liveness = |id: &InstanceId| {
+            let answered = self.answers.get(id).map(|(_, answer)| !answer.is_ending);
+            [self.instances.get(id).and_then(|(_, it)| it.is_live), answered]
+        };
+        let unlisted = self.answers.keys().filter(|id| !self.instances.contains_key(id));
+        (self.instances.keys().chain(unlisted).copied())
+            .filter(move |id| get_liveness(id).into_iter().flatten().min() == Some(true))
+    }
+
+    /// Returns whether no further answer is to be expected from an agent or an instance.
     pub fn has_all_instances(&self, cluster: &Cluster) -> bool {
+        if cluster.is_version_3() {
+            let has_answered = |id| {
+                self.answers.contains_key(&id)
+                    || self.instances.get(&id).is_some_and(|(_, it)| it.is_live == Some(false))
+            };
+            return cluster.hosts.keys().all(|name| self.answered_hosts.contains(name))
+                && self.iter_live_instances().all(has_answered)
+                && (self.resolve_routes().into_values().flat_map(iter_placements))
+                    .all(|placement| has_answered(placement.instance_id));
+        }
         let mut routes = self.views.values().flat_map(|view| &view.services).map(|it| &it.route);
         cluster.hosts.keys().all(|name| self.answered_hosts.contains(name))
             && routes.all(|route| {
                 let service = self.services.get(&route.service_id);
-                let mut placements =
-                    route.holder.into_iter().chain(route.pending.map(|it| it.target));
                 service.is_some_and(|service| !service.has_agent())
-                    || placements
+                    || iter_placements(route)
                         .all(|placement| self.instances.contains_key(&placement.instance_id))
             })
     }
 }
 
+pub(crate) fn iter_placements(route: &Route) -> impl Iterator<Item = Placement> + use<> {
+    route.holder.into_iter().chain(route.pending.map(|grant| grant.target))
+}
+
 impl Cluster {
     /// Returns `None` unless an adoption is in progress.
     pub fn describe_adoption_wait(&self) -> Option<String> {
-        let gateways = self.adoption.as_ref()?.list_awaited_gateways(self);
-        Some(match gateways.is_empty() {
-            true => "the agents to list their instances".to_owned(),
-            false => format!(
+        let adoption = self.adoption.as_ref()?;
+        let gateways = adoption.list_awaited_gateways(self);
+        Some(match (gateways.is_empty(), &adoption.losses[..]) {
+            (true, []) => "the agents to list their instances".to_owned(),
+            (true, [first, others @ ..]) => format!(
+                "`splice restore FILE --force`, because it would {first} (and {} more: see --dry-run)",
+                others.len()
+            ),
+            (false, _) => format!(
                 "gateway {} to list its routes or be removed",
                 gateways.join(" and gateway ")
             ),

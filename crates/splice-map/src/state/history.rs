@@ -9,12 +9,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 use splice_api::{ApiError, AuditEntry, ErrorCode, Move};
-use splice_proto::id::MoveId;
+use splice_proto::id::{MoveId, ServiceId};
 
-use crate::{Command, FormatVersion, Reply, Since2, Stored};
+use crate::{Command, FormatVersion, Reply, Since2, Since3, Stored};
 
 const MAX_FINISHED_MOVES: usize = 10_000;
 const MAX_AUDIT_ENTRIES: usize = 10_000;
+const MAX_FINISHED_SERVICES: usize = 10_000;
 /// This many replies stay cached at any age.
 const MIN_CACHED_REPLIES: usize = 10_000;
 /// Further replies stay cached for this time, which is 30 times the default timeout of a call.
@@ -35,6 +36,9 @@ pub(crate) struct History {
     reply_order: VecDeque<(Arc<str>, u64)>,
     /// The size of the keys and encoded values of `replies`.
     reply_bytes: usize,
+    /// The services that have ended by themselves, oldest first. A restore does not start them.
+    #[serde(with = "As::<Since3>")]
+    pub finished_service_ids: VecDeque<ServiceId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -67,6 +71,13 @@ impl History {
         {
             self.moves.remove(&oldest);
         }
+    }
+
+    pub fn push_finished_service(&mut self, service_id: ServiceId) {
+        if self.finished_service_ids.len() == MAX_FINISHED_SERVICES {
+            self.finished_service_ids.pop_front();
+        }
+        self.finished_service_ids.push_back(service_id);
     }
 
     pub fn push_audit_entry(&mut self, entry: AuditEntry) {

@@ -3,7 +3,11 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use splice_api::{ApiError, ErrorCode, Key};
+use serde_with::As;
+use splice_api::{ApiError, ErrorCode, Key, Revocations};
+use splice_proto::id::MapVersion;
+
+use crate::Since3;
 
 /// A subject is `ROLE/NAME`. A renewal keeps the key, so one key id covers all its certificates.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -14,6 +18,9 @@ pub struct KeyRegistry {
     revoked: BTreeMap<String, String>,
     /// A subject's unused keys are revoked if their certificate predates this Unix time.
     min_issue_times_s: BTreeMap<String, u64>,
+    /// The version that last revoked anything, which agents must learn.
+    #[serde(with = "As::<Since3>")]
+    pub(crate) revocation_version: MapVersion,
 }
 
 /// One certificate's claim to a subject.
@@ -99,11 +106,22 @@ impl KeyRegistry {
                 key_ids.iter().filter(|id| !own_ids.contains(id)).cloned().collect();
             own_ids.splice(..0, missing_ids);
         }
-        for (subject, &time_s) in &backup.min_issue_times_s {
-            let own_time_s = self.min_issue_times_s.entry(subject.clone()).or_default();
+        self.merge_revocations(backup.copy_revocations());
+    }
+
+    pub(crate) fn copy_revocations(&self) -> Revocations {
+        Revocations {
+            keys: self.revoked.clone(),
+            min_issue_times_s: self.min_issue_times_s.clone(),
+        }
+    }
+
+    pub(crate) fn merge_revocations(&mut self, revocations: Revocations) {
+        for (subject, time_s) in revocations.min_issue_times_s {
+            let own_time_s = self.min_issue_times_s.entry(subject).or_default();
             *own_time_s = time_s.max(*own_time_s);
         }
-        self.revoked.extend(backup.revoked.clone());
+        self.revoked.extend(revocations.keys);
         for key_ids in self.active.values_mut() {
             key_ids.retain(|key_id| !self.revoked.contains_key(key_id));
         }

@@ -29,7 +29,7 @@ use splice_proto::{
 
 pub use self::keys::{KeyRegistry, KeyUse};
 pub(crate) use self::{
-    adoption::Adoption,
+    adoption::{Adoption, iter_placements},
     allocator::Allocator,
     group::{GatewayRecord, Group},
     history::{CommandDigest, History},

@@ -20,6 +20,7 @@ mod random_faults;
 mod recovery;
 mod registration;
 mod restore;
+mod restore_safety;
 mod revisions;
 mod rollouts;
 mod service_batches;

@@ -116,7 +116,7 @@ fn restored_url_waits_for_the_service_that_had_it_since_the_backup() {
     assert!(!stays_pending(&mut fleet, "new"));
     fleet.silence_nodes(&["g0", "h1"]);
     fleet.apply(build_deletion("new")).unwrap();
-    fleet.apply(Command::Restore { backup }).unwrap();
+    fleet.apply(Command::ForceRestore { backup }).unwrap();
     assert!(stays_pending(&mut fleet, "s0"));
 }
 

@@ -5,10 +5,11 @@ use splice_map::{Command, RecoveryStep, RouteMap};
 
 use crate::fleet::*;
 
-/// Restores while no gateway remembers a route, as after their restart.
+/// Restores by force while no gateway remembers a route, as after their restart, and no instance answers.
 fn restore_into_empty_map(fleet: &mut Fleet, backup: Vec<u8>) {
     let last_version = fleet.map.version();
-    start_restore(fleet, backup);
+    start_restore_with(fleet, backup.clone(), |_| false);
+    fleet.apply(Command::ForceRestore { backup }).unwrap();
     fleet.finish_restore();
     unwrap_snapshot(fleet.map.watch_agent("h0", Some(last_version)));
     unwrap_snapshot(fleet.map.watch_gateway("g0", Some(last_version)));
@@ -16,32 +17,62 @@ fn restore_into_empty_map(fleet: &mut Fleet, backup: Vec<u8>) {
 
 /// Replaces the map with an empty one, restores `backup`, and lets the agents answer.
 fn start_restore(fleet: &mut Fleet, backup: Vec<u8>) {
+    start_restore_with(fleet, backup, |_| true);
+}
+
+/// The instances that `can_answer` accepts answer too. The others are of release 0.2.0.
+pub fn start_restore_with(
+    fleet: &mut Fleet,
+    backup: Vec<u8>,
+    can_answer: fn(&AgentInstance) -> bool,
+) {
     let instances = fleet.list_instances();
+    let mut steps = Vec::new();
+    for Host { name, .. } in fleet.get_status().hosts {
+        let mut inventory = AgentInventory {
+            revocations: unwrap_snapshot(fleet.map.watch_agent(&name, None)).revocations.unwrap(),
+            ..AgentInventory::default()
+        };
+        for (_, instance) in instances.iter().filter(|(host, _)| *host == name).cloned() {
+            let AgentInstance { instance_id, service_id, pid, program_digest, .. } = instance;
+            let is_ending = instance.directive != Directive::Run;
+            if can_answer(&instance) {
+                let (service_name, route) =
+                    (instance.service_name, fleet.get_instance_view(instance_id).route);
+                let inventory =
+                    InstanceInventory { service_name, host: name.clone(), route, is_ending };
+                steps.push(RecoveryStep::RecordInstanceInventory {
+                    service_id,
+                    instance_id,
+                    inventory,
+                });
+            }
+            inventory.instances.push(InventoryInstance {
+                instance_id,
+                pid,
+                command: instance.command,
+                environment: instance.environment,
+                working_directory: instance.working_directory,
+                is_live: Some(!is_ending),
+                service_id: Some(service_id),
+                epoch: instance.addresses.iter().map(|it| it.epoch).min(),
+                program_digest,
+            });
+        }
+        if !fleet.silent_nodes.contains(&name) {
+            steps.push(RecoveryStep::RecordAgentInventory { host: name, inventory });
+        }
+    }
     let last_version = fleet.map.version();
     fleet.map = RouteMap::default();
     fleet.replace_leader();
     let error = fleet.map.watch_agent("h0", Some(last_version)).unwrap_err();
     assert_eq!(error.code, ErrorCode::Unavailable);
     fleet.apply(Command::Restore { backup }).unwrap();
-    for Host { name, .. } in fleet.get_status().hosts {
-        let instances = (instances.iter().filter(|(host, _)| *host == name).cloned())
-            .map(
-                |(
-                    _,
-                    AgentInstance {
-                        instance_id, pid, command, environment, working_directory, ..
-                    },
-                )| {
-                    InventoryInstance { instance_id, pid, command, environment, working_directory }
-                },
-            )
-            .collect();
-        let inventory = AgentInventory { origin: None, instances };
-        fleet.apply(RecoveryStep::RecordAgentInventory { host: name, inventory }.into()).unwrap();
-    }
+    steps.into_iter().for_each(|step| drop(fleet.apply(step.into()).unwrap()));
 }
 
-fn build_inventory(fleet: &Fleet) -> GatewayInventory {
+pub fn build_inventory(fleet: &Fleet) -> GatewayInventory {
     let GatewayView { group, services, .. } = unwrap_snapshot(fleet.map.watch_gateway("g0", None));
     let group = group.unwrap();
     GatewayInventory {
@@ -58,7 +89,7 @@ fn build_inventory(fleet: &Fleet) -> GatewayInventory {
     }
 }
 
-fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory) {
+pub fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory) {
     fleet
         .apply(RecoveryStep::RecordGatewayInventory { name: name.into(), inventory }.into())
         .unwrap();

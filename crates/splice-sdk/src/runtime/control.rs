@@ -6,7 +6,10 @@ use std::{
     time::Duration,
 };
 
-use splice_api::{InstanceHeartbeat, InstanceReport, InstanceView, WatchEvent, path};
+use splice_api::{
+    Directive, ErrorCode, InstanceHeartbeat, InstanceInventory, InstanceReport, InstanceView,
+    WatchEvent, path,
+};
 use splice_client::{ControlClient, Reporter};
 use splice_identity::Credentials;
 use splice_proto::id::Incarnation;
@@ -75,6 +78,12 @@ impl Control {
             event_sender,
             heartbeat_switch,
             waker,
+            InstanceInventory {
+                service_name: file.launch.service_name.clone(),
+                host: file.launch.host.clone(),
+                route: None,
+                is_ending: false,
+            },
         ));
         let (_stop_sender, stop_receiver) = oneshot::channel();
         thread::Builder::new()
@@ -154,6 +163,7 @@ async fn forward_events(
     sender: mpsc::Sender<ControlEvent>,
     heartbeat_switch: watch::Sender<bool>,
     waker: Arc<mio::Waker>,
+    mut inventory: InstanceInventory,
 ) {
     let mut views = client.watch::<InstanceView>(path::INSTANCE_WATCH);
     loop {
@@ -163,9 +173,19 @@ async fn forward_events(
                 Ok(WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. }) => {
                     credentials.set_revoked_keys(view.revoked_key_ids.clone());
                     heartbeat_switch.send_replace(view.should_send_heartbeats);
+                    inventory.route.clone_from(&view.route);
+                    inventory.is_ending = view.directive != Directive::Run;
                     ControlEvent::View(Box::new(view))
                 }
                 Ok(WatchEvent::Keepalive { .. }) => continue,
+                // A restore asks for the route. The watch fails again if this call does.
+                Err(error) if error.code() == Some(ErrorCode::Conflict) => {
+                    let request = client.post(path::INSTANCE_INVENTORY).json(&inventory);
+                    if let Err(error) = request.timeout(FETCH_TIMEOUT).send::<()>().await {
+                        tracing::debug!(%error, "cannot report the route for a restore");
+                    }
+                    continue;
+                }
                 Err(error) => {
                     tracing::warn!(%error, "control refused the instance's watch");
                     continue;

@@ -8,6 +8,7 @@ use splice_api::*;
 use splice_proto::{id::*, route::Route};
 
 use super::{Stored, register_layout};
+use crate::Since3;
 
 #[derive(Serialize, Deserialize)]
 #[serde(remote = "GatewayInventory")]
@@ -37,6 +38,8 @@ struct StoredAgentInventory {
     origin: Option<AgentOrigin>,
     #[serde(with = "As::<Vec<Stored>>")]
     instances: Vec<InventoryInstance>,
+    #[serde(with = "As::<Since3<Stored>>")]
+    revocations: Revocations,
 }
 register_layout!(AgentInventory, StoredAgentInventory);
 
@@ -48,5 +51,32 @@ struct StoredInventoryInstance {
     command: Vec<String>,
     environment: BTreeMap<String, String>,
     working_directory: Option<String>,
+    #[serde(with = "As::<Since3>")]
+    is_live: Option<bool>,
+    #[serde(with = "As::<Since3>")]
+    service_id: Option<ServiceId>,
+    #[serde(with = "As::<Since3>")]
+    epoch: Option<Epoch>,
+    #[serde(with = "As::<Since3>")]
+    program_digest: Option<u64>,
 }
 register_layout!(InventoryInstance, StoredInventoryInstance);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "Revocations")]
+struct StoredRevocations {
+    keys: BTreeMap<String, String>,
+    min_issue_times_s: BTreeMap<String, u64>,
+}
+register_layout!(Revocations, StoredRevocations);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "InstanceInventory")]
+struct StoredInstanceInventory {
+    service_name: String,
+    host: String,
+    #[serde(with = "As::<Option<Stored>>")]
+    route: Option<Route>,
+    is_ending: bool,
+}
+register_layout!(InstanceInventory, StoredInstanceInventory);

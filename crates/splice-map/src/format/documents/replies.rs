@@ -67,3 +67,13 @@ struct StoredServiceChange {
     diff: Vec<String>,
 }
 register_layout!(ServiceChange, StoredServiceChange);
+
+#[derive(Serialize, Deserialize)]
+#[serde(remote = "RestoreResult")]
+struct StoredRestoreResult {
+    version: MapVersion,
+    applied: Vec<String>,
+    withheld: Vec<String>,
+    skipped: Vec<String>,
+}
+register_layout!(RestoreResult, StoredRestoreResult);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use splice_api::{
-    Gateway, Host, Member, Operation, Problem, ProblemKind,
+    ErrorCode, Gateway, Host, Member, Operation, Problem, ProblemKind,
     Severity::{self, Critical, Warning},
     Status, strip_process_output,
 };
@@ -176,6 +176,11 @@ impl ProblemList {
     }
 
     fn check_services(&mut self, status: &Status, map: &RouteMap) {
+        if map.cluster.adoption.as_ref().is_some_and(|it| !it.losses.is_empty())
+            && let Err(error) = map.cluster.check_adoption_finished(ErrorCode::Unavailable)
+        {
+            self.add_problem(Critical, ProblemKind::RestoreBlocked, "", error.message);
+        }
         for service in &status.unavailable_services {
             let (name, reason) =
                 (&service.name, service.waiting_for.as_deref().unwrap_or("a holder"));

@@ -1,0 +1,94 @@
+//! What the agent remembers for a restore after the loss of every control disk.
+
+use std::{
+    collections::{HashMap, HashSet},
+    fs,
+    path::Path,
+};
+
+use anyhow::Result;
+use serde::de::DeserializeOwned;
+use splice_api::{AgentInstance, AgentInventory, Directive, InventoryInstance, Revocations};
+use splice_proto::id::InstanceId;
+use tokio::task::spawn_blocking;
+
+use crate::{directory::DataDirectory, discovery, host::Host};
+
+/// In an instance's directory: its `AgentInstance` at the launch.
+const ASSIGNMENT_FILE_NAME: &str = "assignment.json";
+
+/// Lists the instances with their `assignments`, and those that an earlier run of the agent left.
+pub(crate) fn build_inventory(
+    host: &Host,
+    mut assignments: HashMap<InstanceId, AgentInstance>,
+    revocations: Option<Revocations>,
+) -> Result<AgentInventory> {
+    let directory = &host.directory;
+    let listed_ids: HashSet<_> = assignments.keys().copied().collect();
+    let processes = discovery::find_instances(directory, &listed_ids)?;
+    let instance_ids: HashSet<_> = processes.keys().copied().chain(listed_ids).collect();
+    let instances = instance_ids.into_iter().map(|instance_id| {
+        let assignment = (assignments.remove(&instance_id)).or_else(|| {
+            load_json(&directory.instance_path(instance_id).join(ASSIGNMENT_FILE_NAME))
+        });
+        let is_live = matches!(processes.get(&instance_id), Some(Some(_)))
+            && assignment.as_ref().is_none_or(|it| it.directive == Directive::Run);
+        describe_instance(instance_id, is_live, assignment)
+    });
+    Ok(AgentInventory {
+        origin: Some(host.origin),
+        instances: instances.collect(),
+        revocations: revocations
+            .or_else(|| load_json(&directory.revocations_path()))
+            .unwrap_or_default(),
+    })
+}
+
+/// Keeps the command of a started instance for a later run of the agent.
+pub(crate) fn save_assignment(directory: &DataDirectory, assignment: AgentInstance) {
+    let path = directory.instance_path(assignment.instance_id).join(ASSIGNMENT_FILE_NAME);
+    // Only the agent can enter the directory, and no process outlives the page cache.
+    spawn_blocking(move || {
+        if let Err(error) = fs::write(path, serde_json::json!(assignment).to_string()) {
+            tracing::warn!(%error, "cannot record the instance's command for a restore");
+        }
+    });
+}
+
+pub(crate) fn save_revocations(directory: &DataDirectory, revocations: &Revocations) {
+    let path = directory.revocations_path();
+    if load_json(&path).unwrap_or_else(Revocations::default) != *revocations
+        && let Err(error) =
+            splice_identity::write_private_file(&path, serde_json::json!(revocations).to_string())
+    {
+        tracing::warn!(%error, "cannot record the revoked keys for a restore");
+    }
+}
+
+fn describe_instance(
+    instance_id: InstanceId,
+    is_live: bool,
+    assignment: Option<AgentInstance>,
+) -> InventoryInstance {
+    let service_id = assignment.as_ref().map(|it| it.service_id);
+    let epoch = assignment.iter().flat_map(|it| &it.addresses).map(|it| it.epoch).min();
+    let (pid, command, environment, working_directory, program_digest) = assignment
+        .map(|it| (it.pid, it.command, it.environment, it.working_directory, it.program_digest))
+        .unwrap_or_default();
+    let is_live = Some(is_live);
+    InventoryInstance {
+        instance_id,
+        pid,
+        command,
+        environment,
+        working_directory,
+        is_live,
+        service_id,
+        epoch,
+        program_digest,
+    }
+}
+
+fn load_json<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
+}

@@ -1,0 +1,148 @@
+//! A restore changes nothing that is alive, unless the operator forces it.
+
+use splice_api::*;
+use splice_map::{Command, KeyUse, Reply};
+
+use crate::{fleet::*, restore::*, rollouts::build_rollout};
+
+fn run_restore(fleet: &mut Fleet, backup: &[u8], force: bool) -> RestoreResult {
+    let backup = backup.to_vec();
+    let preview = fleet.map.preview_restore(backup.clone(), force).unwrap();
+    let command =
+        if force { Command::ForceRestore { backup } } else { Command::Restore { backup } };
+    let Ok(Reply::Restored(result)) = fleet.apply(command) else { panic!("the restore failed") };
+    assert_eq!(result, RestoreResult { version: result.version, ..preview });
+    result
+}
+
+/// Lets both gateways answer with `inventory`, and waits for the adoption or beyond its timeout.
+fn answer_as_gateways(fleet: &mut Fleet, inventory: GatewayInventory) {
+    ["g0", "g1"].into_iter().for_each(|name| send_inventory(fleet, name, inventory.clone()));
+    for _ in 0..16_000 / TICK_MS {
+        if fleet.map.watch_agent("h0", None).is_err() {
+            fleet.tick();
+        }
+    }
+}
+
+#[test]
+fn restore_withholds_each_change_to_what_is_alive_or_has_ended() {
+    let mut fleet = Fleet::with_programs(3, None);
+    let labels = [(TEMPLATE_LABEL.to_owned(), "match".to_owned())].into();
+    let page = build_spec("page", "tls://0.0.0.0:443?server_name=page.test");
+    for spec in [ServiceSpec { labels, ..build_spec("match-1", "tcp://0.0.0.0:9") }, page] {
+        fleet.apply(Command::CreateService(spec)).unwrap();
+    }
+    fleet.run_until_idle();
+    let backup = fleet.map.encode_snapshot();
+    fleet.set_command(0..1, "new");
+    fleet.set_policy(600_000);
+    let finished_id = fleet.get_holder("s1").instance_id;
+    fleet.report(finished_id, InstanceReport::Finished);
+    fleet.report_exit(finished_id);
+    ["s2", "match-1", "page"]
+        .into_iter()
+        .for_each(|it| drop(fleet.apply(build_deletion(it)).unwrap()));
+    fleet.apply(Command::CreateService(build_spec("site", "tls://0.0.0.0:443"))).unwrap();
+    fleet.run_for(1_000);
+
+    let mut result = run_restore(&mut fleet, &backup, false);
+    assert_eq!((result.applied, result.withheld.len()), (vec!["add service s2".to_owned()], 5));
+    assert_eq!(fleet.map.list_services().len(), 3);
+    assert!(fleet.get_service("s0").command == ["new"] && fleet.map.get_policy().policy.is_some());
+    result.applied = run_restore(&mut fleet, &backup, true).applied;
+    assert_eq!(result.applied, result.withheld);
+    assert_eq!(fleet.map.list_services().len(), 6);
+    assert!(
+        fleet.get_service("s0").command == ["server"] && fleet.map.get_policy().policy.is_none()
+    );
+}
+
+#[test]
+fn holder_that_moved_behind_stale_gateways_is_adopted_with_its_revision() {
+    for (has_view, has_agents) in [(false, true), (true, true), (true, false)] {
+        let mut fleet = Fleet::with_programs(1, None);
+        let backup = fleet.map.encode_snapshot();
+        fleet.run_move(build_move("s0"));
+        let inventory = if has_view { build_inventory(&fleet) } else { Default::default() };
+        fleet.set_command(0..1, "new");
+        fleet.run_operation(build_rollout(), |_| false);
+        fleet.run_move(build_readdress("s0"));
+        let (before, holder) = (fleet.get_service("s0"), fleet.get_holder("s0"));
+        fleet.silence_nodes(if has_agents { &[] } else { &["h0", "h1", "h2", "h3"] });
+        start_restore_with(&mut fleet, backup, |_| true);
+        answer_as_gateways(&mut fleet, inventory);
+        fleet.report(holder.instance_id, InstanceReport::Active { epoch: before.epoch });
+        let after = fleet.get_service("s0");
+        assert_eq!(fleet.get_instance_view(holder.instance_id).directive, Directive::Run);
+        assert_eq!((after.generation, after.epoch), (before.generation, before.epoch));
+        assert!(!has_agents || (after.command == ["new"] && after.pending_revision.is_none()));
+    }
+}
+
+#[test]
+fn adoption_that_would_stop_a_live_holder_waits_for_force() {
+    let creation = Command::CreateService(build_spec("new", "tcp://0.0.0.0:9"));
+    for change in [
+        Command::RequestMove(build_move("s0")),
+        Command::RequestMove(build_readdress("s0")),
+        creation,
+    ] {
+        let mut fleet = Fleet::with_service();
+        let backup = fleet.map.encode_snapshot();
+        fleet.apply(change).unwrap();
+        fleet.run_until_idle();
+        start_restore_with(&mut fleet, backup.clone(), |it| it.service_name == "new");
+        answer_as_gateways(&mut fleet, GatewayInventory::default());
+        fleet.replace_leader();
+        fleet.tick_for(60_000);
+        assert_eq!(fleet.list_problem_subjects(ProblemKind::RestoreBlocked).len(), 1);
+        let withheld = fleet.map.preview_restore(backup.clone(), false).unwrap().withheld;
+        assert_eq!(
+            (withheld.len(), &withheld),
+            (1, &run_restore(&mut fleet, &backup, true).applied)
+        );
+        fleet.tick();
+        assert!(fleet.map.watch_agent("h0", None).is_ok());
+    }
+}
+
+#[test]
+fn target_that_holds_nothing_delays_no_adoption() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    fleet.request_move(build_move("s0"));
+    fleet.tick();
+    start_restore_with(&mut fleet, backup, |_| true);
+    ["g0", "g1"].into_iter().for_each(|name| send_inventory(&mut fleet, name, Default::default()));
+    fleet.tick();
+    assert_eq!(fleet.list_instances().len(), 1);
+}
+
+#[test]
+fn revocation_and_end_of_a_match_outlast_the_loss_of_all_control_disks() {
+    let mut fleet = Fleet::with_service();
+    let labels = [(TEMPLATE_LABEL.to_owned(), "match".to_owned())].into();
+    let spec = ServiceSpec { labels, ..build_spec("match-1", "tcp://0.0.0.0:9") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    let key = KeyUse { subject: "operator/a".into(), key_id: "1".into(), issued_at_s: 0 };
+    fleet.apply(Command::RecordKey(key.clone())).unwrap();
+    let (backup, since) = (fleet.map.encode_snapshot(), Some(fleet.map.version()));
+    fleet
+        .apply(Command::RevokeKeys {
+            target: "1".into(),
+            kept_key_id: None,
+            min_issue_time_s: None,
+        })
+        .unwrap();
+    let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_agent("h1", since) else {
+        panic!("expected a delta")
+    };
+    assert_eq!(view.revocations.unwrap().keys.len(), 1);
+    fleet.apply(build_deletion("match-1")).unwrap();
+    let inventory = build_inventory(&fleet);
+    start_restore_with(&mut fleet, backup, |_| true);
+    answer_as_gateways(&mut fleet, inventory);
+    assert!(fleet.map.keys().check_key(&key).is_err());
+    assert_eq!(fleet.map.list_services().len(), 1);
+}

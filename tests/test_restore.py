@@ -1,0 +1,69 @@
+"""A restore changes nothing that is alive, unless the operator forces it."""
+
+import os
+import shutil
+import signal
+from pathlib import Path
+
+from cluster import run_dev_cluster, run_splice, wait_until
+from test_recovery import connect_to_new_service
+
+
+def test_restore_keeps_live_settings_until_it_is_forced(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
+        client, backup_file = connect_to_new_service(cluster, "lobby"), str(tmp_path / "backup")
+        cluster.run_command("backup", backup_file)
+        cluster.run_command("service", "update", "lobby", "--set-env=TOKEN=secret-value")
+        cluster.run_command("reshuffle", "policy", "--interval=60000")
+        for options in (["--dry-run", "--force"], []):
+            output = cluster.run_command("restore", backup_file, *options).stdout
+            assert "TOKEN" in output
+            assert "secret-value" not in output
+            assert cluster.run_json("reshuffle", "policy")["policy"]
+        assert len(cluster.run_json("restore", backup_file, "--force")["applied"]) == 2
+        assert cluster.run_json("reshuffle", "policy")["policy"] is None
+        client.verify_request()
+
+
+def test_holders_and_revocations_outlast_stale_gateways_and_lost_disks(tmp_path: Path) -> None:
+    options = ["--control-nodes=1", "--hosts=2", "--gateways=1"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        [control], [gateway], backup_file = (
+            cluster.control_nodes,
+            cluster.gateways,
+            tmp_path / "backup",
+        )
+        clients = [connect_to_new_service(cluster, "moved")]
+        issue = ["key", "issue", "operator/former", f"--directory={tmp_path / 'cluster'}"]
+        former_status = [f"--config={cluster.run_json(*issue)['config_file']}", "status"]
+        run_splice(*former_status)
+        cluster.run_command("backup", str(backup_file))
+        cluster.run_command("key", "revoke", "operator/former")
+        clients.append(connect_to_new_service(cluster, "created"))
+        cluster.run_command("move", "moved")
+        if cluster.get_holder("moved")["host"] == cluster.get_holder("created")["host"]:
+            cluster.run_command("move", "created")
+        diskless_agent = cluster.get_node(cluster.get_holder("moved")["host"])
+
+        # Control drops the watch of the paused gateway at its restart, so the gateway stays stale.
+        os.kill(gateway.pid, signal.SIGSTOP)
+        control.kill()
+        cluster.restart_node(control)
+        epoch = cluster.run_json("readdress", "moved")["epoch"]
+        for node in (control, *cluster.agents):
+            node.kill()
+        for node in (control, diskless_agent):
+            shutil.rmtree(node.data_directory)
+        override = ["--force-new-cluster", f"--backup={backup_file}"]
+        run_splice("control", f"--config={control.config_file}", *override)
+        os.kill(gateway.pid, signal.SIGCONT)
+        for node in (control, *cluster.agents):
+            cluster.restart_node(node)
+
+        wait_until(lambda: cluster.get_holder("moved"), "the adoption")
+        assert cluster.run_json("service", "get", "moved")["epoch"] == epoch
+        for name, client in zip(("moved", "created"), clients, strict=True):
+            client.verify_request()
+            cluster.run_command("move", name)
+            client.verify_request()
+        assert "is revoked" in run_splice(*former_status, check=False).stderr
