@@ -63,7 +63,12 @@ impl RouteMap {
             Decision::SetHostSilent { host, is_silent } => self.set_host_silent(&host, is_silent),
             Decision::ExpireGateway { name, incarnation } => {
                 let gateway = self.cluster.get_gateway(&name);
-                if gateway.is_ok_and(|(_, gateway)| gateway.peer.incarnation == incarnation) {
+                if let Ok((_, gateway)) = gateway
+                    && gateway.peer.incarnation == incarnation
+                {
+                    if gateway.peer.is_draining {
+                        self.cluster.drained_expired_gateways.insert(name.clone());
+                    }
                     self.unregister_gateway(&name);
                     if !self.cluster.is_version_1() {
                         self.cluster.expired_gateways.insert(name);

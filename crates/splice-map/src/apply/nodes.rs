@@ -104,6 +104,7 @@ impl RouteMap {
         let close_over_ms = old_peer.and_then(|peer| peer.close_over_ms);
         self.unregister_gateway(&name);
         self.cluster.expired_gateways.remove(&name);
+        self.cluster.drained_expired_gateways.remove(&name);
 
         // The process that holds the lock may be the one that ran the last incarnation, so it
         // inherits that incarnation's duty to confirm fences.
@@ -170,6 +171,7 @@ impl RouteMap {
     /// one. An operator's word about a lost machine thus does not extend to its replacement.
     pub(super) fn remove_gateway(&mut self, name: &str) -> Result<(), ApiError> {
         let has_expired = self.cluster.expired_gateways.remove(name);
+        self.cluster.drained_expired_gateways.remove(name);
         if self.skip_gateway_inventory(name) && self.cluster.get_gateway(name).is_err() {
             return Ok(());
         }

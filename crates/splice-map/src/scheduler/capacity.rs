@@ -94,7 +94,8 @@ struct HostUsage<'a> {
     pool: AddressPool,
     is_live: bool,
     is_cordoned: bool,
-    is_quarantined: bool,
+    /// It is quarantined, or has missed heartbeats and may be dead.
+    is_unreliable: bool,
     last_start_version: MapVersion,
     /// The weight of the services that it will hold once the work in progress is done.
     weight: u64,
@@ -193,7 +194,7 @@ impl<'a> Capacity<'a> {
     }
 
     /// Returns the least loaded host with room for `service`, other than `source_host`. A host in
-    /// `failed_hosts` is chosen only if no other has room, and a quarantined one only if no other
+    /// `failed_hosts` is chosen only if no other has room, and an unreliable one only if no other
     /// will have once the moves in flight are done.
     pub fn select_target(
         &self,
@@ -205,9 +206,9 @@ impl<'a> Capacity<'a> {
         let is_other = |host: &&HostUsage| Some(host.name) != source_host;
         let mut others = self.schedulable.iter().map(|&index| &self.hosts[index]).filter(is_other);
         let healthy = (others.clone())
-            .find(|host| !host.is_quarantined && self.check_resources(host, state_bytes).is_ok());
+            .find(|host| !host.is_unreliable && self.check_resources(host, state_bytes).is_ok());
         let eligible = (self.candidates.iter().map(|&(_, index)| &self.hosts[index]))
-            .filter(|host| !host.is_quarantined || healthy.is_none())
+            .filter(|host| !host.is_unreliable || healthy.is_none())
             .filter(|host| is_other(host) && self.check_arrival(host, state_bytes).is_ok());
         let untried = eligible.clone().filter(|host| failed_hosts.iter().all(|it| it != host.name));
         let domain = source_host.and_then(|name| self.get_host(name).ok()?.failure_domain);
@@ -256,10 +257,8 @@ impl<'a> Capacity<'a> {
                 pool,
                 is_live,
                 is_cordoned: host.is_cordoned,
-                is_quarantined: host
-                    .health
-                    .get_quarantine_reason(self.observation.now_ms)
-                    .is_some(),
+                is_unreliable: host.health.get_quarantine_reason(self.observation.now_ms).is_some()
+                    || self.observation.has_missed_heartbeats(name),
                 last_start_version: host.health.last_start_version,
                 weight: self.observation.get_host_weight(name),
                 free_instance_count: max_instances

@@ -148,6 +148,11 @@ impl<'a> Observation<'a> {
         !self.is_agent_silent_for(name, timeout_ms)
     }
 
+    /// Returns whether the host has used up half of its timeout.
+    pub fn has_missed_heartbeats(&self, name: &str) -> bool {
+        self.is_agent_silent_for(name, self.config.node_timeout_ms / 2)
+    }
+
     pub fn is_agent_silent_for(&self, name: &str, timeout_ms: u64) -> bool {
         (self.heartbeats.agents.get(name).map(|received| received.at_ms))
             .or_else(|| self.heartbeats.hosts_listed_at_ms.get(name).copied())

@@ -11,6 +11,8 @@ use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::
 /// How long a holder that has lost its replica may take to answer control before that replica,
 /// which has answered, is promoted.
 const HOLDER_ANSWER_TIMEOUT_MS: u64 = 100;
+/// A replica has at least this time to start on a host that has missed heartbeats.
+const MIN_START_TIMEOUT_MS: u64 = 1_000;
 /// Outside a full scan, a plan ends after it has found this many replicas blocked.
 const MAX_BLOCKED_REPLICAS: usize = 64;
 /// A scan records the blockers of at most this many replicas.
@@ -80,7 +82,11 @@ impl<'a> Observation<'a> {
         let (epoch, timeout_ms) = (replica.placement.epoch, self.config.grant_timeout_ms);
         let step = match replica.state {
             ReplicaState::Starting => {
-                let reason = self.find_start_failure(service, host, replica.changed_at_ms)?;
+                // Another start costs little, and the service is unprotected meanwhile.
+                let is_silent = self.has_missed_heartbeats(host)
+                    && self.has_elapsed(replica.changed_at_ms, MIN_START_TIMEOUT_MS);
+                let reason = (is_silent.then(|| format!("the agent of host {host} is silent")))
+                    .or_else(|| self.find_start_failure(service, host, replica.changed_at_ms))?;
                 ReplicaStep::Abandon { epoch, reason }
             }
             ReplicaState::Syncing => {

@@ -1,13 +1,11 @@
 //! What the silence of all nodes together says about the network.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    mem::discriminant,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use splice_proto::id::InstanceId;
 
 use super::Observation;
+use crate::state::HostRecord;
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Node {
@@ -63,31 +61,62 @@ impl SilenceTracker {
         self.silent_nodes.get(node).copied()
     }
 
-    /// Returns whether `outage_node_count` nodes of one role that fell silent near `time_ms` are
-    /// still silent. The agents of one machine count once, unless no other machine has a live one.
+    /// Returns whether the nodes that fell silent near `time_ms`, and still are, suggest an outage.
+    ///
+    /// That takes `outage_node_count` separate failures of one role. A large fleet has that many by
+    /// chance, so they must also be a noticeable part of it, or a whole failure domain.
     pub fn is_outage_at(&self, observation: Observation, time_ms: u64) -> bool {
-        let hosts = &observation.map.cluster.hosts;
-        let get_machine_id = |name: &String| Some(hosts.get(name)?.registration.origin?.machine_id);
-        let live_machine_ids: BTreeSet<_> = (hosts.iter())
-            .filter(|(name, host)| observation.is_host_live(name, host))
-            .filter_map(|(name, _)| get_machine_id(name))
-            .collect();
-        let mut counted_machine_ids = BTreeSet::new();
-        let mut is_separate_failure = |node: &Node| match node {
-            Node::Host(name) => get_machine_id(name).is_none_or(|id| {
-                live_machine_ids.iter().all(|&other| other == id) || counted_machine_ids.insert(id)
-            }),
-            _ => true,
+        let Observation { map, config, .. } = observation;
+        let (mut hosts, mut gateway_count, mut holder_count) = (BTreeSet::new(), 0, 0);
+        for (node, _) in self.silent_nodes.iter().filter(|it| it.1.began_near(observation, time_ms))
+        {
+            match node {
+                Node::Host(name) => drop(hosts.insert(name)),
+                Node::Gateway(_) => gateway_count += 1,
+                Node::Instance(_) => holder_count += 1,
+            }
+        }
+        let min_count = config.outage_node_count.get() as usize;
+        let is_noticeable =
+            |count: usize, total_count: usize| count >= min_count.max(total_count.isqrt() / 2);
+        let unsupervised = map.index.unsupervised.iter().map(|id| &map.services[id]);
+        let is_domain_lost = |domain| {
+            let is_member =
+                |host: &HostRecord| host.registration.failure_domain.as_ref() == Some(domain);
+            let members = map.cluster.hosts.iter().filter(|(_, host)| is_member(host));
+            let names = members.clone().map(|(name, _)| name).filter(|name| hosts.contains(name));
+            members.clone().all(|(name, host)| !observation.is_host_live(name, host))
+                && count_separate_failures(observation, names) >= min_count
         };
-        let roles: Vec<_> = (self.silent_nodes.iter())
-            .filter(|(node, silence)| {
-                silence.began_near(observation, time_ms) && is_separate_failure(node)
-            })
-            .map(|(node, _)| discriminant(node))
-            .collect();
-        let min_count = observation.config.outage_node_count.get() as usize;
-        roles.chunk_by(PartialEq::eq).any(|nodes| nodes.len() >= min_count)
+        let mut domains = hosts
+            .iter()
+            .filter_map(|name| map.cluster.hosts.get(*name)?.registration.failure_domain.as_ref());
+        is_noticeable(gateway_count, map.cluster.iter_gateways().count())
+            || is_noticeable(holder_count, unsupervised.filter(|it| !it.has_agent()).count())
+            || (count_separate_failures(observation, hosts.iter().copied()) >= min_count
+                && (is_noticeable(hosts.len(), map.cluster.hosts.len())
+                    || domains.any(is_domain_lost)))
     }
+}
+
+/// The agents of one machine count once, unless no other machine has a live one.
+fn count_separate_failures<'a>(
+    observation: Observation,
+    names: impl Iterator<Item = &'a String>,
+) -> usize {
+    let hosts = &observation.map.cluster.hosts;
+    let get_machine_id = |name: &String| Some(hosts.get(name)?.registration.origin?.machine_id);
+    let live_machine_ids: BTreeSet<_> = (hosts.iter())
+        .filter(|(name, host)| observation.is_host_live(name, host))
+        .filter_map(|(name, _)| get_machine_id(name))
+        .collect();
+    let mut counted_machine_ids = BTreeSet::new();
+    let is_separate = |name: &&String| {
+        get_machine_id(name).is_none_or(|id| {
+            live_machine_ids.iter().all(|&other| other == id) || counted_machine_ids.insert(id)
+        })
+    };
+    names.filter(is_separate).count()
 }
 
 impl Silence {

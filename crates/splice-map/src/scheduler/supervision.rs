@@ -122,6 +122,8 @@ impl Observation<'_> {
             return Some(format!("the instance on host {host} was not ready in {timeout_ms} ms"));
         }
         let record = self.map.cluster.hosts.get(host).filter(|_| service.has_agent())?;
-        (!self.is_host_live(host, record)).then(|| format!("the agent of host {host} is silent"))
+        // The map must know of the silence first, or it would blame the host for the failed start.
+        (record.is_silent && !self.is_host_live(host, record))
+            .then(|| format!("the agent of host {host} is silent"))
     }
 }

@@ -130,6 +130,8 @@ impl ServiceRecord {
             && instance.pid.is_none()
             && self.has_agent()
             && !self.recovery.start_failure_hosts.contains(&instance.host)
+            // A start that failed because the agent is silent says nothing about later ones.
+            && !(cluster.is_version_3() && self.is_unsupervised(instance, cluster))
         {
             self.recovery.start_failure_hosts.push(instance.host.clone());
         }
@@ -163,8 +165,14 @@ impl ServiceRecord {
         }
     }
 
-    /// Fences the current generation, holder and pending target alike.
+    /// Replaces a lost holder, whose state is lost with it.
     pub fn take_over(&mut self, reason: String, cluster: &mut Cluster) {
+        cluster.failovers.takeover_count += u64::from(!self.recovery.is_finished);
+        self.fence_generation(reason, cluster);
+    }
+
+    /// Fences the current generation, holder and pending target alike.
+    pub fn fence_generation(&mut self, reason: String, cluster: &mut Cluster) {
         if self.recovery.is_finished {
             return self.end_generation();
         }

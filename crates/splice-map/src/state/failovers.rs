@@ -8,15 +8,29 @@ use splice_api::{Failover, strip_process_output};
 use splice_proto::id::Epoch;
 
 use super::Cluster;
-use crate::Stored;
+use crate::{RouteMap, Stored};
 
 const MAX_RECENT_FAILOVERS: usize = 100;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Failovers {
     pub total_count: u64,
+    /// The lost holders that no replica replaced.
+    pub takeover_count: u64,
     #[serde(with = "As::<VecDeque<Stored>>")]
     pub recent: VecDeque<Failover>,
+}
+
+impl RouteMap {
+    /// Returns the number of promotions in the life of the cluster.
+    pub fn count_failovers(&self) -> u64 {
+        self.cluster.failovers.total_count
+    }
+
+    /// Returns the number of generations that ended because their holder was lost.
+    pub fn count_takeovers(&self) -> u64 {
+        self.cluster.failovers.takeover_count
+    }
 }
 
 impl Cluster {

@@ -73,6 +73,9 @@ pub(crate) struct Cluster {
     pub is_rebalancing_halted: bool,
     #[serde(with = "As::<Since3>")]
     pub failovers: failovers::Failovers,
+    /// Those of `expired_gateways` that were drained, whose absence an operator has planned.
+    #[serde(with = "As::<Since3>")]
+    pub drained_expired_gateways: BTreeSet<String>,
     /// Has an entry for each finished operation whose new builds may still turn out to be faulty.
     #[serde(with = "As::<Since3>")]
     pub late_watches: BTreeMap<OperationId, OperationWatch>,

@@ -28,6 +28,10 @@ pub struct Fleet {
     pub program_digest: Option<u64>,
     /// Instances that send nothing, although their agent is live.
     pub paused_instances: BTreeSet<InstanceId>,
+    /// Why instances cannot replicate.
+    pub replica_refusal: Option<String>,
+    /// The instances that have had a checkpoint as a replica, and have not activated.
+    synced_replicas: BTreeSet<InstanceId>,
     config: SchedulerConfig,
     proposal_count: u64,
 }
@@ -52,6 +56,8 @@ impl Fleet {
             state_bytes: 0,
             program_digest: None,
             paused_instances: BTreeSet::new(),
+            replica_refusal: None,
+            synced_replicas: BTreeSet::new(),
             config,
             proposal_count: 0,
         };
@@ -188,11 +194,17 @@ impl Fleet {
         self.now_ms += TICK_MS;
         let Status { hosts, gateways, map_version, .. } = self.get_status();
         for host in hosts.iter().filter(|host| !self.silent_nodes.contains(&host.name)) {
-            let load = self.host_loads.get(&host.name).copied().unwrap_or_default();
+            let current =
+                AgentHeartbeat { release: Some(Release::get_current()), ..Default::default() };
+            let load = self.host_loads.get(&host.name).copied().unwrap_or(current);
             self.scheduler.record_agent_heartbeat(&host.name, load, self.now_ms);
         }
         for Gateway { name, incarnation, .. } in gateways {
-            let current = GatewayHeartbeat { applied_version: map_version, ..Default::default() };
+            let current = GatewayHeartbeat {
+                applied_version: map_version,
+                supports_replicas: true,
+                ..Default::default()
+            };
             let load = self.gateway_loads.get(&name).cloned().unwrap_or(current);
             if !self.silent_nodes.contains(&name) {
                 let heartbeat = GatewayHeartbeat { incarnation, ..load };
@@ -298,6 +310,21 @@ impl Fleet {
         }
         let route = view.route.unwrap();
         let holder = route.holder.filter(|holder| holder.instance_id == instance_id);
+        if view.should_report_replica_support {
+            let refusal = self.replica_refusal.clone();
+            self.report(instance_id, InstanceReport::ReplicaSupport { refusal });
+        }
+        if let Some(query) = view.replica_query {
+            self.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
+        }
+        if let Some(holder) = holder.filter(|_| self.synced_replicas.remove(&instance_id)) {
+            self.report(instance_id, InstanceReport::Active { epoch: holder.epoch });
+        }
+        if let Some(replica) = view.replica.filter(|_| holder.is_some())
+            && self.synced_replicas.insert(replica.instance_id)
+        {
+            self.report(instance_id, InstanceReport::ReplicaInSync { epoch: replica.epoch });
+        }
         let Some((holder, grant)) = holder.zip(route.pending) else { return };
         let (report, unbound_epoch) = if grant.cancel_requested {
             (build_abort(&grant, false), grant.target.epoch)

@@ -45,7 +45,7 @@ impl<'a> Capacity<'a> {
         let failed_hosts = &service.replication.failed_hosts;
         let selected = hosts.min_by_key(|host| {
             let failure_index = failed_hosts.iter().rev().position(|name| name == host.name);
-            let risk = (check_host(host).is_err(), failure_index, host.is_quarantined);
+            let risk = (check_host(host).is_err(), failure_index, host.is_unreliable);
             (risk, self.check_arrival(host, state_bytes).is_err(), host.instance_count, host.rank())
         });
         let host = selected.ok_or(if has_domains { Blocker::NoDomain } else { Blocker::NoHost })?;

@@ -1,0 +1,392 @@
+//! The placement of replicas, and the choice between a holder and its replica.
+
+use splice_api::*;
+use splice_map::{Command, FormatVersion, SchedulerConfig};
+use splice_proto::{id::InstanceId, route::Placement};
+
+use crate::fleet::*;
+
+fn build_replicated_spec(index: usize) -> ServiceSpec {
+    let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
+    ServiceSpec { replicas: 1, ..spec }
+}
+
+fn create_services(fleet: &mut Fleet, count: usize, host: Option<&str>) {
+    for index in 0..count {
+        let spec = ServiceSpec { host: host.map(str::to_owned), ..build_replicated_spec(index) };
+        fleet.apply(Command::CreateService(spec)).unwrap();
+    }
+}
+
+/// Creates three hosts, and the protected service `s0` on `h0`.
+fn create_fleet() -> Fleet {
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    create_services(&mut fleet, 1, Some("h0"));
+    run_until_protected(&mut fleet);
+    fleet
+}
+
+/// Returns the elapsed time.
+fn run_until_protected(fleet: &mut Fleet) -> u64 {
+    let started_at_ms = fleet.now_ms;
+    loop {
+        let status = fleet.get_status();
+        if status.unprotected_service_count == 0 && status.moves.is_empty() {
+            return fleet.now_ms - started_at_ms;
+        }
+        assert!(fleet.now_ms - started_at_ms < 60_000, "{:#?}", status.unprotected_services);
+        fleet.step();
+    }
+}
+
+/// Returns the holder of the service and its replica.
+fn get_pair(fleet: &Fleet, name: &str) -> (InstanceId, Placement) {
+    let holder_id = fleet.get_holder(name).instance_id;
+    (holder_id, fleet.get_instance_view(holder_id).replica.unwrap())
+}
+
+fn get_replica_host(fleet: &Fleet, name: &str) -> String {
+    fleet.get_service(name).replicas.remove(0).host
+}
+
+fn answer_query(fleet: &mut Fleet, instance_id: InstanceId) {
+    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
+    fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
+}
+
+fn request_drop(fleet: &mut Fleet, holder_id: InstanceId, replica: Placement) {
+    let reason = "no acknowledgement".to_owned();
+    fleet.report(holder_id, InstanceReport::ReplicaLost { epoch: replica.epoch, reason });
+}
+
+fn promote_replica(fleet: &mut Fleet, replica: Placement) {
+    fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+    answer_query(fleet, replica.instance_id);
+}
+
+fn admit_move(fleet: &mut Fleet, request: MoveRequest) {
+    fleet.request_move(request);
+    fleet.tick();
+}
+
+fn set_replicas(count: u32) -> Command {
+    let update = ServiceUpdate { replicas: Some(count), ..Default::default() };
+    Command::UpdateService { name: "s0".to_owned(), update }
+}
+
+fn register_in_domain(fleet: &mut Fleet, index: usize, domain: &str) {
+    let registration = HostRegistration {
+        failure_domain: Some(domain.to_owned()),
+        ..build_registration(&format!("10.{index}.0.0/16:7000"))
+    };
+    fleet.apply(Command::RegisterHost { name: format!("h{index}"), registration }).unwrap();
+}
+
+#[test]
+fn promotion_keeps_the_generation_and_reaches_gateways_in_the_commit_of_the_answer() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    let since = Some(fleet.map.version());
+    fleet.silence_nodes(&["h0"]);
+    promote_replica(&mut fleet, replica);
+
+    let Ok(WatchEvent::Delta { view, .. }) = fleet.map.watch_gateway("g0", since) else { panic!() };
+    let route = &view.services[0].route;
+    assert_eq!((route.holder, route.generation.0), (Some(replica), 1));
+    let deposed = fleet.get_instance_view(holder_id);
+    assert_eq!(deposed.directive, Directive::Stop);
+    assert!(deposed.dropped_replica_epoch < replica.epoch);
+    assert_contains(fleet.get_service("s0").waiting_for, "to activate");
+
+    // The dead host still counts as live, and has the fewest services.
+    assert!(run_until_protected(&mut fleet) <= 300);
+    assert_ne!(get_replica_host(&fleet, "s0"), "h0");
+    let Status { failover_count, failovers, .. } = fleet.get_status();
+    assert_eq!((failover_count, &*failovers[0].source_host), (1, "h0"));
+    assert!(failovers[0].activated_at_ms.is_some());
+    fleet.run_for(30_000);
+    assert_eq!(fleet.count_takeovers(), 0);
+}
+
+#[test]
+fn first_answer_decides_and_later_reports_change_nothing() {
+    for should_drop in [true, false] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        request_drop(&mut fleet, holder_id, replica);
+        fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+        let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+        let mut order = [replica.instance_id, holder_id];
+        order.rotate_left(should_drop.into());
+        for instance_id in order {
+            fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
+            fleet.report(instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+            request_drop(&mut fleet, instance_id, replica);
+        }
+        fleet.tick_for(1_000);
+        assert_eq!(fleet.get_holder("s0").instance_id, order[0]);
+        let dropped_epoch = fleet.get_instance_view(holder_id).dropped_replica_epoch;
+        assert_eq!(dropped_epoch == replica.epoch, should_drop);
+    }
+}
+
+#[test]
+fn instance_that_can_send_but_not_receive_does_not_win() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+    fleet.tick_for(2_000);
+    answer_query(&mut fleet, holder_id);
+    assert_eq!(fleet.get_holder("s0").instance_id, holder_id);
+
+    run_until_protected(&mut fleet);
+    let (_, replica) = get_pair(&fleet, "s0");
+    request_drop(&mut fleet, holder_id, replica);
+    fleet.tick_for(2_000);
+    assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+    answer_query(&mut fleet, replica.instance_id);
+    fleet.tick();
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+}
+
+#[test]
+fn replica_that_is_not_in_sync_is_never_promoted() {
+    let mut fleet = Fleet::with_service();
+    fleet.apply(set_replicas(1)).unwrap();
+    fleet.step();
+    fleet.tick();
+    let replica_id = fleet.get_service("s0").replicas[0].instance_id;
+    assert!(fleet.map.get_launch(&get_replica_host(&fleet, "s0"), replica_id).unwrap().is_replica);
+    fleet.report(replica_id, InstanceReport::Ready { pid: 1 });
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    fleet.report(replica_id, InstanceReport::ReplicaInSync { epoch: replica.epoch });
+    fleet.report(replica_id, InstanceReport::HolderLost { epoch: replica.epoch });
+    assert_eq!(fleet.get_instance_view(replica_id).replica_query, None);
+    fleet.report_exit(holder_id);
+    assert_eq!(fleet.count_takeovers(), 1);
+}
+
+#[test]
+fn move_readdress_finish_and_update_drop_the_replica_in_their_commit() {
+    let changes: [fn(&mut Fleet, InstanceId); 4] = [
+        |fleet, _| admit_move(fleet, build_move("s0")),
+        |fleet, _| admit_move(fleet, build_readdress("s0")),
+        |fleet, holder_id| fleet.report(holder_id, InstanceReport::Finished),
+        |fleet, _| drop(fleet.apply(set_replicas(0))),
+    ];
+    for change in changes {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        change(&mut fleet, holder_id);
+        let view = fleet.get_instance_view(holder_id);
+        assert_eq!((view.replica, view.dropped_replica_epoch), (None, replica.epoch));
+        assert_eq!(fleet.get_instance_view(replica.instance_id).directive, Directive::Stop);
+        assert!(run_until_protected(&mut fleet) <= 3_000);
+    }
+}
+
+#[test]
+fn second_exit_within_a_minute_is_a_takeover_but_a_lost_host_is_not() {
+    let mut fleet = create_fleet();
+    for (delay_ms, expected_takeover_count) in [(0, 0), (60_000, 0), (50_000, 1)] {
+        fleet.run_for(delay_ms);
+        for _ in 0..3 {
+            let (_, replica) = get_pair(&fleet, "s0");
+            promote_replica(&mut fleet, replica);
+            run_until_protected(&mut fleet);
+        }
+        fleet.report_exit(fleet.get_holder("s0").instance_id);
+        assert_eq!(fleet.count_takeovers(), expected_takeover_count);
+        run_until_protected(&mut fleet);
+    }
+}
+
+#[test]
+fn failed_restore_is_a_takeover_that_fences_the_deposed_holder() {
+    let mut fleet = create_fleet();
+    let (_, replica) = get_pair(&fleet, "s0");
+    fleet.silence_nodes(&["h0", "g1"]);
+    promote_replica(&mut fleet, replica);
+    fleet.report_exit(replica.instance_id);
+    fleet.run_for(10_000);
+    assert_contains(fleet.get_service("s0").waiting_for, "the old instance on host h0 to stop");
+    fleet.silence_nodes(&["h0"]);
+    run_until_protected(&mut fleet);
+    assert_eq!(fleet.count_takeovers(), 1);
+}
+
+#[test]
+fn lost_host_promotes_without_a_request_a_fence_or_spare_capacity() {
+    let mut fleet = create_fleet();
+    let (_, replica) = get_pair(&fleet, "s0");
+    for name in ["h1", "h2"] {
+        fleet.apply(Command::CordonHost { name: name.into(), is_cordoned: true }).unwrap();
+    }
+    fleet.silence_nodes(&["h0", "g1"]);
+    fleet.run_for(7_000);
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+    assert_eq!(fleet.count_takeovers(), 0);
+}
+
+#[test]
+fn loss_of_both_hosts_is_a_takeover() {
+    let mut fleet = create_fleet();
+    fleet.silence_nodes(&["h0", &get_replica_host(&fleet, "s0")]);
+    fleet.run_for(40_000);
+    assert_eq!(fleet.count_takeovers(), 1);
+    assert_eq!(fleet.get_status().unavailable_services, []);
+}
+
+#[test]
+fn new_owner_of_a_url_waits_for_the_replica_of_the_previous_one() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    fleet.silence_nodes(&["g1"]);
+    let update =
+        ServiceUpdate { listen: Some(build_replicated_spec(7).listen), ..Default::default() };
+    fleet.apply(Command::UpdateService { name: "s0".into(), update }).unwrap();
+    fleet.apply(Command::CreateService(build_spec("next", "tcp://0.0.0.0:1"))).unwrap();
+    let version = fleet.get_instance_view(holder_id).refusals.version;
+    for (instance_id, pending_count) in [(holder_id, 1), (replica.instance_id, 0)] {
+        fleet.report(instance_id, InstanceReport::RefusalsApplied { version });
+        fleet.tick_for(1_000);
+        assert_eq!(fleet.get_service("next").pending_listen.len(), pending_count);
+    }
+}
+
+#[test]
+fn restore_promotes_no_replica_and_opens_the_gate_only_for_a_verified_holder() {
+    let mut original = create_fleet();
+    let backup = original.map.encode_snapshot();
+    // The lost cluster replaced the replica after its backup.
+    let (holder_id, old_replica) = get_pair(&original, "s0");
+    original.report_exit(old_replica.instance_id);
+    run_until_protected(&mut original);
+    let (_, replica) = get_pair(&original, "s0");
+
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    fleet.apply(Command::Restore { backup }).unwrap();
+    fleet.finish_restore();
+    fleet.report(old_replica.instance_id, InstanceReport::HolderLost { epoch: old_replica.epoch });
+    let view = fleet.get_instance_view(holder_id);
+    assert!(view.dropped_replica_epoch < old_replica.epoch && view.replica_query.is_none());
+    let epoch = view.route.unwrap().holder.unwrap().epoch;
+    fleet.report(holder_id, InstanceReport::Active { epoch });
+    assert!(fleet.get_instance_view(holder_id).dropped_replica_epoch >= replica.epoch);
+    run_until_protected(&mut fleet);
+    assert_eq!(get_pair(&fleet, "s0").0, holder_id);
+}
+
+#[test]
+fn replica_needs_another_failure_domain_unless_the_cluster_has_only_one() {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    (0..3).for_each(|index| register_in_domain(&mut fleet, index, "first"));
+    create_services(&mut fleet, 6, None);
+    run_until_protected(&mut fleet);
+
+    register_in_domain(&mut fleet, 3, "second");
+    for index in 0..6 {
+        fleet.run_move(build_readdress(&format!("s{index}")));
+        run_until_protected(&mut fleet);
+        assert_eq!(get_replica_host(&fleet, &format!("s{index}")), "h3");
+    }
+    fleet.start_operation(Command::Evacuate { host: "h3".into(), request: Default::default() });
+    fleet.run_for(4_000);
+    assert_contains(fleet.get_service("s0").unprotected_reason, "another failure domain");
+    let problems = fleet.get_status().problems.unwrap();
+    assert!(problems.len() == 6 && problems[0].kind == ProblemKind::ServiceUnprotected);
+    fleet.apply(Command::RemoveHost { name: "h3".into(), force: false }).unwrap();
+}
+
+#[test]
+fn rebuilds_spread_over_the_hosts_within_the_budgets() {
+    let config = SchedulerConfig::default();
+    let mut fleet = Fleet::with_hosts(5, config.clone());
+    create_services(&mut fleet, 200, None);
+    run_until_protected(&mut fleet);
+    for host in fleet.get_status().hosts {
+        assert!((75..=85).contains(&host.instance_count), "{host:?}");
+    }
+
+    fleet.start_operation(Command::Evacuate { host: "h0".into(), request: Default::default() });
+    for _ in 0..200 {
+        fleet.tick();
+        let services = fleet.map.list_services();
+        for host in ["h1", "h2", "h3", "h4"] {
+            let replicas = services.iter().flat_map(|service| &service.replicas);
+            let arriving =
+                replicas.filter(|it| it.host == host && it.state != ReplicaState::InSync);
+            let targets = services.iter().flat_map(|it| &it.target).filter(|it| it.host == host);
+            assert!(arriving.count() + targets.count() <= config.max_moves_per_host.get() as usize);
+        }
+        fleet.step_instances();
+    }
+    let status = fleet.get_status();
+    assert_eq!((status.hosts[0].instance_count, status.unprotected_service_count), (0, 0));
+}
+
+#[test]
+fn replica_that_cannot_start_backs_off_and_never_disturbs_the_holder() {
+    let mut fleet = Fleet::with_service();
+    let holder = fleet.get_holder("s0");
+    fleet.apply(set_replicas(1)).unwrap();
+    fleet.step();
+    let mut start_count = 0;
+    for _ in 0..60_000 / TICK_MS {
+        fleet.tick();
+        for replica in fleet.get_service("s0").replicas {
+            fleet.report_exit(replica.instance_id);
+            start_count += 1;
+        }
+    }
+    assert!((10..20).contains(&start_count), "{start_count} starts");
+    assert_contains(fleet.get_service("s0").unprotected_reason, "SIGKILL");
+    assert_eq!(fleet.get_holder("s0"), holder);
+}
+
+#[test]
+fn holder_that_cannot_replicate_gets_no_replica_and_shows_why() {
+    let mut fleet = Fleet::with_service();
+    fleet.apply(set_replicas(1)).unwrap();
+    fleet.tick_for(1_000);
+    assert_contains(fleet.get_service("s0").unprotected_reason, "an SDK of release 0.3.0");
+    fleet.replica_refusal = Some("it has no snapshot".to_owned());
+    fleet.run_for(1_000);
+    assert_contains(fleet.get_service("s0").replica_refusal, "it has no snapshot");
+    assert_eq!(fleet.list_instances().len(), 1);
+}
+
+#[test]
+fn replicas_are_refused_until_every_node_supports_them() {
+    assert!(set_replicas(1).restrict_to_version(FormatVersion::V2).is_err());
+    let mut fleet = Fleet::with_service();
+    let check_support = |fleet: &mut Fleet| {
+        fleet.tick();
+        let result =
+            fleet.scheduler.check_replica_support(&fleet.map, &set_replicas(1), fleet.now_ms);
+        result.err().map(|error| error.message)
+    };
+    fleet.gateway_loads.insert("g1".into(), Default::default());
+    fleet.host_loads.insert("h2".into(), Default::default());
+    assert_contains(check_support(&mut fleet), "gateway g1 to be upgraded");
+    fleet.gateway_loads.clear();
+    assert_contains(check_support(&mut fleet), "host h2 to be upgraded");
+    fleet.host_loads.clear();
+    assert_eq!(check_support(&mut fleet), None);
+
+    assert_contains(fleet.apply(set_replicas(2)).err().map(|it| it.message), "replicas is 2");
+    let external = ServiceSpec { command: Vec::new(), ..build_replicated_spec(1) };
+    let error = fleet.apply(Command::CreateService(external)).err();
+    assert_contains(error.map(|it| it.message), "replicas need a command");
+}
+
+#[test]
+fn open_query_survives_a_leader_change() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    request_drop(&mut fleet, holder_id, replica);
+    answer_query(&mut fleet, replica.instance_id);
+    fleet.replace_leader();
+    fleet.tick_for(150);
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+}
