@@ -30,6 +30,8 @@ pub(crate) struct Nodes {
     /// The gate may pass only one attempt per call, so the order has to outlast a call.
     order: Mutex<Vec<SocketAddr>>,
     pub gate: RetryGate,
+    /// Signals each report whose effect a watch is expected to deliver at once.
+    pub urgent_reports: watch::Sender<()>,
 }
 
 type NodeStates = BTreeMap<SocketAddr, NodeState>;
@@ -44,7 +46,12 @@ struct NodeState {
 
 impl Nodes {
     pub fn new(address_book: watch::Sender<AddressBook>, max_retry_interval: Duration) -> Self {
-        Self { address_book, order: Mutex::default(), gate: RetryGate::new(max_retry_interval) }
+        Self {
+            address_book,
+            order: Mutex::default(),
+            gate: RetryGate::new(max_retry_interval),
+            urgent_reports: watch::Sender::default(),
+        }
     }
 
     /// Makes later calls try the node at `address` last.

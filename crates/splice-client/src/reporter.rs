@@ -1,12 +1,12 @@
 //! Ordered delivery of reports.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use serde::Serialize;
-use splice_api::Committed;
+use splice_api::{Committed, InstanceReport};
 use tokio::sync::{mpsc, oneshot};
 
-use crate::ControlClient;
+use crate::{ControlClient, failover::Nodes};
 
 const MAX_BATCH_LENGTH: usize = 256;
 /// After this, the connections of a batch are dropped and it starts again on new ones.
@@ -15,7 +15,12 @@ const ROUND_TIMEOUT: Duration = Duration::from_secs(4);
 /// A queue of reports, which a task posts in order and in batches, through any outage.
 ///
 /// Reports answer changes of the map, which stop during an outage, so the queue needs no limit.
-pub struct Reporter<Report>(mpsc::UnboundedSender<Entry<Report>>);
+pub struct Reporter<Report> {
+    sender: mpsc::UnboundedSender<Entry<Report>>,
+    nodes: Arc<Nodes>,
+    /// Selects the reports for which clients are stalled.
+    is_urgent: fn(&Report) -> bool,
+}
 
 enum Entry<Report> {
     Report(Report),
@@ -25,20 +30,24 @@ enum Entry<Report> {
 impl<Report> Reporter<Report> {
     /// Queues `report`. Any thread may call this, and it never blocks.
     pub fn send_report(&self, report: Report) {
-        let _ = self.0.send(Entry::Report(report));
+        if (self.is_urgent)(&report) {
+            self.nodes.gate.expedite_attempts();
+            self.nodes.urgent_reports.send_replace(());
+        }
+        let _ = self.sender.send(Entry::Report(report));
     }
 
     /// Waits until every report queued so far is committed or refused.
     pub async fn flush(&self) {
         let (sender, receiver) = oneshot::channel();
-        let _ = self.0.send(Entry::Flush(sender));
+        let _ = self.sender.send(Entry::Flush(sender));
         let _ = receiver.await;
     }
 }
 
 impl<Report> Clone for Reporter<Report> {
     fn clone(&self) -> Self {
-        Self(self.0.clone())
+        Self { sender: self.sender.clone(), nodes: self.nodes.clone(), is_urgent: self.is_urgent }
     }
 }
 
@@ -50,7 +59,19 @@ impl ControlClient {
     ) -> Reporter<Report> {
         let (sender, receiver) = mpsc::unbounded_channel();
         tokio::spawn(post_reports(self.with_timeout(ROUND_TIMEOUT), path, receiver));
-        Reporter(sender)
+        Reporter { sender, nodes: self.nodes.clone(), is_urgent: |_| false }
+    }
+
+    /// Spawns an instance's reporter. The reports of a failover bypass the limit on retries, and
+    /// make the client's watch leave a silent node early.
+    pub fn spawn_instance_reporter(&self) -> Reporter<InstanceReport> {
+        use InstanceReport::{HolderLost, ReplicaLost, ReplicaQueryAnswered};
+        Reporter {
+            is_urgent: |it| {
+                matches!(it, HolderLost { .. } | ReplicaLost { .. } | ReplicaQueryAnswered { .. })
+            },
+            ..self.spawn_reporter(splice_api::path::INSTANCE_REPORTS)
+        }
     }
 }
 

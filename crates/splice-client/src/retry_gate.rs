@@ -13,11 +13,16 @@ use tokio::{
 /// The first interval is the longest one divided by 2 to this power.
 const DOUBLING_COUNT: u32 = 3;
 
+/// How long an urgent report keeps the gate open. It outlasts an election.
+const URGENT_PERIOD: Duration = Duration::from_secs(3);
+
 /// Open until a call fails or is slow. It then passes one attempt per interval, until a reply.
 pub(crate) struct RetryGate {
     max_interval: Duration,
     closure: Mutex<Option<Closure>>,
     opened: Notify,
+    /// When the first urgent report since the last reply was queued.
+    urgent_since: Mutex<Option<Instant>>,
 }
 
 #[derive(Clone, Copy)]
@@ -28,7 +33,12 @@ struct Closure {
 
 impl RetryGate {
     pub fn new(max_interval: Duration) -> Self {
-        Self { max_interval, closure: Mutex::new(None), opened: Notify::new() }
+        Self {
+            max_interval,
+            closure: Mutex::new(None),
+            opened: Notify::new(),
+            urgent_since: Mutex::new(None),
+        }
     }
 
     pub fn max_interval(&self) -> Duration {
@@ -39,7 +49,14 @@ impl RetryGate {
         self.lock_closure().get_or_insert_with(|| self.draw_closure(0));
     }
 
+    /// Passes every attempt for a while, but only once in an outage.
+    pub fn expedite_attempts(&self) {
+        self.lock_urgent_since().get_or_insert_with(Instant::now);
+        self.opened.notify_waiters();
+    }
+
     pub fn record_reply(&self) {
+        self.lock_urgent_since().take();
         if self.lock_closure().take().is_some() {
             self.opened.notify_waiters();
         }
@@ -49,8 +66,10 @@ impl RetryGate {
     pub async fn wait_for_turn(&self) {
         loop {
             let opened = pin!(self.opened.notified());
+            let is_urgent = self.lock_urgent_since().is_some_and(|it| it.elapsed() < URGENT_PERIOD);
             let next_attempt = match &mut *self.lock_closure() {
                 None => return,
+                Some(_) if is_urgent => return,
                 Some(closure) if closure.next_attempt <= Instant::now() => {
                     return *closure = self.draw_closure(closure.attempt_count + 1);
                 }
@@ -67,6 +86,10 @@ impl RetryGate {
         let mean = self.max_interval / (1 << (DOUBLING_COUNT - attempt_count));
         let next_attempt = Instant::now() + mean.mul_f64(rand::random_range(0.5..1.5));
         Closure { attempt_count, next_attempt }
+    }
+
+    fn lock_urgent_since(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {
+        self.urgent_since.lock().expect("no thread panics with the lock")
     }
 
     fn lock_closure(&self) -> std::sync::MutexGuard<'_, Option<Closure>> {

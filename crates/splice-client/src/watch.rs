@@ -8,7 +8,7 @@ use http_body_util::BodyExt;
 use serde::de::DeserializeOwned;
 use splice_api::{AnnouncementEvent, WATCH_KEEPALIVE_INTERVAL, WatchEvent, WatchQuery};
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, watch},
     time::{sleep, timeout},
 };
 use tokio_util::{
@@ -20,6 +20,11 @@ use tokio_util::{
 use crate::{ControlClient, Error, failover::draw_backoff, request::MAX_RESPONSE_BYTES};
 
 const SILENCE_TIMEOUT: Duration = WATCH_KEEPALIVE_INTERVAL.saturating_mul(2);
+/// A gateway that misses a promotion stalls its clients, and gateways are few.
+const GATEWAY_SILENCE_TIMEOUT: Duration =
+    WATCH_KEEPALIVE_INTERVAL.saturating_add(URGENT_SILENCE_TIMEOUT);
+/// The time in which a healthy node delivers the effect of an urgent report.
+const URGENT_SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
 const OPEN_TIMEOUT: Duration = Duration::from_secs(3);
 const QUEUE_CAPACITY: usize = 16;
 
@@ -57,6 +62,7 @@ impl ControlClient {
             query: WatchQuery::default(),
             sender,
             failure_count: 0,
+            urgent_reports: self.nodes.urgent_reports.subscribe(),
         };
         Watch { events, _task: AbortOnDropHandle::new(tokio::spawn(watcher.run())) }
     }
@@ -69,6 +75,7 @@ struct Watcher<View> {
     sender: mpsc::Sender<Item<View>>,
     /// Streams opened or refused since the last event.
     failure_count: u32,
+    urgent_reports: watch::Receiver<()>,
 }
 
 /// An open watch stream.
@@ -102,14 +109,19 @@ impl<View: DeserializeOwned> Watcher<View> {
     /// opened. A delayed stream resumes before any replacement can open, so it is kept.
     async fn forward_events(&mut self, stream: &mut Stream) -> Option<Stream> {
         let (reason, replacement) = loop {
-            let line = match stream.read_line_before_silence().await {
+            let line = tokio::select! {
+                biased;
+                line = stream.read_line_before_silence() => line,
+                () = wait_after_report(&mut self.urgent_reports) => None,
+            };
+            let line = match line {
                 Some(line) => line,
                 None => {
                     self.client.nodes.avoid_node(stream.address);
                     tokio::select! {
                         line = stream.read_line() => line,
                         outcome = open_stream(&self.client, self.path, &self.query) => {
-                            let reason = format!("no data for {:.1?}", stream.silence_timeout);
+                            let reason = "the node is silent".to_owned();
                             break (reason, outcome.ok());
                         }
                     }
@@ -170,6 +182,11 @@ impl Stream {
     }
 }
 
+async fn wait_after_report(urgent_reports: &mut watch::Receiver<()>) {
+    urgent_reports.changed().await.expect("the watcher's client has the sender");
+    sleep(URGENT_SILENCE_TIMEOUT).await;
+}
+
 async fn open_stream(
     client: &ControlClient,
     path: &'static str,
@@ -184,6 +201,9 @@ async fn open_stream(
     Ok(Stream {
         address,
         lines: FramedRead::new(reader, LinesCodec::new_with_max_length(MAX_RESPONSE_BYTES)),
-        silence_timeout: SILENCE_TIMEOUT + jitter,
+        silence_timeout: match path {
+            splice_api::path::GATEWAY_WATCH => GATEWAY_SILENCE_TIMEOUT,
+            _ => SILENCE_TIMEOUT + jitter,
+        },
     })
 }

@@ -65,7 +65,7 @@ impl Control {
         )
         .map_err(|error| RunError::Launch(format!("invalid instance credentials: {error}")))?;
         let client = ControlClient::new(file.control_addresses.clone(), &credentials);
-        let reporter = client.spawn_reporter(path::INSTANCE_REPORTS);
+        let reporter = client.spawn_instance_reporter();
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
         let (heartbeat_switch, should_send) = watch::channel(false);
