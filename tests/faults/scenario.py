@@ -80,14 +80,18 @@ class Scenario:
         return backup_file
 
     def restore_new_cluster(self) -> None:
-        """Delete the data of every control node, and start a new cluster from the saved backup."""
-        for node in self.lab.control_nodes:
-            node.kill()
-            shutil.rmtree(node.data_directory)
-        options = ["--force-new-cluster", f"--backup={self.lab.directory / 'backup'}"]
-        subprocess.run([*self.lab.control_nodes[0].command, *options], check=True)
-        for node in self.lab.control_nodes:
-            self.lab.restart_node(node)
+        restore_new_cluster(self.lab)
+
+
+def restore_new_cluster(lab: Lab) -> None:
+    """Delete the data of every control node, and start a new cluster from the saved backup."""
+    for node in lab.control_nodes:
+        node.kill()
+        shutil.rmtree(node.data_directory)
+    options = ["--force-new-cluster", f"--backup={lab.directory / 'backup'}"]
+    subprocess.run([*lab.control_nodes[0].command, *options], check=True)
+    for node in lab.control_nodes:
+        lab.restart_node(node)
 
 
 @contextlib.contextmanager
