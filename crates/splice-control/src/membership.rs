@@ -9,7 +9,7 @@ use std::{
 };
 
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, metrics::RaftMetrics};
-use splice_api::{ApiError, ErrorCode, Member};
+use splice_api::{ApiError, ErrorCode, Member, Release};
 use splice_map::{Command, FormatVersion};
 use tokio::{sync::MutexGuard, time::sleep};
 
@@ -34,7 +34,10 @@ impl Consensus {
             member_id,
             address: peer.address,
             is_live: Some(self.is_member_live(member_id)),
-            release: None,
+            release: match member_id == *self.raft.node_id() {
+                true => Some(Release::get_current()),
+                false => self.connector.get_release(peer.address),
+            },
             is_voter: membership.voter_ids().any(|id| id == member_id),
             log_lag: get_matched_index(&metrics, member_id)
                 .map(|index| metrics.last_log_index.unwrap_or(0).saturating_sub(index)),

@@ -10,14 +10,15 @@ use prometheus_client::{
     registry::{Metric, Registry},
 };
 
-use splice_api::{Move, MoveMode, Severity, Status};
+use splice_api::{Move, MoveMode, Release, Severity, Status};
+use splice_map::RouteMap;
 
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 
 type ReadFigure = fn(&Status) -> u64;
 
 /// Name, help text and source of the gauges that only the leader knows. They are 0 on other nodes.
-const STATUS_GAUGES: [(&str, &str, ReadFigure); 10] = [
+const STATUS_GAUGES: [(&str, &str, ReadFigure); 13] = [
     ("critical_problems", "Critical problems in the status", |status| {
         count_problems(status, Severity::Critical)
     }),
@@ -31,6 +32,15 @@ const STATUS_GAUGES: [(&str, &str, ReadFigure); 10] = [
     ("unavailable_services", "Services without a holder", |status| {
         status.unavailable_service_count.into()
     }),
+    ("replicated_services", "Services that ask for a replica", |status| {
+        status.replicated_service_count.into()
+    }),
+    ("unprotected_services", "Replicated services without a replica in sync", |status| {
+        status.unprotected_service_count.into()
+    }),
+    ("policy_halted", "1 while the reshuffle policy is halted", |status| {
+        status.reshuffle_policy.halt_reason.is_some().into()
+    }),
     ("queued_moves", "Moves that wait for admission", |status| status.queued_move_count.into()),
     ("active_moves", "Moves that are starting or granted", |status| {
         status.active_move_count.into()
@@ -38,8 +48,8 @@ const STATUS_GAUGES: [(&str, &str, ReadFigure); 10] = [
     ("silent_hosts", "Hosts without heartbeats", |status| {
         status.hosts.iter().filter(|host| !host.is_live).count() as u64
     }),
-    ("silent_gateways", "Gateways without heartbeats", |status| {
-        status.gateways.iter().filter(|gateway| !gateway.is_live).count() as u64
+    ("silent_gateways", "Undrained gateways without heartbeats", |status| {
+        status.gateways.iter().filter(|it| !it.is_live && !it.is_draining).count() as u64
     }),
     ("max_gateway_map_lag", "Map versions by which the slowest gateway trails", |status| {
         status.gateways.iter().map(|gateway| gateway.map_lag).max().unwrap_or(0)
@@ -56,10 +66,13 @@ pub(crate) struct MoveMetrics {
 pub(crate) struct Metrics {
     pub moves: MoveMetrics,
     status_gauges: Vec<(Gauge, ReadFigure)>,
+    node_counts: Family<Labels<2>, Gauge>,
+    failovers: Counter,
+    takeovers: Counter,
     pub is_leader: Gauge,
     pub has_quorum: Gauge,
     pub term: Gauge,
-    pub map_version: Gauge,
+    map_version: Gauge,
     pub log_entries: Gauge,
     pub watchers: Gauge,
     pub connections: Gauge,
@@ -84,9 +97,26 @@ impl MoveMetrics {
 }
 
 impl Metrics {
+    /// Raises the counters that the map stores, so they are equal on all nodes and after a restart.
+    pub fn record_map(&self, map: &RouteMap) {
+        self.map_version.set(map.version().0 as i64);
+        for (counter, count) in
+            [(&self.failovers, map.count_failovers()), (&self.takeovers, map.count_takeovers())]
+        {
+            counter.inc_by(count.saturating_sub(counter.get()));
+        }
+    }
+
     pub fn record_status(&self, status: Option<&Status>) {
         for (gauge, read_figure) in &self.status_gauges {
             gauge.set(status.map_or(0, read_figure) as i64);
+        }
+        self.node_counts.clear();
+        for (role, release) in status.into_iter().flat_map(iter_releases) {
+            let release = release.map_or("unknown".to_owned(), String::from);
+            self.node_counts
+                .get_or_create(&[("role", role.to_owned()), ("release", release)])
+                .inc();
         }
     }
 
@@ -103,6 +133,9 @@ impl Metrics {
             status_gauges: STATUS_GAUGES
                 .map(|(name, help, read)| (add_metric(registry, name, help), read))
                 .into(),
+            node_counts: add_metric(registry, "nodes", "Nodes by role and release"),
+            failovers: add_metric(registry, "failovers", "Promotions of a replica"),
+            takeovers: add_metric(registry, "takeovers", "Holders that were lost with their state"),
             is_leader: add_metric(registry, "is_leader", "1 on the Raft leader"),
             has_quorum: add_metric(registry, "has_quorum", "1 if the node serves the API"),
             term: add_metric(registry, "term", "The Raft term"),
@@ -145,6 +178,16 @@ impl Drop for GaugeGuard {
     fn drop(&mut self) {
         self.0.dec();
     }
+}
+
+fn iter_releases(status: &Status) -> impl Iterator<Item = (&'static str, Option<Release>)> {
+    let members = status.members.iter().map(|member| ("control", member.release));
+    let gateways = status
+        .gateways
+        .iter()
+        .map(|it| ("gateway", it.load.as_ref().and_then(|load| load.release)));
+    let agents = status.hosts.iter().map(|host| ("agent", host.load.and_then(|load| load.release)));
+    members.chain(gateways).chain(agents)
 }
 
 fn count_problems(status: &Status, severity: Severity) -> u64 {

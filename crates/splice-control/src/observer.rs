@@ -47,6 +47,7 @@ pub(crate) async fn observe_map(node: &Node, consensus: &Consensus) {
         let has_quorum = consensus.check_quorum().is_ok();
         let (version, entries) = {
             let map = consensus.replica.map.read().await;
+            node.metrics.record_map(&map);
             (map.version(), map.list_audit(&query))
         };
         query.since = Some(version);
@@ -56,7 +57,6 @@ pub(crate) async fn observe_map(node: &Node, consensus: &Consensus) {
             tracing::info!(target: "splice_audit", version = entry.version.0, actor = entry.actor, action = entry.action, "committed a change");
         }
         has_caught_up |= has_quorum;
-        node.metrics.map_version.set(version.0 as i64);
         node.metrics.record_status(consensus.sample_status().await.ok().as_ref());
         sleep(MAP_INTERVAL).await;
     }

@@ -23,6 +23,7 @@ use prometheus_client::{
     collector::Collector,
     encoding::{DescriptorEncoder, prometheus_text, text},
     metrics::MetricType,
+    metrics::info::Info,
     registry::Registry,
 };
 use splice_identity::Credentials;
@@ -100,6 +101,8 @@ pub fn spawn_monitoring_task(
         "1 if the last reload failed",
         reload_failed,
     );
+    let build_info = Info::new([("release", env!("CARGO_PKG_VERSION"))]);
+    common_registry.register("splice_build", "The release of this process", build_info);
     let registries = Arc::new([common_registry, registry]);
     let router = Router::new()
         .route("/health", get(async || "ok\n"))

@@ -23,7 +23,7 @@ pub struct ApplyArguments {
     /// Check the definitions and show the differences, but change nothing.
     #[arg(long)]
     dry_run: bool,
-    /// Return only once clients can connect to each service that has a command.
+    /// Return only once clients can connect to each service that has a command, and its replica is in sync.
     #[arg(long, conflicts_with = "dry_run")]
     wait: bool,
 }
@@ -58,7 +58,9 @@ async fn poll_services(session: &Session, names: &BTreeSet<String>) -> Result<Pr
         if service.failure_count >= MAX_START_FAILURES {
             check_started(service)?;
         }
-        if let Some(reason) = &service.waiting_for {
+        if let Some(reason) =
+            service.waiting_for.clone().or(super::replica::check_replica(service)?)
+        {
             return Ok(Progress::WaitingFor(format!("{reason}, for service {}", service.name)));
         }
         if let waiting @ Progress::WaitingFor(_) = check_gateways(service, gateways.clone())? {

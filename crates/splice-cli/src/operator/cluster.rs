@@ -4,7 +4,7 @@ use std::{
     fs,
     net::SocketAddr,
     path::{Path, PathBuf},
-    time::{Duration, UNIX_EPOCH},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -19,7 +19,7 @@ use splice_identity::write_private_file;
 use splice_proto::id::MapVersion;
 
 use super::{
-    output::{ProgressReporter, format_node_state, format_optional, format_table},
+    output::{ProgressReporter, format_node_state, format_optional, format_table, format_time},
     parse::parse_name,
     session::{Progress, Session},
 };
@@ -123,9 +123,10 @@ pub fn format_members(members: Vec<Member>) -> String {
             role.to_owned(),
             format_optional(member.log_lag),
             state,
+            format_optional(member.release),
         ]
     });
-    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG", "STATE"], rows)
+    format_table(["CONTROL NODE", "ADDRESS", "ROLE", "LOG LAG", "STATE", "RELEASE"], rows)
 }
 
 /// The API accepts the removal of an unknown name so that a retry succeeds, which would hide a typo.
@@ -186,8 +187,7 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
 
 fn format_audit(entries: Vec<AuditEntry>) -> String {
     let rows = entries.into_iter().map(|entry| {
-        let time = UNIX_EPOCH + Duration::from_millis(entry.committed_at_ms);
-        let time = humantime::format_rfc3339_millis(time).to_string();
+        let time = format_time(entry.committed_at_ms);
         [entry.version.to_string(), time, entry.actor, entry.action]
     });
     format_table(["VERSION", "TIME", "ACTOR", "ACTION"], rows)

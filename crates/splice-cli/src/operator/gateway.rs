@@ -11,7 +11,7 @@ use splice_api::{
 };
 
 use super::{
-    output::{ProgressReporter, format_node_state, format_reported, format_table},
+    output::{ProgressReporter, format_node_state, format_optional, format_reported, format_table},
     parse::{parse_name, parse_seconds, to_milliseconds},
     session::{Progress, Session},
 };
@@ -68,7 +68,16 @@ pub async fn run_command(session: &Session, command: GatewayCommand) -> Result<(
 }
 
 pub fn format_gateways(gateways: Vec<Gateway>) -> String {
-    let header = ["GATEWAY", "GROUP", "STATE", "MAP LAG", "CONNECTIONS", "LINKS", "BUFFER BUDGET"];
+    let header = [
+        "GATEWAY",
+        "GROUP",
+        "STATE",
+        "MAP LAG",
+        "CONNECTIONS",
+        "LINKS",
+        "BUFFER BUDGET",
+        "RELEASE",
+    ];
     let rows = gateways.iter().map(|gateway| {
         let load = gateway.load.as_ref();
         let budget = load.map(|load| (load.budget_used_bytes, load.budget_limit_bytes));
@@ -84,6 +93,7 @@ pub fn format_gateways(gateways: Vec<Gateway>) -> String {
                 budget
                     .map(|(used, limit)| format!("{} of {}", HumanBytes(used), HumanBytes(limit))),
             ),
+            format_optional(load.and_then(|load| load.release)),
         ]
     });
     format_table(header, rows)

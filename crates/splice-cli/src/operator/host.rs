@@ -10,7 +10,7 @@ use splice_api::{
 use super::{
     moves::RequestOptions,
     operation::{OperationOptions, start_operation},
-    output::{format_node_state, format_reported, format_table},
+    output::{format_node_state, format_optional, format_reported, format_table},
     parse::parse_name,
     session::Session,
 };
@@ -82,7 +82,7 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
 }
 
 pub fn format_hosts(hosts: Vec<Host>) -> String {
-    let header = ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL"];
+    let header = ["HOST", "STATE", "SERVICES", "MOVES", "CPU", "FREE ADDRESSES", "POOL", "RELEASE"];
     let rows = hosts.into_iter().map(|host| {
         let quarantine = host.quarantine_reason.map(|_| "quarantined");
         let restriction = host.is_cordoned.then_some("cordoned").or(quarantine);
@@ -94,6 +94,7 @@ pub fn format_hosts(hosts: Vec<Host>) -> String {
             format_reported(host.is_live, host.load.map(|load| format!("{}%", load.cpu_percent))),
             host.free_address_count.to_string(),
             host.pool.to_string(),
+            format_optional(host.load.and_then(|load| load.release)),
         ]
     });
     format_table(header, rows)

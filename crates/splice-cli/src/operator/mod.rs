@@ -13,6 +13,7 @@ mod moves;
 mod operation;
 mod output;
 mod parse;
+mod replica;
 mod reshuffle;
 mod rollout;
 mod service;

@@ -17,6 +17,7 @@ use super::{
     logs::{LogArguments, print_logs},
     output::{format_optional, format_table},
     parse::{parse_key_value, parse_listen_url, parse_name, parse_seconds, to_milliseconds},
+    replica::{format_replicas, wait_for_replica},
     session::{LONG_POLL_WAIT, Progress, Session},
 };
 
@@ -244,6 +245,7 @@ async fn finish_creation(
         delete_service(session, &service.name, Some(service.version)).await?;
     }
     check_started(&service)?;
+    let service = wait_for_replica(session, service, DEFAULT_START_TIMEOUT).await?;
     print_when_served(session, &service, gateways_path).await
 }
 
@@ -274,7 +276,11 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
         check_removed_variables(session, &definition.service.name, &update).await?;
     }
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
-    print_when_served(session, &request.json(&update).send().await?, path::GATEWAYS).await
+    let mut service = request.json(&update).send().await?;
+    if update.replicas.is_some() {
+        service = wait_for_replica(session, service, DEFAULT_START_TIMEOUT).await?;
+    }
+    print_when_served(session, &service, path::GATEWAYS).await
 }
 
 /// Fails if `update` replaces the environment with one that lacks a variable which it does not unset.
@@ -424,6 +430,15 @@ fn format_service(service: &Service) -> String {
         ("revision", format_revision(service)),
         ("holder", format_optional(service.holder.as_ref().map(format_instance))),
         ("target", service.target.as_ref().map(format_instance).unwrap_or_default()),
+        ("replica", format_replicas(service)),
+        ("unprotected", service.unprotected_reason.clone().unwrap_or_default()),
+        (
+            "failovers",
+            Some(service.failover_count)
+                .filter(|&it| it > 0)
+                .map(|it| it.to_string())
+                .unwrap_or_default(),
+        ),
         ("waiting for", service.waiting_for.clone().unwrap_or_default()),
         ("last failure", service.last_failure.clone().unwrap_or_default()),
         ("listen", format_listen_urls(&service.listen)),

@@ -10,6 +10,7 @@ use super::{
     moves::format_moves,
     operation::format_operations,
     output::{format_optional, format_table, format_variant},
+    replica::{format_failovers, format_unprotected_services},
     reshuffle::format_policy,
     service::format_services,
     session::Session,
@@ -25,6 +26,7 @@ fn format_status(mut status: Status) -> String {
     // The nodes that need attention must survive truncation.
     status.hosts.sort_by_key(|host| (host.is_live, !host.is_cordoned));
     status.gateways.sort_by_key(|gateway| (gateway.is_live, !gateway.is_draining));
+    status.failovers.reverse();
     [
         format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),
         format!("quorum margin: {}\n", format_optional(status.quorum_margin)),
@@ -32,6 +34,13 @@ fn format_status(mut status: Status) -> String {
             "services: {}, of which {} unavailable\n",
             status.service_count, status.unavailable_service_count
         ),
+        match (status.replicated_service_count, status.failover_count) {
+            (0, 0) => String::new(),
+            (count, failover_count) => format!(
+                "replicated services: {count}, of which {} unprotected\nfailovers: {failover_count}\n",
+                status.unprotected_service_count
+            ),
+        },
         format!(
             "moves: {} in flight (budget {}), {} queued\n",
             status.active_move_count, status.max_active_moves, status.queued_move_count
@@ -42,6 +51,8 @@ fn format_status(mut status: Status) -> String {
         format_section(status.gateways, format_gateways, "gateway list"),
         format_section(status.hosts, format_hosts, "host list"),
         format_section(status.unavailable_services, format_services, "service list"),
+        format_section(status.unprotected_services, format_unprotected_services, "service list --json"),
+        format_section(status.failovers, format_failovers, "audit"),
         format_section(status.operations, format_operations, "operation list"),
         format_section(status.moves, format_moves, "moves list --unfinished"),
     ]

@@ -137,7 +137,9 @@ where
                     .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))?;
                 Ok(encode_record(&handler(node, request).await?))
             };
-            result.await.map_or_else(build_error_response, IntoResponse::into_response)
+            let response =
+                result.await.map_or_else(build_error_response, IntoResponse::into_response);
+            ([(transport::RELEASE_HEADER, env!("CARGO_PKG_VERSION"))], response)
         },
     )
 }

@@ -1,6 +1,7 @@
 //! Calls between control nodes: records over HTTP/2 and mutual TLS, on the API's port.
 
 use std::{
+    collections::HashMap,
     io,
     net::{IpAddr, SocketAddr},
     sync::Arc,
@@ -12,6 +13,7 @@ use http_body_util::{BodyExt, Full};
 use hyper::{Request, client::conn::http2};
 use hyper_util::rt::{TokioExecutor, TokioIo, TokioTimer};
 use serde::{Serialize, de::DeserializeOwned};
+use splice_api::Release;
 use splice_identity::{CONTROL_SERVER_NAME, CertificateInfo, Credentials};
 use splice_map::FormatVersion;
 use tokio::{net::TcpSocket, runtime::Handle, sync::Mutex, time::timeout};
@@ -35,6 +37,9 @@ pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
     [(b"splice-control/3", FormatVersion::V3), (b"splice-control/2", FormatVersion::V2)];
 
+/// The header of a response to a peer that names the release of its sender.
+pub(crate) const RELEASE_HEADER: &str = "splice-release";
+
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const PING_INTERVAL: Duration = Duration::from_millis(500);
 /// Replaces a silent connection before TCP's retransmission backoff can outlast a partition.
@@ -47,7 +52,11 @@ pub(crate) struct Connector {
     raft_runtime: Handle,
     /// Calls leave from the listener's IP, so that firewall rules need one address per node.
     source_ip: IpAddr,
+    releases: Releases,
 }
+
+/// What the last response from each address named.
+type Releases = Arc<parking_lot::Mutex<HashMap<SocketAddr, Option<Release>>>>;
 
 /// One connection to a control node, made on first use and again after a failure.
 pub(crate) struct PeerClient {
@@ -62,6 +71,8 @@ pub(crate) struct PeerConnection {
     /// The highest version that both nodes read.
     pub format_version: FormatVersion,
     pub certificate: Arc<CertificateInfo>,
+    address: SocketAddr,
+    releases: Releases,
 }
 
 /// Creates a socket of the family of `address`, with `TCP_NODELAY`.
@@ -81,7 +92,16 @@ impl Connector {
     pub fn new(credentials: &Credentials, source_ip: IpAddr, raft_runtime: Handle) -> Self {
         let mut config = credentials.build_control_client_config();
         config.alpn_protocols = list_protocols(&[b"h2", PEER_MARKER]);
-        Self { tls: Arc::new(config).into(), raft_runtime, source_ip }
+        Self {
+            tls: Arc::new(config).into(),
+            raft_runtime,
+            source_ip,
+            releases: Releases::default(),
+        }
+    }
+
+    pub fn get_release(&self, address: SocketAddr) -> Option<Release> {
+        *self.releases.lock().get(&address)?
     }
 
     pub fn create_client(&self, address: SocketAddr) -> PeerClient {
@@ -112,7 +132,13 @@ impl Connector {
             .await
             .map_err(io::Error::other)?;
         tokio::spawn(connection);
-        Ok(PeerConnection { sender, format_version, certificate })
+        Ok(PeerConnection {
+            sender,
+            format_version,
+            certificate,
+            address,
+            releases: self.releases.clone(),
+        })
     }
 }
 
@@ -153,6 +179,9 @@ impl PeerConnection {
         let response = self.sender.send_request(request).await;
         let (head, body) = response.map_err(io::Error::other)?.into_parts();
         let body = body.collect().await.map_err(io::Error::other)?.to_bytes();
+        let release = head.headers.get(RELEASE_HEADER).and_then(|value| value.to_str().ok());
+        let release = release.and_then(|text| text.to_owned().try_into().ok());
+        self.releases.lock().insert(self.address, release);
         if !head.status.is_success() {
             let text = String::from_utf8_lossy(&body);
             return Err(io::Error::other(format!("the node answered {}: {text}", head.status)));

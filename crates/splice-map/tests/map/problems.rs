@@ -95,3 +95,19 @@ fn quorum_margin_counts_only_live_voters() {
         assert_eq!((status.quorum_margin, problem.map(|it| it.severity)), (Some(margin), severity));
     }
 }
+
+#[test]
+fn drained_gateway_is_never_critical() {
+    let mut fleet = Fleet::with_service();
+    fleet
+        .apply(Command::DrainGateway { name: "g1".into(), is_draining: true, close_over_ms: None })
+        .unwrap();
+    fleet.silence_nodes(&["g1"]);
+    for (duration_ms, expected_gateway_count) in [(4_000, 2), (310_000, 1)] {
+        fleet.run_for(duration_ms);
+        let status = fleet.get_status();
+        let severities: Vec<_> = status.problems.iter().flatten().map(|it| it.severity).collect();
+        assert_eq!(severities, [Severity::Warning]);
+        assert_eq!(status.gateways.len(), expected_gateway_count);
+    }
+}

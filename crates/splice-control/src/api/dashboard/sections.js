@@ -14,7 +14,15 @@ import {
 } from "./elements.js";
 
 const MAX_MOVE_ROWS = 100;
-const SERVICE_KINDS = ["bind_error", "service_unavailable", "service_unreachable", "crash_loop", "listen_pending"];
+const SERVICE_KINDS = [
+  "bind_error",
+  "service_unavailable",
+  "service_unreachable",
+  "crash_loop",
+  "listen_pending",
+  "service_unprotected",
+  "slow_checkpoints",
+];
 
 const sumValues = (values) => values.reduce((sum, value) => sum + value, 0);
 const formatMebibytes = (bytes) => `${(bytes / 2 ** 20).toFixed(1)} MiB`;
@@ -55,10 +63,14 @@ function renderClusterFigures(status) {
   const isComplete = status.gateways.every((gateway) => gateway.is_live && gateway.load);
   const highlightIf = (isBad, value) => (isBad ? createState("bad", value) : value);
   const unavailableCount = status.unavailable_service_count;
+  const unprotectedCount = status.unprotected_service_count;
   const isQuorumReduced = status.problems?.some((problem) => problem.kind === "quorum_margin");
   renderFigures({
     Services: formatCount(status.service_count),
     Unavailable: highlightIf(unavailableCount > 0, formatCount(unavailableCount)),
+    ...(status.replicated_service_count > 0 && {
+      Unprotected: highlightIf(unprotectedCount > 0, formatCount(unprotectedCount)),
+    }),
     Connections: isComplete ? count : createState("warning", `≥ ${count}`),
     "Active moves": formatCount(status.active_move_count),
     "Queued moves": formatCount(status.queued_move_count),
@@ -96,6 +108,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     Moves: (host) => host.move_count,
     "Free addresses": (host) => formatCount(host.free_address_count),
     CPU: (host) => markIfStale(host, host.load && `${host.load.cpu_percent}%`),
+    Release: (host) => host.load?.release,
   });
   renderTable("gateways", sortSilentFirst(gateways), {
     Name: (gateway) => gateway.name,
@@ -105,6 +118,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     Buffers: (gateway) =>
       markIfStale(gateway, gateway.load && formatMebibytes(gateway.load.budget_used_bytes)),
     "Map lag": (gateway) => gateway.map_lag,
+    Release: (gateway) => gateway.load?.release,
   });
   renderTable("members", members, {
     Name: (member) => member.name,
@@ -112,6 +126,7 @@ function renderNodes({ hosts, gateways, members, leader }) {
     Role: (member) => (!member.is_voter ? "learner" : member.name === leader ? "leader" : "voter"),
     Address: (member) => member.address,
     "Log lag": (member) => member.log_lag,
+    Release: (member) => member.release,
   });
 }
 
@@ -171,6 +186,18 @@ function renderMoves(unfinished, finished) {
   renderStalls(finished);
 }
 
+function renderFailovers(failovers) {
+  renderTable("failovers", failovers.toReversed(), {
+    Time: (failover) => formatTime(failover.promoted_at_ms),
+    Service: (failover) => createServiceLink(failover.service),
+    From: (failover) => failover.source_host,
+    To: (failover) => failover.target_host,
+    Restore: ({ promoted_at_ms: startMs, activated_at_ms: endMs }) =>
+      endMs && formatStall(endMs - startMs),
+    Reason: (failover) => failover.reason,
+  });
+}
+
 function renderServices({ services, match_count, page, page_count, measurements }) {
   const loads = new Map(measurements?.loads.map((load) => [load.service, load]));
   getElement("page").textContent =
@@ -180,6 +207,8 @@ function renderServices({ services, match_count, page, page_count, measurements 
   renderTable("services", services, {
     Name: (service) => createServiceLink(service.name),
     Host: (service) => service.holder?.host,
+    Replica: ({ replicas, unprotected_reason: reason }) =>
+      reason ? createState("warning", `unprotected: ${reason}`) : replicas[0]?.host,
     "Private address": (service) => service.holder?.private_address,
     Connections: (service) => formatCount(loads.get(service.name)?.connection_count),
     "Messages/s": (service) => formatCount(loads.get(service.name)?.messages_per_s),
@@ -200,6 +229,7 @@ export function renderOverview(overview, serviceName) {
   renderNodes(status);
   renderOperations(operations);
   renderServices(overview);
+  renderFailovers(status.failovers.filter(({ service }) => !serviceName || service === serviceName));
   const stallsUs = measurements?.gateway_stalls_us ?? [];
   renderMoves(
     status.moves.filter((move) => !serviceName || move.service === serviceName),

@@ -102,11 +102,15 @@ impl ProblemList {
     fn check_gateway(&mut self, gateway: &Gateway, map: &RouteMap) {
         let name = &gateway.name;
         if !gateway.is_live {
-            let message = format!("gateway {name} is silent");
-            return self.add_problem(Critical, ProblemKind::GatewaySilent, name, message);
+            let (severity, state) = match gateway.is_draining {
+                true => (Warning, "drained and silent"),
+                false => (Critical, "silent"),
+            };
+            let message = format!("gateway {name} is {state}");
+            return self.add_problem(severity, ProblemKind::GatewaySilent, name, message);
         }
         let Some(load) = &gateway.load else { return self.add_unconfirmed_node("gateway", name) };
-        if load.profile.is_refusing_clients {
+        if load.profile.is_refusing_clients && !gateway.is_draining {
             let message = format!("gateway {name} is shutting down, or has no free descriptor");
             self.add_problem(Warning, ProblemKind::GatewayRefusingClients, name, message);
         }
@@ -138,7 +142,9 @@ impl ProblemList {
                 "gateway {name} is silent and off the roster: start it, or run `splice gateway \
                  remove {name}`"
             );
-            self.add_problem(Critical, ProblemKind::GatewaySilent, name, message);
+            let is_drained = map.cluster.drained_expired_gateways.contains(name);
+            let severity = if is_drained { Warning } else { Critical };
+            self.add_problem(severity, ProblemKind::GatewaySilent, name, message);
         }
         let served_groups: BTreeSet<_> =
             gateways.iter().filter(|it| it.is_live).map(|it| it.group.as_str()).collect();
