@@ -142,7 +142,8 @@ pub trait Service {
     /// The descriptor [registered](Context::register_io) as `key` became readable or writable.
     fn handle_io(&mut self, context: &mut Context, key: u32) {}
 
-    /// The event loop is about to sleep. Flush batched writes here.
+    /// The event loop is about to sleep, or to take a checkpoint. Flush batched writes and
+    /// [`Context::mark_dirty`] calls here.
     fn handle_turn_end(&mut self, context: &mut Context) {}
 
     /// A move began. [`Context::copy_part`] works from now on.

@@ -81,6 +81,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let (Some(source), Some(channel)) = (&mut self.source, &mut self.channel)
             && !self.context.move_holds.is_pause_waiting
         {
+            self.service.handle_turn_end(&mut self.context);
             let result = source.freeze_if_quiescent(channel, &mut self.service, &mut self.context);
             self.check_transfer(result);
         }

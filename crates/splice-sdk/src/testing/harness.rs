@@ -149,6 +149,12 @@ impl<S: Service> Harness<S> {
         }
     }
 
+    pub(super) fn end_turn(&mut self) {
+        self.exchange_frames();
+        self.service.handle_turn_end(&mut self.context);
+        self.exchange_frames();
+    }
+
     /// Copies the stream table for the next move now, instead of just before its pause.
     pub(crate) fn copy_table_ahead(&mut self) {
         if self.steady_streams.is_none() {

@@ -179,10 +179,10 @@ impl<S: Service> ServiceTester<S> {
             // Only the output of this event is compared, and not that of `handle_activate`.
             reference.clients.clone_from(&self.moving.clients);
             deliver_event(reference);
-            reference.exchange_frames();
+            reference.end_turn();
         }
         let result = deliver_event(&mut self.moving);
-        self.moving.exchange_frames();
+        self.moving.end_turn();
         if let Some(reference) = &self.reference {
             assert_eq!(
                 self.moving.clients, reference.clients,

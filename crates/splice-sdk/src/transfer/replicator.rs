@@ -216,6 +216,7 @@ impl Replicator {
                     Ok(false)
                 };
             }
+            service.handle_turn_end(context);
             if read_service_state(|| Ok(service.poll_checkpoint(context)?.is_pending()))? {
                 return Ok(false);
             }
