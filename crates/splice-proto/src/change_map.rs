@@ -1,6 +1,6 @@
 //! A map that can list the keys which have changed since a replica's last checkpoint.
 //!
-//! It has no `DerefMut`, so no code path can change an entry without marking it.
+//! It has no `DerefMut`, so no code path changes an entry without marking it by accident.
 
 use std::{hash::Hash, ops::Deref};
 
@@ -19,6 +19,11 @@ impl<K: Copy + Eq + Hash, V> ChangeMap<K, V> {
         let value = self.entries.get_mut(key)?;
         mark_changed(&mut self.changed_keys, *key);
         Some(value)
+    }
+
+    /// For the code that writes a checkpoint, whose own changes need no later one.
+    pub fn get_unmarked_mut(&mut self, key: &K) -> Option<&mut V> {
+        self.entries.get_mut(key)
     }
 
     #[inline]

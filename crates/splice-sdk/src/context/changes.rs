@@ -1,16 +1,28 @@
 //! What has changed in the streams, queues and timers since a replica's last checkpoint, and the
 //! replica's copy of them.
 
-use std::{hash::Hash, time::Instant};
+use std::{hash::Hash, mem, time::Instant};
 
 use rustc_hash::FxHashMap;
 use splice_proto::change_map::ChangeMap;
 
-use super::{Context, keepalive::KeepaliveSnapshot, queues::QueueSnapshot, table::StreamTable};
-use crate::{ClientId, timers::Timers, transfer::Result};
+use super::{
+    Context,
+    keepalive::KeepaliveSnapshot,
+    queues::QueueSnapshot,
+    table::{Framing, StreamState, StreamTable},
+};
+use crate::{
+    ClientId, StreamId,
+    timers::Timers,
+    transfer::{Result, TransferError, record::Kind},
+};
 
-/// The keys of the timers and of the queues that are gone. A `Streams` record follows them.
-type Removals = (Vec<u64>, Vec<ClientId>);
+/// The keys of the timers and of the queues that are gone, and the length of each incomplete message
+/// or request body that its stream's entry continues. A `Streams` record follows.
+type Prefix = (Vec<u64>, Vec<ClientId>, Vec<(StreamId, usize)>);
+
+const INCONSISTENCY: TransferError = TransferError::InconsistentRecord(Kind::StreamChanges);
 
 /// The holder's state as of the last checkpoint that a replica has applied.
 #[derive(Default)]
@@ -43,7 +55,17 @@ impl Context {
 
     /// Encodes the changes since the last call, or everything on the first.
     pub(crate) fn encode_stream_changes(&mut self) -> Result<Vec<u8>> {
+        let is_first = !self.table.streams.is_tracking();
         let (stream_ids, removed_streams) = split_changed_keys(&mut self.table.streams);
+        // Otherwise one slow upload would make every checkpoint as large as its message.
+        let (mut continuations, mut whole_buffers) = (Vec::new(), Vec::new());
+        for &id in &stream_ids {
+            if let Some((buffer, copied_bytes)) = find_growing_buffer(&mut self.table.streams, id) {
+                let start_index = mem::replace(copied_bytes, buffer.len()) * usize::from(!is_first);
+                continuations.extend((start_index > 0).then_some((id, start_index)));
+                whole_buffers.push((id, mem::replace(buffer, buffer[start_index..].to_vec())));
+            }
+        }
         let (connection_ids, removed_connections) = split_changed_keys(&mut self.table.connections);
         let (client_ids, removed_queues) = split_changed_keys(self.queues.get_snapshot_mut());
         let (timers, removed_timers) = self.timers.take_changes(self.now);
@@ -56,9 +78,17 @@ impl Context {
         );
         let queues = select_entries(self.queues.get_snapshot(), &client_ids);
         let keepalive = self.keepalive.create_snapshot(self.now);
-        let mut output = postcard::to_vec::<Removals>(&(removed_timers, removed_queues))?;
-        self.table.write_record((entries, &removed_ids, timers, queues, keepalive), &mut output)?;
-        Ok(output)
+        let prefix: Prefix = (removed_timers, removed_queues, continuations);
+        let fields = (entries, &removed_ids[..], timers, queues, keepalive);
+        let result = postcard::to_vec(&prefix)
+            .map_err(TransferError::from)
+            .and_then(|mut output| self.table.write_record(fields, &mut output).map(|()| output));
+        for (id, whole_buffer) in whole_buffers {
+            if let Some((buffer, _)) = find_growing_buffer(&mut self.table.streams, id) {
+                *buffer = whole_buffer;
+            }
+        }
+        result
     }
 
     pub(crate) fn stop_tracking(&mut self) {
@@ -72,10 +102,21 @@ impl Context {
 
 impl StreamCopies {
     pub(crate) fn apply_changes(&mut self, input: &[u8], now: Instant) -> Result {
-        let ((removed_timers, removed_queues), record): (Removals, _) =
+        let ((removed_timers, removed_queues, continuations), record): (Prefix, _) =
             postcard::take_from_bytes(input)?;
         let ((streams, connections), timers, queues, keepalive) = self.table.read_record(record)?;
+        let mut buffers = Vec::new();
+        for (id, length) in continuations {
+            let buffer = find_growing_buffer(&mut self.table.streams, id).map(|it| mem::take(it.0));
+            buffers.push((id, buffer.filter(|it| it.len() == length).ok_or(INCONSISTENCY)?));
+        }
         self.table.streams.extend(streams);
+        for (id, start) in buffers {
+            let (buffer, _) =
+                find_growing_buffer(&mut self.table.streams, id).ok_or(INCONSISTENCY)?;
+            let rest = mem::replace(buffer, start);
+            buffer.extend(rest);
+        }
         self.table.connections.extend(connections);
         removed_timers.into_iter().for_each(|key| self.timers.cancel(key));
         timers.into_iter().for_each(|(key, delay)| self.timers.set(key, now, delay));
@@ -91,6 +132,18 @@ impl StreamCopies {
         let fields = (entries, &[][..], self.timers.snapshot(now), self.queues, self.keepalive);
         self.table.write_record(fields, &mut output)?;
         Ok(output)
+    }
+}
+
+/// Returns a stream's incomplete message or request, and how many of its bytes the replica has.
+fn find_growing_buffer(
+    streams: &mut ChangeMap<StreamId, StreamState>,
+    id: StreamId,
+) -> Option<(&mut Vec<u8>, &mut usize)> {
+    match &mut streams.get_unmarked_mut(&id)?.framing {
+        Framing::WebSocket { decoder, .. } => decoder.get_message_mut(),
+        Framing::Upload(upload) => Some((&mut upload.bytes, &mut upload.copied_bytes)),
+        _ => None,
     }
 }
 

@@ -19,6 +19,9 @@ pub(super) struct Upload {
     pub(super) bytes: Vec<u8>,
     head_bytes: usize,
     remaining_body: Body,
+    /// The start of `bytes` that a replica has.
+    #[serde(skip)]
+    pub(super) copied_bytes: usize,
 }
 
 impl Context {
@@ -89,7 +92,12 @@ impl Context {
         if request.expects_continue() {
             self.send_raw(stream, b"HTTP/1.1 100 Continue\r\n\r\n");
         }
-        let upload = Upload { bytes: bytes[..head_bytes].to_vec(), head_bytes, remaining_body };
+        let upload = Upload {
+            bytes: bytes[..head_bytes].to_vec(),
+            head_bytes,
+            remaining_body,
+            copied_bytes: 0,
+        };
         self.replace_framing(stream, Framing::Upload(Box::new(upload)));
         Ok(())
     }
@@ -101,7 +109,7 @@ impl Context {
         mut upload: Box<Upload>,
         input: &mut &[u8],
     ) -> Result<(), HttpResponse> {
-        let Upload { bytes, head_bytes, remaining_body } = &mut *upload;
+        let Upload { bytes, head_bytes, remaining_body, .. } = &mut *upload;
         let consumed_bytes = remaining_body
             .decode_bytes(input, |content| bytes.extend_from_slice(content))
             .map_err(|_| HttpResponse::error(400, "invalid chunked coding"))?;

@@ -100,3 +100,29 @@ fn queued_datagrams_survive_a_failover_once() {
     harness.fail_over(replica, Echo::default());
     assert_eq!(harness.service.events, ["datagram a", "datagram b", "datagram c"]);
 }
+
+#[test]
+fn incomplete_message_or_body_is_sent_once() {
+    let payload: Vec<u8> = (0..40_000_u32).map(|index| (index % 251) as u8).collect();
+    let head = b"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: 40000\r\n\r\n";
+    let message = [UPGRADE_REQUEST, &encode_frames(&payload).1].concat();
+    for input in [message, [head, &payload[..]].concat()] {
+        let mut harness = Harness::new(Options::default());
+        let stream = harness.connect_client(Protocol::Ws);
+        let (start, end) = input.split_at(input.len() - 10);
+        // The second replica starts inside the message.
+        let mut replica = None;
+        for half in start.chunks(start.len().div_ceil(2)) {
+            harness.context.stop_tracking();
+            let replica = replica.insert(harness.start_replica());
+            for chunk in half.chunks(1_000) {
+                harness.send_data(stream, chunk);
+                let size = harness.send_checkpoint(replica);
+                assert!(size < 1_800, "{size} bytes");
+            }
+        }
+        harness.fail_over(replica.unwrap(), Echo::default());
+        harness.send_data(stream, end);
+        assert!(harness.take_received(stream).ends_with(&payload));
+    }
+}

@@ -93,6 +93,9 @@ struct Partial {
     /// When a check last found progress, and the length of `message` then.
     #[serde(skip)]
     progress: Option<(Instant, usize)>,
+    /// The start of `message` that a replica has.
+    #[serde(skip)]
+    copied_bytes: usize,
 }
 
 impl Decoder {
@@ -140,6 +143,11 @@ impl Decoder {
     /// Returns whether the input so far ends between two messages.
     pub(crate) fn is_idle(&self) -> bool {
         self.0.is_none()
+    }
+
+    /// Returns the incomplete message, and how many of its bytes a replica has.
+    pub(crate) fn get_message_mut(&mut self) -> Option<(&mut Vec<u8>, &mut usize)> {
+        self.0.as_mut().map(|partial| (&mut partial.message, &mut partial.copied_bytes))
     }
 
     pub(crate) fn reserved_bytes(&self) -> usize {
