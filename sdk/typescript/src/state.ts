@@ -28,6 +28,8 @@ export class InstanceState {
   isInTestKit = false;
   /** The unfinished handler of each HTTP request, by stream. */
   requestHandlers = new Map<number, RequestHandler>();
+  /** An adapter replaces it, to observe the work that a subscription's handler starts. */
+  callExternalHandler = (handler: () => unknown) => handler();
   #waiters: (() => void)[] = [];
   #deferredChunks: Buffer[] = [];
   #deferredBytes = 0;

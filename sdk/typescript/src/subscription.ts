@@ -184,7 +184,9 @@ export class Subscription<Message = unknown> {
     const description = `a handler of the subscription ${this.name}`;
     const logError = (error: unknown) => console.error(`${description} failed:`, error);
     try {
-      const result = this.transport.handleMessage(channel, message);
+      const result = this.state.callExternalHandler(() =>
+        this.transport.handleMessage(channel, message),
+      );
       if (!isPending(result)) return;
       const { release } = this.state.holds.acquireHold(description);
       Promise.resolve(result).catch(logError).finally(release);

@@ -1,6 +1,7 @@
 // What an adapter does with a connection's timers, listeners and unfinished work in a move.
 
 import assert from "node:assert/strict";
+import { EventEmitter, on, once } from "node:events";
 import { createServer, type Server } from "node:http";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -84,6 +85,58 @@ test("the timer of a connection listener keeps its deadline, and fires once", as
   await sleep(700);
   await tester.moveService();
   assert.deepEqual([client.takeMessages(), tester.refusals], [[], []]);
+});
+
+test("a loop that outlives its client blocks no move", async () => {
+  const tester = await listenWith(async (socket) => {
+    for await (const [data] of on(socket, "message")) await echoLater(socket, data);
+  });
+  const client = await sendMessages(tester, "a", "b");
+  await tester.closeStream(client);
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["a", "b"], []]);
+});
+
+test("a timeout that an interval of handleActivate has started refuses moves", async () => {
+  const ticks = new EventEmitter();
+  const tester = await startTester(() => ({
+    handleActivate() {
+      setInterval(() => ticks.emit("tick") && setTimeout(() => {}, 60_000), 10);
+    },
+  }));
+  await once(ticks, "tick");
+  await tester.moveService();
+  assert.match(tester.refusals[0], /the timer from pending-work.test.js/);
+});
+
+test("an upgrade runs again only if the callback of handleUpgrade does more than emit", async () => {
+  for (const registersSocket of [false, true]) {
+    let upgradeCount = 0;
+    const tester = await startTester((sockets, server) => {
+      const members = new Set<WebSocket>();
+      sockets.on("connection", (socket) => socket.on("message", () => socket.send(members.size)));
+      server.on("upgrade", (request, connection, head) => {
+        upgradeCount++;
+        const emitSocket = (socket: Member) => {
+          socket.value = 1;
+          sockets.emit("connection", socket, request);
+        };
+        const registerSocket = (socket: Member) => {
+          members.add(socket);
+          sockets.emit("connection", socket, request);
+        };
+        sockets.handleUpgrade(
+          request,
+          connection,
+          head,
+          registersSocket ? registerSocket : emitSocket,
+        );
+      });
+    }, true);
+    assert.deepEqual((await sendMessages(tester, "")).takeMessages(), [
+      `${Number(registersSocket)}`,
+    ]);
+    assert.equal(upgradeCount > 1, registersSocket);
+  }
 });
 
 test("a replaced onmessage refuses moves", async () => {

@@ -21,12 +21,12 @@ import { Output } from "./output.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import { deserializeValue, findProblem, serializeValue } from "./serialization.js";
+import { checkValue, deserializeValue, findProblem, serializeValue } from "./serialization.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
-import { getLoopTime, snapshotTimers } from "./work/timers.js";
+import { snapshotTimers } from "./work/timers.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
 const SNAPSHOT_VERSION = 2;
@@ -110,7 +110,7 @@ export abstract class AdapterService<Connections> implements Service {
     };
     this.#callbackTimeoutMs = callbackTimeoutMs;
     this.output = new Output(context);
-    this.work = new PendingWork(!context.state.isInTestKit);
+    this.work = new PendingWork(context.state);
     this.#gate = new MoveGate(this.work, callbackTimeoutMs, !context.state.isInTestKit);
     this.#requests = new HttpRequests(this.output, this.work, (type, connection) =>
       this.dispatchRequest(type, connection),
@@ -120,8 +120,8 @@ export abstract class AdapterService<Connections> implements Service {
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
     // A module's interval must not run on the target's initial state.
-    for (const timer of this.work.listTimers())
-      timer.suspendTimer(timer.getRemainingMs(getLoopTime()));
+    this.work.suspendIntervals();
+    context.state.callExternalHandler = (handler) => this.work.serviceOwner.callFunction(handler);
     this.#delayFinish();
     // A client of the server's own port could not move.
     httpServer.on("listening", () => httpServer.close());
@@ -132,8 +132,8 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract listConnectionParts(): Iterable<number>;
   protected abstract snapshotConnectionPart(key: number): Buffer | string | undefined;
   protected abstract restoreConnectionPart(key: number, part: Buffer | undefined): void;
-  /** Returns each connection with the application's values on it. */
-  protected abstract listConnectionValues(): Iterable<[Owner, unknown]>;
+  /** Returns the connections of the part `key`, each with the application's values on it. */
+  protected abstract listConnectionValues(key: number): [Owner, unknown][];
   protected abstract snapshotConnections(): Connections;
   /** Registers all restored connections with the framework. Returns what calls their listeners. */
   protected abstract restoreConnections(
@@ -150,6 +150,8 @@ export abstract class AdapterService<Connections> implements Service {
   snapshotPart(key: number): Buffer | string | undefined {
     if (key >= FIRST_APPLICATION_KEY) return this.#parts?.snapshotPart(key);
     try {
+      // Besides the early failure, this has V8 compile the code of the snapshot ahead of the pause.
+      for (const [, value] of this.listConnectionValues(key)) checkValue(value);
       return this.snapshotConnectionPart(key);
     } catch (error) {
       // The drain refuses the move for this connection, or the pause closes it.
@@ -170,14 +172,14 @@ export abstract class AdapterService<Connections> implements Service {
 
   handleDrain(move: MoveInfo): Promise<void> {
     this.#requests.suspendRequests();
-    this.#findUnmovableValues();
+    this.#findUnmovableValues(this.#uncopiedKeys);
     return this.#gate.drainWork(move);
   }
 
   handleFreeze(move: MoveInfo): void {
     this.#isForced = move.isForced;
     for (const key of this.#uncopiedKeys) this.context.markDirty(key);
-    if (move.isForced) this.#findUnmovableValues();
+    if (move.isForced) this.#findUnmovableValues(this.listConnectionParts());
     this.#gate.startPause(move);
   }
 
@@ -234,6 +236,7 @@ export abstract class AdapterService<Connections> implements Service {
     await this.work.backgroundOwner.callFunction(() =>
       this.options.handleActivate?.(this.context, instance),
     );
+    this.work.observeBackgroundIntervals();
     this.#requests.resumeRequests();
   }
 
@@ -299,9 +302,8 @@ export abstract class AdapterService<Connections> implements Service {
     };
   }
 
-  /** Also has V8 compile the code of the snapshot ahead of the pause. */
-  #findUnmovableValues(): void {
-    for (const [owner, value] of this.listConnectionValues()) {
+  #findUnmovableValues(keys: Iterable<number>): void {
+    for (const [owner, value] of [...keys].flatMap((key) => this.listConnectionValues(key))) {
       const problem = findProblem(value);
       if (!problem) continue;
       this.#unmovableValues.push(

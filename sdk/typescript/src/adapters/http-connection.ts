@@ -16,8 +16,9 @@ const FRAMING_HEADER = /^(connection|keep-alive|transfer-encoding|upgrade|sec-we
 const WINDOW_BYTES = 256 << 10;
 
 /** The properties of a request that are not the application's. */
+const INITIAL_REQUEST_KEYS = Object.keys(new IncomingMessage(new Duplex() as Socket));
 const REQUEST_KEYS = new Set([
-  ...Object.keys(new IncomingMessage(new Duplex() as Socket)),
+  ...INITIAL_REQUEST_KEYS,
   ...["_events", "_eventsCount", "_maxListeners", "_query", "res", "recovered"],
 ]);
 
@@ -109,12 +110,12 @@ export class HttpConnection extends Duplex {
   }
 
   snapshotProperties(): RequestProperties | undefined {
-    const values = collectProperties(this.message, REQUEST_KEYS);
+    const values = collectProperties(this.message, REQUEST_KEYS, INITIAL_REQUEST_KEYS.length);
     return values && [values, takeUnmovableProperties(values)];
   }
 
-  restoreProperties([values, unmovableNames]: RequestProperties = [{}, []]): void {
-    Object.assign(this.message, values, { recovered: true });
+  restoreProperties([values, unmovableNames]: RequestProperties): void {
+    Object.assign(this.message, values);
     this.missingProperties = unmovableNames;
   }
 

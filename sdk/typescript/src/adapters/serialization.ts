@@ -8,6 +8,9 @@ const CONTAINER_CLASSES = [Object, Array, Map, Set];
 const LEAF_CLASSES = [Date, RegExp, ArrayBuffer];
 /** V8's serializer is recursive, and a client can send a value that overflows its stack. */
 const MAX_DIRECT_DEPTH = 256;
+const MAX_SHALLOW_DEPTH = 16;
+/** A smaller container is cheaper to check again than to remember. */
+const MIN_REMEMBERED_COUNT = 32;
 /** Precedes a flattened value. V8's own output starts with 0xff. */
 const FLAT_TAG = 0;
 
@@ -36,9 +39,13 @@ export function deserializeValue<T>(bytes: Buffer): T {
 export function collectProperties(
   socket: object,
   frameworkKeys: ReadonlySet<string>,
+  /** How many of its first keys are known as the framework's. */
+  skippedCount = 0,
 ): Record<string, unknown> | undefined {
   let properties: Record<string, unknown> | undefined;
-  for (const key of Object.keys(socket)) {
+  const keys = Object.keys(socket);
+  for (let index = skippedCount; index < keys.length; index++) {
+    const key = keys[index];
     if (frameworkKeys.has(key)) continue;
     const value = Reflect.get(socket, key);
     if (typeof value === "function" || typeof value?.hasRef === "function") continue;
@@ -64,8 +71,9 @@ export function findProblem(value: unknown): string | undefined {
   }
 }
 
-/** Throws if `value` cannot move. Returns the depth that a depth-first serializer reaches. */
+/** Throws if `value` cannot move. Returns a bound on the depth that a serializer reaches. */
 export function checkValue(value: unknown, rootName = "state"): number {
+  if (countShallowValues(value, MAX_SHALLOW_DEPTH, new Set()) > 0) return MAX_SHALLOW_DEPTH;
   const visited = new Set<object>();
   const stack: Iterator<unknown>[] = [[value].values()];
   /** The keys of each level of `stack` that is a plain object, and how many of them were visited. */
@@ -107,6 +115,31 @@ export function checkValue(value: unknown, rootName = "state"): number {
     if (stack.length > maxDepth) maxDepth = stack.length;
   }
   return maxDepth;
+}
+
+/** The fast path, for the pause. Returns 0 if `value` is deep or cyclic, or may not move. */
+function countShallowValues(value: unknown, maxDepth: number, checked: Set<object>): number {
+  if (typeof value !== "object")
+    return typeof value === "function" || typeof value === "symbol" ? 0 : 1;
+  if (value === null || (checked.size > 0 && checked.has(value))) return 1;
+  if (maxDepth === 0) return 0;
+  const valueClass = getClass(value);
+  if (ArrayBuffer.isView(value) || valueClass === Date) return 1;
+  if (valueClass !== Object && !isContainer(value)) return 0;
+  const children =
+    valueClass === Object
+      ? Object.values(value)
+      : Array.isArray(value)
+        ? value
+        : [...(value as Iterable<unknown>)];
+  let totalCount = 1;
+  for (let index = 0; index < children.length; index++) {
+    const count = countShallowValues(children[index], maxDepth - 1, checked);
+    if (count === 0) return 0;
+    totalCount += count;
+  }
+  if (totalCount >= MIN_REMEMBERED_COUNT) checked.add(value);
+  return totalCount;
 }
 
 function getClass(value: object): unknown {

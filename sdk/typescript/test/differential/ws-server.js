@@ -52,7 +52,10 @@ const routes = {
       socket.on("message", (data) => {
         if (data.length > 100) socket.send(`${data.length} bytes`);
         else if (`${data}` === "ping") socket.ping("probe");
-        else if (`${data}` === "leave") socket.send("bye", () => socket.close());
+        else if (`${data}` === "cheat") {
+          socket.send("banned");
+          socket.terminate();
+        } else if (`${data}` === "leave") socket.send("bye", () => socket.close());
         else socket.send(`${request.user.name} ${socket.token}`);
       });
     socket.once("message", (token) => {

@@ -9,7 +9,7 @@ import type { SendWindow } from "../send-window.js";
 import { collectProperties, deserializeValue, serializeValue } from "../serialization.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
-import type { Recovery } from "../work/recovery.js";
+import { prepareRecovery, type Recovery } from "../work/recovery.js";
 import { Engine } from "./engine.js";
 import { observeServer } from "./interception.js";
 import {
@@ -197,7 +197,7 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       key,
       record.request,
     ).detachStream();
-    this.io.engine.prepare(connection.message);
+    this.io.engine.prepare(Object.assign(connection.message, { recovered: true }));
     const session = new Session(this.#engine, record, connection);
     this.#engine.addSession(session);
     for (const data of record.partialPacket) session.emit("data", data);
@@ -213,13 +213,13 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     }
   }
 
-  protected *listConnectionValues(): Iterable<[Owner, unknown]> {
-    for (const { client, connection } of this.#engine.sessions.values()) {
-      connection.snapshotProperties();
-      for (const socket of client.sockets.values()) {
-        yield [getOwner(socket), [socket.handshake, collectProperties(socket, SOCKET_KEYS)]];
-      }
-    }
+  protected listConnectionValues(key: number): [Owner, unknown][] {
+    const session = this.#engine.sessions.get(key);
+    session?.connection.snapshotProperties();
+    return Array.from(session?.client.sockets.values() ?? [], (socket) => [
+      getOwner(socket),
+      [socket.handshake, collectProperties(socket, SOCKET_KEYS)],
+    ]);
   }
 
   protected snapshotConnections(): ServerSnapshot {
@@ -313,7 +313,7 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
       namespace.sockets.set(part.id, Object.assign(socket, record.properties[index]));
       adapter.sids.set(part.id, part.rooms);
       if (part.rooms.has(part.id)) adapter.rooms.set(part.id, privateRoom);
-      recovery.addConnection(getOwner(socket), part.setup);
+      recovery.addConnection(getOwner(socket));
       sockets.push(socket);
     });
     for (const [name, members] of record.rooms) adapter.rooms.set(name, members);
@@ -374,7 +374,7 @@ function createSocket(
   client.sockets.set(part.id, socket);
   client.nsps.set(namespace.name, socket);
   clearTimeout(client.connectTimeout);
-  getOwner(socket);
+  prepareRecovery(getOwner(socket), part.setup);
   return socket;
 }
 

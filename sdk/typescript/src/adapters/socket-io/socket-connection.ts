@@ -53,6 +53,12 @@ class SocketConnection implements Connection, ListenerSet {
       : (this.socket.rawListeners(event) as Listener[]);
   }
 
+  countListeners(event: string): number {
+    return LISTENER_ARRAYS.has(event)
+      ? this.getListeners(event).length
+      : this.socket.listenerCount(event);
+  }
+
   removeListener(event: string, listener: Listener): void {
     if (event === "onAny()") this.socket.offAny(listener);
     else if (event === "onAnyOutgoing()") this.socket.offAnyOutgoing(listener);

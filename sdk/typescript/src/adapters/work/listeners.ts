@@ -12,6 +12,7 @@ export interface ListenerSet {
   listEvents(): string[];
   /** Returns the wrappers of `once`, as `rawListeners` does. */
   getListeners(event: string): Listener[];
+  countListeners(event: string): number;
   removeListener(event: string, listener: Listener): void;
   /** Returns the application's function behind a framework's wrapper. */
   unwrapListener?(listener: Listener): unknown;
@@ -43,7 +44,7 @@ export function observeListeners(
       if (owner && (isRemoval || owner.hasInput || owner !== getCurrentOwner())) {
         owner.setupListeners ??= listEntries(owner);
       }
-      owner?.connection.markDirty?.();
+      if (owner?.work.isCopying) owner.connection.markDirty?.();
       return original.apply(this, values);
     });
   };
@@ -65,7 +66,8 @@ export function describeSetup(owner: Owner): SetupRecord {
 }
 
 /** Removes the listeners that the source had removed, such as those of `once`. */
-export function removeEndedListeners(owner: Owner, { changes }: SetupRecord): void {
+export function removeEndedListeners(owner: Owner): void {
+  const changes = owner.sourceSetup?.changes;
   const listenerSet = owner.connection.listenerSet;
   if (!changes || !listenerSet) return;
   const ended = subtractEntries(changes.setup, changes.current);
@@ -86,17 +88,17 @@ export function removeEndedListeners(owner: Owner, { changes }: SetupRecord): vo
 }
 
 /** Returns an event that has fewer listeners than on the source. A new revision may drop some. */
-export function findMissingListener(
-  owner: Owner,
-  { events = [], changes }: SetupRecord,
-  isNewRevision: boolean,
-): string | undefined {
-  const listenerSet = owner.connection.listenerSet;
-  if (!listenerSet) return;
+export function findMissingListener(owner: Owner, isNewRevision: boolean): string | undefined {
+  const { listenerSet } = owner.connection;
+  if (!listenerSet || !owner.sourceSetup) return;
+  const { events = [], changes } = owner.sourceSetup;
   const expected = changes?.current.map(([event]) => event) ?? events;
-  const isMissing = (event: string) =>
-    listenerSet.getListeners(event).length < expected.filter((it) => it === event).length;
-  const missing = expected.filter(isMissing);
+  const missing: string[] = [];
+  // The listeners of one event are adjacent.
+  for (let index = 0, count = 0; index < expected.length; index++) {
+    count = index > 0 && expected[index] === expected[index - 1] ? count + 1 : 1;
+    if (listenerSet.countListeners(expected[index]) < count) missing.push(expected[index]);
+  }
   if (missing.length === 0 || !isNewRevision) return missing[0];
   const isInput = (event: string) => !/^(error|close|disconnect(ing)?|p[io]ng)$/.test(event);
   if (!listenerSet.listEvents().some(isInput)) return missing.find(isInput);

@@ -3,7 +3,7 @@
 import { setImmediate } from "node:timers/promises";
 
 import { waitForBlockers } from "../../awaiting.js";
-import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
+import { BLOCKING_AGE_MS, FORCED_WAIT_MS, MoveRefusedError } from "../../holds.js";
 import type { MoveInfo } from "../../service.js";
 import { describeOperation, type Operation, type PendingWork } from "./pending-work.js";
 
@@ -56,7 +56,8 @@ export class MoveGate {
   }
 
   startPause({ isForced }: MoveInfo): void {
-    this.#pause = { isForced, deadline: performance.now() + this.timeoutMs };
+    const timeoutMs = Math.min(this.timeoutMs, isForced ? FORCED_WAIT_MS : Infinity);
+    this.#pause = { isForced, deadline: performance.now() + timeoutMs };
   }
 
   endPause(): void {
@@ -93,13 +94,11 @@ export class MoveGate {
       pause.deadline = performance.now() + CLOSE_LISTENER_TIMEOUT_MS;
       return true;
     }
-    return (
-      remainingMs > 0 &&
-      (hasRecentRequest ||
-        operations.length > 0 ||
-        work.listPromiseOwners().size > 0 ||
-        work.listExpiringTimers(remainingMs).length > 0)
-    );
+    if (remainingMs <= 0) return false;
+    // A listener may await a tick, such as one that writes a batch.
+    if (hasRecentRequest || operations.length > 0) return true;
+    work.suspendIntervals();
+    return work.listPromiseOwners().size > 0 || work.listExpiringTimers(remainingMs).length > 0;
   }
 }
 

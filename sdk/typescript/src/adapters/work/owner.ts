@@ -2,7 +2,7 @@
 
 import { executionAsyncResource } from "node:async_hooks";
 
-import type { ListenerEntry, ListenerSet } from "./listeners.js";
+import type { ListenerEntry, ListenerSet, SetupRecord } from "./listeners.js";
 import type { Operation, PendingWork } from "./pending-work.js";
 
 /** The property by which an asynchronous resource inherits its owner. */
@@ -28,6 +28,7 @@ export interface Connection {
 export class Owner {
   /** Whether a listener has had input. Until then, all that happens counts as the setup. */
   hasInput = false;
+  isClosed = false;
   /** Whether the target runs this request again, so that its work need not finish. */
   isRestartable = false;
   /** The operations that end with the connection. */
@@ -36,6 +37,8 @@ export class Owner {
   setupTimerKeys?: Set<number>;
   /** The listeners of the setup, once they have changed. */
   setupListeners?: ListenerEntry[];
+  /** On a target, what the source's setup had left. Release 0.2.0 sends none. */
+  sourceSetup?: SetupRecord;
   /** Whether a `for await` loop may read the connection. */
   hasIterator = false;
   /** The promise by which that loop awaits a message: undefined before its first, and 0 between two. */

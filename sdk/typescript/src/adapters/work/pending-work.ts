@@ -4,9 +4,10 @@ import type { EventEmitter } from "node:events";
 
 import { isPending } from "../../awaiting.js";
 import { BLOCKING_AGE_MS } from "../../holds.js";
+import type { InstanceState } from "../../state.js";
 import { NATIVE_KEY } from "./function-key.js";
 import type { Listener } from "./listeners.js";
-import { Owner } from "./owner.js";
+import { OWNER, Owner } from "./owner.js";
 import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
 import { getLoopTime, SERVICE_KEY, type TrackedTimer } from "./timers.js";
 
@@ -45,9 +46,12 @@ export class PendingWork {
   /** Whether some of the application's promises stay pending, as the loser of a race does. */
   #hasStalePromises = false;
 
-  /** With `ownsProcess`, the intervals that no listener has started count as the service's. */
-  constructor(private readonly ownsProcess: boolean) {
+  constructor(private readonly state: InstanceState) {
     observeResources();
+  }
+
+  get isCopying(): boolean {
+    return this.state.dirtyParts !== undefined;
   }
 
   /** Like `emitter.emit`, but it awaits the listeners, and an error closes only their connection. */
@@ -109,6 +113,8 @@ export class PendingWork {
   releaseOwner(owner: Owner): void {
     for (const operation of owner.connectionOperations ?? []) this.#operations.delete(operation);
     owner.connectionOperations = undefined;
+    owner.isClosed = true;
+    owner.endLoopIteration?.();
   }
 
   /** Returns the operations that a move now would lose. */
@@ -116,13 +122,15 @@ export class PendingWork {
     const abandonmentTime = performance.now() - ABANDONED_CALLBACK_MS;
     return [...this.#operations].filter((operation) => {
       const { owner, kind, startTime } = operation;
-      if (kind === "callback" && startTime < abandonmentTime) {
+      // The target's connection listener starts the same loop.
+      const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
+      // A listener of a closed connection may await a message that never comes.
+      const isAbandoned = (kind === "callback" || owner.isClosed) && startTime < abandonmentTime;
+      if (isAbandoned || (isLoop && owner.isClosed)) {
         this.#operations.delete(operation);
         owner.connectionOperations?.delete(operation);
         return false;
       }
-      // The target's connection listener starts the same loop.
-      const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
       return !isLoop && !owner.isRestartable;
     });
   }
@@ -137,10 +145,27 @@ export class PendingWork {
     }
   }
 
+  /** Includes the intervals that no listener has started, unless services share the process. */
   listTimers(): TrackedTimer[] {
     return [...listPendingTimers()].filter(({ owner }) =>
-      owner ? owner.work === this : this.ownsProcess,
+      owner ? owner.work === this : !this.state.isInTestKit,
     );
+  }
+
+  /** Every holder starts these intervals itself, but not what their ticks have started. */
+  observeBackgroundIntervals(): void {
+    for (const { owner = this.backgroundOwner, timer } of this.listTimers()) {
+      if (owner === this.backgroundOwner && timer._repeat !== null)
+        timer[OWNER] = this.serviceOwner;
+    }
+  }
+
+  /** Keeps the ticks of a pause from starting further work. */
+  suspendIntervals(): void {
+    const now = getLoopTime();
+    for (const timer of this.listTimers()) {
+      if (timer.isRepeating) timer.suspendTimer(timer.getRemainingMs(now));
+    }
   }
 
   /** Returns the timers that fire within `delayMs`, and that the target would not start again. */
@@ -164,7 +189,7 @@ export class PendingWork {
     const owners = new Set<Owner>();
     for (const [id, { owner, startTime }] of pendingPromises) {
       if (startTime > time) break;
-      if (owner.work !== this || owner.inputPromiseId === id) continue;
+      if (owner.work !== this || (owner.inputPromiseId === id && !owner.isClosed)) continue;
       const isAwaited = !owner.inputPromiseId && !owner.isRestartable;
       if (startTime < staleTime) {
         pendingPromises.delete(id);

@@ -1,5 +1,6 @@
 /** Checks on the target that each connection has its listeners and timers back. */
 
+import { EventEmitter } from "node:events";
 import { readFileSync, realpathSync } from "node:fs";
 
 import { waitForBlockers } from "../../awaiting.js";
@@ -19,8 +20,17 @@ export interface RecoveryRecord {
   timers?: TimerRecord[];
 }
 
+const rehearsalEmitter = new EventEmitter().on("connection", () => {});
+
+/** Also runs the code of a connection's recovery once, so that V8 compiles it ahead of the pause. */
+export function prepareRecovery(owner: Owner, setup?: SetupRecord): void {
+  owner.sourceSetup = setup;
+  owner.work.emitEvent(rehearsalEmitter, "connection", [owner], owner, "setup");
+  findMissingListener(owner, false);
+}
+
 export class Recovery {
-  #setups = new Map<Owner, SetupRecord>();
+  #owners: Owner[] = [];
   #failures: [connection: Connection | undefined, cause: string, isTransient?: boolean][] = [];
   #isNewRevision: boolean;
 
@@ -31,9 +41,8 @@ export class Recovery {
     this.#isNewRevision = record.programKey !== PROGRAM_KEY;
   }
 
-  /** Release 0.2.0 sends no `setup`. */
-  addConnection(owner: Owner, setup: SetupRecord = {}): void {
-    this.#setups.set(owner, setup);
+  addConnection(owner: Owner): void {
+    this.#owners.push(owner);
   }
 
   addFailure(connection: Connection, problem: string): void {
@@ -59,8 +68,8 @@ export class Recovery {
     for (const { connection } of this.#listUnfinishedOwners()) {
       this.addFailure(connection, "has a connection listener that has not finished");
     }
-    for (const [owner, setup] of this.#setups) {
-      removeEndedListeners(owner, setup);
+    for (const owner of this.#owners) {
+      removeEndedListeners(owner);
       const event = this.#findMissingListener(owner);
       if (event === undefined) continue;
       this.addFailure(
@@ -83,21 +92,20 @@ export class Recovery {
     const missingTimers = restoreTimers(
       this.record.timers ?? [],
       this.work.listTimers(),
-      ({ owner, key }) => Boolean(owner && this.#setups.get(owner)?.timerKeys?.includes(key)),
+      ({ owner, key }) => Boolean(owner?.sourceSetup?.timerKeys?.includes(key)),
     );
     if (missingTimers.length === 0) return;
     const connections = new Map<unknown, Connection>(
-      [...this.#setups.keys()].map(({ connection }) => [connection.key, connection]),
+      this.#owners.map(({ connection }) => [connection.key, connection]),
     );
     for (const [ownerKey, , remainingMs, location] of missingTimers) {
-      const cause = `the timer from ${location} is pending, and the target does not start it again`;
+      const cause = `the timer from ${location} is pending, and the target does not start it again; clear it, unref it or use the option timers`;
       this.#failures.push([connections.get(ownerKey), cause, remainingMs < BLOCKING_AGE_MS]);
     }
   }
 
   #findMissingListener(owner: Owner): string | undefined {
-    const setup = this.#setups.get(owner);
-    return setup && findMissingListener(owner, setup, this.#isNewRevision);
+    return findMissingListener(owner, this.#isNewRevision);
   }
 
   #listUnfinishedOwners(): Owner[] {

@@ -55,7 +55,8 @@ function handleResolution(id: number): void {
   pendingPromises.delete(id);
   if (owner.inputPromiseId !== id) return;
   owner.inputPromiseId = 0;
-  if (owner.hasIterator) owner.endLoopIteration = owner.work.startOperation(owner, "a loop's body");
+  if (owner.hasIterator && !owner.isClosed)
+    owner.endLoopIteration = owner.work.startOperation(owner, "a loop's body");
 }
 
 /** Returns whether the promise that is being created is that of an iterator's `next`. */

@@ -4,14 +4,14 @@
  */
 
 import { NATIVE_KEY } from "./function-key.js";
-import type { Connection, Owner } from "./owner.js";
+import type { Connection, Owned, Owner } from "./owner.js";
 
 const MAX_DELAY_MS = 2 ** 31 - 1;
 /** The key of the owner of what no client has caused, such as the restore hook. */
 export const SERVICE_KEY = "service";
 
 /** Node has no public way to read or change a timer's deadline. */
-export interface InternalTimeout extends NodeJS.Timeout {
+export interface InternalTimeout extends NodeJS.Timeout, Owned {
   _destroyed: boolean;
   _idleStart: number;
   _idleTimeout: number;

@@ -13,8 +13,12 @@ import type { SendWindow } from "../send-window.js";
 import { collectProperties } from "../serialization.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
 import { OWNER, type Owner } from "../work/owner.js";
-import type { Recovery } from "../work/recovery.js";
+import { prepareRecovery, type Recovery } from "../work/recovery.js";
 import { MovableWebSocket } from "./websocket.js";
+
+/** The source of a callback of `handleUpgrade` that only sets the socket's properties, and emits. */
+const EMITTING_CALLBACK =
+  /^(?:function ?\w*)? ?\(?(\w+)[\w, ]*\)?\s*(?:=>)?\s*\{?(?:\s*\1\.\w+ ?=[^;()\n]*;?)*\s*[\w.]+\.emit\([^()]*\)[;\s}]*$/;
 
 interface SocketPart {
   /** Undefined if only a replay of the upgrade finds the socket's server and handlers. */
@@ -39,7 +43,6 @@ interface Entry {
   server?: WebSocketServer;
   /** Whether the callback of `handleUpgrade` did more than emit "connection". */
   needsReplay: boolean;
-  setup?: SetupRecord;
 }
 
 export class WebSocketService extends AdapterService<SocketProperties> {
@@ -47,8 +50,8 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   #frameworkKeys = new Set(Object.keys(this.#createSocket({})));
   /** The socket that the running `completeUpgrade` constructs. */
   #upgradedSocket?: MovableWebSocket;
-  /** The listener count of the latest socket before and after its "connection" event. */
-  #emittedCounts?: [before: number, after: number];
+  /** The socket of the latest "connection" event, unless a target could not repeat its arguments. */
+  #emittedSocket?: unknown;
 
   constructor(
     context: Context,
@@ -112,14 +115,17 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     socket._protocol = part.fields._protocol;
     socket.setSocket(connection.detachStream());
     Object.assign(socket, part.fields, { recovered: true });
-    this.#entries.set(stream, { socket, server, needsReplay: !server, setup: part.setup });
+    Object.assign(connection.message, { recovered: true });
+    // `completeUpgrade` has given the source's socket such a listener.
+    if (server?.clients) socket[OWNER].callFunction(() => socket.on("close", () => {}));
+    prepareRecovery(socket[OWNER], part.setup);
+    this.#entries.set(stream, { socket, server, needsReplay: !server });
   }
 
-  protected *listConnectionValues(): Iterable<[Owner, unknown]> {
-    for (const { socket } of this.#entries.values()) {
-      socket._connection.snapshotProperties();
-      yield [socket[OWNER], collectProperties(socket, this.#frameworkKeys)];
-    }
+  protected listConnectionValues(stream: number): [Owner, unknown][] {
+    const socket = this.#entries.get(stream)?.socket;
+    socket?._connection.snapshotProperties();
+    return socket ? [[socket[OWNER], collectProperties(socket, this.#frameworkKeys)]] : [];
   }
 
   protected snapshotConnections(): SocketProperties {
@@ -144,9 +150,9 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       const { socket, server } = entry;
       this.#entries.set(stream, entry);
       Object.assign(socket, properties[index]);
-      socket._connection.restoreProperties(requests?.[index]);
+      if (requests?.[index]) socket._connection.restoreProperties(requests[index]);
       entry.needsReplay ||= socket._connection.missingProperties.length > 0;
-      recovery.addConnection(socket[OWNER], entry.setup);
+      recovery.addConnection(socket[OWNER]);
       (server ?? this.#getOnlyServer())?.clients?.add(socket as unknown as WebSocket);
     });
     return () => {
@@ -157,10 +163,6 @@ export class WebSocketService extends AdapterService<SocketProperties> {
   #recoverSocket({ socket, server, needsReplay }: Entry, recovery: Recovery): void {
     const { _connection: connection, [OWNER]: owner } = socket;
     if (server && !needsReplay) {
-      if (server.clients) {
-        const removeClient = () => server.clients.delete(socket as unknown as WebSocket);
-        owner.callFunction(() => socket.on("close", removeClient));
-      }
       this.work.emitEvent(server, "connection", [socket, connection.message], owner, "setup");
       return;
     }
@@ -198,11 +200,8 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     server.emit = (name, ...values) => {
       const owner: Owner | undefined = name === "connection" ? values[0]?.[OWNER] : undefined;
       if (!owner) return emit(name, ...values);
-      const countBefore = countListeners(values[0]);
       this.work.emitEvent(server, "connection", values, owner, "setup");
-      // A target could not repeat further arguments.
-      const isRepeatable = values.length <= 2;
-      this.#emittedCounts = isRepeatable ? [countBefore, countListeners(values[0])] : undefined;
+      this.#emittedSocket = values.length <= 2 ? values[0] : undefined;
       return true;
     };
     const completeUpgrade = Reflect.get(server, "completeUpgrade").bind(server);
@@ -218,26 +217,25 @@ export class WebSocketService extends AdapterService<SocketProperties> {
         this.#entries.get(connection.stream)?.socket ?? this.#createSocket(server.options);
       socket._options = server.options;
       this.#upgradedSocket = socket;
-      const acceptSocket = (_: unknown, request: IncomingMessage) =>
-        this.#acceptSocket(server, socket, () => callback(socket, request));
+      const acceptSocket = (_: unknown, request: IncomingMessage) => {
+        const entry = { socket, server, needsReplay: true };
+        this.#entries.set(connection.stream, entry);
+        this.context.markDirty(connection.stream);
+        this.work.callListener(
+          callback,
+          undefined,
+          "upgrade",
+          [socket, request],
+          connection.owner,
+          "setup",
+        );
+        entry.needsReplay =
+          this.#emittedSocket !== socket ||
+          (server.options.noServer === true && !EMITTING_CALLBACK.test(`${callback}`));
+        this.#emittedSocket = undefined;
+        connection.finishReplay();
+      };
       connection.owner.callFunction(completeUpgrade, server, [...values, acceptSocket]);
     });
   }
-
-  #acceptSocket(server: WebSocketServer, socket: MovableWebSocket, callback: () => unknown): void {
-    const { _connection: connection, [OWNER]: owner } = socket;
-    const entry = { socket, server, needsReplay: true };
-    this.#entries.set(connection.stream, entry);
-    this.context.markDirty(connection.stream);
-    const initialCount = countListeners(socket);
-    this.#emittedCounts = undefined;
-    this.work.callListener(callback, undefined, "upgrade", [], owner, "setup");
-    const [before, after] = (this.#emittedCounts as number[] | undefined) ?? [];
-    entry.needsReplay = before !== initialCount || after !== countListeners(socket);
-    connection.finishReplay();
-  }
-}
-
-function countListeners(socket: MovableWebSocket): number {
-  return socket.eventNames().reduce((count, name) => count + socket.listenerCount(name), 0);
 }

@@ -181,7 +181,10 @@ export class MovableWebSocket extends BaseWebSocket {
   }
 
   override removeListener(event: string | symbol, listener: (...values: unknown[]) => void): this {
-    if (event === "message" && isIteratorListener(listener)) this.#endIteration();
+    if (event === "message" && isIteratorListener(listener)) {
+      this[OWNER].hasIterator = false;
+      this[OWNER].endLoopIteration?.();
+    }
     return super.removeListener(event, listener);
   }
 
@@ -213,7 +216,6 @@ export class MovableWebSocket extends BaseWebSocket {
     this._closeFrameSent = this._closeFrameReceived = name === "finished";
     this._window.closeWindow();
     this.#endPause?.();
-    this.#endIteration();
     this[OWNER].work.releaseOwner(this[OWNER]);
     // `createWebSocketStream` waits for the end of this socket.
     this._connection.end(() => this._connection.destroy());
@@ -271,12 +273,6 @@ export class MovableWebSocket extends BaseWebSocket {
     return this.#fragments;
   }
 
-  #endIteration(): void {
-    const owner = this[OWNER];
-    owner.hasIterator = false;
-    owner.endLoopIteration?.();
-  }
-
   #emitSizeError(): void {
     const error = new RangeError("Max payload size exceeded");
     this.#emitEvent("error", Object.assign(error, { code: "WS_ERR_UNSUPPORTED_MESSAGE_LENGTH" }));
@@ -324,6 +320,10 @@ class WebSocketConnection implements Connection, ListenerSet {
 
   getListeners(event: string): Listener[] {
     return this.socket.rawListeners(event) as Listener[];
+  }
+
+  countListeners(event: string): number {
+    return this.socket.listenerCount(event);
   }
 
   removeListener(event: string, listener: Listener): void {
