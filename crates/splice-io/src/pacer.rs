@@ -1,8 +1,7 @@
-//! Spaces the turns of an event loop while its thread competes for a CPU.
+//! Spaces the turns of an event loop while its thread competes for a CPU, or on request.
 //!
 //! A loop that sleeps on a timer handles several messages per turn, and its senders neither pay for
-//! waking it nor lose their CPU to it. A loop that gets a CPU at once never sleeps.
-//! See `journal/batching-under-load.md`.
+//! waking it nor lose their CPU to it. See `journal/batching-under-load.md`.
 
 use std::{
     fs::File,
@@ -32,7 +31,13 @@ pub struct Pacer {
     last_statistics: SchedulerStatistics,
     sample_start: Instant,
     event_count: usize,
+    /// Turns without an event, which timers caused.
+    timer_turn_count: usize,
+    /// Both of these, in the last sample.
+    wakeups_per_s: f64,
+    requested_interval: Duration,
     estimator: IntervalEstimator,
+    /// What the wait for a CPU calls for.
     interval: Duration,
     suspension_end: Instant,
 }
@@ -59,6 +64,9 @@ impl Pacer {
             last_statistics: SchedulerStatistics::default(),
             sample_start: Instant::now(),
             event_count: 0,
+            timer_turn_count: 0,
+            wakeups_per_s: 0.0,
+            requested_interval: Duration::ZERO,
             estimator: IntervalEstimator { max_interval, mean_wait_ns: 0.0 },
             interval: Duration::ZERO,
             suspension_end: Instant::now(),
@@ -69,9 +77,21 @@ impl Pacer {
     #[inline]
     pub fn record_turn(&mut self, turn_start: Instant, event_count: usize) {
         self.event_count += event_count;
+        self.timer_turn_count += usize::from(event_count == 0);
         if turn_start >= self.sample_start + SAMPLE_INTERVAL {
             self.take_sample(turn_start);
         }
+    }
+
+    /// Paces the loop by `interval` even with a free CPU, within the maximum and if it is busy enough.
+    #[inline]
+    pub fn request_interval(&mut self, interval: Duration) {
+        self.requested_interval = interval.min(self.estimator.max_interval);
+    }
+
+    /// Returns whether the thread has recently had to wait for a CPU.
+    pub fn is_contended(&self) -> bool {
+        !self.interval.is_zero()
     }
 
     /// Ends pacing for one interval, in which a peer's answer is expected.
@@ -84,16 +104,27 @@ impl Pacer {
     #[inline]
     pub fn wait_for_next_turn(&self, turn_start: Instant) {
         if self.is_pacing(turn_start) {
-            thread::sleep((turn_start + self.interval).saturating_duration_since(Instant::now()));
+            let end_time = turn_start + self.get_interval();
+            thread::sleep(end_time.saturating_duration_since(Instant::now()));
         }
     }
 
     fn is_pacing(&self, now: Instant) -> bool {
-        !self.interval.is_zero() && now >= self.suspension_end
+        !self.get_interval().is_zero() && now >= self.suspension_end
+    }
+
+    fn get_interval(&self) -> Duration {
+        match can_fill_interval(self.wakeups_per_s, self.requested_interval) {
+            true => self.interval.max(self.requested_interval),
+            false => self.interval,
+        }
     }
 
     fn take_sample(&mut self, now: Instant) {
-        let events_per_s = self.event_count as f64 / (now - self.sample_start).as_secs_f64();
+        let elapsed_s = (now - self.sample_start).as_secs_f64();
+        let events_per_s = self.event_count as f64 / elapsed_s;
+        self.wakeups_per_s =
+            events_per_s + std::mem::take(&mut self.timer_turn_count) as f64 / elapsed_s;
         (self.sample_start, self.event_count, self.interval) = (now, 0, Duration::ZERO);
         if can_fill_interval(events_per_s, self.estimator.max_interval)
             && let Some(statistics) = self.statistics_file.as_ref().and_then(read_statistics)
@@ -175,6 +206,18 @@ mod tests {
         pacer.suspend(now);
         assert!(!pacer.is_pacing(now + MAX_INTERVAL / 2));
         assert!(pacer.is_pacing(now + MAX_INTERVAL));
+    }
+
+    #[test]
+    fn requested_interval_needs_wakeups_and_respects_the_maximum() {
+        for (turn_count, expected) in [(10, Duration::ZERO), (100, MAX_INTERVAL)] {
+            let mut pacer = Pacer::new(MAX_INTERVAL);
+            let start_time = pacer.sample_start;
+            pacer.request_interval(10 * MAX_INTERVAL);
+            (0..turn_count).for_each(|_| pacer.record_turn(start_time, 0));
+            pacer.record_turn(start_time + SAMPLE_INTERVAL, 0);
+            assert_eq!(pacer.get_interval(), expected);
+        }
     }
 
     #[test]

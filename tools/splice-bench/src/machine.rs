@@ -35,6 +35,9 @@ use crate::{
 
 /// Puts a client process's heap on huge pages, which saves it about a tenth of its CPU time.
 const HUGE_PAGE_HEAP: &str = "GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.top_pad=8388608";
+/// On loopback, a gateway pays for waking a client process, which it does not on a network. So beside
+/// gateways with cores of their own, clients wake on a timer. That counts as lateness.
+const DEDICATED_CLIENT_TURN_US: u64 = 500;
 const REAP_INTERVAL: Duration = Duration::from_millis(200);
 
 /// All that one machine measured in one run.
@@ -58,6 +61,7 @@ pub struct Machine {
     exits_by_node: RefCell<HashMap<String, JoinHandle<()>>>,
     process_failures: RefCell<Vec<String>>,
     monitor: ResourceMonitor,
+    client_turn_us: u64,
 }
 
 impl Machine {
@@ -74,12 +78,14 @@ impl Machine {
             gateways.map(create_network).collect::<Result<_>>()?;
         let cluster = LocalCluster::start(guard, nodes, &scenario.binaries.get_node_binary()?)?;
         prioritize_nodes(&cluster);
+        let has_dedicated_cores = nodes.iter().any(|node| !node.cores.is_empty());
         let mut pools: Vec<_> = scenario.topology.nodes.iter().filter_map(|it| it.pool).collect();
         pools.dedup();
         pools.extend(networks_by_gateway.values().filter_map(|network| network.link_proxy));
         Ok(Self {
             monitor: ResourceMonitor::start(cluster.list_running_nodes(), pools)?,
             cluster: cluster.into(),
+            client_turn_us: if has_dedicated_cores { DEDICATED_CLIENT_TURN_US } else { 0 },
             networks_by_gateway,
             clients: RefCell::default(),
             exits_by_node: RefCell::default(),
@@ -101,6 +107,7 @@ impl Machine {
             "bench".to_owned(),
             "client".to_owned(),
             format!("--coordinator={coordinator}"),
+            format!("--min-turn-us={}", self.client_turn_us),
         ];
         let log_file = directory.join(format!("client-{}.log", clients.len() + 1));
         let child = spawn_member(directory, &wrap_command(namespace, command), &log_file)?;

@@ -17,6 +17,8 @@ pub enum RoleCommand {
         /// The address of the driver's coordinator.
         #[arg(long, value_name = "HOST:PORT", value_parser = resolve_address)]
         coordinator: SocketAddr,
+        #[arg(long, default_value_t = 0)]
+        min_turn_us: u64,
     },
     /// Runs the test service of a benchmark. An agent starts it.
     Service {
@@ -70,7 +72,9 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
         RoleCommand::MatchService => crate::matches::service::run_match_service(),
         RoleCommand::WaveService => crate::wave::run_echo_service(),
         RoleCommand::WaveClients { load } => crate::wave::run_clients(&load),
-        RoleCommand::Client { coordinator } => crate::client::run_client(coordinator),
+        RoleCommand::Client { coordinator, min_turn_us } => {
+            crate::client::run_client(coordinator, std::time::Duration::from_micros(min_turn_us))
+        }
         RoleCommand::Service { coordinator, index } => {
             crate::service::run_service(coordinator, index)
         }

@@ -42,13 +42,15 @@ const SUBMIT_INTERVAL: Micros = 100 * MILLISECOND;
 const VANISH_MARGIN: Micros = 5 * SECOND;
 
 /// Runs the clients that the coordinator assigns to this process, until the end of the drain.
-pub fn run_client(coordinator: SocketAddr) -> Result<()> {
+///
+/// With `min_turn_interval`, the process wakes on a timer and not for each packet.
+pub fn run_client(coordinator: SocketAddr, min_turn_interval: Duration) -> Result<()> {
     splice_node::raise_descriptor_limit();
     let link = CoordinatorLink::connect(coordinator, Role::Client, CONNECT_TIMEOUT)?;
     let scripts: Vec<_> =
         link.spec.size.groups.iter().map(|it| Script::new(&link.spec, it)).collect();
     let mut generator = Generator::new(&link, &scripts)?;
-    generator.run()?;
+    generator.run(min_turn_interval)?;
     link.send_message(&PeerMessage::MeasuredMessageCount(generator.measured_message_count))?;
     let mut recorder = std::mem::take(&mut generator.environment.recorder);
     drop(generator);
@@ -93,8 +95,9 @@ impl<'a> Generator<'a> {
         })
     }
 
-    fn run(&mut self) -> Result<()> {
+    fn run(&mut self, min_turn_interval: Duration) -> Result<()> {
         let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
+        pacer.request_interval(min_turn_interval);
         while !self.is_finished() {
             let timeout = self.get_poll_timeout();
             let event_count = self.network.poll_events(timeout)?;
