@@ -59,6 +59,8 @@ pub struct LinkOutput<'a, L> {
     pub(crate) upstream: &'a mut Upstream<L>,
     pub(crate) link: LinkId,
     pub(crate) traffic: &'a mut WorkerTraffic,
+    /// The instance's part of the latency budget.
+    pub(crate) requested_interval: Duration,
 }
 
 impl<L> LinkOutput<'_, L> {
@@ -69,6 +71,7 @@ impl<L> LinkOutput<'_, L> {
         if has_output {
             let previous_len = buffer.len();
             self.upstream.write_output(self.link, buffer, max_len);
+            self.upstream.write_interval_request(self.link, self.requested_interval, buffer);
             self.traffic.record_link_transfer(buffer.len() - previous_len);
         }
         has_output

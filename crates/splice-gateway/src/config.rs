@@ -51,6 +51,9 @@ pub struct Config {
     pub proxy_protocol_sources: Vec<ipnet::IpNet>,
     /// Event loops. Default: one per available core.
     pub worker_count: Option<NonZeroUsize>,
+    /// Pins each worker while nothing competes for its CPU, if the process has one CPU for each.
+    #[serde(default = "get_default_pin_workers")]
+    pub pin_workers: bool,
     /// How the workers read and write TCP sockets.
     #[serde(default)]
     pub io_driver: IoDriver,
@@ -59,12 +62,15 @@ pub struct Config {
     /// Budget for all buffered payload, in MiB.
     #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
-    /// The minimum interval between small writes to one link, while hundreds of a worker's
-    /// connections are active. 0 turns this off.
+    /// The most that batching in a worker and its instances delays a request and its reply together.
+    /// It applies only as far as the worker's core is full. 0 turns this off.
+    #[serde(default = "get_default_latency_budget_us")]
+    pub latency_budget_us: u16,
+    /// Limits the part of that budget for which small writes to a link wait.
     #[serde(default = "get_default_link_write_delay_us")]
     pub link_write_delay_us: u16,
-    /// The longest that a worker waits to batch events, while it competes for a CPU. A worker with
-    /// a core of its own never waits. 0 turns this off.
+    /// The longest that a worker waits to batch events, for that budget or while it competes for a
+    /// CPU. 0 turns this off.
     #[serde(default = "get_default_batching_delay_us")]
     pub max_batching_delay_us: u16,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
@@ -175,6 +181,8 @@ impl Config {
             credentials: CredentialFiles::default(),
             link_proxy: None,
             max_batching_delay_us: get_default_batching_delay_us(),
+            latency_budget_us: get_default_latency_budget_us(),
+            pin_workers: get_default_pin_workers(),
             link_write_delay_us: get_default_link_write_delay_us(),
             data_directory: get_default_data_directory(),
             public_ips: Vec::new(),
@@ -305,6 +313,14 @@ fn get_default_group() -> String {
 
 fn get_default_data_directory() -> PathBuf {
     "data".into()
+}
+
+fn get_default_pin_workers() -> bool {
+    true
+}
+
+fn get_default_latency_budget_us() -> u16 {
+    7000
 }
 
 fn get_default_link_write_delay_us() -> u16 {

@@ -30,6 +30,7 @@ use crate::{
     hello::TlsConfigs,
     links::LinkDriver,
     mailbox::Mailboxes,
+    pinning::Pinning,
     quic::{QuicDriver, QuicResources, Sockets},
     recorder::Recorder,
     tcp::{TcpDriver, TcpResources},
@@ -182,6 +183,7 @@ impl DataPath {
         worker.run_loop(
             poller,
             Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())),
+            Pinning::new(index, self.mailboxes.get_worker_count()).filter(|_| config.pin_workers),
         )
     }
 }
@@ -215,6 +217,7 @@ fn build_settings(config: &Config, boot_id: u64) -> WorkerSettings {
         connect_timeout: Duration::from_millis(timeouts.connect_ms),
         linger_timeout: Duration::from_millis(timeouts.linger_ms),
         idle_timeout: SERVICE_IDLE_TIMEOUT,
+        latency_budget: Duration::from_micros(config.latency_budget_us.into()),
         link_write_delay: Some(Duration::from_micros(config.link_write_delay_us.into()))
             .filter(|delay| !delay.is_zero()),
     }

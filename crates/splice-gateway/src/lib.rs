@@ -19,6 +19,7 @@ mod leg;
 mod links;
 mod mailbox;
 mod metrics;
+mod pinning;
 mod quic;
 mod recorder;
 mod tcp;

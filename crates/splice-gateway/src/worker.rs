@@ -17,6 +17,7 @@ use crate::{
     leg::{Core, Leg, Tunnel},
     links::{INPUT_BUFFER_LEN, LinkDriver},
     mailbox::Mailboxes,
+    pinning::Pinning,
     quic::QuicDriver,
     recorder::Recorder,
     tcp::{Staging, TcpDriver},
@@ -64,7 +65,12 @@ pub(crate) struct Worker {
 
 impl Worker {
     /// Runs until [`Message::Stop`].
-    pub(crate) fn run_loop(mut self, mut poller: Poller, mut pacer: Pacer) -> io::Result<()> {
+    pub(crate) fn run_loop(
+        mut self,
+        mut poller: Poller,
+        mut pacer: Pacer,
+        mut pinning: Option<Pinning>,
+    ) -> io::Result<()> {
         let (mut link_input, mut staging) = (vec![0; INPUT_BUFFER_LEN], Staging::default());
         let (mut busy_time, mut publish_time) = (Duration::ZERO, self.core.now());
         let (mut requests, mut published_socket_count) = (Requests::default(), 0);
@@ -72,7 +78,7 @@ impl Worker {
         let mut is_running = self.handle_messages(&mut requests);
         while is_running {
             self.wait_for_events(&mut poller, &mut pacer)?;
-            let now = Instant::now();
+            let (previous_turn_start, now) = (self.core.now(), Instant::now());
             self.core.start_turn(now);
             self.quic.start_turn(now);
             for &token in poller.readable_tokens() {
@@ -92,9 +98,14 @@ impl Worker {
                 // The receiver is gone after `timeouts.shutdown_ms`.
                 let _ = reply.send(());
             }
-            busy_time += now.elapsed();
+            let turn_duration = now.elapsed();
+            busy_time += turn_duration;
+            // A thread that waits for a CPU has a full core, however little of it is its own.
+            let load = if pacer.is_contended() { now - previous_turn_start } else { turn_duration };
+            pacer.request_interval(self.core.record_busy_time(load));
             if now >= publish_time {
                 publish_time = now + MIN_PUBLISH_INTERVAL;
+                pinning.iter_mut().for_each(|it| it.update_affinity(pacer.is_contended(), now));
                 let metrics = &self.recorder.metrics;
                 metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
                 self.links.publish_statistics(metrics);

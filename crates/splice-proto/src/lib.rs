@@ -9,6 +9,7 @@ pub mod change_map;
 pub mod frame;
 pub mod holder;
 pub mod id;
+mod interval_request;
 pub mod link;
 pub mod listen;
 mod protocol;

@@ -29,7 +29,7 @@ pub struct Options {
     /// their output, before it resets them.
     pub finish_timeout: Duration,
     /// The longest that input and timers wait to be handled in a batch, while the event loop is
-    /// busy and competes for a CPU. With a free CPU nothing waits. Zero turns this off.
+    /// busy and either competes for a CPU or has a gateway whose core is full. Zero turns this off.
     pub max_batching_delay: Duration,
     /// A WebSocket without output for this long gets a Ping frame, so that proxies and NATs keep
     /// its connection. Zero turns this off.

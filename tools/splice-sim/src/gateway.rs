@@ -51,6 +51,7 @@ impl Gateway {
             connect_timeout: Duration::from_secs(2),
             linger_timeout: Duration::from_secs(60),
             idle_timeout: settings.tunnel_timeout,
+            latency_budget: Duration::ZERO,
             link_write_delay: None,
         };
         let directory = Arc::new(Directory::new(Vec::new()));

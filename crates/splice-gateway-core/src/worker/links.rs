@@ -54,7 +54,7 @@ impl<L: Copy> WorkerCore<L> {
         }
         while let Some(event) = backend.upstream.poll_input(link.id, input, now) {
             if let Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } = event {
-                self.activity.record_stream((link.service, stream));
+                self.budget.activity.record_stream((link.service, stream));
             }
             backend.dispatch_event(event, &mut handle_event);
         }
@@ -100,8 +100,8 @@ impl<L: Copy> WorkerCore<L> {
             self.advance_backend(key, &mut handle_event);
             let Some(backend) = self.backends.get_mut(key) else { continue };
             backend.is_dirty = false;
-            let delay = self.settings.link_write_delay;
-            match delay.filter(|_| self.activity.is_busy() && backend.can_delay_output()) {
+            let delay = self.settings.link_write_delay.min(Some(self.budget.delays.link_write));
+            match delay.filter(|delay| !delay.is_zero() && backend.can_delay_output()) {
                 Some(_) if self.now < backend.next_write_time => {
                     if !mem::replace(&mut backend.is_delayed, true) {
                         self.delayed_services.push(Reverse((backend.next_write_time, key)));
@@ -207,7 +207,8 @@ impl<L: Copy> WorkerCore<L> {
             let backend = &mut self.backends[key];
             let (id, link) = backend.links[index];
             let (upstream, traffic) = (&mut backend.upstream, &mut backend.traffic);
-            match write_link(link, LinkOutput { upstream, link: id, traffic }) {
+            let requested_interval = self.budget.delays.instance_turn;
+            match write_link(link, LinkOutput { upstream, link: id, traffic, requested_interval }) {
                 Ok(false) => {}
                 Ok(true) => _ = self.mark_dirty(key),
                 Err(error) => self.handle_link_failure(link, LinkFailure::Closed, &error),

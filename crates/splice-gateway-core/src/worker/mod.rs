@@ -3,6 +3,7 @@
 mod activity;
 mod clients;
 mod drain;
+mod latency_budget;
 mod links;
 #[cfg(test)]
 mod tests;
@@ -16,10 +17,10 @@ use std::{
     time::{Duration, Instant},
 };
 
-use activity::ActivityEstimator;
 use clients::Client;
 pub use clients::Linger;
 use drain::PacedDrain;
+use latency_budget::LatencyBudget;
 use links::Link;
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
@@ -58,7 +59,9 @@ pub struct WorkerSettings {
     pub linger_timeout: Duration,
     /// A service without clients keeps its tunnel and link for this long.
     pub idle_timeout: Duration,
-    /// The minimum interval between a busy worker's small writes to one link.
+    /// The most that batching delays a request and its reply together, on a full core.
+    pub latency_budget: Duration,
+    /// Limits the part of that budget for which small writes to a link wait.
     pub link_write_delay: Option<Duration>,
 }
 
@@ -88,7 +91,7 @@ pub struct WorkerCore<L> {
     dirty_services: VecDeque<ServiceKey>,
     /// Services whose output waits for their `next_write_time`.
     delayed_services: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
-    activity: ActivityEstimator,
+    budget: LatencyBudget,
     /// An item counts only while it equals its backend's `timer_deadline`.
     service_timers: BinaryHeap<Reverse<(Instant, ServiceKey)>>,
     client_timers: BTreeSet<(Instant, ClientKey)>,
@@ -101,6 +104,7 @@ impl<L: Copy> WorkerCore<L> {
     pub fn new(worker_index: usize, settings: WorkerSettings, now: Instant) -> Self {
         Self {
             worker_index,
+            budget: LatencyBudget::new(settings.latency_budget, now),
             settings,
             now,
             map: Arc::default(),
@@ -111,7 +115,6 @@ impl<L: Copy> WorkerCore<L> {
             actions: VecDeque::new(),
             dirty_services: VecDeque::new(),
             delayed_services: BinaryHeap::new(),
-            activity: ActivityEstimator::new(now),
             service_timers: BinaryHeap::new(),
             client_timers: BTreeSet::new(),
             drain: PacedDrain::new(now),
@@ -127,7 +130,13 @@ impl<L: Copy> WorkerCore<L> {
     /// Sets the time of all calls until the next turn.
     pub fn start_turn(&mut self, now: Instant) {
         self.now = now;
-        self.activity.advance_time(now);
+        self.budget.advance_time(now);
+    }
+
+    /// Reports for how long the last turn occupied its core. Returns the minimum interval until the next.
+    pub fn record_busy_time(&mut self, busy_time: Duration) -> Duration {
+        self.budget.record_busy_time(busy_time);
+        self.budget.delays.turn
     }
 
     /// Returns the start of the current turn.

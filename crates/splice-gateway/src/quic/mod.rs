@@ -77,8 +77,9 @@ use crate::{
 
 const QUIC_VERSION: u32 = 1;
 
-/// Batches that are read from one socket in one turn, so that a flood cannot starve the links.
-const MAX_BATCH_COUNT: usize = 4;
+/// Batches that are read from one socket in one turn, so that a flood cannot starve the links. A full
+/// worker receives fewer in a turn; otherwise its QUIC clients would queue while the others flow.
+const MAX_BATCH_COUNT: usize = 12;
 /// Timers per turn, so that a burst of them does not delay the links and sockets.
 const MAX_TIMER_COUNT: usize = 128;
 /// Unread packets may acknowledge what a loss timer would send again, which would add to the load.

@@ -68,6 +68,9 @@ impl<T> Holder<T> {
                 }
                 Message::Link(message) => {
                     *input = &input[size..];
+                    if let LinkMessage::Acknowledge(_) = message {
+                        self.requested_interval.handle_payload(id, payload, self.now);
+                    }
                     self.handle_link_message(id, message)?;
                 }
             }

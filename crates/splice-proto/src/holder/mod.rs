@@ -25,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
     id::{Epoch, Generation, Incarnation, LinkId, ServiceId, TunnelId},
+    interval_request::RequestedInterval,
     link::{CloseReason, Link},
     listen::Refusals,
     route::{GatewayRoster, Placement},
@@ -65,6 +66,7 @@ pub struct Holder<T> {
     copied_header_version: Option<HeaderVersion>,
     are_datagrams_paused: bool,
     is_window_limited: bool,
+    requested_interval: RequestedInterval,
     next_link_id: u64,
     next_tunnel_id: u64,
     actions: VecDeque<Action<T>>,
@@ -174,6 +176,7 @@ impl<T> Holder<T> {
             copied_header_version: None,
             are_datagrams_paused: false,
             is_window_limited: false,
+            requested_interval: RequestedInterval::default(),
             next_link_id: 0,
             next_tunnel_id: 0,
             actions: VecDeque::new(),

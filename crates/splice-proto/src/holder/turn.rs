@@ -1,6 +1,6 @@
 //! Finds the work of a turn among the tunnels and links that were used since the last one.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use super::{GatewayLink, Holder, OwnedTunnel};
 use crate::{
@@ -48,6 +48,11 @@ impl<T> Holder<T> {
     /// was true for any tunnel, in the turns that have ended since the last call.
     pub fn take_window_limited(&mut self) -> bool {
         std::mem::take(&mut self.is_window_limited)
+    }
+
+    /// Returns the interval between turns that a full gateway has asked for, or zero.
+    pub fn get_requested_interval(&self) -> Duration {
+        self.requested_interval.get_interval(self.now)
     }
 
     /// Returns a time that is no later than the timeout of any tunnel.

@@ -227,6 +227,15 @@ impl<T> Upstream<T> {
         }
     }
 
+    /// Appends a request that the holder leave `interval` between its turns, unless that is zero or
+    /// `link` is not the holder's. Call it after [`Self::write_output`].
+    #[inline]
+    pub fn write_interval_request(&self, link: LinkId, interval: Duration, output: &mut Vec<u8>) {
+        if !interval.is_zero() && self.is_holder_link(link) {
+            crate::interval_request::encode_request(interval, output);
+        }
+    }
+
     /// Returns when to call [`Self::handle_timeout`]. An earlier call is harmless.
     pub fn next_timeout(&self) -> Option<Instant> {
         let dialers = self.holder.iter().chain(&self.standby);

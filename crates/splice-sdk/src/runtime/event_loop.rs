@@ -114,6 +114,7 @@ impl EventLoop {
             }
             let turn_time = instance.context.now;
             pacer.record_turn(turn_time, events.iter().count());
+            pacer.request_interval(instance.context.holder.get_requested_interval());
             if instance.context.holder.take_window_limited() {
                 pacer.suspend(turn_time);
             }

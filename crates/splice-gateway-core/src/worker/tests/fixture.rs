@@ -36,7 +36,7 @@ pub(super) struct Fixture {
     pub(super) close_records: Vec<CloseRecord>,
     pub(super) stalls: Vec<Stall>,
     pub(super) now: Instant,
-    holders: BTreeMap<InstanceId, Holder<()>>,
+    pub(super) holders: BTreeMap<InstanceId, Holder<()>>,
     events: BTreeMap<ClientKey, Vec<ClientEvent>>,
 }
 
@@ -53,6 +53,7 @@ impl Fixture {
             connect_timeout: Duration::from_secs(CONNECT_TIMEOUT_S),
             linger_timeout: Duration::from_secs(LINGER_TIMEOUT_S),
             idle_timeout: Duration::from_secs(IDLE_TIMEOUT_S),
+            latency_budget: Duration::from_millis(7),
             link_write_delay: None,
         };
         let now = get_start_time();

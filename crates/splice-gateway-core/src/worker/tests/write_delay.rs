@@ -9,18 +9,22 @@ use crate::StreamKey;
 
 const DELAY: Duration = Duration::from_millis(2);
 
-/// Returns a worker that has just relayed 1,000 messages on `stream_count` streams.
+/// Returns a worker whose core has just been full with 1,000 messages on `stream_count` streams.
 fn create_worker(stream_count: usize) -> (Fixture, StreamKey) {
     let mut fixture = Fixture::new();
     fixture.core.settings.link_write_delay = Some(DELAY);
     let service = fixture.create_service(1, 1);
     let client = fixture.connect_client(&service);
     let stream = fixture.expect_stream(client);
-    for index in 0..1000 {
-        fixture.core.activity.record_stream((stream.tunnel.service, 2 * (index % stream_count)));
+    for _ in 0..2 {
+        for index in 0..1000 {
+            let activity = &mut fixture.core.budget.activity;
+            activity.record_stream((stream.tunnel.service, 2 * (index % stream_count)));
+        }
+        fixture.core.record_busy_time(Duration::from_millis(100));
+        fixture.now += Duration::from_millis(100);
+        fixture.run_turn();
     }
-    fixture.now += Duration::from_millis(100);
-    fixture.run_turn();
     (fixture, stream)
 }
 
@@ -52,4 +56,16 @@ fn merging_ends_with_the_load() {
     fixture.advance_time(1);
     (0..3).for_each(|_| fixture.send_data(stream, b"a"));
     assert_eq!(get_received_len(&fixture), 3);
+}
+
+#[test]
+fn instance_batches_only_while_its_gateway_is_full() {
+    for (stream_count, expected_ms) in [(100, 0), (500, 4)] {
+        let (mut fixture, stream) = create_worker(stream_count);
+        let get_interval = |it: &Fixture| it.holders[&InstanceId(1)].get_requested_interval();
+        fixture.send_data(stream, b"a");
+        assert_eq!(get_interval(&fixture), Duration::from_millis(expected_ms));
+        fixture.advance_time(4);
+        assert_eq!(get_interval(&fixture), Duration::ZERO);
+    }
 }
