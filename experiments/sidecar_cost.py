@@ -1,8 +1,9 @@
-"""Prints the CPU time of a sidecar and its Python service for each WebSocket echo.
+"""Prints the CPU time of a sidecar, and of its Python service, for each WebSocket echo.
 
 Usage: PYTHONPATH=tests SPLICE_BINARY=BINARY python experiments/sidecar_cost.py BINARY...
 
-Each BINARY runs as the sidecar, in three alternating rounds. See journal/client-isolation.md.
+Each BINARY runs as the sidecar, in three alternating rounds. It must be in a checkout's target/release,
+whose library the service uses. See journal/sidecar-cpu-time.md.
 """
 
 import socket
@@ -13,7 +14,6 @@ from pathlib import Path
 
 from cluster import Cluster, run_dev_cluster
 from floods import ZERO_MASK, open_websocket
-from sidecar_commands import build_python_command
 
 SERVICE_SOURCE = """
 from splice_sdk import Service, run
@@ -28,27 +28,30 @@ REPLY_BYTES = 34
 DURATION_S = 1.5
 # The messages that each client sends in a round.
 LOADS = {
+    "single": [1],
     "uneven": [max(1, 30 // rank) for rank in range(1, 301)],
     "pipelined": [1000] * 4,
     "mixed": [1000] * 4 + [1],
 }
 
 
-def read_cpu_time_ns(pid: int) -> int:
-    """Return the time of the main thread of `pid` and of its descendants."""
+def read_cpu_times_ns(pid: int) -> tuple[int, int]:
+    """Return the time of the main thread of `pid`, and that of its descendants."""
     directory = Path(f"/proc/{pid}/task/{pid}")
     children = map(int, (directory / "children").read_text().split())
     own_time_ns = int((directory / "schedstat").read_text().split()[0])
-    return own_time_ns + sum(map(read_cpu_time_ns, children))
+    return own_time_ns, sum(sum(read_cpu_times_ns(child)) for child in children)
 
 
-def measure_cost_us(cluster: Cluster, name: str, command: list[str], depths: list[int]) -> float:
+def measure_costs_us(
+    cluster: Cluster, name: str, command: list[str], depths: list[int]
+) -> list[float]:
     port = cluster.create_service(name, "ws", command=command)["ws"]
     pid = cluster.get_holder(name)["pid"]
     clients = {open_websocket((cluster.gateways[0].public_ip, port)): depth for depth in depths}
     for client in clients:
         client.settimeout(None)
-    message_count, initial_time_ns = 0, read_cpu_time_ns(pid)
+    message_count, initial_times_ns = 0, read_cpu_times_ns(pid)
     deadline = time.monotonic() + DURATION_S
     while time.monotonic() < deadline:
         for client, depth in clients.items():
@@ -56,11 +59,12 @@ def measure_cost_us(cluster: Cluster, name: str, command: list[str], depths: lis
         for client, depth in clients.items():
             assert len(client.recv(REPLY_BYTES * depth, socket.MSG_WAITALL)) == REPLY_BYTES * depth
         message_count += sum(depths)
-    cost_us = (read_cpu_time_ns(pid) - initial_time_ns) / message_count / 1000
+    times_ns = zip(initial_times_ns, read_cpu_times_ns(pid), strict=True)
+    costs_us = [(end - start) / message_count / 1000 for start, end in times_ns]
     for client in clients:
         client.close()
     cluster.run_command("service", "delete", name)
-    return cost_us
+    return costs_us
 
 
 def main() -> None:
@@ -69,9 +73,13 @@ def main() -> None:
         script.write_text(SERVICE_SOURCE)
         for load, depths in LOADS.items():
             for index, binary in enumerate(sys.argv[1:] * 3):
-                command = [binary, "sidecar", "--", *build_python_command(script)]
-                cost_us = measure_cost_us(cluster, f"{load}-{index}", command, depths)
-                print(f"{load} {binary}: {cost_us:.2f} µs", flush=True)
+                library = Path(binary).resolve().parents[2] / "sdk/python/src"
+                service = ["env", f"PYTHONPATH={library}", sys.executable, str(script)]
+                command = [binary, "sidecar", "--", *service]
+                sidecar_us, service_us = measure_costs_us(
+                    cluster, f"{load}-{index}", command, depths
+                )
+                print(f"{load} {binary}: {sidecar_us:.2f} + {service_us:.2f} µs", flush=True)
 
 
 if __name__ == "__main__":
