@@ -2,8 +2,8 @@
 
 Usage: PYTHONPATH=tests SPLICE_BINARY=BINARY python experiments/sidecar_cost.py BINARY...
 
-Each BINARY runs as the sidecar, in three alternating rounds. It must be in a checkout's target/release,
-whose library the service uses. See journal/sidecar-cpu-time.md.
+Each BINARY runs as the sidecar, in three alternating rounds. It must be in the target/release of a
+checkout, whose library the service uses. See journal/sidecar-cpu-time.md.
 """
 
 import socket

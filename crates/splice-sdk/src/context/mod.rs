@@ -246,6 +246,27 @@ impl Context {
         registry.register(source, token, Interest::READABLE | Interest::WRITABLE)
     }
 
+    /// Sets whether a [registered](Self::register_io) descriptor also reports that it is writable.
+    /// A Unix socket does so whenever its peer reads, which costs a wake-up for each write.
+    pub fn set_write_interest(
+        &mut self,
+        descriptor: BorrowedFd<'_>,
+        key: u32,
+        is_interested: bool,
+    ) -> io::Result<()> {
+        let interest = if is_interested {
+            Interest::READABLE | Interest::WRITABLE
+        } else {
+            Interest::READABLE
+        };
+        let registry = self.registry.as_ref().ok_or(io::ErrorKind::Unsupported)?;
+        registry.reregister(
+            &mut SourceFd(&descriptor.as_raw_fd()),
+            EventSource::Service(key).into(),
+            interest,
+        )
+    }
+
     /// Stops the instance after the current turn. [`run`](crate::run) returns `error`.
     pub fn fail(&mut self, error: impl Into<Error>) {
         self.failure.get_or_insert(error.into());

@@ -25,6 +25,7 @@ use crate::child::{Child, ChildArguments, is_descendant};
 const SOCKET_VARIABLE: &str = "SPLICE_SIDECAR_SOCKET";
 /// With this much unwritten output, the service is behind and its input should pause.
 const CONGESTION_BYTES: usize = 64 << 10;
+const READ_BYTES: usize = 64 << 10;
 /// An empty buffer keeps at most this capacity, so that a snapshot's memory is freed.
 const RETAINED_CAPACITY_BYTES: usize = 1 << 20;
 
@@ -91,13 +92,21 @@ impl Channel {
     /// Reads only the bytes that are queued now, so a fast writer cannot starve the event loop.
     /// Later bytes cause another readiness event.
     pub fn read_input(&mut self) -> Result<()> {
-        self.input.reserve(rustix::io::ioctl_fionread(&self.socket)? as usize + 1);
-        match rustix::io::read(&self.socket, spare_capacity(&mut self.input)) {
-            Ok(0) | Err(Errno::CONNRESET) => bail!("the service closed its socket"),
-            Ok(_) | Err(Errno::AGAIN) => {}
-            Err(error) => return Err(error).context("cannot read from the service"),
+        self.input.reserve(READ_BYTES);
+        if self.read_socket()? {
+            self.input.reserve(rustix::io::ioctl_fionread(&self.socket)? as usize + 1);
+            self.read_socket()?;
         }
         Ok(())
+    }
+
+    /// Returns whether the input has no spare capacity left, so that the socket may have more.
+    fn read_socket(&mut self) -> Result<bool> {
+        match rustix::io::read(&self.socket, spare_capacity(&mut self.input)) {
+            Ok(0) | Err(Errno::CONNRESET) => bail!("the service closed its socket"),
+            Ok(_) | Err(Errno::AGAIN) => Ok(self.input.len() == self.input.capacity()),
+            Err(error) => Err(error).context("cannot read from the service"),
+        }
     }
 
     /// Passes each complete frame to `handle_frame`, until that returns `false`.

@@ -53,6 +53,7 @@ pub(crate) struct Bridge {
     requests: Requests,
     hello: Hello,
     preparation: Preparation,
+    has_write_interest: bool,
     freeze_timeout: Duration,
     /// Set while `Checkpoint` is unanswered.
     checkpoint_deadline: Option<Instant>,
@@ -93,6 +94,7 @@ impl Bridge {
             hello,
             preparation: Preparation::default(),
             freeze_timeout: options.freeze_timeout,
+            has_write_interest: true,
             checkpoint_deadline: None,
             has_deferred_frames: false,
             is_finished: false,
@@ -260,6 +262,13 @@ impl Bridge {
             context.fail(format!(
                 "the service left over {MAX_EVENT_BACKLOG_BYTES} bytes of events unread"
             ));
+        }
+        let is_blocked = self.channel.backlog_bytes() > 0;
+        if mem::replace(&mut self.has_write_interest, is_blocked) != is_blocked
+            && let Err(error) =
+                context.set_write_interest(self.channel.as_fd(), CHANNEL_KEY, is_blocked)
+        {
+            context.fail(error);
         }
         context.set_input_paused(self.channel.is_congested() || self.window.is_full());
     }

@@ -57,7 +57,7 @@ def encode_hello(service: Service, state: InstanceState) -> bytes:
     return encode_frame(Reply.HELLO, PROTOCOL_VERSION, payload)
 
 
-class Connection(asyncio.Protocol):
+class Connection(asyncio.BufferedProtocol):
     """Collects input into whole frames, and writes the frames of one batch of events together."""
 
     _transport: asyncio.Transport
@@ -67,6 +67,9 @@ class Connection(asyncio.Protocol):
     def __init__(self) -> None:
         self._loop = asyncio.get_running_loop()
         self._result: asyncio.Future[None] = self._loop.create_future()
+        # A plain `Protocol` would allocate this much for each read.
+        self._read_buffer = memoryview(bytearray(256 << 10))
+        self._is_flush_due = False
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # Until the first frame in `_chunks` is complete.
         self._output = bytearray()
@@ -99,7 +102,11 @@ class Connection(asyncio.Protocol):
         if not self._state.has_stopped:
             self._set_result(error or ConnectionError("the sidecar closed its socket"))
 
-    def data_received(self, data: bytes) -> None:
+    def get_buffer(self, sizehint: int) -> memoryview:
+        return self._read_buffer
+
+    def buffer_updated(self, nbytes: int) -> None:
+        data = self._read_buffer[:nbytes].tobytes()
         self._chunks.append(data)
         self._missing_bytes -= len(data)
         if self._blocking_task:
@@ -108,7 +115,7 @@ class Connection(asyncio.Protocol):
             self._dispatch_frames()
 
     def _dispatch_frames(self) -> None:
-        data = b"".join(self._chunks)
+        data, self._is_flush_due = b"".join(self._chunks), True
         try:
             offset, step = self._dispatcher.dispatch_frames(data)
         except SERVICE_ERRORS as error:
@@ -136,12 +143,13 @@ class Connection(asyncio.Protocol):
             self._dispatch_frames()
 
     def _write_frame(self, frame: bytes) -> None:
-        if not self._output:
+        if not self._is_flush_due:
+            self._is_flush_due = True
             self._loop.call_soon(self._flush_output)
         self._output += frame
 
     def _flush_output(self) -> None:
-        output, self._output = self._output, bytearray()
+        output, self._output, self._is_flush_due = self._output, bytearray(), False
         if output and not self._transport.is_closing():
             self._transport.write(output)
 
