@@ -59,7 +59,7 @@ class Dispatcher:
             case Event.PART_REMOVED:
                 return self._target.restore_part(frame_id, None)
             case Event.SYNC:
-                self._target.confirm_parts()
+                return self._target.confirm_parts()
             case Event.RESTORE:
                 return self._target.restore_service(payload)
             case Event.ACTIVATE:

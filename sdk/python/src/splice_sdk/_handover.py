@@ -13,6 +13,7 @@ from ._awaiting import (
     get_awaitable,
     raise_if_cancelled,
     resolve_result,
+    run_queued_callbacks,
     wait_until_idle,
 )
 from ._blockers import BlockerMonitor, interrupt_holds, wait_for_current_holds
@@ -195,7 +196,9 @@ class Target:
             return self._run_step(partial(self._restore_subscriptions, part))
         return self._run_step(partial(self._service.restore_part, key, part))
 
-    def confirm_parts(self) -> None:
+    async def confirm_parts(self) -> None:
+        """The tasks that the parts have started must not run into the pause."""
+        await run_queued_callbacks()
         self._state.write_frame(self._failure or encode_frame(Reply.SYNCED, 0))
 
     async def restore_service(self, snapshot: bytes) -> None:

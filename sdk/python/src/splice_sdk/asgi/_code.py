@@ -1,6 +1,5 @@
 """Finds where a coroutine waits, and whose code that is."""
 
-import asyncio
 import dis
 import functools
 import os
@@ -48,9 +47,9 @@ def list_frames(coroutine: object) -> list[FrameType]:
     return frames
 
 
-def find_position(task: "asyncio.Task[None]") -> Position | None:
-    """Return the innermost place in the application's code at which `task` waits."""
-    for frame in reversed(list_frames(task.get_coro())):
+def find_position(coroutine: object) -> Position | None:
+    """Return the innermost place in the application's code at which `coroutine` waits."""
+    for frame in reversed(list_frames(coroutine)):
         if is_application_file(frame.f_code.co_filename):
             return describe_position(frame.f_code, frame.f_lasti, frame.f_lineno)
     return None

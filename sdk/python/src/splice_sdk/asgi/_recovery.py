@@ -35,7 +35,9 @@ class Recovery:
     async def restart_early(self, is_forced: bool, has_activate_hook: bool) -> None:
         """An endpoint that only sends would act at once, so it waits for the activation."""
         deadline = monotonic() + EARLY_TIMEOUT_S
-        readers = [it for it in self._host.websockets.values() if it.is_reader and not it.task]
+        readers = [
+            it for it in self._host.websockets.values() if it.is_reader and not it.is_started
+        ]
         with suspend_garbage_collection():
             for index in range(0, len(readers), BATCH_SIZE):
                 if monotonic() < deadline:
@@ -44,7 +46,7 @@ class Recovery:
         if is_forced:
             return
         faults = self._find_endpoint_faults()
-        if not faults and not self._host.unsettled and all(it.task for it in readers):
+        if not faults and not self._host.unsettled and all(it.is_started for it in readers):
             idle_streams = {it.stream for it in self._unchecked}
             work = [
                 (name, stream)
@@ -57,7 +59,9 @@ class Recovery:
 
     async def restart_rest(self) -> None:
         with suspend_garbage_collection():
-            await start_endpoints([it for it in self._host.websockets.values() if not it.task])
+            await start_endpoints(
+                [it for it in self._host.websockets.values() if not it.is_started]
+            )
         await self._host.wait_until_settled(TIMEOUT_S)
 
     def close_faulty_connections(self) -> None:
@@ -80,7 +84,7 @@ class Recovery:
         websockets, self._unchecked = self._unchecked, []
         for websocket in websockets:
             stream = websocket.stream
-            if not websocket.task or websocket in self._host.unsettled:
+            if not websocket.is_started or websocket in self._host.unsettled:
                 self._unchecked.append(websocket)
             elif websocket.is_closed and websocket.is_reader:
                 faults.append(
@@ -127,4 +131,8 @@ def suspend_garbage_collection() -> Iterator[None]:
         yield
     finally:
         if was_enabled:
+            if not gc.get_freeze_count():
+                # Moves the new objects to the oldest generation, which spares them a scan.
+                gc.freeze()
+                gc.unfreeze()
             gc.enable()

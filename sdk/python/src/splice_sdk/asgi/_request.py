@@ -6,7 +6,7 @@ from .._state import Hold, logger
 from .._types import HttpRequest
 from ._host import Host, HostedOwner
 from ._response import Response
-from ._scope import PENDING_WORK_TIMEOUT_S, AsgiEvent, build_scope
+from ._scope import PENDING_WORK_TIMEOUT_S, AsgiEvent, ClientDisconnectedError, build_scope
 from ._window import SendWindow
 
 
@@ -77,7 +77,12 @@ class Request(HostedOwner):
 
     async def _send_event(self, event: AsgiEvent) -> None:
         await self._resume_holding()
-        await self._response.send_event(event)
+        try:
+            await self._response.send_event(event)
+        except ClientDisconnectedError:
+            if not self._is_abandoned:
+                raise
+            await asyncio.sleep(0)  # As in uvicorn, the application and its background tasks go on.
 
     async def _receive_event(self) -> AsgiEvent:
         if self._is_body_delivered:

@@ -27,7 +27,8 @@ def build_scope(scope_type: str, request: HttpRequest, state: dict[str, Any]) ->
     scheme = "ws" if scope_type == "websocket" else "http"
     scope = {
         "type": scope_type,
-        "asgi": {"version": "3.0", "spec_version": "2.4"},
+        # As in uvicorn. With 2.4, Starlette would not stop an idle response whose client has left.
+        "asgi": {"version": "3.0", "spec_version": "2.3" if scope_type == "http" else "2.4"},
         "http_version": "1.1",
         "scheme": scheme + "s" if request["protocol"] == "wss" else scheme,
         "path": unquote(path),

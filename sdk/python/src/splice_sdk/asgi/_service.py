@@ -22,6 +22,7 @@ from .._types import (
 )
 from . import _engine_io
 from ._code import Position
+from ._fastapi import can_route_ahead
 from ._hooks import Hooks
 from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
 from ._lifespan import Lifespan
@@ -114,6 +115,7 @@ class AsgiService(Service):
         websocket = self._websockets.get(key)
         if not websocket or not websocket.is_accepted:
             return None
+        websocket.find_position()  # Fills its cache ahead of the pause.
         early_state = websocket.get_own_state() if self._restarts_ahead else {}
         return pickle.dumps((websocket.request, websocket.is_reader, early_state))
 
@@ -129,9 +131,14 @@ class AsgiService(Service):
             self._websockets[key] = WebSocket(self._host, key, request, is_recovered=True)
         websocket = self._websockets[key]
         websocket.is_reader = is_reader
-        if self._restarts_ahead and is_reader and not websocket.task:
-            websocket.set_own_state(early_state)
-            websocket.start_endpoint()
+        if websocket.task:
+            return None
+        if self._restarts_ahead:
+            if is_reader:
+                websocket.set_own_state(early_state)
+                websocket.start_endpoint()
+        elif can_route_ahead(self._host.app, websocket.scope):
+            websocket.route_ahead()
         return None
 
     def find_move_blocker(self) -> str | None:
@@ -251,9 +258,13 @@ class AsgiService(Service):
             websocket.interrupt_endpoint()
 
     def _remove_staged_websocket(self, stream: int) -> None:
-        if (websocket := self._websockets.pop(stream, None)) and websocket.task:
+        if not (websocket := self._websockets.pop(stream, None)) or not websocket.task:
+            return
+        if websocket.is_started:
             self._host.unsettled.add(websocket)
             websocket.handle_close(1006, "")
+        else:
+            websocket.task.cancel()
 
     def _apply_snapshot(self, snapshot: dict[str, Any]) -> None:
         if self._is_state_mapping:

@@ -3,6 +3,7 @@
 import asyncio
 from asyncio import current_task
 from collections import deque
+from collections.abc import Awaitable, Callable
 from time import monotonic
 from typing import Any
 
@@ -43,6 +44,7 @@ class WebSocket(HostedOwner):
         self.state = dict(host.lifespan_state)
         self.is_accepted = self.is_recovered = is_recovered
         self.is_starting = True
+        self.is_started = False
         # Restarted ahead of the pause. The endpoint's output is discarded.
         self.is_staged = is_recovered
         # Whether the endpoint has ever asked for a message. One that only sends never does.
@@ -55,8 +57,8 @@ class WebSocket(HostedOwner):
         self._hold = Hold(
             host.instance, f"the endpoint of {self.describe()}", self.interrupt_endpoint
         )
-        self._scope = build_scope("websocket", request, self.state)
-        self._scope[RECOVERED_KEY] = is_recovered
+        self.scope = build_scope("websocket", request, self.state)
+        self.scope[RECOVERED_KEY] = is_recovered
         self._inbox: deque[InboxItem] = deque()
         self._inbox_bytes = 0
         self._is_paused = False
@@ -64,6 +66,11 @@ class WebSocket(HostedOwner):
         self._is_disconnect_delivered = False
         self._waiter: asyncio.Future[None] | None = None
         self._receiver: asyncio.Task[Any] | None = None
+        # Set by `route_ahead`, and resolved by `start_endpoint`.
+        self._gate: asyncio.Future[None] | None = None
+        # The outermost coroutine that can be the application's.
+        self._coroutine: object = None
+        self._position: Position | None = None
         self._refusal: Response | None = None
         self._sent_status: tuple[int, str] | None = None
         # When a send was first discarded since the endpoint's last message, and how many were.
@@ -78,14 +85,34 @@ class WebSocket(HostedOwner):
             self._hold.acquire()
         if self.is_recovered:
             self.host.unsettled.add(self)
-        self.task = self.start_task(self._run_endpoint())
-        self.host.tasks.known_senders.add(self.task)
+        self.is_started = True
+        if self._gate:
+            self._gate.set_result(None)
+        else:
+            self._create_task()
+
+    def route_ahead(self) -> None:
+        """Run the framework up to `call_endpoint`."""
+        self._gate = asyncio.get_running_loop().create_future()
+        self._create_task()
+
+    async def call_endpoint(self, endpoint: Callable[[], Awaitable[None]]) -> None:
+        if self._gate:
+            await self._gate
+        self._coroutine = coroutine = endpoint()
+        await coroutine
 
     def find_position(self) -> Position | None:
         """Return where the endpoint's own task waits for a message, if it does."""
-        if self._receiver and self._waiter and self._receiver is self.task:
-            return find_position(self._receiver)
-        return None
+        if not self._waiter or self._receiver is not self.task:
+            return None
+        self._position = self._position or find_position(self._coroutine)
+        return self._position
+
+    def _create_task(self) -> None:
+        self._coroutine = coroutine = self._run_endpoint()
+        self.task = self.start_task(coroutine)
+        self.host.tasks.known_senders.add(self.task)
 
     def interrupt_endpoint(self) -> None:
         """Close the connection for a forced move. The endpoint gets a moment for its cleanup."""
@@ -157,7 +184,7 @@ class WebSocket(HostedOwner):
 
     async def _run_endpoint(self) -> None:
         try:
-            await self.host.app(self._scope, self._receive_event, self._send_event)
+            await self.host.app(self.scope, self._receive_event, self._send_event)
             self.close_stream(1000)
         except SERVICE_ERRORS as error:
             raise_if_cancelled()
@@ -165,7 +192,8 @@ class WebSocket(HostedOwner):
                 logger.exception("the endpoint of stream %d failed", self.stream)
             self.close_stream(INTERNAL_ERROR_CODE)
         finally:
-            self.host.websockets.pop(self.stream, None)
+            if self.host.websockets.get(self.stream) is self:
+                del self.host.websockets[self.stream]
             self.host.tasks.known_senders.discard(self.task)
             self._mark_dirty()
             self._end_start()
@@ -204,7 +232,7 @@ class WebSocket(HostedOwner):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
             self._waiter = asyncio.get_running_loop().create_future()
-            self._receiver = current_task()
+            self._receiver, self._position = current_task(), None
             if self.input_holds and (hold := self.input_holds.get(self._receiver)):
                 hold.release()
             self._hold.release()

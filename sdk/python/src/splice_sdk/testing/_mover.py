@@ -77,6 +77,7 @@ class Mover:
         self._epoch += 1
         for key, part in parts.items():
             await target.send_event(Event.PART, key, part)
+        await target.request_answer(Event.SYNC, parts)
         await target.request_answer(Event.RESTORE, parts, snapshot[:events_start])
         await target.activate_service(self._epoch)
         for frame in decode_frames(snapshot[events_start:events_end]):
