@@ -4,6 +4,7 @@ import contextlib
 import itertools
 import json
 import socket
+import struct
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -12,7 +13,7 @@ import pytest
 from websockets import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 TIMEOUT_S = 60
@@ -96,3 +97,24 @@ def test_overlapping_slow_handlers_do_not_abort_a_move(service: BlockingService)
     service.cluster.run_command("move", service.name, "--max-attempts=1")
     for client in clients:
         assert [json.loads(client.recv(TIMEOUT_S))["departure_count"] for _ in range(5)] == [0] * 5
+
+
+def test_status_lists_a_blocker_while_the_policy_readdresses(isolated_cluster: Cluster) -> None:
+    def get_holder() -> Any:
+        return isolated_cluster.run_json("service", "get", service.name)["holder"]
+
+    with contextlib.ExitStack() as stack:
+        service = BlockingService(isolated_cluster, stack)
+        with socket.create_connection(service.address, TIMEOUT_S) as events:
+            events.sendall(b"GET /events HTTP/1.1\r\nHost: a\r\n\r\n")
+            assert "the request GET '/events'" in wait_until(service.find_blocker, "the blocker")
+            holder = get_holder()
+            isolated_cluster.run_command("reshuffle", "policy", "--interval=1")
+            wait_until(
+                lambda: get_holder()["private_address"] != holder["private_address"],
+                "a new address",
+            )
+            assert get_holder()["pid"] == holder["pid"]
+            isolated_cluster.run_command("reshuffle", "policy", "--disable")
+            events.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        wait_until(lambda: not service.find_blocker(), "the end of the blocker")

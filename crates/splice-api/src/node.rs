@@ -186,4 +186,7 @@ pub struct InstanceHeartbeat {
     pub failed_connection_count: u64,
     /// HTTP requests that it has answered with a status from 500 since the last heartbeat.
     pub failed_request_count: u64,
+    /// Why the service would refuse a move now. Empty if it would not. `None` makes no statement.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub move_blocker: Option<String>,
 }

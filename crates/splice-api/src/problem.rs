@@ -50,6 +50,8 @@ pub enum ProblemKind {
     ListenPending,
     ServiceUnprotected,
     SlowCheckpoints,
+    /// The holder has work that cannot move.
+    MovesBlocked,
     /// A kind that a later release has added.
     #[serde(other)]
     Other,

@@ -149,7 +149,7 @@ impl Scheduler {
     pub fn record_instance_heartbeat(
         &mut self,
         instance_id: InstanceId,
-        heartbeat: InstanceHeartbeat,
+        mut heartbeat: InstanceHeartbeat,
         now_ms: u64,
     ) {
         self.heartbeats
@@ -169,6 +169,10 @@ impl Scheduler {
             }
             None => None,
         };
+        if let Some(previous) = self.heartbeats.instances.get_mut(&instance_id) {
+            heartbeat.move_blocker =
+                heartbeat.move_blocker.or(previous.heartbeat.move_blocker.take());
+        }
         self.heartbeats.instances.insert(instance_id, Received { heartbeat, at_ms: now_ms });
     }
 

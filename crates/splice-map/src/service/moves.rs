@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{
     AddressState, Directive, Move, MoveMode, MoveOutcome, MovePhase, MoveRequest, OperationId,
+    OperationKind,
 };
 use splice_proto::{
     id::{Epoch, MoveId},
@@ -422,10 +423,23 @@ impl ServiceRecord {
             record.failed_hosts.extend(record.status.target.as_ref().map(|to| to.host.clone()));
             self.deactivate_instance(attempt.target.instance_id, Directive::Stop);
         }
+        let can_readdress = self.has_agent() && cluster.is_version_3();
         let record = self.get_move_mut(move_id)?;
+        let operation = record.status.operation_id.and_then(|id| cluster.operations.get(&id));
+        // The policy exists to change addresses, which a service that refuses to move can still do.
+        let should_readdress = can_readdress
+            && !is_retryable
+            && attempt.target_failure.is_none()
+            && !record.is_cancelled
+            && record.request.mode == MoveMode::Move
+            && operation.is_some_and(|it| it.kind == OperationKind::PolicyRound);
+        if should_readdress {
+            (record.request.mode, record.status.mode) = (MoveMode::Readdress, MoveMode::Readdress);
+        }
         let attempt_count = record.status.attempt_count;
-        let should_retry = (is_retryable || attempt.target_failure.is_some())
-            && attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        let should_retry = should_readdress
+            || (is_retryable || attempt.target_failure.is_some())
+                && attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
         record.status.reason = attempt.target_failure.or(Some(reason));
         record.status.phase = MovePhase::Queued;
         record.due_at_ms = cluster.time_ms + RETRY_DELAY_MS * u64::from(attempt_count);

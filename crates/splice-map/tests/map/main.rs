@@ -14,6 +14,7 @@ mod health;
 mod join;
 mod large_fleet;
 mod loss;
+mod move_blockers;
 mod ownership;
 mod placement;
 mod problems;

@@ -1,6 +1,9 @@
 //! Work that keeps a service from moving.
 
-use std::time::{Duration, Instant};
+use std::{
+    sync::{Mutex, MutexGuard},
+    time::{Duration, Instant},
+};
 
 use splice_proto::frame::AbortReason;
 
@@ -17,6 +20,13 @@ const MAX_CAUSE_BYTES: usize = 512;
 /// The source cannot tell when the cause of a target's refusal has ended.
 const TARGET_REFUSAL_LISTING_DURATION: Duration = Duration::from_secs(30);
 const CLOSE_SERVICE_RESTART: u16 = 1012;
+
+/// Returns the cause that the control thread's heartbeats carry, which is empty if there is none.
+/// A process runs one instance, so it is global.
+pub(crate) fn lock_reported_blocker() -> MutexGuard<'static, String> {
+    static CAUSE: Mutex<String> = Mutex::new(String::new());
+    CAUSE.lock().expect("no code panics with the lock")
+}
 
 #[derive(Default)]
 pub(crate) struct Blockers {
@@ -62,14 +72,14 @@ impl Context {
             Some((truncate_cause(cause), self.now + TARGET_REFUSAL_LISTING_DURATION));
     }
 
-    /// Returns why a move would be refused now, as the cluster's status shows it.
-    pub fn get_move_blocker(&self) -> Option<&str> {
+    pub(crate) fn report_move_blocker(&self) {
         let refusal =
             self.blockers.target_refusal.as_ref().filter(|(_, end_time)| self.now < *end_time);
-        self.blockers.cause.as_deref().or(refusal.map(|(cause, _)| cause.as_str()))
+        let cause = self.blockers.cause.as_ref().or(refusal.map(|(cause, _)| cause));
+        *lock_reported_blocker() = cause.cloned().unwrap_or_default();
     }
 }
 
 fn truncate_cause(cause: &str) -> String {
-    cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].into()
+    cause[..cause.floor_char_boundary(MAX_CAUSE_BYTES)].replace(char::is_control, " ")
 }

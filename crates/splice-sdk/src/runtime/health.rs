@@ -15,7 +15,10 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use crate::error_counts::{ErrorCount, FAILED_CONNECTIONS, FAILED_REQUESTS};
+use crate::{
+    context::blockers::lock_reported_blocker,
+    error_counts::{ErrorCount, FAILED_CONNECTIONS, FAILED_REQUESTS},
+};
 
 /// The pause between two checks, unless the last one failed or control asks for heartbeats.
 const IDLE_CHECK_PAUSE: Duration = Duration::from_millis(1_500);
@@ -34,7 +37,8 @@ impl HealthCheck {
         }
     }
 
-    /// Reports each result while `should_send` is set, and otherwise only errors, a failure and its end.
+    /// Reports each result while `should_send` is set, and otherwise only errors, and a failure
+    /// or move blocker and its end.
     pub async fn run_checks(
         self,
         client: ControlClient,
@@ -44,6 +48,7 @@ impl HealthCheck {
         let client = client.with_heartbeat_retries().with_timeout(2 * HEARTBEAT_INTERVAL);
         // Intervals are counted, not timed, so that a paused process does not resume as hung.
         let (mut unresponsive_ms, mut has_reported_failure) = (0, false);
+        let mut has_reported_blocker = false;
         loop {
             self.is_pending.store(true, Ordering::Relaxed);
             if waker.wake().is_err() {
@@ -51,18 +56,25 @@ impl HealthCheck {
             }
             let interval = sleep(HEARTBEAT_INTERVAL);
             has_reported_failure |= unresponsive_ms > 0;
+            let move_blocker = lock_reported_blocker().clone();
+            let is_blocked = !move_blocker.is_empty();
+            has_reported_blocker |= is_blocked;
             let [failed_connection_count, failed_request_count] =
                 [&FAILED_CONNECTIONS, &FAILED_REQUESTS].map(ErrorCount::take_count);
             let has_errors = failed_connection_count > 0 || failed_request_count > 0;
-            if has_reported_failure || has_errors || *should_send.borrow() {
+            if has_reported_failure || has_reported_blocker || has_errors || *should_send.borrow() {
                 let heartbeat = InstanceHeartbeat {
                     failed_connection_count,
                     failed_request_count,
+                    move_blocker: has_reported_blocker.then_some(move_blocker),
                     unresponsive_ms: Some(unresponsive_ms),
                     ..Default::default()
                 };
                 match client.post(path::INSTANCE_HEARTBEAT).json(&heartbeat).send::<()>().await {
-                    Ok(()) => has_reported_failure = unresponsive_ms > 0,
+                    Ok(()) => {
+                        (has_reported_failure, has_reported_blocker) =
+                            (unresponsive_ms > 0, is_blocked)
+                    }
                     Err(error) => tracing::debug!(%error, "cannot send a heartbeat"),
                 }
             }

@@ -19,7 +19,7 @@ const SERVICE_KINDS = [
   "service_unavailable",
   "service_unreachable",
   "crash_loop",
-  "listen_pending",
+  "listen_pending", "moves_blocked",
   "service_unprotected",
   "slow_checkpoints",
 ];

@@ -188,5 +188,7 @@ struct StoredInstanceHeartbeat {
     failed_connection_count: u64,
     #[serde(with = "As::<Since3>")]
     failed_request_count: u64,
+    #[serde(with = "As::<Since3>")]
+    move_blocker: Option<String>,
 }
 register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

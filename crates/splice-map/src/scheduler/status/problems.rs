@@ -32,6 +32,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
     status.hosts.iter().for_each(|host| list.check_host(host));
     list.check_services(status, map);
     list.check_replicas(observation);
+    list.check_move_blockers(observation);
     list.check_crash_loops(map, now_ms);
     list.check_operations(map, now_ms);
     list.into_problems()
@@ -233,6 +234,20 @@ impl ProblemList {
                      its state into parts"
                 );
                 self.add_problem(Warning, ProblemKind::SlowCheckpoints, name, message);
+            }
+        }
+    }
+
+    fn check_move_blockers(&mut self, observation: Observation) {
+        for (&instance_id, received) in &observation.heartbeats.instances {
+            if let Some(cause) =
+                received.heartbeat.move_blocker.as_ref().filter(|it| !it.is_empty())
+                && let Some((service, _)) = observation.map.find_instance(instance_id)
+                && service.is_holder(instance_id)
+            {
+                let name = &service.spec.name;
+                let message = format!("service {name} moves only with --force: {cause}");
+                self.add_problem(Warning, ProblemKind::MovesBlocked, name, message);
             }
         }
     }
