@@ -4,7 +4,7 @@ use std::time::{Duration, SystemTime};
 
 use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity};
-use splice_map::{Command, FormatVersion, KeyUse};
+use splice_map::{Command, KeyUse};
 
 use crate::{consensus::Consensus, leader_request::LeaderRequest};
 
@@ -26,26 +26,24 @@ pub(crate) fn describe_key(certificate: &CertificateInfo) -> Option<KeyUse> {
 impl Consensus {
     /// Fails if the key is revoked. A key that this node does not know goes through the log, so a
     /// node that is still catching up admits no revoked one.
-    pub async fn admit_key(&self, certificate: &CertificateInfo) -> Result<bool, ApiError> {
-        let Some(key) = describe_key(certificate) else { return Ok(false) };
+    pub async fn admit_key(&self, certificate: &CertificateInfo) -> Result<(), ApiError> {
+        let Some(key) = describe_key(certificate) else { return Ok(()) };
         if self.replica.get_keys().check_key(&key)? {
-            return Ok(true);
+            return Ok(());
         }
-        if self.read_map().await?.format_version() == FormatVersion::V1 {
-            return Ok(false);
-        }
+        self.wait_for_barrier().await?;
         if !self.replica.get_keys().check_key(&key)? {
             let (actor, command) = (key.subject.clone(), Command::RecordKey(key).into());
             self.call_leader(LeaderRequest::Propose { actor, idempotency_key: None, command })
                 .await?;
         }
-        Ok(true)
+        Ok(())
     }
 
     pub async fn record_own_key(&self, certificate: &CertificateInfo) {
         loop {
             match self.admit_key(certificate).await {
-                Ok(true) => return,
+                Ok(()) => return,
                 Err(error) if error.code == ErrorCode::Forbidden => return tracing::error!(%error),
                 _ => tokio::time::sleep(RECORD_RETRY_INTERVAL).await,
             }

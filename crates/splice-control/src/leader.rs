@@ -111,12 +111,13 @@ impl Consensus {
         // A new leader may not have applied the upgrade yet.
         if self.replica.map.read().await.format_version() < FormatVersion::CURRENT {
             self.confirm_leadership().await?;
-            return Ok(self.replica.map.read().await.format_version());
+            // Every peer reads version 2, so the first proposal upgrades a map from release 0.1.0.
+            return Ok(self.replica.map.read().await.format_version().max(FormatVersion::V2));
         }
         Ok(FormatVersion::CURRENT)
     }
 
-    /// Commits `command` unchecked. In version 2, the caller must hold `ClusterClock::step_lock`.
+    /// Commits `command` unchecked. The caller must hold `ClusterClock::step_lock`.
     pub async fn commit_proposal(
         &self,
         version: FormatVersion,

@@ -95,9 +95,7 @@ impl Consensus {
             kept_key_id: None,
             min_issue_time_s: None,
         };
-        if self.get_format_version().await? > FormatVersion::V1 {
-            self.commit_command(actor.to_owned(), None, revocation).await?;
-        }
+        self.commit_command(actor.to_owned(), None, revocation).await?;
         self.replace_members(
             BTreeSet::new(),
             removed.iter().map(|member| member.member_id).collect(),

@@ -5,9 +5,7 @@ use std::time::Duration;
 use futures_util::{StreamExt, future::join3, stream::FuturesUnordered};
 use openraft::async_runtime::WatchReceiver;
 use splice_api::ApiError;
-use splice_map::{
-    Command, Decision, FormatVersion, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig,
-};
+use splice_map::{Command, Decision, MIN_CLOCK_STEP_MS, RecoveryStep, Scheduler, SchedulerConfig};
 use splice_proto::id::InstanceId;
 use tokio::{sync::mpsc, time::sleep};
 
@@ -86,11 +84,7 @@ impl Consensus {
         let step = RecoveryStep::StepClock { previous_time_ms: clock.get_time_ms() };
         clock.set_time_ms(get_unix_time_ms());
         self.replace_scheduler(config).await;
-        let command = match version {
-            FormatVersion::V1 => Command::RecordAudit { action: "follow a clock step".into() },
-            _ => step.into(),
-        };
-        self.commit_proposal(version, ACTOR.into(), None, command).await.map(drop)
+        self.commit_proposal(version, ACTOR.into(), None, step.into()).await.map(drop)
     }
 
     async fn plan_continuously(

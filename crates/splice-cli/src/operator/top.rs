@@ -36,10 +36,7 @@ pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<(
         && session.client.get(path::STATUS).send::<Status>().await?.service_count > 0
     {
         loads = session.client.get(path::SERVICE_LOADS).send().await?;
-        ensure!(
-            !loads.is_empty(),
-            "no load is measured during a restore, or while a control node runs release 0.1.0"
-        );
+        ensure!(!loads.is_empty(), "no load is measured during a restore");
     }
     if let Some(name) = &arguments.host {
         let hosts: Vec<Host> = session.client.get(path::HOSTS).send().await?;

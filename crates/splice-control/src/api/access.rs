@@ -101,7 +101,7 @@ impl Caller {
     /// Fails if the caller's key is revoked.
     pub(super) async fn check_key(&self, consensus: &Consensus) -> Result<(), ApiError> {
         match &self.0 {
-            Some(certificate) => consensus.admit_key(certificate).await.map(drop),
+            Some(certificate) => consensus.admit_key(certificate).await,
             None => Ok(()),
         }
     }

@@ -6,7 +6,7 @@ use splice_api::{
     LaunchRequest, LaunchResponse, RenewalRequest, RenewalResponse,
 };
 use splice_identity::{CertificateInfo, Identity};
-use splice_map::{Command, FormatVersion, TokenHash};
+use splice_map::{Command, TokenHash};
 use splice_proto::id::{InstanceId, ServiceId};
 
 use super::{
@@ -71,7 +71,6 @@ async fn check_join(
     let now_ms = call.consensus.leader_state.clock.get_time_ms();
     let result = map.check_join(token_hash, replace_holder, now_ms);
     if result.as_ref().is_err_and(|error| error.code == ErrorCode::NoVacancy)
-        && map.format_version() > FormatVersion::V1
         && let Some(service_id) = map.get_token_service(token_hash)
     {
         drop(map);

@@ -5,10 +5,8 @@ mod logs;
 pub(crate) mod state;
 
 use serde::{Deserialize, Serialize};
-use splice_api::{
-    ApiError, ErrorCode, EventDetail, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad,
-};
-use splice_map::{FormatVersion, Scheduler};
+use splice_api::{ApiError, EventDetail, GatewayEventReport, LogAnswer, LogRequest, ServiceLoad};
+use splice_map::Scheduler;
 use splice_proto::{
     frame::AbortReason,
     id::{Epoch, InstanceId},
@@ -53,11 +51,6 @@ impl Consensus {
         &self,
         request: &DiagnosticRequest,
     ) -> Result<bytes::Bytes, ApiError> {
-        let is_upgraded = self.replica.map.read().await.format_version() > FormatVersion::V1;
-        if !is_upgraded && self.read_map().await?.format_version() == FormatVersion::V1 {
-            let message = "this call needs every control node to be newer than release 0.1.0";
-            return Err(ApiError::new(ErrorCode::Refused, message));
-        }
         let json = serde_json::to_string(request).map_err(build_internal_error)?;
         self.call_leader(LeaderRequest::Diagnose { json }).await
     }

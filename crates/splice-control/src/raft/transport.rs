@@ -32,8 +32,7 @@ pub(crate) const PROBE_PATH: &str = "/raft/probe";
 /// Offered by ALPN and never selected. It marks the ClientHello of a control node.
 pub(crate) const PEER_MARKER: &[u8] = b"splice-control-peer";
 
-/// HTTP/2 between two control nodes, by the highest format version that both read. Otherwise ALPN
-/// selects `h2`.
+/// HTTP/2 between two control nodes, by the highest format version that both read.
 const PEER_PROTOCOLS: [(&[u8], FormatVersion); 2] =
     [(b"splice-control/3", FormatVersion::V3), (b"splice-control/2", FormatVersion::V2)];
 
@@ -120,7 +119,10 @@ impl Connector {
         let stream = self.tls.connect(server_name, socket).await?;
         let protocol = stream.get_ref().1.alpn_protocol();
         let format_version = (PEER_PROTOCOLS.iter().find(|(name, _)| protocol == Some(name)))
-            .map_or(FormatVersion::V1, |(_, version)| *version);
+            .map(|(_, version)| *version)
+            .ok_or_else(|| {
+                io::Error::other("the node runs release 0.1.0: upgrade it to 0.2.0 first")
+            })?;
         let chain = stream.get_ref().1.peer_certificates().expect("a server has a certificate");
         let certificate = Arc::new(CertificateInfo::parse(&chain[0]).map_err(io::Error::other)?);
         let (sender, connection) = http2::Builder::new(TokioExecutor::new())

@@ -1,7 +1,7 @@
-//! Keeps what a format version lacks out of a log in that version.
+//! Keeps what version 2 lacks out of a log in that version. No leader writes version 1.
 
 use serde::Serialize;
-use splice_api::{ApiError, ErrorCode, ListenUrl, ServiceSpec, ServiceUpdate};
+use splice_api::{ApiError, ErrorCode};
 
 use super::FormatVersion;
 use crate::{Command, Decision, snapshot::read_version_number};
@@ -14,30 +14,23 @@ impl Command {
             return Ok(self);
         }
         let is_supported = match &mut self {
-            Self::Schedule(decision) => has_decision(version, decision),
+            Self::Schedule(decision) => has_decision(decision),
             Self::AgentReports { reports, .. } => {
-                reports.retain(|report| has_variant(version, report, [4, 6]));
+                reports.retain(|report| has_variant(report, 6));
                 true
             }
             Self::InstanceReports { reports, .. } => {
-                reports.retain(|report| has_variant(version, report, [10, 12]));
+                reports.retain(|report| has_variant(report, 12));
                 true
             }
             Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => true,
-            Self::CreateService(ServiceSpec { listen, .. })
-            | Self::UpdateService { update: ServiceUpdate { listen: Some(listen), .. }, .. }
-                if version == FormatVersion::V1
-                    && listen.iter().any(ListenUrl::has_extended_syntax) =>
-            {
-                false
-            }
             Self::Restore { backup } => {
                 !read_version_number(backup).is_ok_and(|found| found > version as u8)
             }
-            Self::Template(command) if !has_variant(version, command, [0, 4]) => false,
+            Self::Template(command) if !has_variant(command, 4) => false,
             _ => {
                 let decoded = version.decode_value::<Self>(&version.encode_value(&self));
-                has_variant(version, &self, [25, 31]) && decoded.is_ok_and(|it| it == self)
+                has_variant(&self, 31) && decoded.is_ok_and(|it| it == self)
             }
         };
         is_supported.then_some(self).ok_or_else(|| {
@@ -50,17 +43,17 @@ impl Command {
     }
 }
 
-fn has_decision(version: FormatVersion, decision: &Decision) -> bool {
+fn has_decision(decision: &Decision) -> bool {
     match decision {
-        Decision::Recover(step) => has_variant(version, step, [0, 12]),
-        Decision::ChangeOwnership { step, .. } => has_variant(version, step, [0, 3]),
-        Decision::Watch(step) => has_variant(version, step, [0, 3]),
-        Decision::Steer(step) => has_variant(version, step, [0, 4]),
-        _ => has_variant(version, decision, [14, 19]),
+        Decision::Recover(step) => has_variant(step, 12),
+        Decision::ChangeOwnership { step, .. } => has_variant(step, 3),
+        Decision::Watch(step) => has_variant(step, 3),
+        Decision::Steer(step) => has_variant(step, 4),
+        _ => has_variant(decision, 19),
     }
 }
 
-/// `variant_counts` are the numbers of variants that the enum has in versions 1 and 2.
-fn has_variant(version: FormatVersion, value: &impl Serialize, variant_counts: [u8; 2]) -> bool {
-    FormatVersion::CURRENT.encode_value(value)[0] < variant_counts[version as usize - 1]
+/// `variant_count` is the number of variants that the enum has in version 2.
+fn has_variant(value: &impl Serialize, variant_count: u8) -> bool {
+    FormatVersion::CURRENT.encode_value(value)[0] < variant_count
 }

@@ -55,11 +55,10 @@ impl GatewayExpiry {
 }
 
 /// If control hears no gateway or few hosts, control itself is probably cut off, and the lack of an
-/// answer means nothing. Version 1 cannot ask.
+/// answer means nothing.
 fn can_query_instances(observation: Observation, group: &str) -> bool {
     let cluster = &observation.map.cluster;
     let silent_count = cluster.hosts.values().filter(|host| host.is_silent).count();
-    !cluster.is_version_1()
-        && 2 * silent_count <= cluster.hosts.len()
+    2 * silent_count <= cluster.hosts.len()
         && observation.iter_live_gateways(group).next().is_some()
 }

@@ -201,8 +201,7 @@ impl Scheduler {
         let should_scan = poll_timer(&mut self.queue_scanned_at_ms, scan_interval_ms, now_ms);
         let balancing_interval_ms =
             MIN_BALANCING_INTERVAL_MS.max(map.services.len() as u64 / BALANCED_SERVICES_PER_MS);
-        let should_balance = !map.cluster.is_version_1()
-            && poll_timer(&mut self.balanced_at_ms, balancing_interval_ms, now_ms);
+        let should_balance = poll_timer(&mut self.balanced_at_ms, balancing_interval_ms, now_ms);
         if should_balance {
             self.loads.update_totals(map, now_ms);
         }

@@ -90,11 +90,10 @@ impl<'a> Observation<'a> {
         })
     }
 
-    /// Returns whether an instance is asking to join `service`. Version 1 does not tell the leader.
+    /// Returns whether an instance is asking to join `service`.
     pub fn has_standby(&self, service: &ServiceRecord) -> bool {
         let asked_at_ms = self.heartbeats.standbys.get(&service.id());
-        self.map.cluster.is_version_1()
-            || asked_at_ms.is_some_and(|&at_ms| self.is_recent(at_ms, self.config.node_timeout_ms))
+        asked_at_ms.is_some_and(|&at_ms| self.is_recent(at_ms, self.config.node_timeout_ms))
     }
 
     /// Frees one address of a silent host for each service that cannot restart without one.

@@ -58,9 +58,6 @@ struct GroupLoad<'a> {
 impl Observation<'_> {
     /// Commits each change of a gateway's profile or liveness.
     pub(super) fn check_gateway_profiles(&self, decisions: &mut Vec<Decision>) {
-        if self.map.cluster.is_version_1() {
-            return;
-        }
         for (_, gateway) in self.map.cluster.iter_gateways() {
             let (incarnation, steering) = (gateway.peer.incarnation, &gateway.steering);
             let step = if self.is_gateway_reporting(gateway) {

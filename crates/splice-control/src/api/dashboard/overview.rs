@@ -7,9 +7,7 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use serde::{Deserialize, Serialize};
-use splice_api::{
-    ApiError, AuditEntry, AuditQuery, ErrorCode, Move, MoveQuery, Operation, Service, Status,
-};
+use splice_api::{ApiError, AuditEntry, AuditQuery, Move, MoveQuery, Operation, Service, Status};
 use splice_map::RouteMap;
 
 use crate::{
@@ -48,8 +46,7 @@ struct Overview {
     finished_moves: Vec<Move>,
     operations: Vec<Operation>,
     audit: Vec<AuditEntry>,
-    /// `None` while a control node runs release 0.1.0.
-    measurements: Option<Measurements>,
+    measurements: Measurements,
 }
 
 pub(super) async fn get_overview(
@@ -84,10 +81,7 @@ async fn read_overview(node: &Node, query: OverviewQuery) -> Result<Overview, Ap
             })
             .collect(),
     });
-    let measurements = match consensus.call_diagnostics(&request).await {
-        Err(error) if error.code == ErrorCode::Refused => None,
-        result => Some(Json::from_text(result?).decode()?),
-    };
+    let measurements = Json::from_text(consensus.call_diagnostics(&request).await?).decode()?;
     Ok(Overview { measurements, ..overview })
 }
 
@@ -116,7 +110,7 @@ fn build_overview(map: &RouteMap, status: Status, query: OverviewQuery) -> Overv
         }),
         operations: status.operations.iter().cloned().chain(finished_operations).collect(),
         audit: map.list_audit(&AuditQuery { since: None, limit: Some(MAX_AUDIT_ENTRIES) }),
-        measurements: None,
+        measurements: Measurements::default(),
         status,
     }
 }

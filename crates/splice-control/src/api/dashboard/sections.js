@@ -35,7 +35,7 @@ const markIfStale = (node, text) =>
   node.is_live || text == null ? text : createState("stale", `${text} (stale)`);
 
 function createLiveness(node, restriction) {
-  if (node.is_live == null || (node.is_live && node.load === null)) return "unknown";
+  if (node.is_live && node.load === null) return "unknown";
   if (!node.is_live) return createState("bad", "silent");
   return createState(restriction ? "warning" : "good", restriction || "live");
 }
@@ -51,10 +51,9 @@ function renderProblems(problems, serviceName) {
       isAboutService(problem) ? createServiceLink(problem.subject) : problem.subject || null,
     Problem: (problem) => problem.message,
   };
-  const emptyContent = problems ? createState("good", "None") : "Unknown: the leader runs 0.1.0";
-  const rows = (problems ?? []).filter(isShown);
+  const rows = problems.filter(isShown);
   getElement("problem-kinds").textContent = [...new Set(rows.map(columns.Kind))].join(", ");
-  renderTable("problems", rows, columns, emptyContent);
+  renderTable("problems", rows, columns, createState("good", "None"));
 }
 
 function renderClusterFigures(status) {
@@ -64,7 +63,7 @@ function renderClusterFigures(status) {
   const highlightIf = (isBad, value) => (isBad ? createState("bad", value) : value);
   const unavailableCount = status.unavailable_service_count;
   const unprotectedCount = status.unprotected_service_count;
-  const isQuorumReduced = status.problems?.some((problem) => problem.kind === "quorum_margin");
+  const isQuorumReduced = status.problems.some((problem) => problem.kind === "quorum_margin");
   renderFigures({
     Services: formatCount(status.service_count),
     Unavailable: highlightIf(unavailableCount > 0, formatCount(unavailableCount)),
@@ -80,7 +79,7 @@ function renderClusterFigures(status) {
 }
 
 function renderServiceFigures({ status, services: [service], measurements }) {
-  const load = measurements?.loads[0];
+  const load = measurements.loads[0];
   renderFigures({
     Host: service?.holder?.host ?? createState("bad", service ? "no holder" : "no such service"),
     Connections: formatCount(load?.connection_count),
@@ -91,7 +90,7 @@ function renderServiceFigures({ status, services: [service], measurements }) {
     Epoch: service?.epoch,
   });
   getElement("last-failure").textContent = service?.last_failure ?? "None";
-  const counts = new Map(Object.entries(measurements?.connection_counts ?? {}));
+  const counts = new Map(Object.entries(measurements.connection_counts));
   renderTable("connections", status.gateways.filter((gateway) => counts.has(gateway.name)), {
     Gateway: (gateway) => gateway.name,
     Connections: (gateway) => markIfStale(gateway, formatCount(counts.get(gateway.name))),
@@ -199,7 +198,7 @@ function renderFailovers(failovers) {
 }
 
 function renderServices({ services, match_count, page, page_count, measurements }) {
-  const loads = new Map(measurements?.loads.map((load) => [load.service, load]));
+  const loads = new Map(measurements.loads.map((load) => [load.service, load]));
   getElement("page").textContent =
     `${formatCount(match_count)} found, page ${page + 1} of ${page_count}`;
   Object.assign(getElement("previous-page"), { value: page - 1, disabled: page === 0 });
@@ -230,7 +229,7 @@ export function renderOverview(overview, serviceName) {
   renderOperations(operations);
   renderServices(overview);
   renderFailovers(status.failovers.filter(({ service }) => !serviceName || service === serviceName));
-  const stallsUs = measurements?.gateway_stalls_us ?? [];
+  const stallsUs = measurements.gateway_stalls_us;
   renderMoves(
     status.moves.filter((move) => !serviceName || move.service === serviceName),
     finished_moves.map((move, index) => ({ ...move, gatewayStallUs: stallsUs[index] })),
@@ -240,7 +239,7 @@ export function renderOverview(overview, serviceName) {
     "Last 5 minutes": (reset) => formatCount(reset.five_minute_count),
     "Last hour": (reset) => formatCount(reset.hour_count),
   };
-  renderTable("resets", measurements?.resets ?? [], resetColumns, measurements ? "None" : "Unknown");
+  renderTable("resets", measurements.resets, resetColumns, "None");
   renderTable("audit", audit.reverse(), {
     Time: (entry) => formatTime(entry.committed_at_ms),
     Version: (entry) => entry.version,
