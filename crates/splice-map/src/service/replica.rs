@@ -332,7 +332,9 @@ impl ServiceRecord {
     /// Removes the replica of a record from a backup. The lost cluster may have dropped it, so its
     /// checkpoints may be old. The holder learns of the drop once it is verified.
     pub fn forget_replica(&mut self) {
-        let replica_id = self.get_replica().map(InstanceRecord::id);
+        // The adopted route may be later than the backup, and name its replica as the holder.
+        let replica_id =
+            self.get_replica().map(InstanceRecord::id).filter(|&id| !self.is_holder(id));
         self.instances.retain(|instance| Some(instance.id()) != replica_id);
         let failover_count = self.replication.failover_count;
         *self.replication = Replication { failover_count, ..Replication::default() };

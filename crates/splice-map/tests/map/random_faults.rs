@@ -7,7 +7,7 @@ use splice_api::*;
 use splice_map::{Command, RouteMap, SchedulerConfig};
 use splice_proto::{
     id::{Epoch, Generation, InstanceId, MapVersion, MoveId, ServiceId},
-    route::Route,
+    route::{Placement, Route},
 };
 
 use crate::fleet::*;
@@ -16,6 +16,17 @@ const HOSTS: [&str; 3] = ["h0", "h1", "h2"];
 const GATEWAYS: [&str; 2] = ["g0", "g1"];
 const SERVICE_COUNT: usize = 3;
 const SPARE_ADDRESS_COUNT: u64 = 4;
+
+/// A fault of a node that the checker must detect.
+#[derive(Clone, Copy, PartialEq)]
+enum SeededBug {
+    /// Gateway `g1` confirms versions without dropping old generations.
+    FalseConfirmation,
+    /// A holder opens its gate once its view lacks the replica, also after a promotion.
+    GateOpensWithoutDrop,
+    /// A holder opens its gate when it requests the drop.
+    GateOpensOnRequest,
+}
 
 /// What a process has really done, which the map learns late or never.
 struct Process {
@@ -26,6 +37,10 @@ struct Process {
     /// The highest epoch at which it has activated, released or aborted.
     decided_epoch: Epoch,
     has_exited: bool,
+    /// The replica without whose acknowledgement it releases no output.
+    gating_replica: Option<Placement>,
+    /// It was launched as a replica, and has not reported its activation.
+    is_replica: bool,
 }
 
 #[derive(Default)]
@@ -40,12 +55,12 @@ struct Simulation {
     processes: BTreeMap<InstanceId, Process>,
     gateways: BTreeMap<&'static str, GatewayState>,
     reports_in_flight: Vec<Command>,
-    /// A seeded bug: gateway `g1` confirms versions without dropping old generations.
-    has_false_confirmations: bool,
+    has_replicas: bool,
+    seeded_bug: Option<SeededBug>,
 }
 
 impl Simulation {
-    fn new(seed: u64, has_false_confirmations: bool) -> Self {
+    fn new(seed: u64, has_replicas: bool, seeded_bug: Option<SeededBug>) -> Self {
         let config = SchedulerConfig {
             node_timeout_ms: 200,
             holder_timeout_ms: 200,
@@ -61,10 +76,11 @@ impl Simulation {
         fleet.replica = RouteMap::decode_snapshot(&fleet.map.encode_snapshot()).ok();
         let (processes, gateways, reports_in_flight) = Default::default();
         let random = ChaCha8Rng::seed_from_u64(seed);
-        Self { fleet, random, processes, gateways, reports_in_flight, has_false_confirmations }
+        Self { fleet, random, processes, gateways, reports_in_flight, has_replicas, seeded_bug }
     }
 
-    fn run(mut self) -> Result<(), String> {
+    /// Returns the number of failovers.
+    fn run(mut self) -> Result<u64, String> {
         for _ in 0..400 {
             self.inject_event();
             self.step()?;
@@ -73,16 +89,18 @@ impl Simulation {
         for _ in 0..5_000 {
             self.step()?;
             let status = self.fleet.get_status();
-            let free_count =
-                SERVICE_COUNT as u64 + SPARE_ADDRESS_COUNT - u64::from(status.service_count);
+            let free_count = SERVICE_COUNT as u64 + SPARE_ADDRESS_COUNT
+                - u64::from(status.service_count + status.replicated_service_count);
             let active_count = self.iter_active_processes().count();
             if status.moves.is_empty()
                 && status.unavailable_service_count == 0
+                && status.unprotected_service_count == 0
                 && status.hosts[0].free_address_count == free_count
                 && active_count == status.service_count as usize
             {
                 let replica = self.fleet.replica.unwrap().encode_snapshot();
-                return require(replica == self.fleet.map.encode_snapshot(), "replicas diverged");
+                require(replica == self.fleet.map.encode_snapshot(), "replicas diverged")?;
+                return Ok(status.failover_count);
             }
         }
         Err(format!("no recovery after the faults ended: {:#?}", self.fleet.get_status()))
@@ -93,7 +111,17 @@ impl Simulation {
         let name = format!("s{index}");
         let command = match self.random.random_range(0..100) {
             0..10 => {
-                Command::CreateService(build_spec(&name, &format!("tcp://0.0.0.0:{}", index + 1)))
+                let spec = build_spec(&name, &format!("tcp://0.0.0.0:{}", index + 1));
+                Command::CreateService(ServiceSpec { replicas: self.has_replicas.into(), ..spec })
+            }
+            // Each move drops the replica, so frequent ones would leave none in sync.
+            10..25 if self.has_replicas => return self.suspect_peer(),
+            43 if self.has_replicas => {
+                let replicas = Some(self.random.random_bool(0.8).into());
+                Command::UpdateService {
+                    name,
+                    update: ServiceUpdate { replicas, ..Default::default() },
+                }
             }
             10..20 => Command::RequestMove(build_move(&name)),
             20..27 => Command::RequestMove(build_readdress(&name)),
@@ -123,6 +151,59 @@ impl Simulation {
                 &AgentInstance { directive: Directive::Stop, ..instance.clone() },
             );
         }
+    }
+
+    /// Lets a holder or its replica suspect the other, which may well be alive.
+    fn suspect_peer(&mut self) {
+        let holders = self.iter_active_processes();
+        let pairs: Vec<_> =
+            holders.filter_map(|(&id, it)| Some((id, it.gating_replica?))).collect();
+        let Some(&(holder_id, Placement { instance_id, epoch, .. })) =
+            pairs.choose(&mut self.random)
+        else {
+            return;
+        };
+        if self.random.random_bool(0.5) {
+            return self.send_report(instance_id, InstanceReport::HolderLost { epoch });
+        }
+        self.send_report(
+            holder_id,
+            InstanceReport::ReplicaLost { epoch, reason: "timeout".into() },
+        );
+        if self.seeded_bug == Some(SeededBug::GateOpensOnRequest) {
+            self.processes.get_mut(&holder_id).unwrap().gating_replica = None;
+        }
+    }
+
+    /// Opens or closes the gate of a holder, and answers what control asks about replicas.
+    fn step_replication(&mut self, instance_id: InstanceId, view: &InstanceView) {
+        let holder = view.route.as_ref().and_then(|route| route.holder);
+        let is_holder = holder.is_some_and(|holder| holder.instance_id == instance_id);
+        let process = self.processes.get_mut(&instance_id).unwrap();
+        if process.has_exited {
+            return;
+        }
+        process.gating_replica.take_if(|replica| match self.seeded_bug {
+            Some(SeededBug::GateOpensWithoutDrop) => view.replica != Some(*replica),
+            _ => is_holder && view.dropped_replica_epoch >= replica.epoch,
+        });
+        let mut reports = Vec::new();
+        if let Some(epoch) = process.active_epoch.filter(|_| is_holder) {
+            if let Some(replica) = view.replica.filter(|_| process.gating_replica.is_none()) {
+                process.gating_replica = Some(replica);
+                reports.push(InstanceReport::ReplicaInSync { epoch: replica.epoch });
+            }
+            reports.extend(
+                std::mem::take(&mut process.is_replica).then_some(InstanceReport::Active { epoch }),
+            );
+        }
+        reports.extend(
+            view.should_report_replica_support
+                .then_some(InstanceReport::ReplicaSupport { refusal: None }),
+        );
+        reports
+            .extend(view.replica_query.map(|query| InstanceReport::ReplicaQueryAnswered { query }));
+        reports.into_iter().for_each(|report| self.send_report(instance_id, report));
     }
 
     fn step(&mut self) -> Result<(), String> {
@@ -162,10 +243,14 @@ impl Simulation {
             WatchEvent::Keepalive { .. } => (gateway.routes.clone(), GatewayView::default()),
         };
         gateway.version = Some(applied_version);
-        let load = GatewayHeartbeat { applied_version, ..GatewayHeartbeat::default() };
+        let load = GatewayHeartbeat {
+            applied_version,
+            supports_replicas: true,
+            ..GatewayHeartbeat::default()
+        };
         self.fleet.gateway_loads.insert(name.to_owned(), load);
 
-        let is_faulty = self.has_false_confirmations && name == "g1";
+        let is_faulty = self.seeded_bug == Some(SeededBug::FalseConfirmation) && name == "g1";
         routes.retain(|service_id, _| !view.removed_services.contains(service_id));
         for GatewayService { route, .. } in view.services {
             let get_order =
@@ -186,15 +271,22 @@ impl Simulation {
     fn step_instance(&mut self, host: &str, instance: &AgentInstance) {
         let instance_id = instance.instance_id;
         let view = self.fleet.get_instance_view(instance_id);
-        let route = view.route.unwrap();
+        let route = view.route.clone().unwrap();
         let process = self.processes.entry(instance_id).or_insert(Process {
             service_id: route.service_id,
             generation: route.generation,
             active_epoch: None,
             decided_epoch: Epoch(0),
             has_exited: false,
+            gating_replica: None,
+            is_replica: self.fleet.map.get_launch(host, instance_id).is_ok_and(|it| it.is_replica),
         });
-        if let Some(report) = get_agent_report(instance) {
+        let holder = route.holder.filter(|holder| holder.instance_id == instance_id);
+        // An instance may see its view some steps before its agent stops it.
+        let is_deposed = instance.directive == Directive::Stop && process.gating_replica.is_some();
+        if let Some(report) =
+            get_agent_report(instance).filter(|_| !is_deposed || self.random.random_bool(0.3))
+        {
             process.has_exited |= matches!(report, AgentReport::Exited { .. });
             let command = Command::AgentReports { host: host.to_owned(), reports: vec![report] };
             self.reports_in_flight.push(command);
@@ -202,11 +294,12 @@ impl Simulation {
         if process.has_exited {
             return;
         }
-        let holder = route.holder.filter(|holder| holder.instance_id == instance_id);
         if let Some(holder) = holder.filter(|holder| holder.epoch > process.decided_epoch) {
             (process.active_epoch, process.decided_epoch) = (Some(holder.epoch), holder.epoch);
         }
-        let report = match (instance.pid, process.active_epoch, view.activity_query) {
+        let active_epoch = process.active_epoch;
+        self.step_replication(instance_id, &view);
+        let report = match (instance.pid, active_epoch, view.activity_query) {
             (None, ..) => InstanceReport::Ready { pid: 1 },
             (_, Some(epoch), _) if holder.is_none() => InstanceReport::Active { epoch },
             (_, None, Some(query)) => InstanceReport::Inactive { query },
@@ -248,14 +341,21 @@ impl Simulation {
         self.processes.iter().filter(|(_, found)| found.active_epoch.is_some() && !found.has_exited)
     }
 
-    /// No gateway reaches an active process while another of its generation, or a later one, is
-    /// active too.
+    /// Returns whether a replica that has activated holds back the output of `process` forever.
+    fn is_deposed(&self, process: &Process) -> bool {
+        let replica = process.gating_replica.and_then(|it| self.processes.get(&it.instance_id));
+        replica.is_some_and(|replica| replica.decided_epoch > Epoch(0))
+    }
+
+    /// No gateway gets output from an active process while another of its generation, or a later
+    /// one, can send output too.
     fn check_single_holder(&self) -> Result<(), String> {
-        self.iter_active_processes().try_for_each(|(id, process)| {
+        let iter_holders = || self.iter_active_processes().filter(|(_, it)| !self.is_deposed(it));
+        iter_holders().try_for_each(|(id, process)| {
             let mut routes =
                 self.gateways.values().filter_map(|found| found.routes.get(&process.service_id));
             let is_reachable = routes.any(|route| route.generation == process.generation);
-            let has_successor = self.iter_active_processes().any(|(other_id, other)| {
+            let has_successor = iter_holders().any(|(other_id, other)| {
                 other_id != id
                     && other.service_id == process.service_id
                     && other.generation >= process.generation
@@ -269,17 +369,33 @@ fn require(condition: bool, violation: &str) -> Result<(), String> {
     if condition { Ok(()) } else { Err(violation.to_owned()) }
 }
 
-/// `SPLICE_MAP_SEEDS` sets the number of seeds.
-#[test]
-fn invariants_hold_and_the_fleet_recovers() {
+/// Returns the number of failovers. `SPLICE_MAP_SEEDS` sets the number of seeds.
+fn run_seeds(has_replicas: bool) -> u64 {
     let seed_count = std::env::var("SPLICE_MAP_SEEDS").map_or(200, |count| count.parse().unwrap());
-    for seed in 0..seed_count {
-        Simulation::new(seed, false).run().unwrap_or_else(|error| panic!("seed {seed}: {error}"));
-    }
+    let run_seed = |seed| {
+        let result = Simulation::new(seed, has_replicas, None).run();
+        result.unwrap_or_else(|error| panic!("seed {seed}: {error}"))
+    };
+    (0..seed_count).map(run_seed).sum()
 }
 
 #[test]
-fn checker_detects_a_false_fence_confirmation() {
-    let violation = (0..200).find_map(|seed| Simulation::new(seed, true).run().err());
-    assert_contains(violation, "two instances hold one service");
+fn invariants_hold_and_the_fleet_recovers() {
+    assert_eq!(run_seeds(false), 0);
+}
+
+#[test]
+fn invariants_hold_and_every_replica_is_rebuilt() {
+    let failover_count = run_seeds(true);
+    assert!(failover_count > 500, "only {failover_count} failovers");
+}
+
+#[test]
+fn checker_detects_each_seeded_bug() {
+    use SeededBug::*;
+    for bug in [FalseConfirmation, GateOpensWithoutDrop, GateOpensOnRequest] {
+        let run_seed = |seed| Simulation::new(seed, bug != FalseConfirmation, Some(bug)).run();
+        let violation = (0..200).find_map(|seed| run_seed(seed).err());
+        assert_contains(violation, "two instances hold one service");
+    }
 }

@@ -4,7 +4,7 @@ use splice_api::*;
 use splice_map::{Command, FormatVersion, SchedulerConfig};
 use splice_proto::{id::InstanceId, route::Placement};
 
-use crate::fleet::*;
+use crate::{fleet::*, restore::start_restore_with};
 
 fn build_replicated_spec(index: usize) -> ServiceSpec {
     let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
@@ -275,6 +275,20 @@ fn restore_promotes_no_replica_and_opens_the_gate_only_for_a_verified_holder() {
     assert!(fleet.get_instance_view(holder_id).dropped_replica_epoch >= replica.epoch);
     run_until_protected(&mut fleet);
     assert_eq!(get_pair(&fleet, "s0").0, holder_id);
+}
+
+#[test]
+fn restore_adopts_a_holder_that_was_the_replica_in_the_backup() {
+    let mut fleet = create_fleet();
+    let backup = fleet.map.encode_snapshot();
+    let (_, replica) = get_pair(&fleet, "s0");
+    promote_replica(&mut fleet, replica);
+    run_until_protected(&mut fleet);
+    start_restore_with(&mut fleet, backup, |_| true);
+    fleet.finish_restore();
+    fleet.report(replica.instance_id, InstanceReport::Active { epoch: replica.epoch });
+    run_until_protected(&mut fleet);
+    assert_eq!((get_pair(&fleet, "s0").0, fleet.count_takeovers()), (replica.instance_id, 0));
 }
 
 #[test]
