@@ -8,7 +8,7 @@ from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
 from chat_servers import create_chat_service
-from cluster import Cluster
+from cluster import Cluster, wait_until
 from sidecar_commands import build_node_command
 
 TIMEOUT_S = 30
@@ -29,6 +29,9 @@ def test_blocker_is_reported_and_only_it_is_closed_by_force(cluster: Cluster) ->
     cause = 'a listener of "message" on the WebSocket of'
     with connect(url, proxy=None) as blocker, connect(url, proxy=None) as other:
         assert send_command(blocker, "block") == "blocking"
+        wait_until(
+            lambda: cause in cluster.run_command("status", check=False).stdout, "the blocker"
+        )
         assert cause in cluster.run_command("move", "blocked", check=False).stderr
         assert send_command(blocker, "count") == "count 1"
 

@@ -77,14 +77,32 @@ test("a timer that the target lacks refuses moves, and a forced one closes its c
   assert.deepEqual([subscriber.closeCode, other.isClosed], [1012, false]);
 });
 
-test("the timer of a connection listener keeps its deadline, and fires once", async () => {
-  const tester = await listenWith((socket) => void setTimeout(() => socket.send("fired"), 600));
+test("the interval of a connection listener keeps its deadline, and stays cleared", async () => {
+  const tester = await listenWith((socket) => {
+    const timer = setInterval(() => {
+      clearInterval(timer);
+      socket.send("fired");
+    }, 600);
+  });
   const client = await sendMessages(tester);
-  // Each move would start it anew, so that it never fired.
-  while (client.takeMessages().length === 0) await sleep(50).then(() => tester.moveService());
-  await sleep(700);
-  await tester.moveService();
-  assert.deepEqual([client.takeMessages(), tester.refusals], [[], []]);
+  // If each move started it anew, it would never fire.
+  for (let index = 0; index < 30; index++) await sleep(50).then(() => tester.moveService());
+  assert.deepEqual([client.takeMessages(), tester.refusals], [["fired"], []]);
+});
+
+test("a property that was deleted from the state stays deleted", async () => {
+  const tester = await startTester((sockets) => {
+    const state: { prize?: string } = { prize: "gold" };
+    sockets.on("connection", (socket) =>
+      socket.on("message", () => {
+        socket.send(`${state.prize}`);
+        delete state.prize;
+      }),
+    );
+    return { state };
+  });
+  const client = await sendMessages(tester, "", "", "");
+  assert.deepEqual(client.takeMessages(), ["gold", "undefined", "undefined"]);
 });
 
 test("a loop that outlives its client blocks no move", async () => {

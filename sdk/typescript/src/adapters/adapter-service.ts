@@ -65,6 +65,8 @@ interface Snapshot<Connections> extends RecoveryRecord {
   state: object;
   restartedRequests: RequestEvent[];
   connections: Connections;
+  /** The initial properties of `state` that the application has deleted. */
+  deletedKeys?: string[];
   hookValue?: [unknown];
   movableTimers?: TimersRecord;
   windows?: WindowRecord[];
@@ -81,6 +83,7 @@ export abstract class AdapterService<Connections> implements Service {
   #parts?: Parts;
   #timers: Timers<Record<string, never>>;
   #callbackTimeoutMs: number;
+  #initialKeys: string[];
   #isForced = false;
   /** The connections whose part had a value that cannot move. */
   #uncopiedKeys = new Set<number>();
@@ -109,6 +112,7 @@ export abstract class AdapterService<Connections> implements Service {
       refusesReplicas: true,
     };
     this.#callbackTimeoutMs = callbackTimeoutMs;
+    this.#initialKeys = Object.keys(state);
     this.output = new Output(context);
     this.work = new PendingWork(context.state);
     this.#gate = new MoveGate(this.work, callbackTimeoutMs, !context.state.isInTestKit);
@@ -194,6 +198,7 @@ export abstract class AdapterService<Connections> implements Service {
       version: SNAPSHOT_VERSION,
       hookValue: snapshot && [await snapshot.call(this.options)],
       state,
+      deletedKeys: this.#initialKeys.filter((key) => !Object.hasOwn(state, key)),
       restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
       programKey: PROGRAM_KEY,
@@ -214,6 +219,7 @@ export abstract class AdapterService<Connections> implements Service {
     const { state = {}, restore } = this.options;
     if (hookValue && !restore) throw new MoveRefusedError("the target lacks the option restore");
     Object.assign(state, snapshot.state);
+    for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
     const recovery = new Recovery(this.work, snapshot);

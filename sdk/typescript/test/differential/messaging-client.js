@@ -42,6 +42,11 @@ for (let index = 0; index < STEP_COUNT; index++) {
       answers.add(`${await ann.emitWithAck("list users").catch(String)}`);
     }
   })();
+  // A server awaits as many answers as this reports, so a move must never change it.
+  const serverCounts = new Set();
+  const samplers = Array.from({ length: 4 }, async () => {
+    while (isMoving) serverCounts.add(await peer.of("/").adapter.serverCount());
+  });
   const count = await runStep(
     (content) => ann.emit("private message", { content, to: "user-2" }),
     (content) => bob.emit("private message", { content, to: "remote" }),
@@ -52,8 +57,8 @@ for (let index = 0; index < STEP_COUNT; index++) {
     (number) => player.emit("play", number),
   );
   isMoving = false;
-  await queries;
-  recordValues("fetchSockets", [...answers]);
+  await Promise.all([queries, ...samplers]);
+  recordValues("fetchSockets", [...answers], "servers", [...serverCounts]);
   for (const [name, socket] of Object.entries({ ann, bob, carol })) {
     await recordSequence(`messages to ${name}`, socket.received["private message"], count);
     await recordSequence(`announcements to ${name}`, socket.received.announcement, count);

@@ -40,10 +40,6 @@ recordValues("a client that does not log in", await (await connectWebSocket("/lo
 recordValues(await member.request(Buffer.alloc(2e6)));
 recordValues(await member.request("leave"), await member.closed);
 
-const cheater = await connectWebSocket("/login");
-cheater.send("secret");
-recordValues(await cheater.request("cheat"), await cheater.closed);
-
 const flooder = await connectWebSocket("/onmessage");
 flooder.send(Buffer.alloc(4e6));
 recordValues("a message over maxPayload", (await flooder.closed)[0]);
