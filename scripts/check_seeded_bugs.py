@@ -299,6 +299,42 @@ BUGS = [
         "P[29]",
         ("--replicas",),
     ),
+    Bug(
+        "write new output ahead of a client's backlog",
+        "splice-gateway-core/src/relay/mod.rs",
+        "if self.backlog.is_none() && !staged.is_empty() {",
+        "if (IS_ENABLED || self.backlog.is_none()) && !staged.is_empty() {",
+        "P2",
+    ),
+    Bug(
+        "pass on output that follows an HTTP response",
+        "splice-gateway-core/src/http/exchange.rs",
+        "data.split_off(..body_len)",
+        "data.split_off(..if IS_ENABLED { data.len() } else { body_len })",
+        "P1",
+    ),
+    Bug(
+        "lose a chunk of a backlog in an upgrade",
+        "splice-gateway-core/src/relay/transfer.rs",
+        "it.list_chunks()",
+        "it.list_chunks().skip(IS_ENABLED.into())",
+        "P2",
+    ),
+    Bug(
+        "confirm a version that a predecessor has not applied",
+        "splice-gateway-core/src/upgrade/processes.rs",
+        "heartbeat.applied_version = self.limit_version(heartbeat.applied_version);",
+        """let version = self.limit_version(heartbeat.applied_version);
+        if !IS_ENABLED { heartbeat.applied_version = version; }""",
+        "P1",
+    ),
+    Bug(
+        "ignore a commit that is queued at the timeout",
+        "splice-gateway-core/src/upgrade/predecessor.rs",
+        "Input::Reply(Reply::Commit)) =>",
+        "Input::Reply(Reply::Commit)) if !(IS_ENABLED && self.step == Step::Cancelled) =>",
+        "P2",
+    ),
 ]
 
 

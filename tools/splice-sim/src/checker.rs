@@ -34,6 +34,10 @@ pub struct Connection {
     pub generation: Generation,
     /// Its gateway crashed, or one side aborted it on purpose.
     pub is_reset_planned: bool,
+    /// What the service sends first, if the connection is an HTTP exchange.
+    pub response_head: Vec<u8>,
+    /// It is a QUIC connection whose stream has the next index. Only its client ends it.
+    pub has_stream: bool,
     directions: [Direction; 2],
     /// The client's byte count when a later generation became active.
     fence_offset: Option<usize>,
@@ -93,6 +97,8 @@ impl Checker {
             service_id,
             generation: Generation(0),
             is_reset_planned: false,
+            response_head: Vec::new(),
+            has_stream: false,
             directions: Default::default(),
             fence_offset: None,
         });

@@ -96,6 +96,11 @@ mod tests {
             "reclaimed addresses",
             "clean ends",
             "datagrams",
+            "upgrades",
+            "failed upgrades",
+            "HTTP exchanges",
+            "HTTP error statuses",
+            "finished QUIC streams",
             "resets",
         ] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");

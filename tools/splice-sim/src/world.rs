@@ -10,6 +10,7 @@ use splice_proto::id::{Generation, InstanceId, ServiceId};
 
 use crate::{
     agent::Agent,
+    clients::HTTP_ADDRESS,
     environment::{Coverage, Environment, Options},
     failover,
     fault::Health,
@@ -48,6 +49,10 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         if options.has_route_changes && world.environment.draw_bool(0.04) {
             world.change_routes();
         }
+        if world.environment.draw_bool(0.015) {
+            let index = world.environment.draw_index(world.gateways.len());
+            world.gateways[index].start_upgrade(&mut world.environment);
+        }
         if world.environment.draw_bool(fault_probability) {
             world.inject_fault();
         }
@@ -69,7 +74,8 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         let is_on_time = world.environment.now_ms < deadline_ms;
         assert!(
             is_on_time,
-            "P7: no recovery; unfinished moves: {:?}",
+            "P7: no recovery; clients: {:?}; unfinished moves: {:?}",
+            world.gateways.iter().map(Gateway::describe_clients).collect::<Vec<_>>(),
             world.list_unfinished_moves()
         );
         if has_lost_host {
@@ -87,7 +93,12 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
 pub fn build_service_spec(index: usize, options: Options) -> ServiceSpec {
     ServiceSpec {
         name: format!("service{index}"),
-        listen: vec![format!("tcp://127.0.0.1:{}", 80 + index).parse().expect("valid URL")],
+        listen: [
+            format!("tcp://127.0.0.1:{}", 80 + index),
+            format!("ws://{HTTP_ADDRESS}/service{index}"),
+        ]
+        .map(|url| url.parse().expect("valid URL"))
+        .into(),
         command: vec!["simulated".into()],
         replicas: options.has_replicas.into(),
         ..ServiceSpec::default()
@@ -121,7 +132,7 @@ impl World {
             environment.commit_command(command).expect("the set-up is valid");
         }
         let gateways = (0..=environment.draw_index(3))
-            .map(|index| Gateway::new(format!("gateway{index}"), &environment))
+            .map(|index| Gateway::new(format!("gateway{index}"), &mut environment))
             .collect();
         let (instances, disturbed_services, loss_oracle) = Default::default();
         Self { environment, gateways, agents, instances, disturbed_services, loss_oracle }

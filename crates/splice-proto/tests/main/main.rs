@@ -7,4 +7,5 @@ mod handover;
 mod overhead;
 mod refusals;
 mod resume;
+mod upgrade;
 mod versions;

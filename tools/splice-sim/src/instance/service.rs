@@ -117,10 +117,15 @@ impl RandomService {
         }
         if environment.draw_bool(0.05) {
             let data = environment.draw_payload(usize::MAX);
-            context.broadcast(self.endpoints.keys().copied().map(StreamId), &data);
-            for endpoint in
-                self.endpoints.values().filter(|it| !(it.is_multiplexed || it.has_sent_end))
-            {
+            let has_sent_head = |(_, endpoint): &(&u64, &Endpoint)| {
+                let connection = &mut environment.checker.connections[endpoint.connection_index];
+                connection.direction_from(Side::Service).sent.len()
+                    >= connection.response_head.len()
+            };
+            let (ids, endpoints): (Vec<u64>, Vec<&Endpoint>) =
+                self.endpoints.iter().filter(has_sent_head).unzip();
+            context.broadcast(ids.into_iter().map(StreamId), &data);
+            for endpoint in endpoints.iter().filter(|it| !(it.is_multiplexed || it.has_sent_end)) {
                 let connection = &mut environment.checker.connections[endpoint.connection_index];
                 connection.direction_from(Side::Service).sent.extend_from_slice(&data);
             }
@@ -136,9 +141,12 @@ impl RandomService {
     }
 
     fn add_endpoint(&mut self, context: &mut Context, id: u64, client: Option<ClientInfo>) {
+        let is_substream =
+            context.stream_info(StreamId(id)).is_some_and(|it| it.connection.is_some());
         self.endpoints.extend(client.map(|client| {
-            let connection_index = client.client_address.port().into();
-            let is_multiplexed = client.protocol.is_multiplexed();
+            let connection_index =
+                usize::from(client.client_address.port()) + usize::from(is_substream);
+            let is_multiplexed = client.protocol.is_multiplexed() && !is_substream;
             (id, Endpoint { connection_index, is_multiplexed, ..Endpoint::default() })
         }));
         context.mark_dirty(id);
@@ -151,10 +159,15 @@ impl Endpoint {
         let action = environment.draw_index(if environment.is_draining { 4 } else { 200 });
         let can_send = !self.has_sent_end && context.backlog_bytes(StreamId(id)) <= 2000;
         let max_bytes = if self.is_multiplexed { 100 } else { usize::MAX };
-        let data = (can_send && action >= 170).then(|| environment.draw_payload(max_bytes));
+        let mut data = (can_send && action >= 170).then(|| environment.draw_payload(max_bytes));
         let connection = &mut environment.checker.connections[self.connection_index];
-        let direction = connection.direction_from(Side::Service);
+        let offset = connection.direction_from(Side::Service).sent.len();
+        let head = connection.response_head.iter().skip(offset);
+        data.iter_mut().flatten().zip(head).for_each(|(byte, head_byte)| *byte = *head_byte);
+        let (has_stream, direction) =
+            (connection.has_stream, connection.direction_from(Side::Service));
         match (action, data) {
+            _ if has_stream => {}
             (_, Some(data)) if self.is_multiplexed => {
                 direction
                     .datagrams
@@ -316,7 +329,10 @@ fn check_event(
         ClientEvent::Close(CloseReason::Finished) => connection.check_end(Side::Client),
         ClientEvent::Close(reason) => {
             let is_allowed = reason == CloseReason::GatewayLost && environment.has_short_timeouts;
-            assert!(is_allowed || connection.is_reset_planned, "P2: unplanned reset: {reason:?}");
+            assert!(
+                is_allowed || connection.is_reset_planned,
+                "P2: unplanned reset: {reason:?} of {endpoint:?}"
+            );
             environment.count_event("resets");
         }
     }

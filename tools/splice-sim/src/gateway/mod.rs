@@ -1,0 +1,182 @@
+//! A gateway: the production core on simulated sockets, in one or more processes.
+
+mod leg;
+mod process;
+mod upgrade;
+mod worker;
+
+use std::time::Duration;
+
+use process::Process;
+use splice_api::GatewayRegistration;
+use splice_gateway_core::{
+    RefusalRelay,
+    upgrade::{ProcessSummary, ProcessTable},
+};
+use splice_map::Command;
+use splice_proto::{frame::Message, id::Incarnation};
+use upgrade::Upgrade;
+
+use crate::{
+    clients::Clients, control::Watch, environment::Environment, fault::Health, network::Socket,
+};
+
+pub struct Gateway {
+    pub health: Health,
+    name: String,
+    boot_id: u64,
+    incarnation: Incarnation,
+    /// The newest is last. The others serve their remaining QUIC clients.
+    processes: Vec<Process>,
+    predecessors: ProcessTable,
+    upgrade: Option<Upgrade>,
+    clients: Clients,
+    relays: Vec<(RefusalRelay, Socket)>,
+    relayed_at_ms: u64,
+}
+
+impl Gateway {
+    pub fn new(name: String, environment: &mut Environment) -> Self {
+        Self {
+            health: Health::default(),
+            boot_id: environment.now_ms,
+            incarnation: Incarnation(0),
+            processes: vec![Process::new(&name, 0, environment.now_ms, environment)],
+            name,
+            predecessors: ProcessTable::default(),
+            upgrade: None,
+            clients: Clients::default(),
+            relays: Vec::new(),
+            relayed_at_ms: 0,
+        }
+    }
+
+    pub fn restart_process(&mut self, environment: &mut Environment) {
+        self.clients.plan_resets(environment);
+        *self = Self::new(self.name.clone(), environment);
+    }
+
+    /// Returns whether every connection has ended, and all memory is back in the budget.
+    pub fn is_drained(&self, service_count: usize) -> bool {
+        let [process] = &self.processes[..] else { return false };
+        self.clients.is_drained(service_count) && process.settings.budget.used() == 0
+    }
+
+    pub fn describe_clients(&self) -> String {
+        let used_bytes = Vec::from_iter(self.processes.iter().map(|it| it.settings.budget.used()));
+        format!("budgets {used_bytes:?}, {:?}", self.clients)
+    }
+
+    pub fn run_step(&mut self, environment: &mut Environment) {
+        self.advance_upgrade(environment);
+        if environment.can_reach_control(&self.health) {
+            self.exchange_with_control(environment);
+        }
+        if self.health.data_cut_until_ms <= environment.now_ms {
+            self.relay_refusals(environment);
+        }
+        let process = self.processes.last_mut().expect("a gateway has a process");
+        let is_accepting = process.workers.iter().all(|worker| !worker.is_frozen);
+        for client in self.clients.run_step(
+            is_accepting,
+            &process.directory,
+            &process.http_budget,
+            environment,
+        ) {
+            process.add_client(client, environment);
+        }
+        for process in &mut self.processes {
+            process.run_step(&self.health, environment);
+        }
+        self.health.should_break_links = false;
+        self.apply_reports(environment);
+    }
+
+    fn exchange_with_control(&mut self, environment: &mut Environment) {
+        let (newest, earlier) = self.processes.split_last_mut().expect("a gateway has a process");
+        for process in earlier
+            .iter_mut()
+            .filter(|it| environment.is_draining || it.control_cut_until_ms <= environment.now_ms)
+        {
+            process.follow_map(self.incarnation, environment);
+        }
+        // A process applies no change between its offer and the end of the upgrade.
+        if self.upgrade.is_none()
+            && (self.incarnation == Incarnation(0)
+                || !newest.follow_map(self.incarnation, environment))
+        {
+            return self.register_process(environment);
+        }
+        let mut heartbeat = newest.build_heartbeat(self.incarnation, environment);
+        self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
+        environment.control.scheduler.record_gateway_heartbeat(
+            &self.name,
+            heartbeat,
+            environment.now_ms,
+        );
+    }
+
+    fn register_process(&mut self, environment: &mut Environment) {
+        if self.incarnation > Incarnation(0) {
+            environment.count_event("expired gateway registrations");
+        }
+        let registration = GatewayRegistration { lock_id: Some(1), ..Default::default() };
+        let command = Command::RegisterGateway { name: self.name.clone(), registration };
+        environment.commit_command(command).expect("the registration is valid");
+        self.incarnation = Incarnation(environment.control.map.version().0);
+        self.processes.iter_mut().for_each(|process| process.watch = Watch::new());
+    }
+
+    /// Passes on the reports of the earlier processes, and ends those that have no work left.
+    fn apply_reports(&mut self, environment: &mut Environment) {
+        if self.upgrade.is_some() {
+            return;
+        }
+        let newest_index = self.processes.last().map(|process| process.index);
+        self.processes.retain_mut(|process| {
+            if Some(process.index) == newest_index || environment.draw_bool(0.3) {
+                return true;
+            }
+            self.predecessors.record_status(process.index, process.get_status());
+            let heartbeat = process.build_heartbeat(self.incarnation, environment);
+            let summary = ProcessSummary { heartbeat, ..ProcessSummary::default() };
+            self.predecessors.record_summary(process.index, summary, environment.now());
+            let should_exit = process.poll_exit(environment);
+            if should_exit {
+                self.predecessors.remove_process(process.index);
+            }
+            !should_exit
+        });
+    }
+
+    fn relay_refusals(&mut self, environment: &mut Environment) {
+        let process = self.processes.last_mut().expect("a gateway has a process");
+        let elapsed = Duration::from_millis(environment.now_ms - self.relayed_at_ms);
+        self.relays.retain_mut(|(relay, socket)| {
+            let is_open =
+                socket.receive_bytes(environment) && elapsed < process.settings.link_timeout;
+            let is_answered = Message::decode(&socket.input).is_ok_and(|answer| answer.is_some());
+            if is_answered {
+                process.services.fences.confirm_relay(relay);
+                environment.count_event("relayed refusals");
+            }
+            is_open && !is_answered
+        });
+        if !self.relays.is_empty() || elapsed < Duration::from_millis(250) {
+            return;
+        }
+        self.relayed_at_ms = environment.now_ms;
+        for relay in process.services.fences.poll_relays() {
+            let listener = environment.network.get_mut(&relay.placement.private_address);
+            if let Some(listener) =
+                listener.filter(|it| it.instance_id == relay.placement.instance_id)
+            {
+                let socket = listener.connect_socket(Some(self.name.clone()));
+                socket.write_if_ready(|output, _| {
+                    output.extend(relay.refusals.encode_relay(self.incarnation))
+                });
+                self.relays.push((relay, socket));
+            }
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! An upgrade: the production state machines, on a channel that delays, and a successor that may fail.
+
+use std::{collections::VecDeque, time::Duration};
+
+use splice_gateway_core::{
+    BackendState,
+    http::Exchange,
+    relay::TcpRelay,
+    upgrade::{
+        Predecessor, PredecessorAction, PredecessorInput, Successor, SuccessorAction,
+        SuccessorInput,
+        format::{ExchangeState, RelayState, Reply},
+    },
+};
+
+use super::{
+    Gateway,
+    leg::{Leg, LegKey, Transport},
+    process::Process,
+    worker::{Link, Worker},
+};
+use crate::{clients::SharedPeer, environment::Environment};
+
+const TIMEOUT: Duration = Duration::from_millis(400);
+
+type TunnelState = (BackendState, Vec<(Option<ExchangeState>, RelayState)>);
+
+pub(super) struct Upgrade {
+    predecessor: Predecessor,
+    predecessor_index: usize,
+    /// The workers that were told to freeze, and have not done so.
+    pending_workers: Vec<usize>,
+    /// `None` once it has committed or exited.
+    successor: Option<(Successor, Process)>,
+    is_waiting_for_workers: bool,
+    /// `None` stands for `End`.
+    exports: VecDeque<Option<Export>>,
+    replies: VecDeque<Reply>,
+    is_shut_down: bool,
+    is_committed: bool,
+}
+
+/// One encoded [`TunnelState`] with its sockets.
+struct Export {
+    worker_index: usize,
+    state: Vec<u8>,
+    links: Vec<Link>,
+    peers: Vec<SharedPeer>,
+}
+
+impl Gateway {
+    /// Starts a successor, unless the newest process would refuse it.
+    pub fn start_upgrade(&mut self, environment: &mut Environment) {
+        let newest = self.processes.last().expect("a gateway has a process");
+        if self.upgrade.is_some() || newest.watch.version.is_none() {
+            return;
+        }
+        environment.print_trace(&self.name, "upgrade");
+        let mut process = Process::new(&self.name, newest.index + 1, self.boot_id, environment);
+        process.apply_delta(
+            newest.services.build_snapshot(),
+            newest.directory.get_map_version(),
+            self.incarnation,
+        );
+        self.upgrade = Some(Upgrade {
+            predecessor: Predecessor::new(newest.workers.len(), TIMEOUT, environment.now()),
+            predecessor_index: self.processes.len() - 1,
+            pending_workers: Vec::new(),
+            successor: Some((Successor::new(process.workers.len(), newest.workers.len()), process)),
+            is_waiting_for_workers: true,
+            exports: VecDeque::new(),
+            replies: VecDeque::new(),
+            is_shut_down: false,
+            is_committed: false,
+        });
+    }
+
+    pub(super) fn advance_upgrade(&mut self, environment: &mut Environment) {
+        while let Some(upgrade) = self.upgrade.as_mut().filter(|_| environment.draw_bool(0.85)) {
+            let previous = &mut self.processes[upgrade.predecessor_index];
+            if let Some(process) = upgrade.advance_successor(environment) {
+                for holder in previous.directory.list_followed_holders() {
+                    process.directory.record_followed_holder(holder);
+                }
+                if environment.draw_bool(0.3) {
+                    previous.control_cut_until_ms =
+                        environment.now_ms + environment.draw_index(12_000) as u64;
+                }
+                self.predecessors.record_status(previous.index, previous.get_status());
+                self.processes.push(process);
+            } else if let Some(is_released) = upgrade.advance_predecessor(previous, environment) {
+                assert_eq!(
+                    is_released, upgrade.is_committed,
+                    "P2: two processes disagree on an upgrade"
+                );
+                environment.print_trace(&self.name, ("upgrade ended", is_released));
+                environment.count_event(if is_released { "upgrades" } else { "failed upgrades" });
+                previous
+                    .workers
+                    .iter_mut()
+                    .for_each(|worker| worker.end_freeze(is_released, environment));
+                self.upgrade = None;
+            }
+        }
+    }
+}
+
+impl Upgrade {
+    /// Returns the successor once it has committed.
+    fn advance_successor(&mut self, environment: &mut Environment) -> Option<Process> {
+        if environment.draw_bool(0.01) {
+            self.successor = None;
+        }
+        let (successor, process) =
+            self.successor.as_mut().filter(|_| environment.draw_bool(0.6))?;
+        let export = if self.is_waiting_for_workers { None } else { self.exports.pop_front()? };
+        let input = match &export {
+            None if self.is_waiting_for_workers => SuccessorInput::WorkersIdle,
+            None => SuccessorInput::End,
+            Some(it) => SuccessorInput::Tunnel {
+                worker_index: it.worker_index,
+                client_count: it.peers.len(),
+            },
+        };
+        let action = successor.handle_input(input).expect("the predecessor follows the protocol");
+        self.is_waiting_for_workers = action == SuccessorAction::WaitForWorkers;
+        match action {
+            SuccessorAction::Import(index) => process.import_tunnel(index, export?, environment),
+            SuccessorAction::WaitForWorkers => {}
+            _ if self.is_shut_down => self.successor = None,
+            SuccessorAction::SendPrepared => self.replies.push_back(Reply::Prepared),
+            SuccessorAction::SendCommit => {
+                self.replies.push_back(Reply::Commit);
+                self.is_committed = true;
+                return self.successor.take().map(|(_, process)| process);
+            }
+        }
+        None
+    }
+
+    /// Returns whether the predecessor releases its tunnels, once it has decided.
+    fn advance_predecessor(
+        &mut self,
+        process: &mut Process,
+        environment: &mut Environment,
+    ) -> Option<bool> {
+        // The timeout may pass just before a reply is sent.
+        let is_overdue =
+            environment.now() >= self.predecessor.deadline || environment.draw_bool(0.01);
+        let input = if is_overdue && !self.is_shut_down {
+            PredecessorInput::Timeout
+        } else if let Some(index) = self.pending_workers.pop() {
+            self.exports
+                .extend(process.workers[index].export_tunnels(environment).into_iter().map(Some));
+            PredecessorInput::WorkerExported
+        } else if let Some(reply) = self.replies.pop_front() {
+            PredecessorInput::Reply(reply)
+        } else {
+            (self.is_shut_down || self.successor.is_none()).then_some(PredecessorInput::Closed)?
+        };
+        match self.predecessor.handle_input(input, environment.now()) {
+            Ok(PredecessorAction::FreezeWorkers) => {
+                self.pending_workers.extend(0..process.workers.len())
+            }
+            Ok(PredecessorAction::WaitForWorker) => {}
+            Ok(PredecessorAction::SendEnd) => self.exports.push_back(None),
+            Ok(PredecessorAction::ShutDownChannel) => self.is_shut_down = true,
+            Ok(PredecessorAction::Release) => return Some(true),
+            Err(_) => return Some(false),
+        }
+        None
+    }
+}
+
+impl Worker {
+    fn export_tunnels(&mut self, environment: &mut Environment) -> Vec<Export> {
+        self.start_turn(environment);
+        self.core.flush_actions();
+        self.run_actions(environment);
+        self.is_frozen = true;
+        let export_relay = |leg: &Leg| match &leg.transport {
+            Transport::Tcp(relay, _) => {
+                (relay.exchange.as_deref().map(Exchange::export_state), relay.export_state())
+            }
+            Transport::Quic(_) => panic!("P2: an upgrade exports a QUIC client"),
+        };
+        let exports = self.core.export_backends().map(|(backend, keys)| {
+            let legs = keys.clients.iter().map(|key| &self.legs[key]);
+            let state: TunnelState = (backend, legs.clone().map(export_relay).collect());
+            Export {
+                worker_index: self.core.worker_index(),
+                state: postcard::to_vec(&state).expect("the state is serializable"),
+                links: keys.links.iter().map(|key| self.links[key].clone()).collect(),
+                peers: legs.map(|leg| leg.peer.clone()).collect(),
+            }
+        });
+        exports.collect()
+    }
+
+    fn end_freeze(&mut self, is_released: bool, environment: &mut Environment) {
+        self.is_frozen = false;
+        if is_released {
+            let keys = self.core.release_backends();
+            keys.links.iter().for_each(|key| _ = self.links.remove(key));
+            keys.clients.iter().for_each(|key| _ = self.legs.remove(key));
+            self.run_actions(environment);
+        }
+    }
+}
+
+impl Process {
+    fn import_tunnel(
+        &mut self,
+        worker_index: usize,
+        export: Export,
+        environment: &mut Environment,
+    ) {
+        let (backend, relays): TunnelState =
+            postcard::from_bytes_exact(&export.state).expect("the state decodes");
+        let service =
+            self.directory.get_service(backend.service_id).expect("the offer has the service");
+        let worker = &mut self.workers[worker_index];
+        worker.start_turn(environment);
+        let keys = worker
+            .core
+            .import_backend(&service, backend, LegKey::Client)
+            .expect("the state is valid");
+        service.inherit_tunnel(worker_index);
+        worker.links.extend(keys.links.into_iter().map(|(key, _)| key).zip(export.links));
+        for (((key, stream), (exchange, relay)), peer) in
+            keys.clients.into_iter().zip(relays).zip(export.peers)
+        {
+            let exchange =
+                exchange.map(|state| Exchange::import_state(state, &service, &self.http_budget));
+            let transport =
+                Transport::Tcp(TcpRelay::import_state(relay, stream, exchange), Vec::new());
+            peer.borrow_mut().has_event = true;
+            worker
+                .legs
+                .insert(key, Leg { peer, lease: service.inherit_lease(worker_index), transport });
+        }
+    }
+}
