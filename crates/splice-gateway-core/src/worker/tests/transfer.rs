@@ -6,7 +6,7 @@ use splice_api::Scheme;
 use splice_proto::{frame::AbortReason, id::InstanceId};
 
 use super::fixture::*;
-use crate::{ClientEvent::*, ClientKey, CloseReason, Destination, Service};
+use crate::{BackendState, ClientEvent::*, ClientKey, CloseReason, Destination, Service};
 
 const TUNNEL_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -89,6 +89,28 @@ fn first_quic_client_stalls_with_the_established_tcp_clients() {
     fixture.is_reachable = true;
     fixture.advance_time(3);
     fixture.expect_stream(quic_key);
+}
+
+/// A tunnel's bytes have the layout of an instance's checkpoint, which must not change for gateways.
+#[test]
+fn tunnel_of_transfer_format_1_imports_and_keeps_its_length() {
+    let get_tunnel_len = |state: &BackendState| {
+        splice_golden::to_value(state).unwrap()["upstream"]["tunnel"].as_array().map(Vec::len)
+    };
+    let mut tunnel_count = 0;
+    for (bytes, _) in splice_golden::list_samples("upgrade_tunnel") {
+        let (mut fixture, (state, _)) =
+            (Fixture::new(), postcard::take_from_bytes(&bytes).unwrap());
+        let (service, expected_len) = (fixture.create_service(1, 1), get_tunnel_len(&state));
+        let imported = fixture.core.import_backend(&service, state, |key| key).unwrap();
+        let (state, keys) = fixture.core.export_backends().next().unwrap();
+        assert_eq!(
+            (get_tunnel_len(&state), keys.clients.len()),
+            (expected_len, imported.clients.len())
+        );
+        tunnel_count += usize::from(expected_len.is_some());
+    }
+    assert!(tunnel_count > 0);
 }
 
 fn connect_quic_client(fixture: &mut Fixture, service: &Arc<Service>) -> ClientKey {
