@@ -63,6 +63,12 @@ impl QuicSocket {
         Ok(Self { socket, state, is_wildcard })
     }
 
+    /// Sets the receive buffer to `len` bytes. `net.core.rmem_max` caps it without `CAP_NET_ADMIN`.
+    pub fn set_receive_buffer(&self, len: libc::c_int) -> io::Result<()> {
+        let set_option = |name| set_integer_option(self.as_fd(), libc::SOL_SOCKET, name, len);
+        set_option(libc::SO_RCVBUFFORCE).or_else(|_| set_option(libc::SO_RCVBUF))
+    }
+
     /// Has `registry` report input with `token`.
     pub fn register(&self, registry: &Registry, token: Token) -> io::Result<()> {
         registry.register(&mut SourceFd(&self.socket.as_raw_fd()), token, Interest::READABLE)

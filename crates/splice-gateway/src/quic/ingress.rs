@@ -29,6 +29,9 @@ const MAX_UNRELAYED_LEN: usize = 32 * 1024;
 const MAX_ENVELOPE_COUNT: usize = 128;
 /// Longer datagrams are dropped. Clients are told a limit of 1,472 bytes.
 const MAX_DATAGRAM_LEN: usize = 2048;
+/// Holds about 75,000 small packets, as 8,000 clients send in a pause. A client that has changed
+/// its port cannot be pinged if its packets were dropped. Memory is used only while packets wait.
+const CONNECTION_BUFFER_LEN: i32 = 32 << 20;
 const MAX_ID_LEN: usize = 20;
 
 /// One UDP datagram from a client.
@@ -43,6 +46,11 @@ impl QuicDriver {
     pub(super) fn add_listener(&mut self, listener: Weak<Listener>, socket_index: usize) {
         self.listeners.retain(|_, (listener, _)| listener.strong_count() > 0);
         let Some(live_listener) = listener.upgrade() else { return };
+        if !live_listener.is_attempt_socket(socket_index) {
+            // After a failure the socket keeps its smaller buffer.
+            let _ =
+                live_listener.get_socket(socket_index).set_receive_buffer(CONNECTION_BUFFER_LEN);
+        }
         let token = Source::QuicListener(self.listeners.insert((listener, socket_index))).into();
         if let Err(error) = live_listener.get_socket(socket_index).register(&self.registry, token) {
             tracing::error!(address = %live_listener.address, %error, "cannot poll a QUIC socket");

@@ -185,8 +185,12 @@ impl QuicDriver {
     }
 
     pub(crate) fn start_turn(&mut self, now: Instant) {
-        if !self.clients.list_indexes().is_empty() {
-            self.pause_recovery.record_turn(self.now, now);
+        if !self.clients.list_indexes().is_empty() && self.pause_recovery.record_turn(self.now, now)
+        {
+            // The poll that the pause interrupted may have reported nothing.
+            Vec::from_iter(self.listeners.keys())
+                .into_iter()
+                .for_each(|key| self.handle_listener_event(key));
         }
         self.now = now;
     }
@@ -291,6 +295,10 @@ impl QuicDriver {
         self.read_sockets(core);
         self.is_xdp_port_readable = self.is_xdp_port_readable && self.read_xdp_port(core);
         self.serve_due_clients(core);
+        self.pause_recovery.record_read(self.has_unread_packets(), self.now);
+        if self.pause_recovery.is_reading_backlog() {
+            return;
+        }
         let timer_count =
             if self.has_unread_packets() { MAX_TIMER_COUNT_WITH_BACKLOG } else { MAX_TIMER_COUNT };
         self.clients.expire_timers(self.now, timer_count);
@@ -306,7 +314,12 @@ impl QuicDriver {
 
     fn ping_clients_after_pause(&mut self) {
         for index in self.pause_recovery.take_indexes(self.clients.list_indexes().end, self.now) {
-            self.clients.update_client(index, |client| client.session.quic.ping());
+            self.clients.update_client(index, |client| {
+                if client.session.quic.rtt() > pause_recovery::MAX_ROUND_TRIP {
+                    client.session.quic.path_changed(self.now);
+                }
+                client.session.quic.ping();
+            });
         }
     }
 
@@ -358,8 +371,9 @@ impl QuicDriver {
             let blocking_tunnel = client.relay_input(&self.resources, core);
             let segment_limit = entry.listener.get_socket(self.worker_index).get_segment_limit();
             self.send_buffer.clear();
-            while let Some(mut transmit) =
-                client.session.poll_transmit(self.now, segment_limit, &mut self.send_buffer)
+            while !self.pause_recovery.is_reading_backlog()
+                && let Some(mut transmit) =
+                    client.session.poll_transmit(self.now, segment_limit, &mut self.send_buffer)
             {
                 let mut contents = &self.send_buffer[..];
                 if let (Some(port), Some(offload)) = (&mut self.xdp_port, &mut entry.offload) {

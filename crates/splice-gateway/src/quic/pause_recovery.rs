@@ -1,8 +1,11 @@
-//! Ends the retransmission backoff of QUIC clients after a worker was paused.
+//! Gets QUIC clients flowing again after a worker was paused. See `journal/pause-recovery.md`.
 //!
-//! A client whose packets were dropped during a pause may wait as long again before it retransmits.
-//! So each client is pinged several times. A ping also acknowledges the answers to earlier ones, and
-//! three of those tell the client that its older packets are lost.
+//! First the worker reads what waited in its sockets, and sends nothing. Each acknowledgement of an
+//! old packet would give the client a round trip as long as the pause, which slows its pacing.
+//!
+//! A client whose packets were dropped may wait as long again before it retransmits. So each client
+//! is then pinged several times. A ping also acknowledges the answers to earlier ones, and three of
+//! those tell the client that its older packets are lost.
 
 use std::{
     ops::Range,
@@ -15,6 +18,10 @@ const MIN_PAUSE: Duration = Duration::from_millis(1500);
 const ROUND_COUNT: u8 = 5;
 /// Exceeds the round trip of most clients.
 const ROUND_INTERVAL: Duration = Duration::from_millis(400);
+/// Limit on the time for reading the sockets, which a flood may never leave empty.
+const MAX_BACKLOG_TIME: Duration = Duration::from_secs(1);
+/// A longer estimate of the round trip comes from the pause, and is discarded.
+pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const CLIENTS_PER_TURN: usize = 64;
 
 /// The schedule of the pings.
@@ -24,13 +31,31 @@ pub(super) struct PauseRecovery {
     next_index: usize,
     /// `None` if no round remains.
     due_time: Option<Instant>,
+    /// Set while the worker reads its backlog.
+    backlog_deadline: Option<Instant>,
 }
 
 impl PauseRecovery {
-    pub(super) fn record_turn(&mut self, previous_turn_start: Instant, now: Instant) {
-        if now - previous_turn_start >= MIN_PAUSE {
-            *self = Self { remaining_round_count: ROUND_COUNT, next_index: 0, due_time: Some(now) };
+    /// Returns whether the worker was paused.
+    pub(super) fn record_turn(&mut self, previous_turn_start: Instant, now: Instant) -> bool {
+        let was_paused = now - previous_turn_start >= MIN_PAUSE;
+        if was_paused {
+            *self = Self {
+                remaining_round_count: ROUND_COUNT,
+                next_index: 0,
+                due_time: Some(now),
+                backlog_deadline: Some(now + MAX_BACKLOG_TIME),
+            };
         }
+        was_paused
+    }
+
+    pub(super) fn is_reading_backlog(&self) -> bool {
+        self.backlog_deadline.is_some()
+    }
+
+    pub(super) fn record_read(&mut self, has_unread_packets: bool, now: Instant) {
+        self.backlog_deadline.take_if(|deadline| !has_unread_packets || *deadline <= now);
     }
 
     pub(super) fn get_deadline(&self) -> Option<Instant> {
@@ -50,5 +75,19 @@ impl PauseRecovery {
             self.due_time = (self.remaining_round_count > 0).then(|| now + ROUND_INTERVAL);
         }
         indexes
+    }
+}
+
+#[test]
+fn backlog_is_read_until_the_sockets_are_empty_or_for_a_limited_time() {
+    let (mut recovery, start_time) = (PauseRecovery::default(), Instant::now());
+    assert!(!recovery.record_turn(start_time, start_time + MIN_PAUSE / 2));
+    let now = start_time + MIN_PAUSE;
+    for (has_unread_packets, delay) in [(false, Duration::ZERO), (true, MAX_BACKLOG_TIME)] {
+        assert!(recovery.record_turn(start_time, now));
+        recovery.record_read(true, now);
+        assert!(recovery.is_reading_backlog());
+        recovery.record_read(has_unread_packets, now + delay);
+        assert!(!recovery.is_reading_backlog());
     }
 }
