@@ -143,6 +143,12 @@ impl Admission {
         self.count_used_descriptors() >= self.client_descriptor_limit
     }
 
+    /// Returns whether so few descriptors are free that TCP clients may be refused.
+    pub fn is_under_pressure(&self) -> bool {
+        let free_count = self.client_descriptor_limit.saturating_sub(self.count_used_descriptors());
+        free_count < self.client_descriptor_limit / PRESSURE_DIVISOR
+    }
+
     /// Returns the free descriptors, the reserve included.
     pub fn count_available_descriptors(&self) -> usize {
         self.descriptor_limit.saturating_sub(self.count_used_descriptors())

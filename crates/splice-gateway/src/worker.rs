@@ -26,7 +26,7 @@ use crate::{
 };
 
 /// Handshakes get as much of a turn as traffic took, within these bounds.
-const MIN_HANDSHAKE_SLICE: Duration = Duration::from_micros(200);
+const MIN_HANDSHAKE_SLICE: Duration = Duration::from_millis(1);
 const MAX_HANDSHAKE_SLICE: Duration = Duration::from_millis(2);
 const MIN_PUBLISH_INTERVAL: Duration = Duration::from_millis(250);
 

@@ -12,13 +12,12 @@ use quinn_proto::{
     transport_parameters::{self, TransportParameters},
 };
 use rustls::{
-    AlertDescription,
-    crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+    AlertDescription, CipherSuite,
     quic::{KeyChange, Secrets, ServerConnection, Space, Version},
 };
 
 use super::packet_key::ScanningPacketKey;
-use crate::ticket_nonce::truncate_nonces;
+use crate::{compact_keys::CIPHER_SUITES, ticket_nonce::truncate_nonces};
 
 /// The transport parameter `max_ack_delay`: the 35 ms of `connection.rs`, and 5 ms for a late timer
 /// (RFC 9000 section 18.2). Without that allowance, a peer sends probes for packets that were not lost.
@@ -39,7 +38,8 @@ struct TlsSession {
 
 /// Returns the server's keys for the Initial packets of the connection `id`.
 pub(super) fn derive_initial_keys(id: &ConnectionId) -> Keys {
-    let suite = TLS13_AES_128_GCM_SHA256.tls13().and_then(|suite| suite.quic_suite());
+    let suite = CIPHER_SUITES.iter().find(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256);
+    let suite = suite.and_then(|suite| suite.tls13()?.quic_suite());
     convert_keys(suite.expect("the suite supports QUIC").keys(
         id,
         rustls::Side::Server,

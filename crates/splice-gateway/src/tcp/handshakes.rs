@@ -26,6 +26,8 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 /// A client that waits for its signature needs only a descriptor. So unless `limits.max_handshakes`
 /// is set, this multiple of its default may wait, which costs less than refusing them.
 const DEFAULT_QUEUE_FACTOR: usize = 16;
+/// Timeouts in one turn, so that those of a wave do not delay established clients.
+const MAX_EXPIRY_COUNT: usize = 32;
 
 /// The unfinished handshakes of one worker.
 pub(crate) struct Handshakes {
@@ -77,9 +79,9 @@ impl Handshakes {
     }
 
     pub(crate) fn expire_handshakes(&mut self, now: Instant) {
-        while let Some((deadline, key)) = self.queue.find_next_timer()
-            && deadline <= now
-        {
+        for _ in 0..MAX_EXPIRY_COUNT {
+            let timer = self.queue.find_next_timer().filter(|(deadline, _)| *deadline <= now);
+            let Some((_, key)) = timer else { break };
             self.fail_handshake(key, CloseReason::HandshakeTimeout, None);
         }
     }
@@ -121,7 +123,7 @@ impl Handshakes {
     }
 
     pub(super) fn is_full(&self) -> bool {
-        self.queue.is_full() || self.admission.is_full()
+        self.queue.is_full() || self.admission.is_under_pressure()
     }
 
     pub(super) fn is_contended(&self, now: Instant) -> bool {

@@ -18,7 +18,7 @@ use crate::{
 };
 
 pub const ALPN: &str = "wave";
-const ECHO_INTERVAL: Micros = 20 * MILLISECOND;
+const ECHO_INTERVAL: Micros = 100 * MILLISECOND;
 const MAX_POLL_TIME: Micros = 10 * MILLISECOND;
 const FIRST_SOURCE_IP: Ipv4Addr = Ipv4Addr::new(127, 0, 1, 0);
 

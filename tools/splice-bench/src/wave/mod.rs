@@ -2,7 +2,7 @@
 //!
 //! The first phase measures the gateway's handshake rate with clients that reconnect at once. In
 //! the second, a wave of clients arrives and retries until each has had one echo. Established TLS
-//! and QUIC clients exchange messages before and during the wave.
+//! and QUIC clients exchange messages throughout, unless there is no wave.
 
 mod generator;
 mod report;
@@ -41,7 +41,7 @@ use crate::{
     binaries::Binaries,
     command::WorkDirectory,
     peers::sum_cpu_time,
-    time::{Interval, MILLISECOND, Micros, SECOND},
+    time::{Interval, MILLISECOND, Micros, NEVER, SECOND},
     workload::Protocol,
 };
 
@@ -124,9 +124,16 @@ pub async fn run_wave(arguments: &WaveArguments, directory: &Path) -> Result<()>
         window: Interval { start: 0, end: 0 },
         seed: 0,
     };
-    let rate = measure_rate(&load, arguments, gateway.pid)?;
-    let wave = arguments.clients.map(|count| measure_wave(&load, arguments, count.get(), &rate));
-    Report { rate, wave: wave.transpose()? }.print(arguments.json)
+    let measure_rate = || measure_rate(&load, arguments, gateway.pid);
+    let (rate, wave) = match arguments.clients {
+        None => (measure_rate()?, None),
+        Some(count) => {
+            let (rate, _) = run_beside_established(&load, read_clock(), measure_rate)?;
+            let wave = measure_wave(&load, arguments, count.get(), &rate)?;
+            (rate, Some(wave))
+        }
+    };
+    Report { rate, wave }.print(arguments.json)
 }
 
 /// Runs one client process, whose `load` is JSON, and prints its outcome.
@@ -178,8 +185,7 @@ fn measure_wave(
     client_count: usize,
     rate: &HandshakeRate,
 ) -> Result<Wave> {
-    let quiet_start = read_clock() + START_DELAY;
-    let start = quiet_start + QUIET_DURATION;
+    let start = read_clock() + START_DELAY + QUIET_DURATION;
     let window = Interval { start, end: start + WAVE_TIMEOUT };
     let wave = Load {
         behavior: Behavior::Leave,
@@ -189,24 +195,37 @@ fn measure_wave(
         window,
         ..load.clone()
     };
+    let (outcome, established) =
+        run_beside_established(load, start, || run_processes(&wave, arguments))?;
+    Ok(Wave::new(&wave, outcome, rate, &established))
+}
+
+/// Runs `task` beside established clients. Returns their outcomes before and after `start` too.
+fn run_beside_established<T>(
+    load: &Load,
+    start: Micros,
+    task: impl FnOnce() -> Result<T>,
+) -> Result<(T, [[Outcome; 2]; 2])> {
     let is_over = AtomicBool::new(false);
     let run_established = |protocol, window| {
-        let (behavior, client_count) = (Behavior::Stay, ESTABLISHED_COUNT);
-        let load = Load { protocol, behavior, client_count, window, ..load.clone() };
+        let (behavior, client_count, attempt_timeout) =
+            (Behavior::Stay, ESTABLISHED_COUNT, WAVE_TIMEOUT);
+        let load =
+            Load { protocol, behavior, client_count, attempt_timeout, window, ..load.clone() };
         run_load(&load, || is_over.load(Ordering::Relaxed))
     };
+    // Each window has clients of its own.
+    let windows = [(start - QUIET_DURATION, start), (start, NEVER)]
+        .map(|(start, end)| Interval { start, end });
     thread::scope(|scope| {
-        let quiet_window = Interval { start: quiet_start, end: start };
         let threads = [Protocol::Tls, Protocol::Quic].map(|protocol| {
-            [quiet_window, window].map(|it| scope.spawn(move || run_established(protocol, it)))
+            windows.map(|window| scope.spawn(move || run_established(protocol, window)))
         });
-        let outcome = run_processes(&wave, arguments);
+        let result = task();
         is_over.store(true, Ordering::Relaxed);
-        let [tls, quic] =
+        let [[quiet_tls, busy_tls], [quiet_quic, busy_quic]] =
             threads.map(|pair| pair.map(|it| it.join().expect("a panic ends the process")));
-        let ([quiet_tls, busy_tls], [quiet_quic, busy_quic]) = (tls, quic);
-        let established = [[quiet_tls?, busy_tls?], [quiet_quic?, busy_quic?]];
-        Ok(Wave::new(&wave, outcome?, rate, &established))
+        Ok((result?, [[quiet_tls?, busy_tls?], [quiet_quic?, busy_quic?]]))
     })
 }
 
