@@ -53,8 +53,7 @@ impl Listener {
         descriptors: &Counter,
     ) -> io::Result<Self> {
         let mut sockets = Vec::new();
-        // The kernel cannot steer among the sockets of several processes.
-        for index in 0..if is_port_shared { shard_count } else { 2 * shard_count } {
+        for index in 0..2 * shard_count {
             let socket = match index {
                 0 => bind_first_socket(address, shard_count, is_port_shared)?,
                 _ => bind_socket(address)?,

@@ -199,14 +199,15 @@ impl Handshakes {
         let (is_idle, client_ip) = (phase.is_idle(), handshake.origin.client_address.ip());
         let has_source = !matches!(phase, Phase::ProxyHeader { .. });
         let is_signed = matches!(phase, Phase::Tls { .. });
-        if !is_idle {
-            handshake.permit.get_or_insert_with(|| self.admission.tcp_handshakes.acquire_permit());
-        }
         if handshake.phase.insert(phase).has_input() {
             self.queue.requeue_last(key);
         }
-        if !is_idle && let Some(displaced) = self.queue.start_handshake(key, now) {
+        let displaced = if is_idle { None } else { self.queue.start_handshake(key, now) };
+        if let Some(displaced) = displaced {
             self.fail_handshake(displaced, CloseReason::HandshakeLimit, None);
+        }
+        if !is_idle && let Some(handshake) = self.queue.get_mut(key) {
+            handshake.permit.get_or_insert_with(|| self.admission.tcp_handshakes.acquire_permit());
         }
         if has_source {
             self.queue.set_source(key, client_ip);
@@ -218,7 +219,8 @@ impl Handshakes {
 
     fn fail_handshake(&mut self, key: HandshakeKey, reason: CloseReason, detail: Option<String>) {
         let Some(handshake) = self.queue.remove(key) else { return };
-        if handshake.permit.is_some() && !handshake.is_rejected {
+        let is_started = handshake.permit.is_some() || reason == CloseReason::HandshakeLimit;
+        if is_started && !handshake.is_rejected {
             let record = CloseRecord::new(reason, handshake.origin.client_address);
             self.recorder.record_close(CloseRecord { detail, ..record });
         } else if let Some(Phase::Request(mut connection)) = handshake.phase {

@@ -64,6 +64,7 @@ struct Client {
     due_time: Micros,
     timer: Micros,
     echo: Echo,
+    was_served: bool,
 }
 
 /// Verifies the answer to a request, which is its start time.
@@ -122,7 +123,13 @@ pub fn run_load(load: &Load, should_stop: impl Fn() -> bool) -> Result<Outcome> 
 impl Generator<'_> {
     fn add_client(&mut self, key: usize) -> Client {
         let due_time = self.random.draw_time(self.load.arrivals);
-        let mut client = Client { transport: None, due_time, timer: NEVER, echo: Echo::default() };
+        let mut client = Client {
+            transport: None,
+            due_time,
+            timer: NEVER,
+            echo: Echo::default(),
+            was_served: false,
+        };
         self.timers.set_deadline(key, &mut client.timer, due_time);
         self.remaining_count += 1;
         client
@@ -142,7 +149,9 @@ impl Generator<'_> {
         if let Some(start_time) = client.echo.take_if_complete()? {
             self.finish_echo(client, start_time, now);
         } else if result.is_err() || client.due_time <= now {
-            self.outcome.failure_count += 1;
+            // A client that stays is established only after its first echo.
+            self.outcome.failure_count +=
+                u64::from(client.was_served || self.load.behavior != Behavior::Stay);
             self.close_client(client);
             client.due_time =
                 now + self.load.backoff / 2 + self.random.draw_below(self.load.backoff);
@@ -178,6 +187,7 @@ impl Generator<'_> {
     }
 
     fn finish_echo(&mut self, client: &mut Client, start_time: Micros, now: Micros) {
+        client.was_served = true;
         if self.load.window.contains(now) {
             self.outcome.completion_times.push(now);
             self.outcome.latencies.record(now - start_time);
