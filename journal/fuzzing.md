@@ -63,3 +63,24 @@ No bugs were seeded to show that each target's properties can fail.
 
 The test now flips every bit of a real transfer, and truncates it at every byte. The target must neither
 stage nor run, and the undamaged transfer must run. It fails when the checksum comparison is removed.
+
+## More targets
+
+Five more targets, and the two that changed, each ran for 600 s at idle priority on a busy machine, and failed on no input.
+
+| target | executions | covered edges | corpus |
+|---|---|---|---|
+| `tls_records` | 2,623,732 | 316 | 387 |
+| `dns` | 14,865,331 | 2,878 | 1,740 |
+| `upgrade` | 41,370,286 | 3,583 | 2,609 |
+| `log_record` | 59,091,704 | 3,428 | 2,980 |
+| `manifest` | 192,327 | 5,258 | 1,899 |
+| `http_exchange` | 9,145,918 | 1,445 | 1,879 |
+| `client_packet` | 22,369,340 | 395 | 517 |
+
+`tls_records` encrypts its input with the peer's keys, since random bytes would end at the first tag. Its fragments have at
+most 255 bytes. `manifest` goes through files, and is slow for that. `upgrade` decodes every layout of a tunnel and continues
+its HTTP exchanges, but does not import the tunnel, whose checkpoint `transfer` covers.
+
+No target covers what a library parses whole: certificates, the API's JSON, configuration files, command lines, Ethernet
+frames for AF_XDP, and the forwarding envelope behind its HMAC. Nor does one cover the packets of the upgrade socket.

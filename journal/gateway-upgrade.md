@@ -83,3 +83,34 @@ the cost of forwarding QUIC packets are not measured.
 
 Three runs with 3,000 clients of all five protocols, 5 s sessions, repeated moves of every service and an
 upgrade every 0.3 s passed all gates.
+
+## Replaced processes as part of the node
+
+A replaced process reported only its map version and connection count. So control never moved a holder that only its
+QUIC clients could not reach, and takeovers waited for a process that still dialled the old `control_addresses`.
+
+| option | result |
+|---|---|
+| Each process sends heartbeats | Control keeps one per gateway, so they would overwrite each other. |
+| Transfer format 2, with a reader for format 1 | Release 0.2.0 reads only its own version, so the documented rollback would need a drain. |
+| Format 1 with two more variants that carry JSON | Chosen. |
+
+A predecessor of release 0.2.0 exits on an unknown directive, while a successor only logs an unknown report. So a process
+first sends a summary unasked, and only one that has done so is polled. Each poll carries the settings, so a lost one costs nothing.
+A chain of seven upgrades between the two releases, in both directions and with a move after each, kept every TCP, TLS,
+WebSocket, QUIC and pipelined HTTP connection.
+
+The relay, the HTTP exchange and the destination now convert to layouts in `upgrade/format.rs`. The other types in the
+format are export types already, or belong to the link and checkpoint formats. Golden samples pin all of them.
+
+## In the simulator
+
+The simulator runs the two state machines, with a successor that may exit at any step and a timeout that may race the commit.
+Of eight bugs that a review had placed in the gateway, seven had passed the Rust tests. Five are now seeded bugs or fall on the
+line of one, and unit tests catch the three in `UpstreamState`.
+
+Its first runs found no fault in the product, and one harmless leftover: a process that exits leaves its last unacknowledged
+frame at the instance until the tunnel timeout. The simulator's processes wait for that acknowledgement, so that its leak check stays exact.
+
+The expectation was that one relay for TCP and QUIC would shrink the source. It grew by about 500 lines, and the state machines
+added 200. The two transports shared less than it seemed, and the socket traits and layouts cost more than that saved.
