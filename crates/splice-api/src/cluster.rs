@@ -67,10 +67,10 @@ pub struct Status {
     /// The unfinished operations.
     pub operations: Vec<Operation>,
     pub reshuffle_policy: PolicyStatus,
-    /// Ordered by kind, and at most 100 of one kind. `None` from a leader of release 0.1.0.
-    pub problems: Option<Vec<Problem>>,
+    /// Ordered by kind, and at most 100 of one kind.
+    pub problems: Vec<Problem>,
     /// How many more voters may fail without loss of the quorum.
-    pub quorum_margin: Option<u32>,
+    pub quorum_margin: u32,
     /// The services that ask for a replica.
     #[serde(default)]
     pub replicated_service_count: u32,
@@ -108,8 +108,8 @@ pub struct Member {
     pub is_voter: bool,
     /// Log entries by which it trails the leader, if known.
     pub log_lag: Option<u64>,
-    /// It answers the leader. `None` from a leader of release 0.1.0.
-    pub is_live: Option<bool>,
+    /// It answers the leader.
+    pub is_live: bool,
     /// `None` if the node or the leader is of release 0.2.0, or the node has not answered yet.
     #[cfg_attr(feature = "openapi", schema(value_type = Option<String>))]
     pub release: Option<crate::Release>,
@@ -185,7 +185,7 @@ pub struct Announcement {
     pub issuer_id: String,
 }
 
-/// A watch stream's keepalive that carries a new [`Announcement`]. Release 0.1.0 ignores the field.
+/// A watch stream's keepalive that carries a new [`Announcement`].
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AnnouncementEvent {

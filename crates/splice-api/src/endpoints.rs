@@ -37,7 +37,7 @@ pub struct GatewayEndpoint {
 pub struct CreatedService {
     #[serde(flatten)]
     pub service: Service,
-    /// `None` from a leader of release 0.1.0.
+    /// `None` if the service was deleted again before the response.
     pub endpoints: Option<Endpoints>,
 }
 

@@ -124,7 +124,7 @@ pub struct GatewayHeartbeat {
     pub is_delayed: bool,
     /// The services that have clients or `is_holder_suspected`, and whose holder does not answer.
     pub silent_services: Vec<ServiceId>,
-    /// It parses listen URLs with a path or a wildcard name, which release 0.1.0 does not.
+    /// Always set. A leader of release 0.2.0 withholds URLs with a path or a wildcard name without it.
     pub supports_extended_urls: bool,
     /// The version of the refusals that each instance of a `RouteFence` has acknowledged to it.
     pub relayed_refusals: std::collections::BTreeMap<splice_proto::id::InstanceId, MapVersion>,

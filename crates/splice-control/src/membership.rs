@@ -33,7 +33,7 @@ impl Consensus {
             name: peer.name.clone(),
             member_id,
             address: peer.address,
-            is_live: Some(self.is_member_live(member_id)),
+            is_live: self.is_member_live(member_id),
             release: match member_id == *self.raft.node_id() {
                 true => Some(Release::get_current()),
                 false => self.connector.get_release(peer.address),

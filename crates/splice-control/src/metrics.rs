@@ -26,7 +26,7 @@ const STATUS_GAUGES: [(&str, &str, ReadFigure); 13] = [
         count_problems(status, Severity::Warning)
     }),
     ("quorum_margin", "Voters that may fail without loss of the quorum", |status| {
-        status.quorum_margin.unwrap_or(0).into()
+        status.quorum_margin.into()
     }),
     ("services", "Services in the map", |status| status.service_count.into()),
     ("unavailable_services", "Services without a holder", |status| {
@@ -191,7 +191,7 @@ fn iter_releases(status: &Status) -> impl Iterator<Item = (&'static str, Option<
 }
 
 fn count_problems(status: &Status, severity: Severity) -> u64 {
-    status.problems.iter().flatten().filter(|problem| problem.severity == severity).count() as u64
+    status.problems.iter().filter(|problem| problem.severity == severity).count() as u64
 }
 
 fn add_metric<T: Metric + Default + Clone>(registry: &mut Registry, name: &str, help: &str) -> T {

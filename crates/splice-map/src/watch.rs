@@ -138,7 +138,7 @@ impl RouteMap {
                     && (service.get_open_trial().is_some() || service.recovery.is_holder_hung())),
             revoked_key_ids: self.keys().list_revoked_gateway_keys(),
             is_service_deleted: service.is_deleted,
-            can_finish: !self.cluster.is_version_1(),
+            can_finish: true,
             is_finished: service.recovery.is_finished,
             refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),
@@ -210,7 +210,7 @@ impl RouteMap {
             addresses: instance.addresses.clone(),
             directive: instance.directive,
             pid: instance.pid,
-            program_digest: (!self.cluster.is_version_1()).then_some(instance.build.program_digest),
+            program_digest: Some(instance.build.program_digest),
         }
     }
 }
@@ -219,7 +219,7 @@ fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
     let refusals = &service.ownership.refusals;
     GatewayService {
         name: service.spec.name.clone(),
-        listen: service.list_published_urls(),
+        listen: service.spec.listen.clone(),
         preferred_gateways: service.preferred_gateways.clone(),
         pending_listen: service.ownership.list_pending_urls(),
         refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),

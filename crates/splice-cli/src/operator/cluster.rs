@@ -116,7 +116,7 @@ pub async fn run_command(session: &Session, command: ClusterCommand) -> Result<(
 pub fn format_members(members: Vec<Member>) -> String {
     let rows = members.into_iter().map(|member| {
         let role = if member.is_voter { "voter" } else { "learner" };
-        let state = format_optional(member.is_live.map(|is_live| format_node_state(is_live, None)));
+        let state = format_node_state(member.is_live, None);
         [
             member.name,
             member.address.to_string(),
@@ -172,7 +172,7 @@ async fn wait_for_holders(session: &Session) -> Result<()> {
     let poll = async || {
         let status: Status = session.client.get(path::STATUS).send().await?;
         let (total_count, count) = (status.service_count, status.unavailable_service_count);
-        let mut problems = status.problems.into_iter().flatten();
+        let mut problems = status.problems.into_iter();
         if let Some(problem) = problems.find(|it| it.kind == ProblemKind::RestoreBlocked) {
             anyhow::bail!(problem.message);
         }

@@ -9,7 +9,7 @@ use super::{
     host::format_hosts,
     moves::format_moves,
     operation::format_operations,
-    output::{format_optional, format_table, format_variant},
+    output::{format_table, format_variant},
     replica::{format_failovers, format_unprotected_services},
     reshuffle::format_policy,
     service::format_services,
@@ -29,7 +29,7 @@ fn format_status(mut status: Status) -> String {
     status.failovers.reverse();
     [
         format!("leader: {}\nmap version: {}\n", status.leader, status.map_version),
-        format!("quorum margin: {}\n", format_optional(status.quorum_margin)),
+        format!("quorum margin: {}\n", status.quorum_margin),
         format!(
             "services: {}, of which {} unavailable\n",
             status.service_count, status.unavailable_service_count
@@ -59,16 +59,13 @@ fn format_status(mut status: Status) -> String {
     .concat()
 }
 
-fn format_problems(problems: Option<Vec<Problem>>) -> String {
-    match problems {
-        None => "problems: unknown, because the leader runs release 0.1.0\n".to_owned(),
-        Some(problems) if problems.is_empty() => "problems: none\n".to_owned(),
-        Some(problems) => {
-            let rows = (problems.into_iter())
-                .map(|it| [format_variant(it.severity), format_variant(it.kind), it.message]);
-            format!("\n{}", format_table(["SEVERITY", "KIND", "PROBLEM"], rows))
-        }
+fn format_problems(problems: Vec<Problem>) -> String {
+    if problems.is_empty() {
+        return "problems: none\n".to_owned();
     }
+    let rows = (problems.into_iter())
+        .map(|it| [format_variant(it.severity), format_variant(it.kind), it.message]);
+    format!("\n{}", format_table(["SEVERITY", "KIND", "PROBLEM"], rows))
 }
 
 fn format_section<T>(mut rows: Vec<T>, format_rows: fn(Vec<T>) -> String, command: &str) -> String {

@@ -40,7 +40,9 @@ impl RouteMap {
             self.record_shadowing(service_id, url);
             let pending = PendingUrl { version, url: url.clone(), added_at_ms, waiting_for: None };
             let service = &self.services[&service_id];
-            if url.has_extended_syntax() || self.find_unfenced_owner(service, &pending).is_some() {
+            // Release 0.2.0 delayed such a URL for older gateways, and its logs must replay.
+            let is_delayed = url.has_extended_syntax() && !self.cluster.is_version_3();
+            if is_delayed || self.find_unfenced_owner(service, &pending).is_some() {
                 pending_urls.push(pending);
             }
         }

@@ -46,11 +46,8 @@ impl Observation<'_> {
         service: &ServiceRecord,
         pending: &PendingUrl,
     ) -> Option<OwnershipStep> {
-        let waiting_for = match self.map.find_unfenced_owner(service, pending) {
-            Some(owner) => Some(self.describe_fence_wait(owner, pending.version)),
-            None if pending.url.has_extended_syntax() => self.describe_upgrade_wait(service),
-            None => None,
-        };
+        let owner = self.map.find_unfenced_owner(service, pending);
+        let waiting_for = owner.map(|owner| self.describe_fence_wait(owner, pending.version));
         let url = pending.url.clone();
         let Some(waiting_for) = waiting_for else {
             return Some(OwnershipStep::ActivateUrl { version: pending.version, url });
@@ -74,19 +71,6 @@ impl Observation<'_> {
             }
         };
         format!("gateway {gateways} to apply map version {version}, {alternative}")
-    }
-
-    /// Names a gateway that may be unable to parse a path or a wildcard name.
-    fn describe_upgrade_wait(&self, service: &ServiceRecord) -> Option<String> {
-        let mut gateways = self.map.cluster.get_group(service.spec.group_name()).iter_registered();
-        gateways.find_map(|gateway| {
-            let event = match self.get_gateway_load(gateway) {
-                Some(load) if !load.supports_extended_urls => "be upgraded from release 0.1.0",
-                None if self.is_gateway_live(gateway) => "send a heartbeat",
-                _ => return None,
-            };
-            Some(format!("gateway {} to {event}", gateway.peer.name))
-        })
     }
 
     fn get_applied_version(&self, gateway: &GatewayRecord) -> MapVersion {

@@ -118,8 +118,8 @@ impl Scheduler {
         let restored = map.cluster.adoption.as_ref().map_or(Vec::new(), |_| map.list_services());
         let operations = map.cluster.operations.values();
         let status = Status {
-            problems: None,
-            quorum_margin: Some(compute_quorum_margin(&members)),
+            problems: Vec::new(),
+            quorum_margin: compute_quorum_margin(&members),
             leader,
             map_version: map.version(),
             members,
@@ -151,7 +151,7 @@ impl Scheduler {
             failover_count: map.cluster.failovers.total_count,
             failovers: map.cluster.failovers.recent.iter().cloned().collect(),
         };
-        Status { problems: Some(list_problems(&status, observation)), ..status }
+        Status { problems: list_problems(&status, observation), ..status }
     }
 }
 

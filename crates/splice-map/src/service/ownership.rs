@@ -112,15 +112,6 @@ impl ServiceRecord {
         if self.is_deleted { &[] } else { &self.spec.listen }
     }
 
-    /// Returns the URLs that every gateway is sent. One that release 0.1.0 cannot parse is
-    /// withheld while it is pending.
-    pub fn list_published_urls(&self) -> Vec<ListenUrl> {
-        let is_pending =
-            |url: &ListenUrl| self.ownership.pending_urls.iter().any(|pending| pending.url == *url);
-        let urls = self.spec.listen.iter();
-        urls.filter(|&url| !(url.has_extended_syntax() && is_pending(url))).cloned().collect()
-    }
-
     /// Iterates over the placements of the route.
     pub fn iter_placements(&self) -> impl Iterator<Item = Placement> + use<> {
         iter_placements(&self.route)

@@ -32,7 +32,7 @@ pub(crate) struct Recovery {
     pub is_unverified: bool,
     pub failure_count: u32,
     pub last_failure: Option<String>,
-    /// The host of the last failed start, for a leader of release 0.1.0.
+    /// The host of the last failed start. Nothing reads it, but snapshots store it.
     pub failed_host: Option<String>,
     /// No first instance starts before this time.
     pub launch_due_at_ms: u64,

@@ -108,7 +108,7 @@ pub(crate) struct HostRecord {
 }
 
 impl Cluster {
-    /// Returns whether a replica of release 0.1.0 may apply, or has applied, the same proposals.
+    /// Returns whether the map is replaying a log of release 0.1.0.
     pub fn is_version_1(&self) -> bool {
         self.format_version == FormatVersion::V1
     }

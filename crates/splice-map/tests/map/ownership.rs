@@ -1,7 +1,7 @@
 //! A listen URL takes effect only after the services that lose clients to it are fenced.
 
 use splice_api::*;
-use splice_map::{Command, FormatVersion, Reply, RouteMap};
+use splice_map::{Command, Reply, RouteMap};
 
 use crate::fleet::*;
 
@@ -145,24 +145,6 @@ fn restore_into_another_cluster_fences_its_services_and_keeps_their_urls_in_effe
     let GatewayView { services, fences, .. } = get_view(&fleet);
     assert!(services.iter().all(|service| service.pending_listen.is_empty()));
     assert_eq!(fences.iter().filter(|fence| fence.refusals.version > lost_version).count(), 2);
-}
-
-#[test]
-fn path_is_withheld_until_every_control_node_and_gateway_can_parse_it() {
-    let spec = build_spec("new", "wss://0.0.0.0:443/match/1");
-    assert!(Command::CreateService(spec.clone()).restrict_to_version(FormatVersion::V1).is_err());
-
-    let mut fleet = Fleet::with_service();
-    fleet.apply(Command::CreateService(spec.clone())).unwrap();
-    let is_published =
-        |fleet: &Fleet| get_view(fleet).services.iter().any(|it| it.listen == spec.listen);
-    for name in ["g0", "g1"] {
-        assert!(stays_pending(&mut fleet, "new") && !is_published(&fleet));
-        assert_contains(fleet.get_service("new").waiting_for, &format!("{name} to be upgraded"));
-        let load = GatewayHeartbeat { supports_extended_urls: true, ..Default::default() };
-        fleet.gateway_loads.insert(name.into(), load);
-    }
-    assert!(!stays_pending(&mut fleet, "new") && is_published(&fleet));
 }
 
 #[test]

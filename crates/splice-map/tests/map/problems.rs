@@ -7,12 +7,12 @@ use crate::fleet::*;
 
 impl Fleet {
     pub fn list_problem_subjects(&self, kind: ProblemKind) -> Vec<String> {
-        let problems = self.get_status().problems.unwrap().into_iter();
+        let problems = self.get_status().problems.into_iter();
         problems.filter(|it| it.kind == kind).map(|it| it.subject).collect()
     }
 
     fn list_problem_kinds(&self) -> Vec<ProblemKind> {
-        self.get_status().problems.unwrap().iter().map(|it| it.kind).collect()
+        self.get_status().problems.iter().map(|it| it.kind).collect()
     }
 }
 
@@ -87,12 +87,12 @@ fn quorum_margin_counts_only_live_voters() {
             address: ([127, 0, 0, 1], 1).into(),
             is_voter: index > 0,
             log_lag: None,
-            is_live: Some(index <= live_count),
+            is_live: index <= live_count,
         });
         let status =
             fleet.scheduler.get_status(&fleet.map, fleet.now_ms, String::new(), members.collect());
-        let problem = status.problems.unwrap().into_iter().find(|it| it.kind == QuorumMargin);
-        assert_eq!((status.quorum_margin, problem.map(|it| it.severity)), (Some(margin), severity));
+        let problem = status.problems.into_iter().find(|it| it.kind == QuorumMargin);
+        assert_eq!((status.quorum_margin, problem.map(|it| it.severity)), (margin, severity));
     }
 }
 
@@ -106,7 +106,7 @@ fn drained_gateway_is_never_critical() {
     for (duration_ms, expected_gateway_count) in [(4_000, 2), (310_000, 1)] {
         fleet.run_for(duration_ms);
         let status = fleet.get_status();
-        let severities: Vec<_> = status.problems.iter().flatten().map(|it| it.severity).collect();
+        let severities: Vec<_> = status.problems.iter().map(|it| it.severity).collect();
         assert_eq!(severities, [Severity::Warning]);
         assert_eq!(status.gateways.len(), expected_gateway_count);
     }

@@ -307,7 +307,7 @@ fn replica_needs_another_failure_domain_unless_the_cluster_has_only_one() {
     fleet.start_operation(Command::Evacuate { host: "h3".into(), request: Default::default() });
     fleet.run_for(4_000);
     assert_contains(fleet.get_service("s0").unprotected_reason, "another failure domain");
-    let problems = fleet.get_status().problems.unwrap();
+    let problems = fleet.get_status().problems;
     assert!(problems.len() == 6 && problems[0].kind == ProblemKind::ServiceUnprotected);
     fleet.apply(Command::RemoveHost { name: "h3".into(), force: false }).unwrap();
 }

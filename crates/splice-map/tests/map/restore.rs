@@ -234,20 +234,21 @@ fn move_that_finished_without_control_survives_a_restore() {
 }
 
 #[test]
-fn restore_skips_only_a_gateway_whose_heartbeat_is_of_the_first_release() {
+fn restore_skips_no_gateway_that_has_not_answered() {
     let mut fleet = Fleet::with_service();
     let backup = fleet.map.encode_snapshot();
     start_restore(&mut fleet, backup);
-    let heartbeat =
-        splice_api::GatewayHeartbeat { supports_extended_urls: true, ..Default::default() };
-    fleet.gateway_loads.insert("g1".into(), heartbeat);
+    let inventory = GatewayInventory::default();
+    fleet
+        .apply(RecoveryStep::RecordGatewayInventory { name: "g0".into(), inventory }.into())
+        .unwrap();
     for silent_nodes in [&["g1"][..], &[]] {
         fleet.silence_nodes(silent_nodes);
         fleet.tick_for(20_000);
         let waiting_for = fleet.map.list_services().remove(0).waiting_for;
         assert_eq!(waiting_for.unwrap(), "gateway g1 to list its routes or be removed");
     }
-    fleet.gateway_loads.clear();
+    fleet.apply(Command::RemoveGateway { name: "g1".into() }).unwrap();
     fleet.tick_for(200);
     assert_eq!(fleet.list_instances().len(), 1);
 }

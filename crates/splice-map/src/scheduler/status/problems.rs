@@ -40,7 +40,7 @@ pub(super) fn list_problems(status: &Status, observation: Observation) -> Vec<Pr
 
 fn count_voters(members: &[Member]) -> (usize, usize) {
     let voters = members.iter().filter(|member| member.is_voter);
-    (voters.clone().filter(|voter| voter.is_live == Some(true)).count(), voters.count())
+    (voters.clone().filter(|voter| voter.is_live).count(), voters.count())
 }
 
 #[derive(Default)]
@@ -80,7 +80,7 @@ impl ProblemList {
     }
 
     fn check_members(&mut self, members: &[Member]) {
-        for Member { name, address, .. } in members.iter().filter(|it| it.is_live == Some(false)) {
+        for Member { name, address, .. } in members.iter().filter(|it| !it.is_live) {
             let message = format!("control node {name} at {address} does not answer the leader");
             self.add_problem(Warning, ProblemKind::ControlNodeSilent, name, message);
         }
