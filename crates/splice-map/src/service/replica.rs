@@ -107,6 +107,16 @@ impl Replication {
         self.replica.is_some() && (!self.is_in_sync() || self.get_query().is_some())
     }
 
+    /// Visits each time from which a timeout runs, or at which something is due.
+    pub fn visit_timers(&mut self, visit: &impl Fn(&mut u64)) {
+        visit(&mut self.launch_due_at_ms);
+        self.exited_at_ms.iter_mut().chain(&mut self.unprotected_since_ms).for_each(visit);
+        if let Some(replica) = &mut self.replica {
+            visit(&mut replica.changed_at_ms);
+            replica.query.iter_mut().for_each(|query| visit(&mut query.asked_at_ms));
+        }
+    }
+
     fn find_replica(&mut self, epoch: Epoch) -> Option<&mut ReplicaRecord> {
         self.replica.as_mut().filter(|replica| replica.placement.epoch == epoch)
     }

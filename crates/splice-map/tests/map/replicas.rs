@@ -404,3 +404,18 @@ fn open_query_survives_a_leader_change() {
     fleet.tick_for(150);
     assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
 }
+
+#[test]
+fn step_back_of_the_clock_delays_neither_a_promotion_nor_a_rebuild() {
+    let mut fleet = create_fleet();
+    fleet.now_ms += 3_600_000;
+    fleet.report_exit(get_pair(&fleet, "s0").1.instance_id);
+    run_until_protected(&mut fleet);
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    request_drop(&mut fleet, holder_id, replica);
+    fleet.now_ms -= 1_800_000;
+    answer_query(&mut fleet, replica.instance_id);
+    fleet.tick_for(200);
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+    assert!(run_until_protected(&mut fleet) <= 3_000);
+}
