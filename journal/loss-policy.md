@@ -71,3 +71,25 @@ silence or return now clears that blame.
 
 Seed 43,062 was the oracle's mistake: it refused to count the host of an active target that was cut off alone, although that host's
 agent was live and could start the replacement.
+
+## A threshold that follows the fleet
+
+In a run with 600 hosts, three died about 10 s apart, beside a 12 s loss of the quorum and a gateway's restart. Their services were
+down for about 40 s. A new leader cannot know when a node fell silent, so the deaths looked simultaneous, and two were an outage.
+
+| threshold | result |
+|---|---|
+| 1% of the nodes | Not built. It stays at 2 up to 200 hosts. |
+| Half the square root of the number of machines | Not built. 600 agents on 30 machines would still need only 2. |
+| Half the square root of the number of nodes, on at least two machines | Chosen, together with the next row |
+| A whole failure domain of at least two machines | Otherwise a small rack's switch would cost its state after 6 s. |
+
+We replayed it on loopback with 100 agents and 4 gateways, once for each build. Hosts died at 0, 10 and 20 s, the quorum was lost from 2 to about 14.6 s,
+and a gateway was down from 11 to 16 s. Release 0.2.0 fenced the three holders at 33.0, 33.0 and 26.2 s, and this build at 21.1, 21.1 and 26.2 s.
+
+The timeouts still start again after an election, so a host that died 5 s before the quorum was lost needs another 3 s after it
+returns, and one that was not yet marked silent needs 6.5 s. Counting the unobserved time would save that, but the network may return together with the quorum.
+
+That run also quarantined three healthy hosts, which the replay did not. Reading the code found a way, and a test of the map
+confirmed it. A start on a silent host was blamed on that host, and its return cleared the blame only for instances that it still
+listed. An agent that reported the exit first was quarantined. A silent host now gets no blame in the first place.

@@ -36,3 +36,9 @@ from its own disk.
 The map's tests were run at the release with a recorder: 79 logs, with the snapshot's checksum after each
 proposal. Today's code must reproduce each checksum, which pins layouts and rules at once. The cost is
 that even a reworded audit message needs a version check.
+
+## Version 3
+
+The same scheme took a third version, pinned by over 150 logs from the tests of release 0.2.0. Recording them showed one way to diverge.
+A leader of 0.2.0 logs the restore of a newer backup and fails it, whereas a newer follower could decode the backup. So a map
+now refuses any backup above its own version, with that release's message.
