@@ -8,13 +8,13 @@ import pytest
 
 from cluster import Cluster, wait_until
 from ledger_clients import Ledger, open_channel
-from sidecar_commands import build_example_command, build_python_command, wrap_in_sidecar
+from sidecar_commands import LANGUAGES, build_example_command, build_python_command, wrap_in_sidecar
 from test_failover import SERVICE, exchange_requests, fail_host, wait_for_protection
 
 HOST_FAILURE_COUNT = 10
 
 
-@pytest.mark.parametrize("language", ["python"])
+@pytest.mark.parametrize("language", LANGUAGES)
 def test_clients_stay_exact_through_host_failures(isolated_cluster: Cluster, language: str) -> None:
     cluster, schemes = isolated_cluster, ("ws", "wss")
     command = wrap_in_sidecar(build_example_command(language, "ledger"))

@@ -56,8 +56,8 @@ class Counter(Service):
         self.context.send_datagram(connection, data)
 
 
-def run_scenario(bug: str | None) -> list[list[Message]]:
-    with ServiceTester(partial(Counter, bug)) as tester:
+def run_scenario(bug: str | None, fails_over: bool) -> list[list[Message]]:
+    with ServiceTester(partial(Counter, bug), fails_over=fails_over) as tester:
         client = tester.connect_websocket()
         tester.send_message(client, "a")
         tester.advance_time(0.35)
@@ -70,8 +70,9 @@ def run_scenario(bug: str | None) -> list[list[Message]]:
         return [client.messages, stream.messages, connection.messages]
 
 
-def test_correct_service_passes() -> None:
-    assert run_scenario(None) == [["1 0"], ["2 3"], [b"c"]]
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_correct_service_passes(fails_over: bool) -> None:
+    assert run_scenario(None, fails_over) == [["1 0"], ["2 3"], [b"c"]]
 
 
 @pytest.mark.parametrize(
@@ -82,9 +83,10 @@ def test_correct_service_passes() -> None:
         ("failing restore", "RESTORE failed"),
     ],
 )
-def test_bug_fails_the_test(bug: str, expected_message: str) -> None:
+@pytest.mark.parametrize("fails_over", [False, True])
+def test_bug_fails_the_test(bug: str, expected_message: str, fails_over: bool) -> None:
     with pytest.raises(MoveError, match=expected_message):
-        run_scenario(bug)
+        run_scenario(bug, fails_over)
 
 
 @pytest.mark.parametrize(

@@ -353,6 +353,9 @@ func (c *Conn[_]) setBusy(isBusy bool) {
 	if c.isBusy = isBusy; isBusy {
 		c.table.context.instance.acquireHold(&c.hold)
 	} else {
+		if c.table.startingConn == c {
+			c.table.startNextHandler()
+		}
 		c.table.context.instance.releaseHold(&c.hold)
 	}
 }

@@ -104,7 +104,10 @@ type connTable[ConnState any] struct {
 	context       *Context
 	conns         map[StreamID]*Conn[ConnState]
 	hasPrefaulted bool
-	lastSequence  uint64
+	// After a move, each handler starts once startingConn has called Read.
+	unstartedConns []*Conn[ConnState]
+	startingConn   *Conn[ConnState]
+	lastSequence   uint64
 }
 
 type connSnapshot[ConnState any] struct {
@@ -234,17 +237,11 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 	// The handlers allocate only live buffers, so each collection here is wasted pause time.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	i, conns := t.context.instance, t.listConns()
-	hasExpired := false
-	timer := time.AfterFunc(orderedRecoveryTimeout, func() {
-		i.mutex.Lock()
-		defer i.mutex.Unlock()
-		hasExpired = true
-		i.changed.Broadcast()
-	})
-	defer timer.Stop()
-	for _, conn := range conns {
-		conn.startHandler()
-		i.waitUntil(func() bool { return hasExpired || !conn.isBusy })
+	t.unstartedConns = conns
+	t.startNextHandler()
+	i.waitWithTimeout(orderedRecoveryTimeout, func() bool { return t.startingConn == nil })
+	for t.startingConn != nil {
+		t.startNextHandler()
 	}
 	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
 	for _, conn := range conns {
@@ -254,6 +251,17 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 		}
 	}
 	return callWithValue(t.server.HandleActivate, t.context, info)
+}
+
+// startNextHandler runs on the goroutine of the previous one, which saves a thread's wake-up.
+func (t *connTable[ConnState]) startNextHandler() {
+	if len(t.unstartedConns) == 0 {
+		t.startingConn = nil
+		t.context.instance.changed.Broadcast()
+		return
+	}
+	t.startingConn, t.unstartedConns = t.unstartedConns[0], t.unstartedConns[1:]
+	t.startingConn.startHandler()
 }
 
 func checkStatePointer(pointer any) error {

@@ -40,11 +40,11 @@ func (c *Context) Await(work func()) {
 // that lock. Call returns [ErrNotActive], without running function, if the service has stopped.
 func (c *Context) Call(function func() error) error {
 	i := c.instance
-	i.lockService(&task{})
+	caller := &task{hold: hold{cause: "a function in Context.Call"}}
+	i.lockService(caller)
 	defer i.unlockService()
-	h := &hold{cause: "a function in Context.Call"}
-	defer i.releaseHold(h)
-	if err := i.acquireHoldWhenActive(h); err != nil {
+	defer i.releaseTaskHold(caller)
+	if err := i.acquireHoldWhenActive(caller); err != nil {
 		return err
 	}
 	return function()
@@ -237,8 +237,8 @@ func (c *Context) sendCommand(command frame.Type, id uint64, pieces ...[]byte) e
 
 // acquireHoldWhenActive adds a hold even if it fails. The hold precedes the wait, so that a task
 // that an aborted move has delayed runs before the next snapshot.
-func (i *instance) acquireHoldWhenActive(h *hold) error {
-	i.acquireHold(h)
+func (i *instance) acquireHoldWhenActive(owner *task) error {
+	owner.isHolding = true
 	i.waitUntil(func() bool { return i.phase == active })
 	if i.phase != active {
 		return ErrNotActive

@@ -49,9 +49,16 @@ func (i *instance) acquireHold(h *hold) {
 }
 
 func (i *instance) releaseHold(h *hold) {
-	if delete(i.holds, h); len(i.holds) == 0 || i.move != nil || i.isActivating {
+	if delete(i.holds, h); len(i.holds) == 0 || i.move != nil {
 		i.changed.Broadcast()
 	}
+}
+
+func (i *instance) releaseTaskHold(owner *task) {
+	if !owner.isHolding {
+		i.releaseHold(&owner.hold)
+	}
+	owner.isHolding = false
 }
 
 func (i *instance) listOldHolds(minAge time.Duration) (holds []*hold) {

@@ -57,12 +57,12 @@ func (c *Context) WaitRestartable(stream StreamID, wait func(context.Context)) e
 		return fmt.Errorf("the caller is not the request handler of stream %d", stream)
 	}
 	i.transferQueue(stream)
-	i.releaseHold(&request.handlerTask.hold)
+	i.releaseTaskHold(request.handlerTask)
 	err := catchPanic(func() error {
 		c.Await(func() { wait(request.waitContext) })
 		return nil
 	})
-	if i.acquireHoldWhenActive(&request.handlerTask.hold) != nil || request.waitContext.Err() != nil {
+	if i.acquireHoldWhenActive(request.handlerTask) != nil || request.waitContext.Err() != nil {
 		return ErrRequestEnded
 	}
 	return err

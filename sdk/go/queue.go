@@ -69,9 +69,9 @@ func (i *instance) drainQueue(q *queue) {
 		if current.hold.interrupt == nil {
 			current.hold.interrupt = func() { i.interruptHandler(current) }
 		}
-		i.acquireHold(&current.hold)
+		current.isHolding = true
 		i.runHandler(event)
-		i.releaseHold(&current.hold)
+		i.releaseTaskHold(current)
 		if q.owner != current {
 			return
 		}

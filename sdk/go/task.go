@@ -13,8 +13,10 @@ type task struct {
 	// blocksEvents keeps the role of the reader with this task while it waits.
 	blocksEvents bool
 	// hold and queue are those of the handler that the task runs.
-	hold  hold
-	queue *queue
+	hold hold
+	// isHolding means that hold must be acquired before the task releases the lock. Most never do.
+	isHolding bool
+	queue     *queue
 }
 
 func (i *instance) lockService(owner *task) {
@@ -37,6 +39,10 @@ func (i *instance) checkLocked() {
 func (i *instance) prepareToBlock() *task {
 	i.checkLocked()
 	current := i.currentTask
+	if current.isHolding {
+		current.isHolding = false
+		i.acquireHold(&current.hold)
+	}
 	if current.isReader && !current.blocksEvents {
 		current.isReader = false
 		go i.readEvents()
