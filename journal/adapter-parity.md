@@ -67,13 +67,17 @@ machine at load 80:
 | Endpoints restart in the pause | 861, of which about 200 were one garbage collection right after it was enabled again |
 | Routing ahead, positions found ahead, and new objects moved to the oldest generation | 61 and 83 |
 
-The three changes were not measured apart.
+The three changes were not measured apart. On a cluster at load 30 to 77, the longest gap that a client saw in ten moves was 66 to
+199 ms with a median of 92, so the target of 25 ms is still missed. With `restarts_ahead` the median was 24. The message rate
+was 1.6x to 2.3x of uvicorn's in rooms of 1, and 2.6x to 3.5x in rooms of 10.
 
 ## Go's state
 
 A list of corrections beside gob's output would not have handled cycles or pointers as map keys. A codec of about 400 lines
 keeps zero, empty and shared values, and refuses a pointer into a slice or struct. Handlers restart one by one, ordered
 by when each first read from a new call stack. The order of the streams was wrong for a server that seats players at their login.
+The order has a price: handlers no longer start in parallel. Alternating with 0.2.0 at load 66, the median pause for 2,000 clients
+was 55 and 69 ms against 30 and 46. Tracking the first `Read` was then nearly half of a restart, and now follows the pause.
 
 ## Mistakes
 

@@ -39,8 +39,8 @@ type Conn[ConnState any] struct {
 	table  *connTable[ConnState]
 	wakeup chan struct{}
 	// writeMutex keeps the pieces of one Write together.
-	writeMutex      sync.Mutex
-	hasTrackedSites atomic.Bool
+	writeMutex               sync.Mutex
+	hasRead, hasTrackedSites atomic.Bool
 
 	// The service lock guards the other fields.
 	record connRecord
@@ -77,7 +77,11 @@ type connRecord struct {
 }
 
 func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
-	c.trackReadSite()
+	// The first Read is tracked at its end, which keeps that cost out of a move's pause.
+	isFirst := !c.hasRead.Swap(true)
+	if !isFirst {
+		c.trackReadSite()
+	}
 	for {
 		mustWait := false
 		err = c.callService(func() error {
@@ -95,6 +99,9 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 			return c.updatePause()
 		})
 		if !mustWait {
+			if isFirst {
+				c.trackReadSite()
+			}
 			return byteCount, err
 		}
 		<-c.wakeup
