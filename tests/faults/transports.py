@@ -11,7 +11,7 @@ from aioquic.asyncio.client import connect as connect_quic
 from aioquic.asyncio.protocol import QuicConnectionProtocol
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
-from websockets.exceptions import ConnectionClosed, InvalidMessage
+from websockets.exceptions import ConnectionClosed, InvalidMessage, InvalidStatus
 
 from ledger_clients import QUIC_ALPN, Ledger, open_stream
 
@@ -90,6 +90,11 @@ async def open_websocket_transport(ledger: Ledger, ip: str, kind: str) -> AsyncI
             ping_timeout=None,
         ) as connection:
             yield Transport(connection.send, lambda: connection.recv(decode=False))
+    except InvalidStatus as error:
+        # These are the gateway's form of a reset before the upgrade, and are checked as one.
+        if error.response.status_code in (502, 503, 504):
+            raise ConnectionResetError(str(error)) from error
+        raise
     except (ConnectionClosed, InvalidMessage) as error:
         raise (socket_errors[0] if socket_errors else EOFError(str(error))) from error
 

@@ -41,7 +41,7 @@ impl Player {
                 result => ensure!(result? > 0, "the response ended after {head:?}"),
             }
         }
-        if head.starts_with("HTTP/1.1 404") || head.starts_with("HTTP/1.1 503") {
+        if ["HTTP/1.1 404", "HTTP/1.1 502", "HTTP/1.1 503"].iter().any(|it| head.starts_with(it)) {
             return Ok(None);
         }
         ensure!(head.starts_with("HTTP/1.1 101"), "unexpected response {head:?}");
