@@ -13,7 +13,7 @@ from pathlib import Path
 
 FUZZ_DIRECTORY = Path(__file__).resolve().parent
 ROOT = FUZZ_DIRECTORY.parent
-GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.1.0"
+GOLDEN_DIRECTORY = ROOT / "tools/splice-golden/0.2.0"
 UPGRADE_SAMPLES = ROOT / "tools/splice-golden/gateway-upgrade-1/samples.txt"
 
 UPGRADE_REQUEST = (
@@ -80,7 +80,7 @@ def list_seeds() -> dict[str, list[bytes]]:
         ],
         "service_input": [chunk_len + request for request in requests],
         "sidecar": [
-            (GOLDEN_DIRECTORY / "sidecar_snapshot.bin").read_bytes(),
+            (GOLDEN_DIRECTORY.parent / "0.1.0/sidecar_snapshot.bin").read_bytes(),
             struct.pack("<IBQI", len(RESPONSE_HEAD) + 4, 83, 4, len(RESPONSE_HEAD)) + RESPONSE_HEAD,
             *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
         ],

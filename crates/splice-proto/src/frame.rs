@@ -10,7 +10,7 @@ use crate::{
     id::{Epoch, Generation, Incarnation, MapVersion, StreamId, TunnelId},
     listen::Refusals,
     route::Placement,
-    version::{self, INITIAL_WIRE_VERSION},
+    version::INITIAL_WIRE_VERSION,
 };
 
 /// The largest encoded message, and so the most input that a driver keeps between reads.
@@ -117,14 +117,11 @@ pub struct Hello {
     pub epoch: Epoch,
     /// The tunnel to resume, or `None` to create one.
     pub tunnel: Option<TunnelId>,
-    /// The highest wire version of the gateway. It is 0 if that is the initial one.
-    #[serde(deserialize_with = "version::deserialize_trailing")]
+    /// The highest wire version of the gateway.
     pub max_wire_version: u32,
     /// The gateway's link timeout, which the instance applies to this link too.
-    #[serde(deserialize_with = "version::deserialize_trailing")]
     pub link_timeout_ms: Option<u32>,
     /// The gateway's tunnel timeout, which the instance applies to this tunnel too.
-    #[serde(deserialize_with = "version::deserialize_trailing")]
     pub tunnel_timeout_ms: Option<u32>,
 }
 

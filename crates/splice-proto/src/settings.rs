@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use crate::budget::Budget;
 
-/// However long the link timeout is, a gateway must notice a reset link before the tunnel timeout,
-/// and an instance of wire version 1 closes a link after 6 s of silence.
+/// However long the link timeout is, a gateway must notice a reset link before the tunnel timeout.
 pub(crate) const MAX_PING_INTERVAL: Duration = Duration::from_secs(2);
 
 /// Limits and timeouts shared by all tunnels of a process. No timeout decides who holds a service.

@@ -9,7 +9,7 @@ const HEADER_LEN: usize = 17;
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let mut records = input.to_vec();
     update_checksums(&mut records);
-    let link_input = include_bytes!("../../../tools/splice-golden/0.1.0/link_input.bin");
+    let link_input = include_bytes!("../../../tools/splice-golden/0.2.0/link_input.bin");
     let _ = splice_sdk::testing::replay_transfer(splice_fuzz::Echo, &records, link_input);
 });
 

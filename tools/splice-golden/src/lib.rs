@@ -3,15 +3,15 @@
 pub use serde_json::{Value, to_value};
 
 /// Everything that the source of one move sent to its target.
-pub const TRANSFER: &[u8] = include_bytes!("../0.1.0/transfer.bin");
+pub const TRANSFER: &[u8] = include_bytes!("../0.2.0/transfer.bin");
 /// What the gateway then sent on its link to that target.
-pub const LINK_INPUT: &[u8] = include_bytes!("../0.1.0/link_input.bin");
+pub const LINK_INPUT: &[u8] = include_bytes!("../0.2.0/link_input.bin");
 pub const LAUNCH_FILE: &[u8] = include_bytes!("../0.1.0/launch.json");
 /// A sidecar's `Snapshot` record: the service's snapshot, and the sidecar's trailer.
 pub const SIDECAR_SNAPSHOT: &[u8] = include_bytes!("../0.1.0/sidecar_snapshot.bin");
 
 const SAMPLE_FILES: [&str; 2] =
-    [include_str!("../0.1.0/samples.txt"), include_str!("../gateway-upgrade-1/samples.txt")];
+    [include_str!("../0.2.0/samples.txt"), include_str!("../gateway-upgrade-1/samples.txt")];
 
 /// Returns the postcard encoding and the JSON form of each sample of the type `name`.
 pub fn list_samples(name: &str) -> Vec<(Vec<u8>, Value)> {

@@ -217,7 +217,7 @@ impl<L: Copy> WorkerCore<L> {
         };
         // A new generation's first instance may get a waiting client before it has the refusals.
         let refusals = &self.backends[service].service.refusals;
-        if refusals.lock().as_ref().is_some_and(|it| it.is_refused(info, Some(stamp))) {
+        if refusals.lock().as_ref().is_some_and(|it| it.is_refused(info, stamp)) {
             self.fail_client(key, AbortReason::WrongService.into());
             return true;
         }

@@ -9,7 +9,7 @@ use crate::{
     listen::Refusals,
     route::{GatewayRoster, Placement},
     tunnel::{CheckpointError, Tunnel, take_decoded},
-    version::{CHECKPOINT_VERSION, CheckpointVersion},
+    version::{CHECKPOINT_VERSION, check_checkpoint_version},
 };
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -18,9 +18,7 @@ pub(super) struct Header {
     roster: GatewayRoster,
     next_tunnel_id: u64,
     pub tunnel_count: usize,
-    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     service_id: Option<ServiceId>,
-    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     refusals: Refusals,
 }
 
@@ -92,9 +90,8 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         if !matches!(self.phase, Phase::Empty) {
             return Err(CheckpointError::WrongTarget);
         }
-        let version = CheckpointVersion::try_from(take_decoded::<u64>(&mut checkpoint)?)?;
-        let header = version.run_decoder(|| self.read_tunnels(checkpoint));
-        let header = header.inspect_err(|_| self.tunnels.clear())?;
+        check_checkpoint_version(take_decoded(&mut checkpoint)?)?;
+        let header = self.read_tunnels(checkpoint).inspect_err(|_| self.tunnels.clear())?;
         self.next_tunnel_id = header.next_tunnel_id;
         self.handle_roster(&header.roster);
         self.service_id = self.service_id.or(header.service_id);
@@ -132,8 +129,6 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
 
 #[test]
 fn released_checkpoint_types_decode() {
-    CheckpointVersion::FIRST.run_decoder(|| {
-        splice_golden::assert_samples_decode!("holder_header", Header);
-        splice_golden::assert_samples_decode!("tunnel_owner", super::Owner);
-    });
+    splice_golden::assert_samples_decode!("holder_header", Header);
+    splice_golden::assert_samples_decode!("tunnel_owner", super::Owner);
 }

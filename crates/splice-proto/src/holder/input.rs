@@ -126,10 +126,8 @@ impl<T> Holder<T> {
             return Ok(());
         };
         link.hello = Some(hello);
-        if hello.max_wire_version > INITIAL_WIRE_VERSION {
-            link.link.wire_version = hello.max_wire_version.min(MAX_WIRE_VERSION);
-            link.link.send_message(LinkMessage::Version(link.link.wire_version));
-        }
+        link.link.wire_version = hello.max_wire_version.min(MAX_WIRE_VERSION);
+        link.link.send_message(LinkMessage::Version(link.link.wire_version));
         if is_for_readdress || matches!(self.phase, Phase::Empty | Phase::Staged) {
             link.link.send_message(LinkMessage::Standby);
         }

@@ -139,11 +139,9 @@ struct Owner {
     /// How long the tunnel has had no link, summed over instances.
     detached_duration: Duration,
     /// The limit on `detached_duration`, if the gateway has sent one.
-    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     tunnel_timeout_ms: Option<u32>,
     /// No link may attach the tunnel again. It stays until the driver has delivered the input of
     /// its streams, and has removed them.
-    #[serde(deserialize_with = "crate::version::deserialize_since::<2, _, _>")]
     is_lost: bool,
 }
 

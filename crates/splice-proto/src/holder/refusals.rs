@@ -3,7 +3,7 @@
 use super::{Holder, find_tunnel};
 use crate::{
     frame::{AbortReason, LinkMessage, StreamKind},
-    id::{Incarnation, LinkId, TunnelId},
+    id::{Incarnation, LinkId, MapVersion, TunnelId},
     link::CloseReason,
     listen::{Refusals, RouteStamp},
     tunnel::Event,
@@ -44,15 +44,13 @@ impl<T> Holder<T> {
         let is_admitted = match &stamp {
             Ok(stamp) => {
                 self.service_id.is_none_or(|id| id == stamp.service_id)
-                    && !self.refusals.is_refused(info, Some(stamp))
+                    && !self.refusals.is_refused(info, stamp)
             }
-            Err(_) => payload.is_empty() && !self.refusals.is_refused(info, None),
+            // Only a test kit sends no stamp.
+            Err(_) => payload.is_empty() && self.refusals.version == MapVersion(0),
         };
         if !is_admitted && let Some(tunnel) = find_tunnel(&mut self.tunnels, Some(tunnel)) {
-            let is_known = tunnel.wire_version() >= 2;
-            let reason =
-                if is_known { AbortReason::WrongService } else { AbortReason::ServiceDeleted };
-            tunnel.remove_stream(*stream, reason);
+            tunnel.remove_stream(*stream, AbortReason::WrongService);
         }
         is_admitted
     }

@@ -54,7 +54,7 @@ struct Refusal {
 /// What an instance knows of what a client dialled. `None` is unknown.
 struct Client<'a> {
     info: &'a ConnectionInfo,
-    name: Option<HostName>,
+    name: &'a HostName,
     path: Option<&'a RoutePath>,
 }
 
@@ -94,20 +94,13 @@ impl Refusals {
         (self.version, self.propagated_version) > (other.version, other.propagated_version)
     }
 
-    /// Returns whether the service must not see a connection. A gateway of release 0.1.0 sends no
-    /// `stamp`, and counts as stale until every gateway has applied a loss.
-    pub fn is_refused(&self, info: &ConnectionInfo, stamp: Option<&RouteStamp>) -> bool {
-        let map_version = stamp.map_or(self.propagated_version, |stamp| stamp.map_version);
+    /// Returns whether the service must not see a connection.
+    pub fn is_refused(&self, info: &ConnectionInfo, stamp: &RouteStamp) -> bool {
+        let map_version = stamp.map_version;
         if map_version >= self.version {
             return false;
         }
-        let server_name = || HostName::new(info.server_name.as_deref().unwrap_or_default());
-        let name = stamp.map(|stamp| stamp.name.clone());
-        let client = Client {
-            info,
-            name: name.or_else(|| info.protocol.is_encrypted().then(server_name)),
-            path: stamp.and_then(|stamp| stamp.path.as_ref()),
-        };
+        let client = Client { info, name: &stamp.name, path: stamp.path.as_ref() };
         map_version < self.min_map_version
             || self.entries.iter().any(|entry| map_version < entry.version && entry.covers(&client))
     }
@@ -145,7 +138,7 @@ impl Client<'_> {
         url.scheme.is_multiplexed() == self.info.protocol.is_multiplexed()
             && own_address.port() == address.port()
             && url.overlaps_ip(address.ip().to_canonical())
-            && self.name.as_ref().is_none_or(|name| url.covers_name(name.as_str()))
+            && url.covers_name(self.name.as_str())
             && path.is_none_or(|path| url.path.is_prefix_of(path))
     }
 
@@ -153,7 +146,6 @@ impl Client<'_> {
         let alpn = self.info.alpn.as_deref().unwrap_or_default().as_bytes();
         self.may_match(url)
             && url.scheme == self.info.protocol
-            && (self.name.is_some() || url.server_name.is_none())
             && (self.path.is_some() || url.path.is_root())
             && url.accepts_alpn(alpn)
     }

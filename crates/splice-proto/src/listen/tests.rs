@@ -215,7 +215,7 @@ fn stale_gateway_keeps_the_lobby_however_many_matches_it_has_missed() {
             spelling: 0,
         };
         let (_, info, stamp) = client.open_stream(&table, map_version).unwrap();
-        assert_eq!(refusals.is_refused(&info, Some(&stamp)), is_refused, "{client:?}");
+        assert_eq!(refusals.is_refused(&info, &stamp), is_refused, "{client:?}");
     }
 }
 
@@ -251,8 +251,7 @@ proptest! {
             let Some((owner, ..)) = client.route(tables.last().unwrap()) else { continue };
             for (map_version, table) in tables.iter().enumerate() {
                 if let Some((service, info, stamp)) = client.open_stream(table, map_version) {
-                    let is_refused = |stamp| services[service].1.is_refused(&info, stamp);
-                    let is_fenced = is_refused(Some(&stamp)) && is_refused(None);
+                    let is_fenced = services[service].1.is_refused(&info, &stamp);
                     prop_assert!(service == owner || is_fenced, "{client:?} {stamp:?}");
                 }
             }

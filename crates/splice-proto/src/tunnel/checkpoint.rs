@@ -17,13 +17,13 @@ use crate::{
     frame::append_encoded,
     id::{StreamId, TunnelId},
     settings::Settings,
-    version::{self, CHECKPOINT_VERSION, INITIAL_WIRE_VERSION},
+    version::{CHECKPOINT_VERSION, INITIAL_WIRE_VERSION},
 };
 
 /// Why a checkpoint was not restored.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum CheckpointError {
-    #[error("checkpoint format {0} is not supported; expected 1 to {CHECKPOINT_VERSION}")]
+    #[error("checkpoint format {0} is not supported; expected {CHECKPOINT_VERSION}")]
     Version(u64),
     #[error("the tunnel checkpoint is truncated or malformed")]
     Malformed,
@@ -50,7 +50,6 @@ pub(super) struct Header<'a> {
     pub backlog_runs: Vec<SegmentRun>,
     pub send_queue: VecDeque<StreamId>,
     pub overflowed: Vec<StreamId>,
-    #[serde(deserialize_with = "version::deserialize_since::<2, _, _>")]
     pub wire_version: u32,
 }
 
@@ -232,8 +231,6 @@ pub(crate) fn take_decoded<'a, V: Deserialize<'a>>(
 
 #[test]
 fn released_checkpoint_types_decode() {
-    crate::version::CheckpointVersion::FIRST.run_decoder(|| {
-        splice_golden::assert_samples_decode!("tunnel_header", Header);
-        splice_golden::assert_samples_decode!("tunnel_stream", Stream<u64>);
-    });
+    splice_golden::assert_samples_decode!("tunnel_header", Header);
+    splice_golden::assert_samples_decode!("tunnel_stream", Stream<u64>);
 }

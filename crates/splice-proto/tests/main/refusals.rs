@@ -81,14 +81,11 @@ fn relayed_refusals_travel_in_the_checkpoint() {
 }
 
 #[test]
-fn connection_without_a_stamp_is_refused_until_every_gateway_has_applied_the_loss() {
-    let (mut fixture, mut refusals) = (Fixture::new(), create_refusals());
-    fixture.instances[0].handle_refusals(&refusals);
-    assert!(!is_delivered(&mut fixture, 80, None));
+fn connection_without_a_stamp_is_refused_once_the_service_has_lost_a_url() {
+    let mut fixture = Fixture::new();
     assert!(is_delivered(&mut fixture, 81, None));
-    refusals.propagated_version = refusals.version;
-    fixture.instances[0].handle_refusals(&refusals);
-    assert!(is_delivered(&mut fixture, 80, None));
+    fixture.instances[0].handle_refusals(&create_refusals());
+    assert!(!is_delivered(&mut fixture, 81, None));
 }
 
 #[test]

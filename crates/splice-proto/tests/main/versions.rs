@@ -1,4 +1,4 @@
-//! Compatibility of link messages with release 0.1.0, and the negotiation of later versions.
+//! Compatibility of link messages with release 0.2.0, and the negotiation of later versions.
 
 use splice_proto::{
     frame::{LinkMessage, Message},
@@ -48,7 +48,7 @@ fn released_messages_are_a_prefix_of_their_current_encoding() {
 
 #[test]
 fn both_ends_use_the_lower_wire_version() {
-    for (gateway_version, expected) in [(0, 1), (2, 2), (99, MAX_WIRE_VERSION)] {
+    for (gateway_version, expected) in [(2, 2), (99, MAX_WIRE_VERSION)] {
         let mut fixture = connect_with_version(gateway_version);
         assert_eq!(fixture.gateway_tunnel().wire_version(), expected);
         assert_eq!(fixture.service_tunnel().wire_version(), expected);
@@ -57,10 +57,8 @@ fn both_ends_use_the_lower_wire_version() {
 
 #[test]
 fn wire_version_travels_in_the_checkpoint() {
-    for expected in [1, 2] {
-        let mut fixture = connect_with_version(expected);
-        fixture.grant_move(0);
-        fixture.stage_target(0);
-        assert_eq!(fixture.instances[1].tunnels().next().unwrap().wire_version(), expected);
-    }
+    let mut fixture = connect_with_version(2);
+    fixture.grant_move(0);
+    fixture.stage_target(0);
+    assert_eq!(fixture.instances[1].tunnels().next().unwrap().wire_version(), 2);
 }

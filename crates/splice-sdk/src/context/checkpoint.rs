@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 
 use indexmap::IndexSet;
 use rustc_hash::FxHashMap;
-use serde::{Deserialize, Serialize};
-use splice_proto::{id::Epoch, version::deserialize_since};
+use serde::Serialize;
+use splice_proto::id::Epoch;
 
 use super::{
     Context,
@@ -27,11 +27,8 @@ pub(super) type Entries = (Vec<(StreamId, StreamState)>, Vec<(ConnectionId, Conn
 type Queues = (u64, Vec<u64>, VecDeque<Notification>, IndexSet<StreamId>);
 
 /// The clients' queues, pending failures, close statuses and the progress toward the next pings.
-#[derive(Deserialize)]
-struct Undelivered(
-    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
-    (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>, KeepaliveSnapshot),
-);
+type Undelivered =
+    (QueueSnapshot, FxHashMap<u64, CloseReason>, FxHashMap<u64, CloseStatus>, KeepaliveSnapshot);
 
 impl StreamTable {
     /// Appends a `Streams` record with the table's other fields and the given entries, removed ids,
@@ -67,7 +64,7 @@ impl StreamTable {
             postcard::from_bytes_exact(record)?;
         let (removed_ids, client_queues, keepalive);
         (self.last_id, removed_ids, self.notifications, self.waiting_streams) = queues;
-        (client_queues, self.pending_failures, self.close_statuses, keepalive) = undelivered.0;
+        (client_queues, self.pending_failures, self.close_statuses, keepalive) = undelivered;
         for id in removed_ids {
             self.streams.remove(&StreamId(id));
             self.connections.remove(&ConnectionId(id));
@@ -171,10 +168,8 @@ impl Context {
 
 #[test]
 fn released_checkpoint_types_decode() {
-    splice_proto::version::CheckpointVersion::FIRST.run_decoder(|| {
-        splice_golden::assert_samples_decode!("record_kind", Kind);
-        splice_golden::assert_samples_decode!("stream_entries", Entries);
-        splice_golden::assert_samples_decode!("stream_queues", Queues);
-        splice_golden::assert_samples_decode!("timers", TimerSnapshot);
-    });
+    splice_golden::assert_samples_decode!("record_kind", Kind);
+    splice_golden::assert_samples_decode!("stream_entries", Entries);
+    splice_golden::assert_samples_decode!("stream_queues", Queues);
+    splice_golden::assert_samples_decode!("timers", TimerSnapshot);
 }

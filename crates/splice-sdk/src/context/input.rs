@@ -144,7 +144,7 @@ impl Context {
                 Framing::Handshake(_) | Framing::Upload(_) => {
                     self.read_request(service, stream, input)
                 }
-                // Only a gateway of release 0.1.0 passes on a further request.
+                // A gateway gives a further request a stream of its own.
                 Framing::Response(_) => state.consume_input(tunnel, mem::take(input).len()),
                 Framing::WebSocket { decoder, .. } => {
                     let decoded =

@@ -22,7 +22,7 @@ const DATAGRAM_OVERHEAD_BYTES: usize = 2 * size_of::<ClientEvent>() + 32;
 const PAUSE_BYTES: usize = 128 << 10;
 /// The charge for a paused stream that the client has ended, so that QUIC's limit no longer counts it.
 const RETAINED_STREAM_BYTES: usize = PAUSE_BYTES / 1024;
-/// Only a connection on a gateway that ignores the pause, as release 0.1.0 does, gets this far.
+/// Only a connection on a gateway that ignores the pause gets this far.
 const MAX_QUEUE_BYTES: usize = 32 << 20;
 
 /// An event that waits for its client's turn. Variant order is part of the checkpoint format.

@@ -135,8 +135,10 @@ impl Context {
         stream: StreamId,
         request: &HttpRequest<'_>,
     ) {
-        let Some((_, tunnel)) = self.find_stream(stream) else { return };
-        let encoder = ResponseEncoder::new(request, tunnel.wire_version() >= 2);
+        if self.find_stream(stream).is_none() {
+            return;
+        }
+        let encoder = ResponseEncoder::new(request);
         self.replace_framing(stream, Framing::Unanswered(Box::new(encoder)));
         match self.call_service(|context| service.handle_request(context, stream, request)) {
             Some(response) => self.respond(stream, response),

@@ -12,7 +12,6 @@ use splice_proto::{
     holder::Holder,
     id::{self, TunnelId},
     tunnel::Tunnel,
-    version::deserialize_since,
 };
 
 use super::{
@@ -74,12 +73,10 @@ pub(super) struct StreamState {
     /// The checks that have found a pending failure behind paused input.
     #[serde(skip)]
     pub(super) failure_check_count: u8,
-    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub(super) output_activity: OutputActivity,
     #[serde(skip)]
     pub(super) input_activity: InputActivity,
     /// The client has ended this paused stream, which counts against its connection's opens.
-    #[serde(deserialize_with = "deserialize_since::<2, _, _>")]
     pub(super) is_retained: bool,
 }
 

@@ -52,15 +52,14 @@ type Encoded = (Vec<u8>, Continuation);
 
 impl ResponseEncoder {
     /// Unless `is_routed_per_request`, the gateway cannot serve a further request on the connection.
-    pub(crate) fn new(request: &HttpRequest<'_>, is_routed_per_request: bool) -> Self {
+    pub(crate) fn new(request: &HttpRequest<'_>) -> Self {
         let key = request.header("sec-websocket-key").filter(|_| request.is_upgrade());
         Self {
             websocket_key: key.map(str::to_owned),
             offered_subprotocols: request.subprotocols().collect::<Vec<_>>().join(","),
             is_head_method: request.method() == "HEAD",
             is_version_1_1: request.is_version_1_1(),
-            is_persistent: is_routed_per_request
-                && request.is_version_1_1()
+            is_persistent: request.is_version_1_1()
                 && !request.is_upgrade()
                 && request.method() != "CONNECT"
                 && !request.has_token("connection", "close"),

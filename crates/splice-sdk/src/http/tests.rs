@@ -11,7 +11,7 @@ const REQUEST: &str = "GET /chat?room=1 HTTP/1.1\r\nHost: example.com\r\n\
 fn get_response(input: &[u8], subprotocol: Option<&str>) -> Option<String> {
     let upgrade = HttpResponse::Upgrade { subprotocol: subprotocol.map(str::to_owned) };
     let encoded = match HttpRequest::parse(input, &mut String::new()).transpose()? {
-        Ok((request, _)) => ResponseEncoder::new(&request, true).encode_response(upgrade),
+        Ok((request, _)) => ResponseEncoder::new(&request).encode_response(upgrade),
         Err(refusal) => ResponseEncoder::default().encode_response(refusal),
     };
     Some(String::from_utf8(encoded?.0).unwrap())

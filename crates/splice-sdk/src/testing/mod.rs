@@ -7,9 +7,12 @@ mod replica;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
-use harness::{Harness, apply_checkpoint};
+use harness::{Harness, apply_checkpoint, create_context};
 use splice_proto::{frame::StreamKind, id};
 
 use crate::{
@@ -240,12 +243,13 @@ impl<S: Service> ServiceTester<S> {
 /// Public for the fuzz targets.
 #[doc(hidden)]
 pub fn replay_transfer(
-    service: impl Service,
+    mut service: impl Service,
     mut records: &[u8],
     mut link_input: &[u8],
 ) -> crate::Result {
-    let mut source = start_harness(service);
-    let ((_, mut context), service) = (source.freeze_source(), &mut source.service);
+    // The golden transfer has a target of epoch 3.
+    let mut context = create_context(3, Options::default(), Instant::now());
+    let service = &mut service;
     let (mut reader, mut target) = (RecordReader::default(), Target::default());
     while let Some(record) = reader.read_record(&mut records)? {
         target.apply_record(record, service, &mut context)?;

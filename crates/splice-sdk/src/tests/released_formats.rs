@@ -1,4 +1,4 @@
-//! A move from an instance of release 0.1.0, behind a gateway of that release.
+//! A move from an instance of release 0.2.0, behind a gateway of that release.
 //!
 //! | SDK id | tunnel id | state at the freeze |
 //! |---|---|---|
@@ -13,7 +13,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use splice_proto::{
-    frame::{self, Frame, LinkMessage, StreamFrame},
+    frame::{self, Frame, StreamFrame},
     id,
 };
 
@@ -71,14 +71,10 @@ fn collect_stream_data(mut output: &[u8]) -> BTreeMap<u64, Vec<u8>> {
     let mut data = BTreeMap::<_, Vec<_>>::new();
     while let Some(decoded) = frame::Message::decode(output).unwrap() {
         output = &output[decoded.size..];
-        match decoded.message {
-            frame::Message::Logged(Frame::Stream(stream, StreamFrame::Data { .. })) => {
-                data.entry(stream.0).or_default().extend(decoded.payload);
-            }
-            frame::Message::Link(LinkMessage::Version(_)) => {
-                panic!("a gateway of release 0.1.0 resets its tunnel on Version")
-            }
-            _ => {}
+        if let frame::Message::Logged(Frame::Stream(stream, StreamFrame::Data { .. })) =
+            decoded.message
+        {
+            data.entry(stream.0).or_default().extend(decoded.payload);
         }
     }
     data
@@ -86,7 +82,9 @@ fn collect_stream_data(mut output: &[u8]) -> BTreeMap<u64, Vec<u8>> {
 
 #[test]
 fn move_from_a_released_instance_keeps_every_stream() {
-    let (_, mut context) = Harness::new(Options::default()).freeze_source();
+    let mut source = Harness::new(Options::default());
+    source.move_service();
+    let (_, mut context) = source.freeze_source();
     let (mut service, mut target) = (Recorder::default(), Target::default());
     let (mut reader, mut records) = (RecordReader::default(), splice_golden::TRANSFER);
     while let Some(record) = reader.read_record(&mut records).unwrap() {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use splice_proto::{
-    holder::TunnelCopies, id::Epoch, tunnel::CheckpointError, version::CheckpointVersion,
+    holder::TunnelCopies, id::Epoch, tunnel::CheckpointError, version::check_checkpoint_version,
 };
 
 use super::{
@@ -50,8 +50,7 @@ pub(crate) struct Replica<K> {
 /// The last complete checkpoint, and the start of the next.
 #[derive(Default)]
 pub(crate) struct CheckpointStore {
-    /// `None` until `Hello`.
-    version: Option<CheckpointVersion>,
+    has_hello: bool,
     /// `None` until the first checkpoint is complete.
     sequence: Option<u64>,
     uncommitted_records: Vec<OwnedRecord>,
@@ -155,26 +154,27 @@ impl<K: Socket> Replica<K> {
 impl CheckpointStore {
     pub(crate) fn handle_record(&mut self, record: Record, epoch: Epoch, now: Instant) -> Result {
         let Record { kind, key, payload } = record;
-        match (kind, self.version) {
+        match (kind, self.has_hello) {
             (Kind::Padding, _) => {}
-            (Kind::Hello, None) if payload == epoch.0.to_le_bytes() => {
-                self.version = Some(key.try_into()?);
+            (Kind::Hello, false) if payload == epoch.0.to_le_bytes() => {
+                check_checkpoint_version(key)?;
+                self.has_hello = true;
             }
-            (Kind::Hello, None) => return Err(CheckpointError::WrongTarget.into()),
-            (Kind::Sync, Some(_)) => self.answers.push(Kind::Synced, 0, &[]),
-            (Kind::Commit, Some(version)) => {
+            (Kind::Hello, false) => return Err(CheckpointError::WrongTarget.into()),
+            (Kind::Sync, true) => self.answers.push(Kind::Synced, 0, &[]),
+            (Kind::Commit, true) => {
                 for record in mem::take(&mut self.uncommitted_records) {
-                    version.run_decoder(|| self.apply_record(record, now))?;
+                    self.apply_record(record, now)?;
                 }
                 self.sequence = Some(key);
                 self.answers.push(Kind::Committed, key, &[]);
             }
             // Before the first checkpoint there is nothing to keep consistent.
-            (_, Some(version)) if self.sequence.is_none() => {
-                version.run_decoder(|| self.apply_record((kind, key, payload.to_vec()), now))?;
+            (_, true) if self.sequence.is_none() => {
+                self.apply_record((kind, key, payload.to_vec()), now)?;
             }
-            (_, Some(_)) => self.uncommitted_records.push((kind, key, payload.to_vec())),
-            (_, None) => return Err(TransferError::UnexpectedRecord(kind)),
+            (_, true) => self.uncommitted_records.push((kind, key, payload.to_vec())),
+            (_, false) => return Err(TransferError::UnexpectedRecord(kind)),
         }
         Ok(())
     }

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use splice_proto::{tunnel::CheckpointError, version::CheckpointVersion};
+use splice_proto::{tunnel::CheckpointError, version::check_checkpoint_version};
 
 use super::{
     Channel, Result, TransferError,
@@ -17,7 +17,6 @@ use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, inst
 #[derive(Default)]
 pub(crate) struct Target {
     step: Step,
-    version: CheckpointVersion,
     base_snapshot: Vec<u8>,
     /// `Synced` is due once the service has applied the parts so far.
     is_sync_pending: bool,
@@ -157,7 +156,7 @@ impl Target {
         match (kind, self.step) {
             (_, Step::Failed) | (Kind::Padding, _) => {}
             (Kind::Hello, Step::AwaitingHello) => {
-                self.version = key.try_into()?;
+                check_checkpoint_version(key)?;
                 if payload != epoch.0.to_le_bytes() {
                     return Err(CheckpointError::WrongTarget.into());
                 }
@@ -176,7 +175,7 @@ impl Target {
                 self.expected_stream_count = Some(key as usize)
             }
             (Kind::SteadyStreams, Step::AwaitingTunnels) => {
-                self.version.run_decoder(|| context.restore_steady_streams(payload))?
+                context.restore_steady_streams(payload)?
             }
             (Kind::Backlogs, Step::AwaitingTunnels) => context.holder.restore_backlogs(payload)?,
             (Kind::Sync, Step::AwaitingTunnels) => {
@@ -188,7 +187,7 @@ impl Target {
                 self.step = Step::AwaitingStreams;
             }
             (Kind::Streams, Step::AwaitingStreams) => {
-                self.version.run_decoder(|| context.restore_streams(payload))?;
+                context.restore_streams(payload)?;
                 self.step = Step::AwaitingSnapshot;
             }
             (Kind::Snapshot, Step::AwaitingSnapshot) => {
