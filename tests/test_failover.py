@@ -4,18 +4,24 @@ import asyncio
 import contextlib
 import os
 import signal
+import socket
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import pytest
+from websockets.sync.client import connect
 
-from cluster import Cluster, run_dev_cluster, wait_until
+from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
 from ledger_clients import Channel, Ledger, ReplyChecker, open_channel
+from quic_client import LedgerStream, WebTransportClient
+from sidecar_commands import build_python_command, wrap_in_sidecar
 
 SCHEMES = ("tcp", "tls", "ws", "wss", "quic")
 HOST_FAILURE_COUNT = 100
-SERVICE = "ledger"
+SERVICE = "replicated"
+TIMEOUT_S = 60
 # Requests that each client keeps unanswered, so that every failure finds uncommitted input.
 PIPELINE_DEPTH = 4
 
@@ -26,10 +32,17 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         yield running_cluster
 
 
-def create_ledger(cluster: Cluster, *schemes: str) -> Ledger:
-    ledger = Ledger(SERVICE, cluster.create_service(SERVICE, *schemes), cluster.ca_file)
+def create_service(
+    cluster: Cluster, *schemes: str, command: list[str] | None = None
+) -> dict[str, int]:
+    ports = cluster.create_service(SERVICE, *schemes, command=command)
     cluster.run_command("service", "update", SERVICE, "--replicas=1")
-    return ledger
+    wait_for_protection(cluster)
+    return ports
+
+
+def create_ledger(cluster: Cluster, *schemes: str) -> Ledger:
+    return Ledger(SERVICE, create_service(cluster, *schemes), cluster.ca_file)
 
 
 def get_protected_service(cluster: Cluster) -> Any:
@@ -94,7 +107,7 @@ async def exchange_requests(channel: Channel, ledger: Ledger, is_stopping: async
     while requests or not is_stopping.is_set():
         while len(requests) < PIPELINE_DEPTH and not is_stopping.is_set():
             index = checker.sequence + len(requests)
-            requests.append(b"%d." % index * (1 + index * 37 % 150))
+            requests.append(b"%d." % index * (1 + index * 37 % 120))
             await channel.send_request(requests[-1])
         async with asyncio.timeout(30):
             checker.check_reply(requests.pop(0), await channel.receive_reply())
@@ -102,7 +115,7 @@ async def exchange_requests(channel: Channel, ledger: Ledger, is_stopping: async
 
 
 def test_every_protocol_stays_exact_through_host_failures_and_moves(cluster: Cluster) -> None:
-    ledger = create_ledger(cluster, *SCHEMES)
+    ledger = create_ledger(cluster, *SCHEMES, "webtransport")
 
     async def run_client(gateway_ip: str, scheme: str, is_stopping: asyncio.Event) -> None:
         async with open_channel(ledger, gateway_ip, scheme) as channel:
@@ -114,18 +127,96 @@ def test_every_protocol_stays_exact_through_host_failures_and_moves(cluster: Clu
             asyncio.get_running_loop().call_later(0.05, should_close.set)
             await run_client(gateway_ip, "ws", should_close)
 
-    async def run_scenario() -> None:
+    def run_webtransport_client(gateway_ip: str, is_stopping: asyncio.Event) -> int:
+        client = WebTransportClient(cluster, (gateway_ip, ledger.ports["webtransport"]))
+        stream, request_count = LedgerStream(client), 0
+        while not is_stopping.is_set():
+            stream.exchange_requests(PIPELINE_DEPTH)
+            request_count += PIPELINE_DEPTH
+        return request_count
+
+    async def run_scenario() -> int:
         is_stopping = asyncio.Event()
         async with asyncio.TaskGroup() as tasks:
             for gateway in cluster.gateways:
-                for kind in SCHEMES:
+                for kind in (*SCHEMES, "datagram"):
                     tasks.create_task(run_client(gateway.public_ip, kind, is_stopping))
                 tasks.create_task(run_short_clients(gateway.public_ip, is_stopping))
-            await asyncio.to_thread(fail_hosts, cluster)
-            is_stopping.set()
+            gateway_ip = cluster.gateways[0].public_ip
+            session = tasks.create_task(
+                asyncio.to_thread(run_webtransport_client, gateway_ip, is_stopping)
+            )
+            try:
+                await asyncio.to_thread(fail_hosts, cluster)
+            finally:
+                is_stopping.set()
+        return session.result()
 
-    asyncio.run(run_scenario())
-    assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
+    request_count = asyncio.run(run_scenario()) + len(ledger.totals)
+    # A lost or repeated request, or an answer from an uncommitted state, would show in the totals.
+    assert len(set(ledger.totals)) == len(ledger.totals)
+    with socket.create_connection((cluster.gateways[0].public_ip, ledger.ports["tcp"]), 30) as last:
+        last.sendall(b"request\n")
+        assert int(last.recv(100).split()[2]) == request_count + 1
     failover_count = cluster.run_json("service", "get", SERVICE)["failover_count"]
     assert failover_count >= HOST_FAILURE_COUNT * 4 // 5
     assert len(ledger.pids) > failover_count
+
+
+def lose_holder(cluster: Cluster) -> None:
+    wait_until(lambda: fail_host(cluster, "holder", should_kill=True), "a failover")
+
+
+def test_backlog_of_a_slow_reader_survives_failovers(cluster: Cluster) -> None:
+    ledger = create_ledger(cluster, "ws")
+    url = f"ws://{cluster.gateways[0].public_ip}:{ledger.ports['ws']}"
+    requests = [bytes([index]) * 900_000 for index in range(20)]
+    with connect(url, proxy=None, max_queue=1) as client, ThreadPoolExecutor() as executor:
+        sender = executor.submit(lambda: [client.send(request) for request in requests])
+        checker = ReplyChecker(ledger)
+        for index, request in enumerate(requests):
+            if index % 5 == 1:
+                lose_holder(cluster)
+            checker.check_reply(request, bytes(client.recv(TIMEOUT_S, decode=False)))
+        sender.result()
+
+
+def test_hold_defers_output_and_a_long_one_drops_the_replica(cluster: Cluster) -> None:
+    command = [str(Path(SPLICE_BINARY).parent / "examples/worker_thread")]
+    port = create_service(cluster, "ws", command=command)["ws"]
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
+        client.send("500")
+        # Its checkpoint has waited for the thread's result, which the failover would else lose.
+        assert client.recv(TIMEOUT_S) == "started"
+        lose_holder(cluster)
+        assert client.recv(TIMEOUT_S) == "1"
+
+        replica = wait_for_protection(cluster)["replicas"][0]
+        client.send("600000")
+        assert client.recv(TIMEOUT_S) == "started"
+        wait_until(lambda: not is_process_running(replica["pid"]), "the replica's exit")
+
+
+def test_finish_delivers_the_last_output_and_ends_both_instances(cluster: Cluster) -> None:
+    command = wrap_in_sidecar(build_python_command(Path(__file__).with_name("library_service.py")))
+    port = create_service(cluster, "ws", command=command)["ws"]
+    service = wait_for_protection(cluster)
+    with connect(f"ws://{cluster.gateways[0].public_ip}:{port}", proxy=None) as client:
+        client.send("context.send(stream, 'result'), context.finish_service()")
+        assert (list(client), client.close_code) == (["result"], 1000)
+    pids = [service["holder"]["pid"], service["replicas"][0]["pid"]]
+    wait_until(lambda: cluster.count_running_processes(pids) == 0, "the exits")
+    wait_until(lambda: cluster.run_json("service", "list") == [], "the service's removal")
+
+
+def test_deletion_resets_clients_and_ends_both_instances(cluster: Cluster) -> None:
+    address = (cluster.gateways[0].public_ip, create_ledger(cluster, "tcp").ports["tcp"])
+    service = wait_for_protection(cluster)
+    with socket.create_connection(address, TIMEOUT_S) as client:
+        client.sendall(b"request\n")
+        assert client.recv(100).startswith(b"1 ")
+        cluster.run_command("service", "delete", SERVICE)
+        with pytest.raises(ConnectionResetError):
+            client.recv(100)
+    pids = [service["holder"]["pid"], service["replicas"][0]["pid"]]
+    wait_until(lambda: cluster.count_running_processes(pids) == 0, "the exits")
