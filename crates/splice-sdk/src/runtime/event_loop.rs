@@ -124,7 +124,8 @@ impl EventLoop {
                     // Unlike `poll`, this does not round up to a millisecond.
                     let delay = end_time.saturating_duration_since(Instant::now());
                     std::thread::sleep(delay.min(instance.context.options.max_batching_delay));
-                } else if instance.can_delay_turn() {
+                }
+                if instance.can_delay_turn() {
                     pacer.wait_for_next_turn(turn_time);
                 }
                 timeout = instance.next_deadline().saturating_duration_since(Instant::now());
