@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import shutil
 import signal
 import sys
 from collections.abc import Iterator
@@ -10,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from build_clients import SERVICE_COUNT, Rooms
-from cluster import run_dev_cluster, wait_until
+from cluster import SPLICE_BINARY, run_dev_cluster, wait_until
 
 
 @pytest.fixture
@@ -94,6 +95,27 @@ def test_replaced_script_is_untried(rooms: Rooms) -> None:
     cluster.run_command("reshuffle", "policy", "--disable")
     assert rooms.query_builds() == ["first"] * SERVICE_COUNT
     rooms.assert_only_canary_is_lost("host", "evacuate", "host-1")
+
+
+@pytest.mark.parametrize("replaced_file", ["splice", "build_service.py"])
+def test_policy_deploys_no_replaced_sidecar_or_library(
+    rooms: Rooms, tmp_path: Path, replaced_file: str
+) -> None:
+    cluster = rooms.cluster
+    shutil.copy(rooms.script, tmp_path / "build_service.py")
+    (tmp_path / "splice").write_text(f'#!/bin/sh\nexec {SPLICE_BINARY} "$@"\n')
+    (tmp_path / "splice").chmod(0o755)
+    (tmp_path / "main.py").write_text("from build_service import Room, run\nrun(Room)\n")
+    command = ["splice", "sidecar", "--", sys.executable, str(tmp_path / "main.py")]
+    path = f"--set-env=PATH={tmp_path}:{os.environ['PATH']}"
+    cluster.run_command("service", "update", "room-0", path, "--", *command)
+    cluster.run_command("rollout", "start", "--min-healthy=0")
+    holder = cluster.get_holder("room-0")
+    with (tmp_path / replaced_file).open("a") as file:
+        file.write("# replaced\n")
+    cluster.run_command("reshuffle", "policy", "--interval=0.3", "--service=room-0")
+    wait_until(lambda: cluster.get_holder("room-0") != holder, "a round of the policy")
+    assert cluster.get_holder("room-0")["pid"] == holder["pid"]
 
 
 def test_rollout_deploys_a_script_only_if_its_content_changed(rooms: Rooms) -> None:

@@ -1,5 +1,7 @@
 //! Identifies the program of a command by the content of its files, which is equal on every host.
 
+mod libraries;
+
 use std::{
     collections::HashMap,
     ffi::OsString,
@@ -13,6 +15,8 @@ use std::{
 use rustix::fs::OFlags;
 use splice_api::AgentInstance;
 
+use self::libraries::{Import, list_libraries, read_imports};
+
 /// Lists further files of a service's program, separated by colons.
 const PROGRAM_FILES_VARIABLE: &str = "SPLICE_PROGRAM_FILES";
 /// Interpreters run such files without execute permission. Other arguments may name changing data.
@@ -24,30 +28,51 @@ const MAX_WORD_COUNT: usize = 256;
 /// Only the length of a file counts beyond this.
 const MAX_READ_BYTES: u64 = 4 << 30;
 const READ_BUFFER_BYTES: usize = 256 << 10;
-const MAX_CACHED_FILES: usize = 4096;
+const MAX_CACHED_FILES: usize = 32_768;
 
 /// The device, inode, length and status change time of a file.
 type FileVersion = (u64, u64, u64, i64, i64);
 
+type ProgramFile = (PathBuf, Metadata);
+
+#[derive(Clone, Default)]
+struct FileSummary {
+    checksum: u32,
+    imports: Arc<[Import]>,
+}
+
 /// Reads each version of a file once, however many launches need it at the same time.
 #[derive(Default)]
 pub(crate) struct ProgramDigests {
-    checksums: Mutex<HashMap<FileVersion, Arc<OnceLock<Option<u32>>>>>,
+    summaries: Mutex<HashMap<FileVersion, Arc<OnceLock<Option<FileSummary>>>>>,
 }
 
 impl ProgramDigests {
     /// Returns the digest of the files that the command of `assignment` would run. It is never 0.
+    ///
+    /// Release 0.2.0 left libraries out, and a program that it started stays tried until it changes.
     pub fn compute_digest(&self, assignment: &AgentInstance) -> u64 {
+        let mut files = list_program_files(assignment);
+        let digest_without_libraries = self.hash_files(&files);
+        if assignment.program_digest == Some(digest_without_libraries) {
+            return digest_without_libraries;
+        }
+        let get_imports = |file: &ProgramFile| self.get_summary(file).unwrap_or_default().imports;
+        files.extend(list_libraries(assignment, &files, get_imports));
+        self.hash_files(&files)
+    }
+
+    fn hash_files(&self, files: &[ProgramFile]) -> u64 {
         let (mut hasher, mut total_bytes) = (crc32fast::Hasher::new(), 0u64);
-        for (path, metadata) in list_program_files(assignment) {
-            hasher.update(&self.get_checksum(&path, &metadata).unwrap_or(0).to_le_bytes());
+        for file @ (_, metadata) in files {
+            hasher.update(&self.get_summary(file).map_or(0, |it| it.checksum).to_le_bytes());
             total_bytes = total_bytes.wrapping_add(metadata.len());
         }
         (total_bytes << 32 | u64::from(hasher.finalize())).max(1)
     }
 
     /// Returns `None` for an unreadable file, which the next call tries again.
-    fn get_checksum(&self, path: &Path, metadata: &Metadata) -> Option<u32> {
+    fn get_summary(&self, (path, metadata): &ProgramFile) -> Option<FileSummary> {
         let version = (
             metadata.dev(),
             metadata.ino(),
@@ -55,23 +80,26 @@ impl ProgramDigests {
             metadata.ctime(),
             metadata.ctime_nsec(),
         );
-        let lock_checksums = || self.checksums.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut checksums = lock_checksums();
-        if checksums.len() >= MAX_CACHED_FILES {
-            checksums.clear();
+        let lock_summaries = || self.summaries.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut summaries = lock_summaries();
+        if summaries.len() >= MAX_CACHED_FILES {
+            summaries.clear();
         }
-        let entry = checksums.entry(version).or_default().clone();
-        drop(checksums);
-        let checksum = *entry.get_or_init(|| read_checksum(path).ok());
-        if checksum.is_none() {
-            lock_checksums().remove(&version);
+        let entry = summaries.entry(version).or_default().clone();
+        drop(summaries);
+        let summary = entry.get_or_init(|| {
+            let checksum = read_checksum(path).ok()?;
+            Some(FileSummary { checksum, imports: read_imports(path).unwrap_or_default().into() })
+        });
+        if summary.is_none() {
+            lock_summaries().remove(&version);
         }
-        checksum
+        summary.clone()
     }
 }
 
 /// Returns the executables and scripts that any word of the command names, as in `sh -c`.
-fn list_program_files(assignment: &AgentInstance) -> Vec<(PathBuf, Metadata)> {
+fn list_program_files(assignment: &AgentInstance) -> Vec<ProgramFile> {
     let AgentInstance { command, environment, working_directory, .. } = assignment;
     let search_path = environment
         .get("PATH")
@@ -110,15 +138,18 @@ fn list_program_files(assignment: &AgentInstance) -> Vec<(PathBuf, Metadata)> {
     files
 }
 
-fn is_executable((_, metadata): &(PathBuf, Metadata)) -> bool {
+fn is_executable((_, metadata): &ProgramFile) -> bool {
     metadata.mode() & 0o111 != 0
 }
 
-fn read_checksum(path: &Path) -> io::Result<u32> {
+fn open_file(path: &Path) -> io::Result<File> {
     // The path may have become a FIFO since its metadata was read.
-    let flags = OFlags::NONBLOCK.bits().cast_signed();
-    let file = File::options().read(true).custom_flags(flags).open(path)?;
-    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file.take(MAX_READ_BYTES));
+    File::options().read(true).custom_flags(OFlags::NONBLOCK.bits().cast_signed()).open(path)
+}
+
+fn read_checksum(path: &Path) -> io::Result<u32> {
+    let file = open_file(path)?.take(MAX_READ_BYTES);
+    let mut reader = BufReader::with_capacity(READ_BUFFER_BYTES, file);
     let mut hasher = crc32fast::Hasher::new();
     while let chunk @ [_, ..] = reader.fill_buf()? {
         hasher.update(chunk);
@@ -137,22 +168,41 @@ mod tests {
 
     use super::*;
 
+    /// Each file's name and content.
+    const FILES: [(&str, &str); 15] = [
+        ("lib/libc.so.6", ""),
+        ("bin/node", ""),
+        ("App.JS", "import { a } from './lib/a';"),
+        ("lib/a.js", "const b = require(\"../lib/a.js\") && require('b');"),
+        ("node_modules/b/package.json", "{\"main\": \"dist/main.js\"}"),
+        ("node_modules/b/dist/main.js", ""),
+        ("app.py", "\u{feff}import os, game.rules as rules\r\n"),
+        ("game/__init__.py", ""),
+        ("game/rules.py", "def run():\n    from . import (\n  score,\n)"),
+        ("game/score.py", ""),
+        ("game/unused.py", ""),
+        ("server", ""),
+        ("state.db", ""),
+        ("state", ""),
+        ("package-lock.json", ""),
+    ];
+
     /// Returns the digest of `command` in a new directory, in which only `changed_file` differs.
     fn compute_digest(command: &[&str], changed_file: &str) -> u64 {
         let directory = tempfile::tempdir().unwrap();
-        fs::create_dir(directory.path().join("bin")).unwrap();
-        for name in ["bin/node", "App.JS", "server", "state.db", "state", "package-lock.json"] {
-            fs::write(
-                directory.path().join(name),
-                if name == changed_file { "new" } else { "old" },
-            )
-            .unwrap();
+        for (name, content) in FILES {
+            let path = directory.path().join(name);
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, format!("{content}\n{}", name == changed_file)).unwrap();
         }
         fs::set_permissions(directory.path().join("bin/node"), fs::Permissions::from_mode(0o755))
             .unwrap();
         let root = directory.path().to_str().unwrap();
-        let variables =
-            [("PATH", format!("{root}/bin")), (PROGRAM_FILES_VARIABLE, "package-lock.json".into())];
+        let variables = [
+            ("PATH", format!("{root}/bin")),
+            ("LD_LIBRARY_PATH", "lib".into()),
+            (PROGRAM_FILES_VARIABLE, "package-lock.json".into()),
+        ];
         ProgramDigests::default().compute_digest(&AgentInstance {
             instance_id: InstanceId(1),
             service_id: ServiceId(1),
@@ -175,6 +225,11 @@ mod tests {
             (&["sh", "-c", "cd .; exec node 'App.JS'"], "App.JS", true),
             (&["node", "server", "state"], "server", true),
             (&["node", "App.JS"], "package-lock.json", true),
+            (&["node", "App.JS"], "node_modules/b/dist/main.js", true),
+            (&["node", "app.py"], "game/score.py", true),
+            (&["node", "-m", "app:api"], "game/__init__.py", true),
+            (&["/bin/sh"], "lib/libc.so.6", true),
+            (&["node", "app.py"], "game/unused.py", false),
             (&["node", "server", "state"], "state", false),
             (&["node", "state.db"], "state.db", false),
         ] {
