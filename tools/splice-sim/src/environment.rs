@@ -31,6 +31,9 @@ pub struct Options {
     /// Give each service a replica, and also fail single hosts while the replicas are in sync.
     #[arg(long = "replicas")]
     pub has_replicas: bool,
+    /// Also run reshuffles, rollouts and rollbacks.
+    #[arg(long = "operations")]
+    pub has_operations: bool,
 }
 
 pub struct Environment {

@@ -16,7 +16,7 @@ enum Path {
     AgentToControl(String),
     GatewayToControl(String),
     InstanceToControl(InstanceId),
-    /// From the holder in the map, through the gateway with this index, to control.
+    /// From the holder in the map or an active target, through the gateway with this index, to control.
     HolderToWitness(InstanceId, usize),
 }
 
@@ -92,7 +92,9 @@ impl World {
         let instances = self.instances.iter().filter(|(_, instance)| has_control(&instance.health));
         paths.extend(instances.map(|(id, _)| Path::InstanceToControl(*id)));
         let holder_ids: Vec<_> = (self.instances.iter())
-            .filter(|(id, instance)| has_links(&instance.health) && control.is_holder(**id))
+            .filter(|(id, instance)| {
+                has_links(&instance.health) && (control.is_holder(**id) || self.is_active(instance))
+            })
             .map(|(id, _)| *id)
             .collect();
         for (index, gateway) in self.gateways.iter().enumerate() {
@@ -103,6 +105,12 @@ impl World {
             }
         }
         paths
+    }
+
+    fn is_active(&self, Instance { launch, .. }: &Instance) -> bool {
+        let epoch =
+            self.environment.checker.active_epochs.get(&(launch.service_id, launch.generation));
+        epoch == Some(&launch.placement.epoch)
     }
 
     fn get_uptime(&self, path: &Path) -> Uptime {

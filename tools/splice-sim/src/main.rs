@@ -13,6 +13,7 @@ mod history;
 mod instance;
 mod loss_oracle;
 mod network;
+mod operations;
 mod routes;
 mod world;
 
@@ -129,6 +130,15 @@ mod tests {
             "releases",
             "readdresses",
         ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn promises_hold_and_operations_finish_under_faults() {
+        let options = Options { has_operations: true, ..Options::default() };
+        let coverage = run_seeds(0..300, options).expect("seed failed");
+        for name in ["reshuffles", "rollouts", "rollbacks", "releases", "takeovers"] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
     }

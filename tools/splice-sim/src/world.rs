@@ -53,6 +53,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
             let index = world.environment.draw_index(world.gateways.len());
             world.gateways[index].start_upgrade(&mut world.environment);
         }
+        if options.has_operations && world.environment.draw_bool(0.05) {
+            world.request_operation();
+        }
         if world.environment.draw_bool(fault_probability) {
             world.inject_fault();
         }
@@ -216,6 +219,7 @@ impl World {
             && self.environment.network.len() == count_instances(self.environment.options)
             && (!self.environment.options.has_replicas || self.list_protected_instances().is_some())
             && self.list_unfinished_moves().is_empty()
+            && self.are_operations_finished()
             && self
                 .environment
                 .control
