@@ -35,11 +35,12 @@ pub struct VersionQuery {
     pub expected_version: Option<MapVersion>,
 }
 
-/// Allows the removal of a host that still has instances.
+/// Allows a removal or revocation that ends instances or resets clients.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
 #[cfg_attr(feature = "openapi", derive(utoipa::IntoParams), into_params(parameter_in = Query))]
 #[serde(default, deny_unknown_fields)]
 pub struct ForceQuery {
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub force: bool,
 }
 

@@ -57,4 +57,10 @@ pub struct ServiceLoad {
     pub packets_per_s: f64,
     /// 0 for a service without an agent.
     pub cpu_cores: f64,
+    /// A gateway of its group has sent no recent report, so the traffic may be higher or out of date.
+    #[serde(default)]
+    pub is_traffic_partial: bool,
+    /// The agent of its holder is silent, or has yet to report it to this leader.
+    #[serde(default)]
+    pub is_cpu_unknown: bool,
 }

@@ -15,7 +15,7 @@ pub const STATUS: &str = "/v1/status";
 pub const AUDIT: &str = "/v1/audit";
 /// `GET` the keys that nodes and operators have used.
 pub const KEYS: &str = "/v1/keys";
-/// `POST` a `RevocationRequest`.
+/// `POST` a `RevocationRequest`, with `ForceQuery`.
 pub const REVOCATIONS: &str = "/v1/revocations";
 /// POST: `DashboardSession`.
 pub const DASHBOARD_SESSIONS: &str = "/v1/dashboard-sessions";
@@ -87,7 +87,7 @@ pub const HOST_EVACUATE: &str = "/v1/hosts/{name}/evacuate";
 
 /// GET: `Vec<Gateway>`.
 pub const GATEWAYS: &str = "/v1/gateways";
-/// DELETE: `Committed`. The operator asserts that its process has exited.
+/// DELETE with `ForceQuery`: `Committed`. The operator asserts that its process has exited.
 pub const GATEWAY: &str = "/v1/gateways/{name}";
 /// PUT starts and DELETE ends a drain: `Committed`.
 pub const GATEWAY_DRAIN: &str = "/v1/gateways/{name}/drain";

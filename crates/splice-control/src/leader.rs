@@ -37,9 +37,9 @@ impl Consensus {
             LeaderRequest::ListGateways => {
                 encode_json(&self.read_scheduler(Scheduler::list_gateways).await?)
             }
-            LeaderRequest::ListServiceLoads => encode_json(
-                &self.read_scheduler(|scheduler, map, _| scheduler.list_service_loads(map)).await?,
-            ),
+            LeaderRequest::ListServiceLoads => {
+                encode_json(&self.read_scheduler(Scheduler::list_service_loads).await?)
+            }
             LeaderRequest::ListMembers => {
                 self.confirm_leadership().await?;
                 encode_json(&self.list_members())

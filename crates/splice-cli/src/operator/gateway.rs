@@ -6,15 +6,21 @@ use anyhow::{Context, Result, ensure};
 use clap::{Args, Subcommand};
 use indicatif::HumanBytes;
 use splice_api::{
-    Committed, Gateway, PacedDrain,
+    Committed, ErrorCode, ForceQuery, Gateway, PacedDrain,
     path::{self, fill_parameter},
 };
+use splice_client::Request;
+use tokio::time::{Instant, sleep};
 
 use super::{
     output::{ProgressReporter, format_node_state, format_optional, format_reported, format_table},
     parse::{parse_name, parse_seconds, to_milliseconds},
     session::{Progress, Session},
 };
+
+/// Control counts a gateway as live for `node_timeout_ms` after its exit, which is 3 s by default.
+const LIVENESS_GRACE: Duration = Duration::from_secs(5);
+const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
 pub enum GatewayCommand {
@@ -25,7 +31,13 @@ pub enum GatewayCommand {
     /// End a drain, so that the gateway accepts clients again.
     Uncordon(GatewayName),
     /// Assert that a lost gateway's process has exited, so that takeovers stop waiting for it.
-    Remove(GatewayName),
+    Remove {
+        #[command(flatten)]
+        gateway: GatewayName,
+        /// Also remove a live gateway, which resets its clients.
+        #[arg(long)]
+        force: bool,
+    },
 }
 
 #[derive(Args)]
@@ -63,7 +75,9 @@ pub async fn run_command(session: &Session, command: GatewayCommand) -> Result<(
                 client.delete(fill_parameter(path::GATEWAY_DRAIN, &name)).send().await?;
             output.print(&wait_for_gateway(session, &name, committed, false).await?, format_gateway)
         }
-        GatewayCommand::Remove(GatewayName { name }) => remove_gateway(session, &name).await,
+        GatewayCommand::Remove { gateway, force } => {
+            remove_gateway(session, &gateway.name, force).await
+        }
     }
 }
 
@@ -189,9 +203,23 @@ async fn wait_for_gateway(
     session.wait_until(poll).await
 }
 
-async fn remove_gateway(session: &Session, name: &str) -> Result<()> {
+/// Sends a request that control refuses for a live gateway, which may just have exited.
+pub async fn commit_unless_live(request: &Request<'_>) -> Result<Committed> {
+    let deadline = Instant::now() + LIVENESS_GRACE;
+    loop {
+        match request.send().await {
+            Err(error) if error.code() == Some(ErrorCode::Refused) && Instant::now() < deadline => {
+                sleep(LIVENESS_POLL_INTERVAL).await;
+            }
+            result => return Ok(result?),
+        }
+    }
+}
+
+async fn remove_gateway(session: &Session, name: &str, force: bool) -> Result<()> {
     let gateway_path = fill_parameter(path::GATEWAY, name);
-    let mut committed: Committed = session.client.delete(&gateway_path).send().await?;
+    let request = session.client.delete(&gateway_path).query(&ForceQuery { force });
+    let mut committed = commit_unless_live(&request).await?;
     // If the name had replaced incarnations, the first call removed only those.
     if find_gateway(session, name).await?.is_some_and(|gateway| !gateway.is_live) {
         committed = session.client.delete(gateway_path).send().await?;

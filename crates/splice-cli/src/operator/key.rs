@@ -4,9 +4,10 @@ use std::path::PathBuf;
 
 use anyhow::Result;
 use clap::{Args, Subcommand};
-use splice_api::{Key, RevocationRequest, path};
+use splice_api::{ForceQuery, Key, RevocationRequest, path};
 
 use super::{
+    gateway::commit_unless_live,
     output::{Output, format_table},
     session::Session,
 };
@@ -22,6 +23,9 @@ pub enum KeyCommand {
         /// A key id, or a subject such as operator/admin.
         #[arg(value_name = "KEY_ID|ROLE/NAME")]
         target: String,
+        /// Also revoke the key of a live gateway, which resets its clients.
+        #[arg(long)]
+        force: bool,
     },
 }
 
@@ -49,16 +53,17 @@ pub async fn run_command(session: &Session, command: KeyCommand) -> Result<()> {
     match command {
         KeyCommand::Issue(arguments) => issue_key(output, &arguments),
         KeyCommand::List => output.print_response(client.get(path::KEYS), format_keys).await,
-        KeyCommand::Revoke { target } => {
+        KeyCommand::Revoke { target, force } => {
             let message = match target.contains('/') {
                 true => {
                     format!("revoked the keys of {target}, except the one that this command used")
                 }
                 false => format!("revoked key {target}"),
             };
-            session
-                .commit(client.post(path::REVOCATIONS).json(&RevocationRequest { target }), message)
-                .await
+            let request = client.post(path::REVOCATIONS).query(&ForceQuery { force });
+            let committed =
+                commit_unless_live(&request.json(&RevocationRequest { target })).await?;
+            output.print(&committed, |_| message)
         }
     }
 }

@@ -57,12 +57,13 @@ pub async fn run_command(session: &Session, arguments: TopArguments) -> Result<(
 
 fn format_loads(loads: &[ServiceLoad]) -> String {
     let rows = loads.iter().map(|load| {
+        let suffix = if load.is_traffic_partial { " (partial)" } else { "" };
         [
             load.service.clone(),
             format_optional(load.host.as_ref()),
-            load.connection_count.to_string(),
-            format!("{:.0}", load.messages_per_s),
-            format!("{:.3}", load.cpu_cores),
+            format!("{}{suffix}", load.connection_count),
+            format!("{:.0}{suffix}", load.messages_per_s),
+            format_optional((!load.is_cpu_unknown).then(|| format!("{:.3}", load.cpu_cores))),
             load.gateway_count.to_string(),
         ]
     });

@@ -2,13 +2,14 @@
 
 use std::time::SystemTime;
 
-use splice_api::{ApiError, Committed, ErrorCode, Key, RevocationRequest};
+use splice_api::{ApiError, Committed, ErrorCode, ForceQuery, Key, RevocationRequest};
 use splice_identity::Identity;
 use splice_map::Command;
 
 use super::{
     body::NoBody,
     call::{Call, JsonResult},
+    nodes::check_no_clients,
 };
 use crate::keys::to_unix_seconds;
 
@@ -17,7 +18,7 @@ pub(super) async fn list_keys(call: Call, _: NoBody) -> JsonResult<Vec<Key>> {
 }
 
 pub(super) async fn revoke_keys(
-    call: Call,
+    call: Call<ForceQuery>,
     RevocationRequest { target }: RevocationRequest,
 ) -> JsonResult<Committed> {
     let subject = format!("splice://{target}").parse::<Identity>();
@@ -25,6 +26,17 @@ pub(super) async fn revoke_keys(
         let message =
             format!("target {target:?} is neither a key id nor ROLE/NAME, such as operator/admin");
         return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+    }
+    // A gateway uses its newest key.
+    let keys = call.consensus.read_map().await?.keys().clone();
+    let is_in_use = |key: &Key| {
+        (key.subject == target || key.key_id == target)
+            && keys.get_active_keys(&key.subject).last() == Some(&key.key_id)
+    };
+    if let Some(key) = keys.list_keys().into_iter().find(is_in_use).filter(|_| !call.query.force)
+        && let Some(name) = key.subject.strip_prefix("gateway/")
+    {
+        check_no_clients(&call, name).await?;
     }
     let kept_key_id = call.caller.0.as_ref().map(|certificate| certificate.key_id.clone());
     let min_issue_time_s = Some(to_unix_seconds(SystemTime::now()));

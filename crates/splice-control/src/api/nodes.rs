@@ -1,9 +1,9 @@
 //! Calls about hosts, gateways and instances: by operators, and by those nodes themselves.
 
 use splice_api::{
-    AgentHeartbeat, AgentInventory, AgentReport, Committed, ForceQuery, Gateway, GatewayHeartbeat,
-    GatewayInventory, GatewayRegistration, GatewayStop, Host, HostRegistration, InstanceHeartbeat,
-    InstanceInventory, InstanceReport, TicketKeys,
+    AgentHeartbeat, AgentInventory, AgentReport, ApiError, Committed, ErrorCode, ForceQuery,
+    Gateway, GatewayHeartbeat, GatewayInventory, GatewayRegistration, GatewayStop, Host,
+    HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, TicketKeys,
 };
 use splice_map::{Command, RecoveryStep};
 use splice_proto::id::ServiceId;
@@ -34,8 +34,31 @@ pub(super) async fn list_gateways(call: Call, _: NoBody) -> JsonResult<Vec<Gatew
     call.call_leader(LeaderRequest::ListGateways).await
 }
 
-pub(super) async fn remove_gateway(call: Call, _: NoBody) -> JsonResult<Committed> {
+pub(super) async fn remove_gateway(call: Call<ForceQuery>, _: NoBody) -> JsonResult<Committed> {
+    let name = &call.parameter;
+    if !call.query.force && !call.consensus.read_map().await?.has_replaced_gateway(name) {
+        check_no_clients(&call, name).await?;
+    }
     call.write(Command::RemoveGateway { name: call.parameter.clone() }).await
+}
+
+/// Refuses a call that would reset the clients of the live gateway `name`.
+pub(super) async fn check_no_clients(call: &Call<ForceQuery>, name: &str) -> Result<(), ApiError> {
+    let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
+    let gateway = gateways.into_iter().find(|it| it.name == name && it.is_live);
+    let (code, message) = match gateway.map(|it| it.load.map(|load| load.connection_count)) {
+        None | Some(Some(0)) => return Ok(()),
+        Some(None) => {
+            (ErrorCode::Unavailable, format!("gateway {name} has yet to report to this leader"))
+        }
+        Some(Some(count)) => (
+            ErrorCode::Refused,
+            format!(
+                "gateway {name} is live, and its {count} connections would be reset: drain or stop it, or use force"
+            ),
+        ),
+    };
+    Err(ApiError::new(code, message))
 }
 
 pub(super) async fn start_drain(call: Call, _: NoBody) -> JsonResult<Committed> {

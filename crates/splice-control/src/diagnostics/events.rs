@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, HashMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 use splice_api::{EVENT_RETENTION, EventDetail, GatewayEventReport};
-use splice_proto::id::{Epoch, InstanceId};
+use splice_proto::{
+    frame::AbortReason,
+    id::{Epoch, InstanceId},
+};
 
 /// Twice the number of finished moves that the map keeps.
 const MAX_STALLS: usize = 20_000;
@@ -80,14 +83,23 @@ impl EventHistory {
         with_freeze_us.max(without_freeze_us.map(|wait_us| wait_us.saturating_add(freeze_us)))
     }
 
-    /// Counts the resets of `service`, or of all services.
-    pub fn count_resets(&self, service: Option<&str>, now_ms: u64) -> Vec<ResetCount> {
+    /// Counts the resets of `service`, or of all services. `losses` are those that no gateway could
+    /// report, each with its time.
+    pub fn count_resets(
+        &self,
+        service: Option<&str>,
+        losses: &[(u64, u64)],
+        now_ms: u64,
+    ) -> Vec<ResetCount> {
         let mut totals = BTreeMap::<&str, [u64; 2]>::new();
-        for ((minute, name, reason), &count) in &self.reset_counts {
+        let reported = (self.reset_counts.iter())
+            .filter(|((_, name, _), _)| service.is_none() || service == name.as_deref())
+            .map(|((minute, _, reason), &count)| (*minute, reason.as_str(), count));
+        let lost = (losses.iter())
+            .map(|&(at_ms, count)| (at_ms / BUCKET_MS, AbortReason::GatewayLost.as_str(), count));
+        for (minute, reason, count) in reported.chain(lost) {
             for (index, period_ms) in [RECENT_PERIOD_MS, RETENTION_MS].into_iter().enumerate() {
-                if is_within(*minute, period_ms, now_ms)
-                    && (service.is_none() || service == name.as_deref())
-                {
+                if is_within(minute, period_ms, now_ms) {
                     let total = &mut totals.entry(reason).or_default()[index];
                     *total = total.saturating_add(count);
                 }
@@ -168,7 +180,7 @@ mod tests {
         }
         let get_counts = |service, now_ms| {
             history
-                .count_resets(service, now_ms)
+                .count_resets(service, &[], now_ms)
                 .pop()
                 .map(|it| (it.five_minute_count, it.hour_count))
         };

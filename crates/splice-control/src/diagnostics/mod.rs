@@ -98,14 +98,17 @@ impl Consensus {
     ) -> Result<Measurements, ApiError> {
         let service = query.service.as_deref();
         self.read_scheduler(|scheduler, map, now_ms| {
-            let mut loads = scheduler.list_service_loads(map);
+            let mut loads = scheduler.list_service_loads(map, now_ms);
             loads.retain(|load| query.listed_services.binary_search(&load.service).is_ok());
             let events = self.leader_state.diagnostics.events.lock();
+            let service_id = service.and_then(|name| Some(map.get_service(name).ok()?.service_id));
+            let mut losses = scheduler.list_lost_connections(service_id);
+            losses.retain(|_| service.is_some() == service_id.is_some());
             Measurements {
                 loads,
-                resets: events.count_resets(service, now_ms),
-                connection_counts: (service.and_then(|name| map.get_service(name).ok()))
-                    .map(|service| scheduler.count_connections(service.service_id))
+                resets: events.count_resets(service, &losses, now_ms),
+                connection_counts: service_id
+                    .map(|id| scheduler.count_connections(id))
                     .unwrap_or_default(),
                 gateway_stalls_us: query
                     .targets

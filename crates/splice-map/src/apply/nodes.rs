@@ -167,6 +167,12 @@ impl RouteMap {
         Ok(())
     }
 
+    /// Returns whether a removal of the gateway `name` would leave its current incarnation alone.
+    pub fn has_replaced_gateway(&self, name: &str) -> bool {
+        let mut gateways = self.cluster.groups.values().flat_map(|group| &group.gateways);
+        gateways.any(|gateway| gateway.peer.name == name && gateway.removed_version.is_some())
+    }
+
     /// Deletes the replaced or expired incarnations of `name` or, if there are none, the current
     /// one. An operator's word about a lost machine thus does not extend to its replacement.
     pub(super) fn remove_gateway(&mut self, name: &str) -> Result<(), ApiError> {

@@ -128,6 +128,35 @@ impl RouteMap {
         labels.filter(|label| *label == template_name).count()
     }
 
+    /// Refuses a name with the longer prefix of another matchmaker's template, and one that would
+    /// put a server name into another domain. Server names ignore letter case.
+    fn check_name_ownership(
+        &self,
+        template_name: &str,
+        name: &str,
+        matchmaker: &str,
+    ) -> Result<(), ApiError> {
+        let owner = self.cluster.templates.iter().find(|(other_name, other)| {
+            name.to_lowercase().starts_with(&format!("{}-", other_name.to_lowercase()))
+                && other_name.len() > template_name.len()
+                && check_permission(Some(other), matchmaker, name).is_err()
+        });
+        let is_in_server_name = self.cluster.templates[template_name].listen.iter().any(|url| {
+            let mut parameters = url.split(['?', '&']);
+            parameters.any(|it| it.starts_with("server_name=") && it.contains(NAME_PLACEHOLDER))
+        });
+        let message = match owner {
+            Some((owner, _)) => format!("service name {name:?} has the prefix of template {owner}"),
+            None if is_in_server_name && name[template_name.len()..].contains('.') => {
+                format!(
+                    "service name {name:?} is part of a server name, so it must not contain '.'"
+                )
+            }
+            None => return Ok(()),
+        };
+        Err(ApiError::new(ErrorCode::Forbidden, message))
+    }
+
     fn build_template_spec(
         &self,
         template_name: &str,
@@ -142,6 +171,9 @@ impl RouteMap {
         if !name.starts_with(&format!("{template_name}-")) {
             let message = format!("service name {name:?} must start with \"{template_name}-\"");
             return Err(ApiError::new(ErrorCode::InvalidRequest, message));
+        }
+        if let Some(matchmaker) = matchmaker.filter(|_| self.cluster.is_version_3()) {
+            self.check_name_ownership(template_name, name, matchmaker)?;
         }
         let max_services = template.max_services.unwrap_or(DEFAULT_MAX_TEMPLATE_SERVICES);
         if self.count_template_services(template_name) >= max_services as usize {

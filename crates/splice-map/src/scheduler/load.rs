@@ -1,10 +1,10 @@
 //! The measured load of each service. It lives only in the leader's memory.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
-use splice_api::{AgentLoadReport, GatewayLoadReport, ServiceLoad};
-use splice_proto::id::ServiceId;
+use splice_api::{AgentLoadReport, EVENT_RETENTION, GatewayLoadReport, ServiceLoad};
+use splice_proto::id::{Incarnation, ServiceId};
 
 use super::{Scheduler, weights::WeightCache};
 use crate::RouteMap;
@@ -17,6 +17,7 @@ const CPU_SMOOTHING_S: f64 = 6.0;
 pub(super) const ARRIVAL_DECAY_S: f64 = 60.0;
 /// A gateway's report is discarded once the next one is this late.
 const REPORT_TIMEOUT_MS: u64 = 5_000;
+const MAX_GATEWAY_LOSSES: usize = 256;
 
 /// The traffic of a service on one gateway, or on all.
 #[derive(Debug, Default, Clone, Copy)]
@@ -32,8 +33,19 @@ pub(super) struct Traffic {
 
 #[derive(Default)]
 struct GatewayTraffic {
+    incarnation: Option<Incarnation>,
     expires_at_ms: u64,
     services: FxHashMap<ServiceId, Traffic>,
+}
+
+/// The connections that a gateway had when it fell silent or restarted. It cannot report their end.
+struct GatewayLoss {
+    gateway: String,
+    incarnation: Option<Incarnation>,
+    at_ms: u64,
+    connection_counts: FxHashMap<ServiceId, u64>,
+    /// The gateway has reported again, and the connections that it still had are subtracted.
+    is_settled: bool,
 }
 
 #[derive(Default)]
@@ -47,16 +59,30 @@ pub(super) struct LoadTable {
     gateways: FxHashMap<String, GatewayTraffic>,
     /// The sums over `gateways` at the last [`Self::update_totals`].
     totals: FxHashMap<ServiceId, Traffic>,
+    /// The gateways that `totals` includes.
+    reporting_gateways: BTreeSet<String>,
     cpu_usages: FxHashMap<ServiceId, CpuUsage>,
+    /// Oldest first.
+    losses: VecDeque<GatewayLoss>,
     pub weights: WeightCache,
 }
 
 impl LoadTable {
     /// Discards what is out of date, and sums each service's traffic over the gateways.
     pub fn update_totals(&mut self, map: &RouteMap, now_ms: u64) {
-        self.gateways.retain(|_, gateway| now_ms < gateway.expires_at_ms);
+        let has_stopped =
+            |name: &str| map.cluster.get_gateway(name).is_ok_and(|it| it.1.is_stopped);
+        let expired =
+            self.gateways.extract_if(|name, it| now_ms >= it.expires_at_ms || has_stopped(name));
+        for (name, traffic) in expired.collect::<Vec<_>>() {
+            if !has_stopped(&name) {
+                self.record_loss(name, &traffic, now_ms);
+            }
+        }
+        self.losses.retain(|loss| now_ms < loss.at_ms + EVENT_RETENTION.as_millis() as u64);
         self.cpu_usages
             .retain(|id, _| map.services.get(id).is_some_and(|it| it.route.holder.is_some()));
+        self.reporting_gateways = self.gateways.keys().cloned().collect();
         self.totals.clear();
         for (&service_id, traffic) in self.gateways.values().flat_map(|it| &it.services) {
             let total = self.totals.entry(service_id).or_default();
@@ -87,16 +113,64 @@ impl LoadTable {
     pub fn get_measured_ms(&self, service_id: ServiceId) -> u64 {
         self.cpu_usages.get(&service_id).map_or(0, |usage| usage.measured_ms)
     }
+
+    fn record_loss(&mut self, gateway: String, traffic: &GatewayTraffic, at_ms: u64) {
+        let counts = traffic.services.iter().map(|(&id, it)| (id, it.connection_count as u64));
+        let connection_counts = counts.collect();
+        self.losses.push_back(GatewayLoss {
+            gateway,
+            incarnation: traffic.incarnation,
+            at_ms,
+            connection_counts,
+            is_settled: false,
+        });
+        self.losses.drain(..self.losses.len().saturating_sub(MAX_GATEWAY_LOSSES));
+    }
+
+    /// Takes the first `report` of the gateway `name` after its silence or restart.
+    fn settle_loss(
+        &mut self,
+        name: &str,
+        report: &GatewayLoadReport,
+        incarnation: Option<Incarnation>,
+    ) {
+        for loss in self.losses.iter_mut().filter(|it| it.gateway == name && !it.is_settled) {
+            loss.is_settled = true;
+            // A process that has kept running reports the ends of its connections itself.
+            loss.connection_counts.retain(|_, _| loss.incarnation != incarnation);
+            for sample in &report.services {
+                let kept_count = sample.connection_count.saturating_sub(sample.arrival_count);
+                (loss.connection_counts.entry(sample.service_id))
+                    .and_modify(|count| *count = count.saturating_sub(kept_count));
+            }
+        }
+    }
 }
 
 impl Scheduler {
     /// Returns the measured load of every service, ordered by name.
-    pub fn list_service_loads(&self, map: &RouteMap) -> Vec<ServiceLoad> {
+    pub fn list_service_loads(&self, map: &RouteMap, now_ms: u64) -> Vec<ServiceLoad> {
+        let observation = self.observe(map, now_ms);
+        let partial_groups: BTreeSet<_> = (map.cluster.iter_gateways())
+            .filter(|(_, it)| !it.is_stopped)
+            .filter(|(_, it)| {
+                !observation.is_gateway_live(it)
+                    || !self.loads.reporting_gateways.contains(&it.peer.name)
+            })
+            .map(|(group, _)| group)
+            .collect();
         let describe_load = |(name, &service_id): (&String, &ServiceId)| {
             let traffic = self.loads.get_traffic(service_id);
+            let service = &map.services[&service_id];
+            let is_cpu_measured = self.loads.get_measured_ms(service_id) > 0
+                && service
+                    .get_holder()
+                    .is_some_and(|it| !service.is_unsupervised(it, &map.cluster));
             ServiceLoad {
                 service: name.clone(),
-                host: map.services[&service_id].get_holder().map(|holder| holder.host.clone()),
+                host: service.get_holder().map(|holder| holder.host.clone()),
+                is_traffic_partial: partial_groups.contains(service.spec.group_name()),
+                is_cpu_unknown: !is_cpu_measured,
                 gateway_count: traffic.gateway_count,
                 connection_count: traffic.connection_count as u64,
                 messages_per_s: traffic.messages_per_s,
@@ -115,9 +189,34 @@ impl Scheduler {
         counts.filter(|(_, count)| *count > 0).collect()
     }
 
+    /// Returns the time and the number of the connections of `service`, or of all services, that
+    /// each crashed or silent gateway has taken with it.
+    pub fn list_lost_connections(&self, service: Option<ServiceId>) -> Vec<(u64, u64)> {
+        let count_connections = |loss: &GatewayLoss| {
+            let counts = loss.connection_counts.iter();
+            counts
+                .filter(|(id, _)| service.is_none_or(|it| it == **id))
+                .map(|(_, count)| count)
+                .sum()
+        };
+        let losses = self.loads.losses.iter().map(|loss| (loss.at_ms, count_connections(loss)));
+        losses.filter(|&(_, count)| count > 0).collect()
+    }
+
     /// Records a report from the gateway `name`.
     pub fn record_gateway_load(&mut self, name: &str, report: &GatewayLoadReport, now_ms: u64) {
+        let incarnation =
+            self.heartbeats.gateways.get(name).and_then(|it| it.keys().max().copied());
+        let is_replaced =
+            |it: &GatewayTraffic| it.incarnation.is_some_and(|old| Some(old) < incarnation);
+        if self.loads.gateways.get(name).is_some_and(is_replaced)
+            && let Some(traffic) = self.loads.gateways.remove(name)
+        {
+            self.loads.record_loss(name.to_owned(), &traffic, now_ms);
+        }
+        self.loads.settle_loss(name, report, incarnation);
         let gateway = self.loads.gateways.entry(name.to_owned()).or_default();
+        gateway.incarnation = incarnation;
         let interval_s = report.interval_ms.max(1) as f64 / 1_000.0;
         let [decay, arrival_decay] =
             [TRAFFIC_SMOOTHING_S, ARRIVAL_DECAY_S].map(|time_s| (-interval_s / time_s).exp());

@@ -34,14 +34,31 @@ export function renderTable(id, rows, columns, emptyContent = "None") {
   const body = rows.map((row) => createRow("td", Object.values(columns).map((get) => get(row))));
   const table = createElement("table", createRow("th", Object.keys(columns)), ...body);
   const content = rows.length ? table : createElement("p", emptyContent);
-  // An unchanged table stays, and with it the user's text selection.
-  if (!content.isEqualNode(getElement(id).firstChild)) getElement(id).replaceChildren(content);
+  updateChildren(getElement(id), [content]);
 }
 
 export function renderFigures(figures) {
-  getElement("summary").replaceChildren(
-    ...Object.entries(figures).map(([name, value]) =>
-      createElement("div", createElement("dt", name), createElement("dd", value)),
-    ),
-  );
+  const createFigure = ([name, value]) =>
+    createElement("div", createElement("dt", name), createElement("dd", value));
+  updateChildren(getElement("summary"), Object.entries(figures).map(createFigure));
 }
+
+export function renderText(id, text) {
+  updateChildren(getElement(id), [document.createTextNode(text)]);
+}
+
+/** Changes only the nodes that differ, so that the others keep the focus and the text selection. */
+function updateChildren(parent, children) {
+  const keys = new Set(children.map(getKey));
+  for (const old of [...parent.childNodes]) if (!keys.has(getKey(old))) old.remove();
+  children.forEach((child, index) => {
+    const old = parent.childNodes[index];
+    if (!old || getKey(old) !== getKey(child)) parent.insertBefore(child, old ?? null);
+    else if (old.cloneNode().isEqualNode(child.cloneNode())) updateChildren(old, [...child.childNodes]);
+    else old.replaceWith(child);
+  });
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+/** A row is identified by its first cell, so that a new row above it does not change it. */
+const getKey = (node) => (node.nodeName === "TR" ? node.firstChild.textContent : node.nodeName);

@@ -11,6 +11,7 @@ import {
   getElement,
   renderFigures,
   renderTable,
+  renderText,
 } from "./elements.js";
 
 const MAX_MOVE_ROWS = 100;
@@ -33,6 +34,19 @@ const isAboutService = (problem) => SERVICE_KINDS.includes(problem.kind) && prob
 /** A silent node's figures are those of its last heartbeat. */
 const markIfStale = (node, text) =>
   node.is_live || text == null ? text : createState("stale", `${text} (stale)`);
+
+/** Marks a sum over gateways that lacks a current report of one of them. */
+function formatTraffic(load, field) {
+  const text = formatCount(load?.[field]);
+  return load?.is_traffic_partial ? createState("stale", `${text} (partial)`) : text;
+}
+
+function formatRevision({ revision, pending_revision, is_pending_revision_failed, is_on_trial }) {
+  const text = `${revision}${is_on_trial ? ", on trial" : ""}`;
+  if (pending_revision == null) return text;
+  const state = is_pending_revision_failed ? "has failed" : "is pending";
+  return createState("warning", `${text} (${pending_revision} ${state})`);
+}
 
 function createLiveness(node, restriction) {
   if (node.is_live && node.load === null) return "unknown";
@@ -82,14 +96,14 @@ function renderServiceFigures({ status, services: [service], measurements }) {
   const load = measurements.loads[0];
   renderFigures({
     Host: service?.holder?.host ?? createState("bad", service ? "no holder" : "no such service"),
-    Connections: formatCount(load?.connection_count),
-    "Messages/s": formatCount(load?.messages_per_s),
-    "CPU cores": load?.cpu_cores.toFixed(2),
-    Revision: service?.revision,
+    Connections: formatTraffic(load, "connection_count"),
+    "Messages/s": formatTraffic(load, "messages_per_s"),
+    "CPU cores": load?.is_cpu_unknown ? "unknown" : load?.cpu_cores.toFixed(2),
+    Revision: service && formatRevision(service),
     Generation: service?.generation,
     Epoch: service?.epoch,
   });
-  getElement("last-failure").textContent = service?.last_failure ?? "None";
+  renderText("last-failure", service?.last_failure ?? "None");
   const counts = new Map(Object.entries(measurements.connection_counts));
   renderTable("connections", status.gateways.filter((gateway) => counts.has(gateway.name)), {
     Gateway: (gateway) => gateway.name,
@@ -150,6 +164,14 @@ function renderOperations(operations) {
     "Targets lost": (operation) => operation.lost_count,
     State: createOperationState,
   });
+  const failures = operations.flatMap(({ operation_id, failures }) =>
+    failures.map((failure) => ({ operation_id, ...failure })),
+  );
+  renderTable("operation-failures", failures, {
+    Operation: (failure) => failure.operation_id,
+    Service: (failure) => createServiceLink(failure.service),
+    Reason: (failure) => failure.reason,
+  });
 }
 
 function renderMoves(unfinished, finished) {
@@ -209,8 +231,9 @@ function renderServices({ services, match_count, page, page_count, measurements 
     Replica: ({ replicas, unprotected_reason: reason }) =>
       reason ? createState("warning", `unprotected: ${reason}`) : replicas[0]?.host,
     "Private address": (service) => service.holder?.private_address,
-    Connections: (service) => formatCount(loads.get(service.name)?.connection_count),
-    "Messages/s": (service) => formatCount(loads.get(service.name)?.messages_per_s),
+    Connections: (service) => formatTraffic(loads.get(service.name), "connection_count"),
+    "Messages/s": (service) => formatTraffic(loads.get(service.name), "messages_per_s"),
+    Revision: formatRevision,
     Listen: (service) => service.listen.join(" "),
     Labels: (service) => Object.entries(service.labels).map((pair) => pair.join("=")).join(" "),
     "Waiting for": ({ waiting_for }) => waiting_for && createState("bad", waiting_for),

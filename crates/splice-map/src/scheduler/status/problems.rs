@@ -1,6 +1,9 @@
 //! The list of problems in the cluster's status.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+};
 
 use splice_api::{
     ErrorCode, Gateway, Host, Member, Operation, Problem, ProblemKind,
@@ -74,7 +77,10 @@ impl ProblemList {
         }
         // By kind first, so that a hundred unavailable services do not hide the dead node.
         self.problems.sort_by_cached_key(|it| {
-            (it.kind, it.severity, it.subject.is_empty(), it.subject.clone())
+            // Operations have numbers, and the newest comes first.
+            let id =
+                it.subject.parse::<u64>().ok().filter(|_| it.kind == ProblemKind::OperationHalted);
+            (it.kind, it.severity, it.subject.is_empty(), Reverse(id), it.subject.clone())
         });
         self.problems
     }

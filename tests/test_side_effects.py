@@ -1,0 +1,55 @@
+"""Commands that would harm others are refused, and figures say when they are incomplete."""
+
+from playwright.sync_api import Browser, expect
+
+from cluster import LEDGER_COMMAND, Cluster, run_splice, wait_until
+from test_recovery import connect_to_new_service
+from test_status import open_dashboard
+
+
+def test_live_gateway_is_removed_or_revoked_only_by_force(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    client = connect_to_new_service(cluster, "ledger")
+    wait_until(lambda: cluster.run_json("top")[0]["connection_count"], "a report")
+    for command in ("gateway remove gateway-1", "key revoke gateway/gateway-1"):
+        assert "1 connections" in cluster.run_command(*command.split(), check=False).stderr
+    client.verify_request()
+    cluster.run_command("gateway", "remove", "gateway-1", "--force")
+    assert [gateway["name"] for gateway in cluster.run_json("gateway", "list")] == ["gateway-2"]
+
+
+def test_matchmaker_takes_no_name_of_another_template_or_domain(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    listen = f"--listen=tls://0.0.0.0:{cluster.allocate_port()}?server_name={{name}}.game.test"
+    for template, matchmaker in [("eu", "partner"), ("eu-west", "studio")]:
+        options = [listen, f"--matchmaker={matchmaker}", "--", *LEDGER_COMMAND]
+        cluster.run_command("template", "set", template, *options)
+    key = cluster.run_json("key", "issue", "matchmaker/partner", f"--directory={cluster.directory}")
+    create = [f"--config={key['config_file']}", "service", "create", "--template=eu", "--no-wait"]
+    for name, expected in [("eu-west-7", "prefix"), ("eu-WEST-7", "prefix"), ("eu-a.shop", "'.'")]:
+        assert expected in run_splice(*create, name, check=False).stderr
+    run_splice(*create, "eu-western")
+
+
+def test_figures_of_silent_nodes_are_marked_and_lost_clients_are_counted(
+    isolated_cluster: Cluster, browser: Browser
+) -> None:
+    cluster = isolated_cluster
+    client = connect_to_new_service(cluster, "ledger")
+    cluster.run_command("service", "update", "ledger", "--", "false")
+    cluster.run_command("rollout", "start", check=False)
+    with open_dashboard(cluster, browser) as page:
+        expect(page.locator("#operation-failures")).to_contain_text("ledger")
+        expect(page.locator("#services")).to_contain_text("1 (2 has failed)")
+        wait_until(lambda: cluster.run_json("top")[0]["connection_count"], "a report")
+        page.focus("#services a")
+        client.verify_request()
+        cluster.gateways[0].kill()
+        expect(page.locator("#services")).to_contain_text("0 (partial)")
+        expect(page.locator("#services a")).to_be_focused()
+        cluster.restart_node(cluster.gateways[0])
+        expect(page.locator("#services")).not_to_contain_text("partial")
+        expect(page.locator("#resets td")).to_have_text(["gateway_lost", "1", "1"])
+    wait_until(lambda: not cluster.run_json("top")[0]["is_cpu_unknown"], "a report")
+    cluster.get_node(cluster.get_holder("ledger")["host"]).kill()
+    wait_until(lambda: cluster.run_json("top")[0]["is_cpu_unknown"], "the agent's timeout")
