@@ -149,7 +149,8 @@ Eight bugs were built into the real binary: three in the route fence, three in t
 - **P7, open.** `restore-isolated_gateways` lost the ledger's state. The service kept moving while both gateways were cut off,
   and control lost its disks before they caught up. A restore takes routes only from gateways, so it found a holder that had
   exited, started the service empty, and the agent killed the live holder. A fix needs the placement in the agents'
-  inventories, and a rule for which unlisted instance is safe to adopt. The cell is unchanged.
+  inventories, and a rule for which unlisted instance is safe to adopt. The cell is unchanged. The later fix is in
+  [restore-adoption.md](restore-adoption.md).
 
 ### Runs
 

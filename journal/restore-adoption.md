@@ -26,3 +26,29 @@ survives, and it holds back nodes of release 0.1.0 as well. The price is that a 
 operator removes it. A restore has an operator at hand, and `status` names the gateway.
 
 An adopted holder must still confirm that it is active, as one from the backup always had to.
+
+## One rule for every restore
+
+The design above still destroyed live things in five ways: a holder that had moved behind stale gateways (the fault matrix's
+only failing cell), the holders of an agent without its disk, later definitions and the policy, ended matches, and later
+revocations. Fixing each case would have left the next, so the rule is now general: **nothing alive changes without force.**
+
+| option for holders that no gateway names | verdict |
+|---|---|
+| Agents list placements, as [fault-matrix.md](fault-matrix.md) proposed | Not enough. A readdress has a new link secret, which no agent sees. |
+| Instances report their own placement | Still rejected: a fenced holder would claim the service. |
+| Instances report the last *route* that control sent them | Chosen. A route has a version, so the newest of all gateways and instances wins, and a known fence beats its victim. It needs no answer from the event loop. |
+
+An instance runs users' code, so its route counts only for its own service, with numbers that the lost cluster could have issued.
+
+The remaining cases are not listed in code. The adoption and the dry run are applied to a copy of the map,
+and the result is compared with what runs. So the dry run cannot differ from the restore. A live instance that would be stopped blocks
+the adoption, and with it all changes, until the operator forces it. That is a cost in time, where the alternative loses state.
+
+Refusing a whole restore that differs from a live service was rejected: its usual purpose is to recover one deleted service, and
+force would then become a habit. It adds what is missing and lists the rest.
+
+A warning about later revocations would have been cheap, but leaves the key valid. Agents keep a copy instead. It arrives
+with their inventories, so a revoked key works between the start of the new cluster and the first agent's answer.
+
+Instances of release 0.2.0 do not answer, so with them an adoption takes the whole `outage_timeout_ms`.

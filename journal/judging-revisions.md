@@ -1,0 +1,58 @@
+# Judging a build by its clients
+
+## Problem
+
+A trial asked only whether the process lived. A build whose handler raised on every message reached 8 of 8 services, and
+the rollout exited with 0. One that crashed after 40 s reached 16 of 16. The canary was random, so it could have no client.
+After a halt, `move` deployed the failed revision again, and the failed rollout had overwritten the only previous revision.
+
+The options below were compared by reasoning and on the map's test fleet. The thresholds are not fitted to production data.
+
+## Which signal
+
+| option | verdict |
+|---|---|
+| The instance counts handler errors | Alone it misses programs on release 0.2.0, and libraries that catch the error themselves. |
+| Gateways count resets | They already report them, for the dashboard, and resend an hour of them to a new leader. They see no HTTP 500 or WebSocket 1011. |
+| Both | Chosen: resets by the service from gateways, and those two statuses from the SDK, through which every language answers. |
+
+## Which threshold
+
+Halting at any reset would stop every service that kicks players. A fixed share fails the other way, on a room with one client.
+So errors are compared with the service's own rate before the move: twice that rate, three standard deviations, and a margin.
+All targets with the same change are added up, because among 500 services some rare event always occurs.
+
+The margin has three sizes, by the cost of a false alarm. On a canary one unexplained reset halts, which costs a retry. Later,
+three are needed, so that one client's error does not reverse a finished rollout. A client that keeps causing errors only after the
+move can still do that. A rollback costs no connection.
+
+## The canary
+
+The leader admits the move with the most active clients first, and until a trial with clients has passed, only one such service
+at a time. This is in the leader's memory: a new leader repeats one trial, and the stored format needs nothing.
+
+A build that could not start was tried on about a hundred services, because each failed attempt freed the canary's slot for the
+next service during its retry delay. A retry now outranks every other move: the test fleet tries 1 of 100.
+
+## After the operation
+
+A longer trial only moves the limit, and multiplies by seven batches. The watch instead outlives the operation by 10 minutes.
+More than one exit in 50 services halts it, so a small rollout is reversed by its first crash, as it is while it runs. A threshold of
+two would spare a rollback after one unrelated crash, but the second loss is a whole batch, whose members started together.
+
+## Failed builds and history
+
+A flag `--retry-failed` was the first design. It would have broken the documented retry after a host's fault, so `rollout start`
+itself counts as naming the revision, unless other changes are pending. A service keeps ten deployments, and those that failed or
+were undone leave the history when the next is recorded, so that failures cannot push the good revisions out.
+
+## Libraries
+
+| option | verdict |
+|---|---|
+| Hash the script's directory | A neighbour's new script would make the service untried, and stop the policy. |
+| Read the holder's memory map | It has no Python or JavaScript modules, and is on the wrong host. |
+| Follow literal imports and `DT_NEEDED` | Chosen. System directories are left out, since hosts are patched one at a time. |
+
+An agent accepts the digest without libraries if control expects that, so an upgrade does not make every program untried.
+What the search misses is left to the watch of tried builds, which now counts errors too.
