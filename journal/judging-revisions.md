@@ -22,7 +22,7 @@ Halting at any reset would stop every service that kicks players. A fixed share 
 So errors are compared with the service's own rate before the move: twice that rate, three standard deviations, and a margin.
 All targets with the same change are added up, because among 500 services some rare event always occurs.
 
-The margin has three sizes, by the cost of a false alarm. On a canary one unexplained reset halts, which costs a retry. Later,
+The margin has three sizes, by the cost of a false alarm. Until two trials have passed, one unexplained reset halts, which costs a retry. Later,
 three are needed, so that one client's error does not reverse a finished rollout. A client that keeps causing errors only after the
 move can still do that. A rollback costs no connection.
 

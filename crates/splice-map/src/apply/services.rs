@@ -115,6 +115,8 @@ impl RouteMap {
                     let deployment =
                         Deployment { version: cluster.version, previous, revision_index };
                     revisions.record_deployment(deployment, cluster);
+                    // An earlier operation is not to blame for this revision.
+                    service.trial = None;
                 }
             }
             (service.recovery.failure_count, service.recovery.launch_due_at_ms) = (0, 0);

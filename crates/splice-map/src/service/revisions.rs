@@ -192,6 +192,7 @@ impl ServiceRecord {
         let is_failing = self.holder_epoch == Epoch(0) || self.recovery.failure_count > 1;
         if self.route.holder.is_none() && (is_failing || self.is_deleted) {
             revisions.running.revision_index = revisions.latest_index;
+            self.trial.take_if(|_| cluster.is_version_3());
         }
     }
 

@@ -87,6 +87,19 @@ fn exits_after_a_rollout_reverse_it_unless_they_are_rare() {
 }
 
 #[test]
+fn exit_of_a_later_revision_reverses_no_rollout() {
+    let mut fleet = Fleet::with_programs(3, None);
+    fleet.set_command(0..3, "new");
+    fleet.run_operation(build_rollout(), |_| false);
+    fleet.set_command(0..1, "bad");
+    fleet.apply(Command::RestartService { name: "s0".to_owned() }).unwrap();
+    fleet.run_until_idle();
+    fleet.report_exit(fleet.get_holder("s0").instance_id);
+    fleet.run_for(5_000);
+    assert_eq!(fleet.count_holders("new"), 2);
+}
+
+#[test]
 fn crash_loop_is_a_problem_until_a_generation_is_stable() {
     let mut fleet = Fleet::with_service();
     for _ in 0..3 {
