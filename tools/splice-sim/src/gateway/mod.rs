@@ -109,6 +109,12 @@ impl Gateway {
         }
         let mut heartbeat = newest.build_heartbeat(self.incarnation, environment);
         self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
+        let mut workers = self.processes.iter().flat_map(|process| &process.workers);
+        let is_applied = workers.all(|worker| worker.applied_version >= heartbeat.applied_version);
+        assert!(
+            is_applied,
+            "P1: a gateway confirms a fence that one of its workers has not applied"
+        );
         environment.control.scheduler.record_gateway_heartbeat(
             &self.name,
             heartbeat,
