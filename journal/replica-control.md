@@ -39,7 +39,8 @@ client of one gateway had a reply to a later request, in one run of each cell of
 | The holder's process is killed | 0.13 | 1.11 to 1.35 |
 
 With 240 replicated services on 6 hosts, three hosts were paused in turn. Their 40, 46 and 58 replicas were active after at most 414, 447 and 413 ms, and every service was protected
-again after 0.9, 1.1 and 1.2 s. No run had 4,000 real services.
+again after 0.9, 1.1 and 1.2 s. No run had 4,000 real services. In the map alone, with 4,000 on 30 hosts,
+one host's 133 promotions and 134 drops took 9 ms to apply, and the next plan 2 ms.
 
 ## Placement
 
@@ -48,6 +49,9 @@ A dead host counts as live for 3 s, which is the whole time allowed for a rebuil
 
 Requiring another failure domain would leave a cluster on one machine without replicas. Falling back whenever the other domains are full would
 hide a loss of protection. So the requirement is waived only if no registered host has another domain.
+
+An admission drops the replica, so a queued move could destroy the only copy while the request for its promotion waited for a leader. Such a move now needs
+a heartbeat from the holder's host within the last second, and no open query. A host that dies in the 300 ms before an admission still loses its state.
 
 ## Mistakes
 

@@ -18,7 +18,7 @@ use super::{
     reservations::Reservations,
 };
 use crate::{
-    Decision,
+    Decision, ReplicaStep,
     query::describe_queue_wait,
     service::{MoveRecord, Position, ServiceRecord, TrialSubject},
 };
@@ -82,6 +82,9 @@ pub(super) fn plan_admissions(
     admission.plan_replicas(moving.into_iter().filter(is_waiting), should_scan);
     if should_scan {
         admission.scan_queued_moves(&admitted);
+        if admitted.is_empty() {
+            admission.evict_blocking_replica();
+        }
     }
     true
 }
@@ -120,6 +123,27 @@ impl<'a> MovePlanner<'a, '_> {
         should_scan: bool,
     ) {
         plan_replicas(self.observation, &mut self.capacity, services, should_scan, self.decisions);
+    }
+
+    /// Makes room for one move that nothing but its service's replica blocks. Moves in flight free
+    /// their sources' capacity, so this waits until there are none.
+    fn evict_blocking_replica(&mut self) {
+        let Observation { map, now_ms, .. } = self.observation;
+        let mut moves = map.iter_in_transition().flat_map(|service| &service.moves);
+        if map.index.replicated.is_empty() || moves.any(|record| record.attempt.is_some()) {
+            return;
+        }
+        let eviction = map.index.queues.iter().find_map(|((_, source_host), queue)| {
+            let &((_, move_id), service_id) =
+                queue.first().filter(|((due, _), _)| *due <= now_ms)?;
+            let (service, record) = map.find_move(move_id)?;
+            let epoch = service.replication.replica.as_ref()?.placement.epoch;
+            let blocker = self.select_host(service, record, source_host).err()?;
+            (matches!(blocker, Blocker::Address(_) | Blocker::InstanceLimit(_))
+                && self.capacity.is_blocked_by_replica(service, &record.request))
+            .then_some(Decision::Replicate { service_id, step: ReplicaStep::Evict { epoch } })
+        });
+        self.decisions.extend(eviction);
     }
 
     /// Merges the queues lazily, and drops a whole queue once a budget that it shares is used up.
@@ -171,6 +195,7 @@ impl<'a> MovePlanner<'a, '_> {
     ) -> Result<&'a str, Blocker<'a>> {
         self.check_pacing(record)?;
         require(!service.recovery.is_holder_hung(), Blocker::HungHolder)?;
+        require(self.observation.can_drop_replica(service), Blocker::Agent(source_host))?;
         for key in list_trial_batches(service, record) {
             let added_count = self.trial_counts.get(&key).copied().unwrap_or(0);
             require(

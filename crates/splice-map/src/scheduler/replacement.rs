@@ -96,7 +96,8 @@ impl<'a> Observation<'a> {
         asked_at_ms.is_some_and(|&at_ms| self.is_recent(at_ms, self.config.node_timeout_ms))
     }
 
-    /// Frees one address of a silent host for each service that cannot restart without one.
+    /// Frees one address of a silent host for each service that cannot restart, or get a
+    /// replica, without one.
     ///
     /// That host may still answer for the address. Links check the peer's identity, so this can
     /// only delay them, but it is no risk to take for the move of a healthy service.
@@ -107,7 +108,8 @@ impl<'a> Observation<'a> {
                 && service.needs_first_instance()
                 && service.recovery.launch_due_at_ms <= self.now_ms
         };
-        let waiting_count = map.iter_in_transition().filter(is_waiting).count();
+        let waiting_count =
+            map.iter_in_transition().filter(is_waiting).count() + self.iter_due_replicas().count();
         if waiting_count == 0 {
             return;
         }

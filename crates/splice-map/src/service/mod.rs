@@ -185,6 +185,7 @@ impl ServiceRecord {
         self.route.holder.is_some()
             && self.recovery.query.is_none()
             && self.replication.deposed_id.is_none()
+            && self.replication.get_query().is_none()
             && self.get_active_move().is_none()
     }
 

@@ -85,6 +85,10 @@ pub enum ReplicaStep {
     ExpireQuery {
         query: MapVersion,
     },
+    /// Drops the replica of `epoch`, because a move of its service needs its capacity.
+    Evict {
+        epoch: Epoch,
+    },
 }
 
 impl Replication {
@@ -165,6 +169,13 @@ impl ServiceRecord {
                 if !self.replication.is_in_sync() && self.replication.find_replica(epoch).is_some()
                 {
                     self.fail_replica(reason, cluster);
+                }
+            }
+            ReplicaStep::Evict { epoch } => {
+                if self.get_admissible_move().is_some()
+                    && self.replication.find_replica(epoch).is_some()
+                {
+                    self.drop_replica();
                 }
             }
             ReplicaStep::ExpireQuery { query } => {

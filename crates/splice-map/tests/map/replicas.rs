@@ -419,3 +419,52 @@ fn step_back_of_the_clock_delays_neither_a_promotion_nor_a_rebuild() {
     assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
     assert!(run_until_protected(&mut fleet) <= 3_000);
 }
+
+/// Creates a protected service on `h0`, among hosts that share two addresses.
+fn create_full_fleet(host_count: usize) -> Fleet {
+    let mut fleet = Fleet::with_hosts(0, SchedulerConfig::default());
+    for index in 0..host_count {
+        fleet.register_host(&format!("h{index}"), "10.0.0.1:1-2").unwrap();
+    }
+    create_services(&mut fleet, 1, Some("h0"));
+    run_until_protected(&mut fleet);
+    fleet
+}
+
+#[test]
+fn replica_gives_the_last_address_to_a_move_of_its_service() {
+    let mut fleet = create_full_fleet(2);
+    let pinned = MoveRequest { to: Some("h0".to_owned()), ..build_move("s0") };
+    for request in [build_move("s0"), build_readdress("s0"), pinned] {
+        assert_eq!(fleet.run_move(request).outcome, Some(MoveOutcome::Completed));
+        assert!(run_until_protected(&mut fleet) <= 3_000);
+    }
+}
+
+#[test]
+fn rebuild_reclaims_the_last_address_from_a_dead_host() {
+    let mut fleet = create_full_fleet(3);
+    let (_, replica) = get_pair(&fleet, "s0");
+    fleet.silence_nodes(&["h0"]);
+    promote_replica(&mut fleet, replica);
+    assert!(run_until_protected(&mut fleet) <= 4_000);
+}
+
+#[test]
+fn queued_move_does_not_drop_the_replica_of_a_holder_that_may_be_dead() {
+    for has_leader_failed in [true, false] {
+        let mut fleet = create_fleet();
+        let (_, replica) = get_pair(&fleet, "s0");
+        fleet.request_move(build_move("s0"));
+        fleet.silence_nodes(&["h0"]);
+        match has_leader_failed {
+            true => fleet.replace_leader(),
+            false => fleet
+                .report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch }),
+        }
+        fleet.tick_for(500);
+        promote_replica(&mut fleet, replica);
+        run_until_protected(&mut fleet);
+        assert_eq!((fleet.get_service("s0").failover_count, fleet.count_takeovers()), (1, 0));
+    }
+}

@@ -1,7 +1,9 @@
 //! The choice of a replica's host. Until it is in sync, a replica uses the budgets of a move.
 
+use splice_api::{MoveMode, MoveRequest};
+
 use super::{Blocker, Capacity, HostUsage};
-use crate::service::ServiceRecord;
+use crate::service::{InstanceRecord, ServiceRecord};
 
 impl<'a> Capacity<'a> {
     /// Selects and charges a host for the replica of `service`.
@@ -14,6 +16,36 @@ impl<'a> Capacity<'a> {
         self.reserve_address(host, 1);
         self.charge_replica(service, host);
         Ok(host)
+    }
+
+    /// Returns whether the replica of `service` has the address or the instance slot without which
+    /// `request` cannot be admitted. That admission would drop the replica anyway.
+    pub fn is_blocked_by_replica(&self, service: &'a ServiceRecord, request: &MoveRequest) -> bool {
+        let get_usage = |instance: Option<&'a InstanceRecord>| self.get_host(&instance?.host).ok();
+        let Some((source, host)) =
+            get_usage(service.get_holder()).zip(get_usage(service.get_replica()))
+        else {
+            return false;
+        };
+        let is_full = |host| {
+            matches!(
+                self.check_resources(host, 0),
+                Err(Blocker::Address(_) | Blocker::InstanceLimit(_))
+            )
+        };
+        let lacks_address =
+            |target: &HostUsage| target.pool == host.pool && self.free_addresses[&host.pool] == 0;
+        match (request.mode, request.to.as_deref()) {
+            (MoveMode::Readdress, _) => lacks_address(source),
+            (_, Some(name)) if name != host.name => {
+                self.hosts.iter().any(|it| it.name == name && lacks_address(it))
+            }
+            (_, Some(_)) => is_full(host),
+            (_, None) => {
+                let mut others = self.schedulable.iter().map(|&index| &self.hosts[index]);
+                is_full(host) && others.all(|other| other.name == source.name || is_full(other))
+            }
+        }
     }
 
     pub(super) fn charge_replica(&mut self, service: &ServiceRecord, host: &str) {
