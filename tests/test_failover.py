@@ -172,7 +172,7 @@ def test_backlog_of_a_slow_reader_survives_failovers(cluster: Cluster) -> None:
     url = f"ws://{cluster.gateways[0].public_ip}:{ledger.ports['ws']}"
     requests = [bytes([index]) * 900_000 for index in range(20)]
     with connect(url, proxy=None, max_queue=1) as client, ThreadPoolExecutor() as executor:
-        sender = executor.submit(lambda: [client.send(request) for request in requests])
+        sender = executor.submit(lambda: list(map(client.send, requests)))
         checker = ReplyChecker(ledger)
         for index, request in enumerate(requests):
             if index % 5 == 1:
@@ -205,7 +205,7 @@ def test_finish_delivers_the_last_output_and_ends_both_instances(cluster: Cluste
         client.send("context.send(stream, 'result'), context.finish_service()")
         assert (list(client), client.close_code) == (["result"], 1000)
     pids = [service["holder"]["pid"], service["replicas"][0]["pid"]]
-    wait_until(lambda: cluster.count_running_processes(pids) == 0, "the exits")
+    wait_until(lambda: not any(map(is_process_running, pids)), "the exits")
     wait_until(lambda: cluster.run_json("service", "list") == [], "the service's removal")
 
 
@@ -219,4 +219,4 @@ def test_deletion_resets_clients_and_ends_both_instances(cluster: Cluster) -> No
         with pytest.raises(ConnectionResetError):
             client.recv(100)
     pids = [service["holder"]["pid"], service["replicas"][0]["pid"]]
-    wait_until(lambda: cluster.count_running_processes(pids) == 0, "the exits")
+    wait_until(lambda: not any(map(is_process_running, pids)), "the exits")
