@@ -6,7 +6,6 @@ import os
 import signal
 import socket
 from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -14,7 +13,7 @@ import pytest
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
-from ledger_clients import Channel, Ledger, ReplyChecker, open_channel
+from ledger_clients import Channel, Ledger, ReplyChecker, open_channel, open_stream
 from quic_client import LedgerStream, WebTransportClient
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
@@ -168,17 +167,21 @@ def lose_holder(cluster: Cluster) -> None:
 
 
 def test_backlog_of_a_slow_reader_survives_failovers(cluster: Cluster) -> None:
-    ledger = create_ledger(cluster, "ws")
-    url = f"ws://{cluster.gateways[0].public_ip}:{ledger.ports['ws']}"
-    requests = [bytes([index]) * 900_000 for index in range(20)]
-    with connect(url, proxy=None, max_queue=1) as client, ThreadPoolExecutor() as executor:
-        sender = executor.submit(lambda: list(map(client.send, requests)))
-        checker = ReplyChecker(ledger)
-        for index, request in enumerate(requests):
-            if index % 5 == 1:
-                lose_holder(cluster)
-            checker.check_reply(request, bytes(client.recv(TIMEOUT_S, decode=False)))
-        sender.result()
+    ledger = create_ledger(cluster, "tcp")
+    requests = [bytes([ord("a") + index]) * 50_000 for index in range(25)] * 12
+
+    async def run_client() -> None:
+        async with open_stream(ledger, cluster.gateways[0].public_ip, "tcp") as channel:
+            channel.write(b"".join(request + b"\n" for request in requests))
+            checker = ReplyChecker(ledger)
+            for index, request in enumerate(requests):
+                if index % 75 == 1:
+                    await asyncio.to_thread(lose_holder, cluster)
+                async with asyncio.timeout(TIMEOUT_S):
+                    checker.check_reply(request, await channel.receive_reply())
+            await channel.close_cleanly(len(requests))
+
+    asyncio.run(run_client())
 
 
 def test_hold_defers_output_and_a_long_one_drops_the_replica(cluster: Cluster) -> None:
