@@ -59,7 +59,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         replicator.get_due_time(&self.context).filter(|_| is_waiting && !self.is_awaiting_replica())
     }
 
-    pub(super) fn is_awaiting_replica(&self) -> bool {
+    /// Returns whether a checkpoint is unacknowledged.
+    pub fn is_awaiting_replica(&self) -> bool {
         self.replication.replicator.as_ref().is_some_and(|it| it.get_block_time().is_some())
     }
 

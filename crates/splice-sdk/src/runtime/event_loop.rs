@@ -91,8 +91,13 @@ impl EventLoop {
         instance.start_service(std::process::id(), self).map_err(RunError::Service)?;
         let mut events = Events::with_capacity(EVENT_CAPACITY);
         let mut pacer = Pacer::new(instance.context.options.max_batching_delay);
+        let mut paced_turn_time = Instant::now();
         loop {
             instance.handle_time(Instant::now(), self);
+            // The turn that reads a replica's acknowledgement does not start a new interval.
+            if !instance.is_awaiting_replica() {
+                paced_turn_time = instance.context.now;
+            }
             while instance.exit_reason().is_none()
                 && let Some(event) = self.control.poll_event()
             {
@@ -126,7 +131,7 @@ impl EventLoop {
                     std::thread::sleep(delay.min(instance.context.options.max_batching_delay));
                 }
                 if instance.can_delay_turn() {
-                    pacer.wait_for_next_turn(turn_time);
+                    pacer.wait_for_next_turn(paced_turn_time);
                 }
                 timeout = instance.next_deadline().saturating_duration_since(Instant::now());
             }
