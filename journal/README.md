@@ -112,6 +112,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The lifetime of the sidecar's child](sidecar-child.md)
 - [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)
+- [Exact moves under the Node adapters](node-exactness.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
 
