@@ -78,9 +78,11 @@ keeps zero, empty and shared values, and refuses a pointer into a slice or struc
 by when each first read from a new call stack. The order of the streams was wrong for a server that seats players at their login.
 The order has a price: handlers no longer start in parallel. Alternating with 0.2.0 at load 66, the median pause for 2,000 clients
 was 55 and 69 ms against 30 and 46. Tracking the first `Read` was then nearly half of a restart, and now follows the pause.
+After that, at load 74, the medians were 81 and 83 ms against 66 and 60.
 
 ## Mistakes
 
 - The scope announced ASGI 2.4 for HTTP, and uvicorn announces 2.3. Starlette then never noticed that the client of an
   idle event stream had left, so its blocker stayed for good.
+- A worker that slept between `Queue.get` and its output counted as idle, and a move lost its queue.
 - A hold lasted for a whole queue of events, so a busy stream looked like one endless handler.

@@ -196,17 +196,20 @@ def test_short_delays_are_awaited_and_long_ones_refuse_the_move(is_task: bool) -
             tester.send_message(client, "3600")
 
 
-def test_task_that_each_restart_creates_moves() -> None:
+def test_task_that_each_restart_creates_moves_once_its_queue_is_empty() -> None:
     async def echo_through_queue(websocket: WebSocket) -> None:
         async def send_queued() -> None:
             while True:
-                await websocket.send_text(await queue.get())
+                text = await queue.get()
+                await asyncio.sleep(0.2)
+                await websocket.send_text(text)
 
         queue: asyncio.Queue[str] = asyncio.Queue()
         await websocket.accept()
         if not hasattr(websocket.state, "name"):
             websocket.state.name = await websocket.receive_text()
         task = asyncio.create_task(send_queued())
+        await asyncio.sleep(0)
         async for text in websocket.iter_text():
             queue.put_nowait(text)
         task.cancel()

@@ -37,6 +37,8 @@ class TaskRecord:
     expiry_timer: asyncio.TimerHandle | None = None
     has_sent: bool = False
     uses_call: bool = False
+    # It has waited in `Queue.get`. Wherever else it waits, it has an item that cannot move.
+    is_consumer: bool = False
 
 
 class Tasks:
@@ -146,8 +148,7 @@ class Tasks:
                 future = coroutine.throw(error) if error else coroutine.send(None)
             except StopIteration as end:
                 return end.value
-            if record.deadline or record.has_sent:
-                self._update_hold(coroutine, record, hold)
+            self._update_hold(coroutine, record, hold)
             error = None
             try:
                 yield future
@@ -168,9 +169,10 @@ class Tasks:
         frames = list_frames(coroutine)
         code = frames[-1].f_code
         remaining_s = record.deadline - monotonic()
+        record.is_consumer |= code is asyncio.Queue.get.__code__
         if record.uses_call or any(it.f_code.co_qualname in INPUT_WAIT_NAMES for it in frames):
             is_held = False
-        elif record.has_sent and is_inside_for_loop(frames):
+        elif record.is_consumer or (record.has_sent and is_inside_for_loop(frames)):
             is_held = True
         elif code is asyncio.sleep.__code__:
             is_held = frames[-1].f_locals["delay"] < remaining_s
