@@ -4,15 +4,15 @@ A client runs only during its own requests, so it acknowledges seconds late. Tha
 gateway's round-trip estimate, and with it QUIC's draining period.
 """
 
-import os
-import signal
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
 
-from cluster import LEDGER_COMMAND, Cluster, Node, is_process_running, run_dev_cluster
+from cluster import LEDGER_COMMAND, Cluster, is_process_running, run_dev_cluster
+from gateway_upgrade import Upgrader, create_upgrader
 from quic_client import TIMEOUT_S, Address, LedgerStream, QuicClient
 
 HELD_CONNECTION_COUNT = 200
@@ -20,9 +20,9 @@ UPGRADE_COUNT = 5
 
 
 def upgrade_gateway(
-    cluster: Cluster, address: Address, old: Node, new: Node, streams: list[LedgerStream]
+    cluster: Cluster, address: Address, upgrader: Upgrader, streams: list[LedgerStream]
 ) -> None:
-    """Replace `old` with `new`. `streams` ends up with the connections of `new`."""
+    """Replace the gateway's process. `streams` ends up with the connections of the new one."""
 
     def connect_until(predicate: Callable[[], object]) -> None:
         deadline = time.monotonic() + TIMEOUT_S
@@ -32,30 +32,27 @@ def upgrade_gateway(
             streams[-1].exchange_requests()
 
     connect_until(lambda: len(streams) >= HELD_CONNECTION_COUNT)
-    cluster.restart_node(new)
-    connect_until(new.is_ready)
-    os.kill(old.pid, signal.SIGTERM)
-    connect_until(lambda: old.read_metrics()["splice_gateway_draining"])
+    with ThreadPoolExecutor() as executor:
+        upgrade = executor.submit(upgrader.upgrade_gateway)
+        connect_until(upgrade.done)
     old_count = len(streams)
     connect_until(lambda: len(streams) >= old_count + 20)
     for _ in range(old_count):
         streams[0].exchange_requests()
         streams.pop(0).client.close()
-    connect_until(lambda: not is_process_running(old.pid))
-    cluster.run_command("gateway", "remove", old.name)
-    cluster.reissue_key(old)
+    connect_until(lambda: not is_process_running(upgrade.result()))
 
 
 @pytest.mark.full_matrix
 def test_every_handshake_completes_through_five_upgrades(tmp_path: Path) -> None:
-    settings = ["--set=gateway.worker_count=4", "--set=gateway.timeouts.shutdown_ms=120000"]
-    with run_dev_cluster(tmp_path, *settings) as cluster:
-        old, new = cluster.gateways
-        address = old.public_ip, cluster.allocate_port()
+    settings = ["--gateways=1", "--set=gateway.worker_count=4", "--set=gateway.reuse_port=false"]
+    with (
+        run_dev_cluster(tmp_path, *settings) as cluster,
+        create_upgrader(cluster.gateways[0]) as upgrader,
+    ):
+        address = upgrader.gateway.public_ip, cluster.allocate_port()
         listen = "--listen=quic://{}:{}".format(*address)
         cluster.run_command("service", "create", "a", listen, "--", *LEDGER_COMMAND)
-        new.kill()
         streams: list[LedgerStream] = []
         for _ in range(UPGRADE_COUNT):
-            upgrade_gateway(cluster, address, old, new, streams)
-            old, new = new, old
+            upgrade_gateway(cluster, address, upgrader, streams)
