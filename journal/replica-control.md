@@ -38,6 +38,8 @@ client of one gateway had a reply to a later request, in one run of each cell of
 | The replica's host | 0.12 to 0.25 | 1.02 to 1.45 |
 | The holder's process is killed | 0.13 | 1.11 to 1.35 |
 
+A second run, at a load average of up to 140, had maxima of 0.81 s alone and 1.69 s with the leader.
+
 With 240 replicated services on 6 hosts, three hosts were paused in turn. Their 40, 46 and 58 replicas were active after at most 414, 447 and 413 ms, and every service was protected
 again after 0.9, 1.1 and 1.2 s. No run had 4,000 real services. In the map alone, with 4,000 on 30 hosts,
 one host's 133 promotions and 134 drops took 9 ms to apply, and the next plan 2 ms.
