@@ -68,7 +68,7 @@ binary, on a shared 32-core machine at load averages of 45 to 150. The figures a
 | figure | 0.2.0 | now |
 |---|---|---|
 | Socket.IO, message rate over the stock server's, rooms of 1 | 1.90, 2.47, 1.41, 0.82, 3.47 | 1.26, 1.29, 1.45, 2.23 |
-| `ws`, the same | 1.18, 1.20, 1.04, 1.04, 1.04 | 1.27, 1.33, 0.99; a fourth run timed out |
+| `ws`, the same | 1.18, 1.20, 1.04, 1.04, 1.04 | 1.27, 1.33, 0.99; the fourth run hit its 100 s limit at load 150 |
 | Socket.IO, median pause of six moves at 2,000 clients, ms | 51, 41, 56, 39, 77 | 60, 58, 66, 131 |
 | `ws`, the same | 28, 34, 31, 32, 43 | 61, 59, 63, 119 |
 
