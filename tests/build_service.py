@@ -4,7 +4,7 @@ import os
 import sys
 import time
 
-from splice_sdk import InstanceInfo, Service, run
+from splice_sdk import HttpRequest, InstanceInfo, Service, run
 
 BUILD = sys.argv[1] if len(sys.argv) > 1 else "installed"
 
@@ -26,6 +26,9 @@ class Room(Service):
             raise ValueError("faulty handler")
         self.request_count += 1
         self.context.send(stream, f"{BUILD} {self.request_count}\n".encode())
+
+    def handle_http_request(self, stream: int, request: HttpRequest, body: bytes) -> None:
+        self.context.respond(stream, 500 if BUILD == "raising" else 200)
 
     def snapshot(self) -> bytes:
         return str(self.request_count).encode()

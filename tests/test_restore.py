@@ -5,6 +5,8 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
+
 from cluster import run_dev_cluster, run_splice, wait_until
 from test_recovery import connect_to_new_service
 
@@ -67,3 +69,16 @@ def test_holders_and_revocations_outlast_stale_gateways_and_lost_disks(tmp_path:
             cluster.run_command("move", name)
             client.verify_request()
         assert "is revoked" in run_splice(*former_status, check=False).stderr
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can write to another user's directory")
+def test_override_by_root_leaves_the_directory_of_another_user_alone(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
+        [control] = cluster.control_nodes
+        control.kill()
+        os.chown(control.data_directory, 65534, -1)
+        files = set(Path(control.data_directory).iterdir())
+        for override in ("--trust-disk", "--force-new-cluster"):
+            result = run_splice("control", f"--config={control.config_file}", override, check=False)
+            assert "user id 65534" in result.stderr
+        assert set(Path(control.data_directory).iterdir()) == files

@@ -6,6 +6,7 @@ import shutil
 import signal
 import sys
 from collections.abc import Iterator
+from http.client import HTTPConnection
 from pathlib import Path
 
 import pytest
@@ -59,6 +60,20 @@ def test_revision_that_resets_a_client_is_rolled_back_and_stays_undeployed(rooms
     assert rooms.query_builds() == ["first"] * (SERVICE_COUNT - 1)
     cluster.run_command("rollout", "undo", "--service=room-0", "--to-revision=1")
     assert len(cluster.run_json("rollout", "history", "room-0")) == 1
+
+
+def test_revision_that_answers_with_server_errors_halts_its_rollout(rooms: Rooms) -> None:
+    cluster, port = rooms.cluster, rooms.cluster.allocate_port()
+    listen = f"--listen=ws://0.0.0.0:{port}"
+    cluster.run_command("service", "update", "room-0", listen, *rooms.get_command(), "raising")
+    cluster.run_command("rollout", "start", "--no-wait")
+    wait_until(lambda: cluster.run_json("service", "get", "room-0")["is_on_trial"], "the canary")
+    with contextlib.closing(
+        HTTPConnection(cluster.gateways[0].public_ip, port, timeout=30)
+    ) as connection:
+        connection.request("GET", "/")
+        assert connection.getresponse().status == 500
+    assert "1 server errors" in cluster.run_command("rollout", "status", check=False).stderr
 
 
 def test_update_names_the_variables_that_it_would_remove(rooms: Rooms) -> None:
