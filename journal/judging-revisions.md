@@ -56,3 +56,14 @@ were undone leave the history when the next is recorded, so that failures cannot
 
 An agent accepts the digest without libraries if control expects that, so an upgrade does not make every program untried.
 What the search misses is left to the watch of tried builds, which now counts errors too.
+
+The search runs before each launch, outside the pause. These are an agent's launch times for four moves with a warm cache, in a
+debug build on 32 shared cores. The load differed, so compare only within a column.
+
+| script | first version, load average 127 | each module resolved once, load average 65 |
+|---|---|---|
+| Imports only the Splice library | 37 to 45 ms | 11 to 14 ms |
+| Also imports FastAPI and Socket.IO | 388 to 508 ms | 70 to 154 ms |
+
+A replaced `splice` binary under the policy was suspected too. A test with a replaced launcher passes with and without this
+change, because the executables of a command already counted.

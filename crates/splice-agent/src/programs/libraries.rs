@@ -4,7 +4,8 @@
 //! never agree on a program. A library that is missed is still subject to the watch of tried builds.
 
 use std::{
-    collections::HashSet,
+    collections::{HashMap, HashSet},
+    ffi::OsString,
     fs::{self, File},
     io::Read,
     path::{Path, PathBuf},
@@ -49,6 +50,8 @@ struct Resolver {
     node_roots: Vec<PathBuf>,
     library_roots: Vec<PathBuf>,
     visited_paths: HashSet<PathBuf>,
+    /// Whether each is a directory. A large framework imports the same names thousands of times.
+    visited_modules: HashMap<OsString, bool>,
     libraries: Vec<ProgramFile>,
 }
 
@@ -150,6 +153,7 @@ impl Resolver {
             node_roots: list_roots("NODE_PATH"),
             library_roots: list_roots("LD_LIBRARY_PATH"),
             visited_paths: programs.iter().map(|(path, _)| path.clone()).collect(),
+            visited_modules: HashMap::new(),
             libraries: Vec::new(),
         }
     }
@@ -191,10 +195,26 @@ impl Resolver {
         for mut path in roots {
             for part in absolute_name.split('.') {
                 path.push(part);
-                self.add_file(path.with_extension("py"));
-                self.add_file(path.join("__init__.py"));
+                let is_package = match self.visited_modules.get(path.as_os_str()) {
+                    Some(&is_package) => is_package,
+                    None => self.add_python_files(&path),
+                };
+                if !is_package {
+                    break;
+                }
             }
         }
+    }
+
+    /// Adds the module or package at `path`, and returns whether it may have submodules.
+    fn add_python_files(&mut self, path: &Path) -> bool {
+        let is_package = path.is_dir();
+        self.visited_modules.insert(path.into(), is_package);
+        self.add_file(path.with_extension("py"));
+        if is_package {
+            self.add_file(path.join("__init__.py"));
+        }
+        is_package
     }
 
     fn add_node_file(&mut self, path: &Path) {
