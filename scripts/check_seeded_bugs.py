@@ -292,6 +292,14 @@ BUGS = [
     ),
     # 11: a checkpoint has what changed.
     Bug(
+        "take a checkpoint before the end of the service's turn",
+        "splice-sdk/src/transfer/replicator.rs",
+        "service.handle_turn_end(context);",
+        "if !IS_ENABLED { service.handle_turn_end(context); }",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
         "omit bytes that were appended to a backlog",
         "splice-proto/src/tunnel/backlog.rs",
         "*self.pushed_bytes.get_mut() += bytes.len();",

@@ -17,6 +17,8 @@ pub(super) struct RandomService {
     /// The events and actions of this service's lineage that its state covers.
     step_count: usize,
     has_parts: bool,
+    /// Parts that have changed, and are marked dirty only at the end of the turn.
+    unmarked_ids: Vec<u64>,
     /// The pause of a move or a checkpoint, and a restore, wait while this is set.
     pub is_busy: bool,
     /// A checkpoint waits for the service, so it must get no event.
@@ -264,10 +266,14 @@ impl Service for RandomService {
         self.add_endpoint(context, connection.0, context.connection_info(connection));
     }
 
-    fn handle_data(&mut self, context: &mut Context, stream: StreamId, data: &[u8]) {
+    fn handle_data(&mut self, _: &mut Context, stream: StreamId, data: &[u8]) {
         self.record_event(stream.0, ClientEvent::Data(data.to_vec()));
         self.endpoints.entry(stream.0).and_modify(|it| it.received_count += data.len());
-        context.mark_dirty(stream.0);
+        self.unmarked_ids.push(stream.0);
+    }
+
+    fn handle_turn_end(&mut self, context: &mut Context) {
+        self.unmarked_ids.drain(..).for_each(|id| context.mark_dirty(id));
     }
 
     fn handle_datagram(&mut self, _: &mut Context, connection: ConnectionId, data: &[u8]) {
