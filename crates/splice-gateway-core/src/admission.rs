@@ -146,7 +146,8 @@ impl Admission {
     /// Returns whether so few descriptors are free that TCP clients may be refused.
     pub fn is_under_pressure(&self) -> bool {
         let free_count = self.client_descriptor_limit.saturating_sub(self.count_used_descriptors());
-        free_count < self.client_descriptor_limit / PRESSURE_DIVISOR
+        // The next client's own descriptor counts when it is admitted.
+        free_count <= self.client_descriptor_limit / PRESSURE_DIVISOR
     }
 
     /// Returns the free descriptors, the reserve included.
@@ -277,6 +278,7 @@ mod tests {
             let admission = Admission::new(8036, Some(0), 1);
             let permits = admit_clients(&admission, create_ip);
             assert_eq!(permits.len(), 7000);
+            assert!(admission.is_under_pressure());
             let other_permits = admit_clients(&admission, |_| [192, 0, 2, 2].into());
             assert_eq!(other_permits.len(), 112);
             assert!(admission.admit_balancer(create_ip(0)).is_ok());

@@ -39,6 +39,9 @@ use crate::{
     worker::{Message, Worker},
 };
 
+/// Their table takes 2 MiB of kernel memory.
+const MAX_PREALLOCATED_DESCRIPTORS: u64 = 1 << 18;
+
 /// A silent link is pinged after this fraction of its timeout.
 const PING_INTERVAL_DIVISOR: u32 = 3;
 const SERVICE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -78,6 +81,9 @@ impl DataPath {
     ) -> Result<Self> {
         let (worker_count, descriptor_limit) = (polls.len(), splice_node::raise_descriptor_limit());
         tracing::info!(worker_count, descriptor_limit, config.buffer_mib, "starting the gateway");
+        // Each later growth of the descriptor table would stop a worker for an RCU grace period.
+        let last_descriptor = descriptor_limit.min(MAX_PREALLOCATED_DESCRIPTORS) as i32 - 1;
+        let _ = rustix::io::fcntl_dupfd_cloexec(io::stderr(), last_descriptor);
         let wakers = polls.iter().map(|poll| Waker::new(poll.registry(), Source::Mailbox.into()));
         let wakers: Arc<[Waker]> = wakers.collect::<io::Result<_>>()?;
         let reserved_count = config.limits.reserved_descriptors;
