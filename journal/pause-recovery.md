@@ -48,7 +48,7 @@ Sockets of ten with a drop, in `experiments/receive_window.py`:
 pause or read stop of 12 s, four runs went from between 6,032 and 16,682 late messages to none. A client
 that fills the buffer with over 100 kB of tiny writes still has one dropped.
 
-## What remains
+## What remained in 0.2.0
 
 We logged each late message of the workloads that still failed.
 
@@ -69,3 +69,28 @@ in the socket, so that neither end gets the long round-trip sample. We expected 
 So the sample is not the whole cause. quinn sends no acknowledgement while it has data that its congestion
 window blocks. A busy client fills that window in the pause, and then cannot answer a ping before its own
 probe timeout. We read that in quinn's source and did not trace it. Dropping would also lose clean closes.
+
+## Busy QUIC clients
+
+`experiments/quic-long-pause.toml` pauses a worker with 1,700 QUIC clients for 12 s. Three changes, each switched off
+in turn, without rebinding. Each cell has seeds 1 and 2, on a busy machine.
+
+| variant | late messages | resets |
+|---|---|---|
+| None of them | 11,505; 8,362 | 19; 47 |
+| Only a 32 MiB socket buffer | 0; 731 | 44; 24 |
+| Also discard round-trip estimates above 300 ms | 0; 0 | 0; 0 |
+| The buffer, and send nothing until the socket is empty | 0; 0 | 0; 0 |
+| Both of those, with the 4 MiB buffer | 0; 22 | 0; 0 |
+| All three (chosen) | 0; 0 | 0; 0 |
+
+Two of the seed 1 runs without late messages were invalid, with a generator lag of 5.2 and 5.7 ms. We did not trace the
+resets. Acknowledging the backlog piece by piece gives a client many round-trip samples as long as the pause, and it paces
+by their mean. One acknowledgement at the end gives it one. We keep both measures, because each corrects one end.
+
+**With rebinding, gate 5 still fails.** At 12 s, late messages fell from 23,235 to about 12,500. At 4 s, two seeds had 18
+and 1,044, against 138 and 126 before, which shows no gain. No packet is dropped any more, and the same workload passes
+without rebinding. From quinn's source: a client that has filled its congestion window sends nothing but probes, at
+doubling intervals. If its port changes after the last one, the gateway cannot learn the new port before the next.
+We did not confirm that for each late client. Granting less flow-control credit than a congestion window would leave
+the client able to send. We did not build that, because it slows every upload and does not cover datagrams.

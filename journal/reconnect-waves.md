@@ -1,0 +1,100 @@
+# Reconnect waves
+
+## Problem
+
+A dead gateway's clients return together, and retry. Of 50,000 TLS clients, one worker of 0.2.0 served 274 in 60 s:
+its full queue displaced the oldest handshake, which was the one just signed. A QUIC wave delayed established QUIC
+clients by 1.7 s at p99, because Initial packets shared their socket.
+
+Figures are from `splice bench wave --clients 50000`: one worker, ECDSA P-256, X25519, loopback, retries after 0.2 s
+and 20,000 descriptors for each process. Goodput is relative to the same build's handshake rate in the same run.
+Unless noted, they are three runs on an otherwise idle 32-core machine that ran up to three cases at once.
+
+## TLS
+
+Protecting signed handshakes is not enough. 50,000 clients that retry after 0.2 s offer 250,000 connections a second,
+and refusing those would take several cores.
+
+| design | goodput, one run each on a busy machine |
+|---|---|
+| 4,096 wait. Refusals get a sixteenth of the time, and the kernel drops the rest. | 54%. We attribute it to clients in SYN backoff, and have no timeline of that run. |
+| As many wait as there are descriptors | 28%, with 412,000 refusals: those near the descriptor limit were not rationed. |
+| The same, with those refusals rationed (chosen) | See the results. |
+
+A delayed queue serves its newest client first. In order of arrival, every signature would go to the client that is
+closest to its timeout. The ration is lifted while one source floods a full queue and others arrive too, because only
+accepting can find them.
+
+## QUIC
+
+A second socket for each worker takes the long-header packets whose ID is not one of a connection's, and is read
+only in the handshakes' slice. A Retry has a longer ID, so its answer goes there too. We first left `reuse_port` with
+one socket: 50 MB of Initial packets then queued ahead of established clients, for up to 1.6 s.
+
+| what happens to an attempt that cannot be signed yet | result |
+|---|---|
+| Drop it, as 0.2.0 did | 40%. Clients retransmit after 1, 3 and 7 s. |
+| Keep the packet, and sign later | Not built. 60 MB for a wave, signatures for clients that have left, and a first round trip of seconds. |
+| Keep its header, and send its Retry when a signature is near | Chosen. The answer proves that the client is still there. |
+
+## Results
+
+| wave | goodput | established p99 before, and during |
+|---|---|---|
+| TLS, 0.2.0 (one run) | 0% | 3, 6 ms |
+| TLS | 83, 86, 87% | 2 to 5, 18 to 22 ms |
+| TLS, with a signing thread | 80, 85, 89% | 1 to 2, 24 to 28 ms |
+| TLS from 4 addresses | 46, 47, 52% | 5 to 6, 8 to 9 ms |
+| TLS, clients give up after 1 s | 58, 65, 66% | 4 to 7, 11 to 17 ms |
+| QUIC, 0.2.0 (one run) | 40% | 3, 1,696 ms |
+| QUIC | 73, 78, 89% | 1 to 4, 10 ms |
+| QUIC, 80 ms round trip | 84, 84, 85% | 5, 10 ms |
+| QUIC, clients give up after 1 s | 40, 47, 48% | 5 to 6, 8 to 9 ms |
+
+Those runs showed two faults, which we fixed afterwards. The TLS p99 rose because each growth of the descriptor table
+waits for an RCU grace period, so the table is now allocated at the start. The wave from 4 addresses sat exactly at the
+threshold of pressure, where refusals were not rationed. One run of each on a busy machine: the p99 went from 7.6 ms
+before the wave to 9.4 ms during it, and the 4 addresses took 13.5 s and 16,000 failed attempts instead of 26 s and 460,000.
+
+The goal of 85% is missed on QUIC, whose wave pays for a Retry that the base rate does not. It is also missed when
+clients give up after 1 s. They then make 320,000 to 850,000 attempts, and each is accepted or read before it can be
+skipped. We did not profile those runs.
+
+## A time budget or signing threads
+
+`experiments/signing-threads.patch` runs the step of each TLS ClientHello on another thread.
+
+| | connections a second | for each core |
+|---|---|---|
+| A slice of 1 to 2 ms in the worker (chosen) | 4,183 to 4,334 | 4,179 to 4,322 |
+| One signing thread | 6,169 to 6,690 | 3,601 to 3,878 |
+
+The thread costs 13% more CPU time for each connection, and did not lower the established p99, although the descriptor
+table's stalls dominated that in both. A gateway has a worker
+on every core, so there is no spare one. quinn signs inside `Endpoint::accept`, so QUIC could not use the thread.
+
+## New connections for each core
+
+The roofline is X25519 and one signature, measured in the same run: 18,100 a second, or 27,200 with resumption.
+A connection includes its stream, one echo and its close. Medians of three alternating runs, with their ranges:
+
+| | 0.2.0 | now | ratio | of the roofline |
+|---|---|---|---|---|
+| TLS | 4,276 (4,061 to 4,547) | 4,623 (4,552 to 4,867) | 1.08 | 26% |
+| TLS, resumed | 4,911 (4,893 to 5,142) | 5,177 (5,134 to 5,199) | 1.05 | 19% |
+| QUIC | 2,856 (2,819 to 2,986) | 3,021 (2,978 to 3,175) | 1.06 | 17% |
+| QUIC, resumed | 3,242 (3,222 to 3,298) | 3,324 (3,124 to 3,334) | 1.03 | 12% |
+
+The goal was 1.3, and only the first gain clearly exceeds the ranges. We made three changes, and measured only their
+sum: HKDF on a cached HMAC key, the same for QUIC's Initial keys, and a slice of at least 1 ms instead of 0.2 ms, so that
+handshakes share link writes. A profile after the first, on a busy machine:
+
+| share | TLS | QUIC |
+|---|---|---|
+| Kernel, with loopback delivery and wake-ups | 39% | 25% |
+| X25519 and ECDSA | 21% | 14% |
+| libc, mostly the allocator | 12% | 16% |
+| SHA-256 and HMAC | 4% | 9% |
+
+No other function exceeds 2.2%. Not tried: another allocator, deriving Initial keys once instead of three times, and
+keeping a socket's epoll registration after its handshake.
