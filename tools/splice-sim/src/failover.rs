@@ -26,10 +26,11 @@ impl World {
             self.run_moves_and_gateway_faults();
             let services = self.wait_for_protection();
             let service = &services[self.environment.draw_index(services.len())];
-            match self.environment.draw_index(10) {
+            match self.environment.draw_index(11) {
                 0 => self.block_event_loop(service),
                 1 => self.lose_replica_without_quorum(service),
                 2 => self.crash_holder_twice(service.service_id),
+                3 => self.cut_off_all_hosts(),
                 _ => self.fail_host(&services),
             }
         }
@@ -181,6 +182,25 @@ impl World {
             }
         }
         self.environment.count_event("blocked holders");
+    }
+
+    /// No replica may be promoted: its host may be the one that never returns. The loss oracle
+    /// checks that.
+    fn cut_off_all_hosts(&mut self) {
+        let until_ms = self.environment.now_ms + 25_000;
+        let health = Health {
+            control_cut_until_ms: until_ms,
+            data_cut_until_ms: until_ms,
+            ..Health::default()
+        };
+        self.agents.iter_mut().for_each(|agent| agent.health = health);
+        for instance in self.instances.values_mut() {
+            instance.health = health;
+            self.disturbed_services.insert(instance.launch.service_id);
+        }
+        while self.environment.now_ms < until_ms {
+            self.run_step(300);
+        }
     }
 
     /// Stands for input that crashes every instance that handles it.

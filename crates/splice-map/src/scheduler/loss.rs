@@ -196,8 +196,10 @@ fn find_blocker<'a>(
     suspect: &InstanceRecord,
     capacity: &mut ReplacementCapacity<'a>,
 ) -> Option<String> {
-    // A promotion needs neither a fence nor a new instance.
-    if service.replication.is_in_sync() {
+    // A promotion needs neither a fence nor a new instance. But if the replica is silent too, the
+    // holder may be the one that returns.
+    let replica = service.get_replica().filter(|_| service.replication.is_in_sync());
+    if replica.is_some_and(|replica| is_running(observation, service, replica)) {
         return None;
     }
     if let Some(gateways) = describe_gateways(iter_blocking_gateways(observation, service)) {
