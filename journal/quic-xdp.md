@@ -67,3 +67,18 @@ The first program loaded as root, but not with the four documented capabilities:
 ## Default
 
 It is off. Selecting an interface automatically would hide packets from `tcpdump`, skip egress firewall rules and traffic shaping, and reset some devices at each start.
+
+## Where it failed silently
+
+**Wrong claim above:** that every failure costs only speed. Two did not.
+
+- A bond runs its program on its ports, and the kernel drops a frame that is redirected from a port to the bond's socket. The gateway
+  reported success, and each connection stopped once its flow was added. Refusing bonds by their driver's name would leave other stacked
+  devices, such as Hyper-V's, so the program also compares each frame's interface with its own. Binding to the ports was not built: it
+  must follow failovers. The test kernel has no bonding driver, so the test attaches one veth's program to another.
+- Any packet from a client counted as an answer. If the path dropped the replies of AF_XDP, a client that kept sending never got one. Only
+  a higher acknowledged packet number counts now. If the socket's packets are then acknowledged and earlier ones were lost, the flow's
+  replies stay on the socket. A real outage of 250 ms has the same effect, which costs only speed.
+
+AF_XDP and io_uring are now Cargo features. Both are default ones, so that a configuration that worked keeps working, and so that
+the workspace's tests and lints cover them. Without them, uninhabited types stand in, and the callers need no conditional code.

@@ -320,7 +320,7 @@ fn get_default_pin_workers() -> bool {
 }
 
 fn get_default_latency_budget_us() -> u16 {
-    7000
+    6000
 }
 
 fn get_default_link_write_delay_us() -> u16 {

@@ -61,11 +61,8 @@ impl LatencyBudget {
             false => 0.0,
         };
         let budget = self.limit.mul_f64(self.used_share);
-        self.delays = BatchingDelays {
-            turn: budget / 14,
-            link_write: budget * 2 / 7,
-            instance_turn: budget * 4 / 7,
-        };
+        self.delays =
+            BatchingDelays { turn: budget / 8, link_write: budget / 4, instance_turn: budget / 2 };
         self.sample_start = now;
     }
 }
@@ -75,7 +72,7 @@ mod tests {
     use super::*;
     use crate::test_support::get_start_time;
 
-    const LIMIT: Duration = Duration::from_millis(14);
+    const LIMIT: Duration = Duration::from_millis(8);
 
     /// Returns the delay of an echo after samples with these utilizations and stream counts.
     fn compute_echo_delay(samples: &[(f64, usize)]) -> Duration {

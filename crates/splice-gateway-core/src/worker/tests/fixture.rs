@@ -53,7 +53,7 @@ impl Fixture {
             connect_timeout: Duration::from_secs(CONNECT_TIMEOUT_S),
             linger_timeout: Duration::from_secs(LINGER_TIMEOUT_S),
             idle_timeout: Duration::from_secs(IDLE_TIMEOUT_S),
-            latency_budget: Duration::from_millis(7),
+            latency_budget: Duration::from_millis(8),
             link_write_delay: None,
         };
         let now = get_start_time();

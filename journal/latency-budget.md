@@ -1,0 +1,85 @@
+# One latency budget, and why capacity did not rise
+
+## Problem
+
+A move's pause is 1 to 6 ms, so the stall measures how full the cores are. The goal was 1.3 to 1.5 times the connections
+on a gateway core at a stall p99 of 25 ms. Batching had three unrelated rules: link writes waited 2 ms even on an idle core,
+and the instances of a full gateway did not batch at all if their own machine had spare cores.
+
+**The capacity target is missed: no gain stands out from the noise.** The budget lowers CPU time below saturation.
+
+## Method
+
+`splice bench capacity experiments/production-short.toml --steering affinity --gateway-cores 1 --start M --max-runs 1`, with
+release 0.2.0 as `--node-binary` and `--service-binary`, under one generator. Four clusters ran at once, on eight cores each, of an
+otherwise idle 32-core AMD EPYC VM with 20,000 descriptors for each process. A list gives all three runs. `*` marks one from which
+the host withheld over a tenth of its duration. Its speed varies by about 15% between runs in any case.
+
+Three choices in the benchmark:
+
+- A service prefers four gateways, so a cluster reduced to four has no affinity. The services are reduced with the gateways.
+- On loopback the gateway spent 13% of its core on waking client processes. They now wake every 0.5 ms. That took 26.1 and 24.7 µs
+  to 24.4 and 22.0. **It is a change of the generator, applies to both builds, and is no gain.**
+- With a ramp of 8 s, the handshakes' backlog reached into the move and looked like a cliff. The ramp is 14 s.
+
+## Each change by itself
+
+Fixed intervals (`experiments/fixed-turns-one-tunnel.patch`), at 7,500 connections. Each row adds to the one above.
+
+| variant | gateway µs | instance µs | link packets | stall p99, ms |
+|---|---|---|---|---|
+| No change | 24.4, 22.0, 26.4* | 28.9, 23.7, 34.3* | 0.67, 0.71, 0.56* | 14, 5, 64* |
+| Gateway turns of 3 ms | 20.5, 15.3, 20.7* | 26.7, 21.3, 27.1* | 0.62, 0.65, 0.62* | 12, 10, 16* |
+| Instance turns of 4 ms | 17.3, 14.1, 17.9* | 21.7, 16.9, 21.4* | 0.54, 0.54, 0.52* | 16, 14, 16* |
+| Link writes every 5.5 ms | 17.4, 15.5, 24.6* | 21.9, 18.2, 33.1* | 0.50, 0.51, 0.46* | 17, 17, 57* |
+| One tunnel for TCP and QUIC | 17.2, 13.3, 17.2* | 20.9, 16.1, 19.9* | 0.38, 0.39, 0.38* | 18, 16, 17* |
+
+Instead of the last row, io_uring gave the gateway 20.7 and 14.5 µs, a larger malloc cache 18.0 and 15.1, and huge pages for
+every heap 19.9 and 15.6. None is kept. A build with fat LTO and one codegen unit did not finish in four minutes, and was not measured.
+
+## The budget
+
+A worker with about 300 active streams raises its budget while its core is over half full or contended, and lowers it otherwise. It asks its
+instances for their part in the payload of an `Acknowledge`, which 0.2.0 ignores, so no wire version changes. Batching whenever an
+instance is busy was rejected on paper: it adds latency while every core is idle.
+
+| at 9,500 connections | gateway µs | instance µs | link packets | stall p99, ms | at 12,000: stall |
+|---|---|---|---|---|---|
+| 0.2.0 | 22.0*, 21.6, 21.0 | 24.9*, 24.2, 23.5 | 0.62*, 0.64, 0.65 | 16*, 9, 8 | 42*, 28, 33 |
+| 6 ms (chosen) | 20.1*, 19.1, 18.3 | 23.0*, 21.4, 20.1 | 0.56*, 0.57, 0.57 | 35*, 13, 11 | 91*, 51, 15 |
+| 6 ms and io_uring | 20.3*, 19.5, 17.8 | 22.9*, 21.2, 20.3 | 0.54*, 0.56, 0.57 | 46*, 23, 17 | 75*, 38, 42 |
+| 10 ms | 19.0*, 18.2, 17.6 | 19.4*, 17.5, 16.7 | 0.47*, 0.48, 0.48 | 18*, 15, 17 | 58*, 19, 27 |
+
+10 ms meets the targets for link packets, and nearly that for an instance's CPU time. But it costs capacity under a tighter limit. `bench peers`
+allows a p99 of 10 ms, and 7 ms, with 4 for the instances, already took `fleet_echo_affinity` from 87*, 84* and 95* k/s to 73*, 77* and 77*.
+With 6 ms it had 87 and 95 against 87 and 99, and the other four cases that were run stayed within their ranges or above.
+
+A worker now also reads 384 QUIC packets a turn instead of 128, which a turn of 6 ms reaches. Workers with a CPU each are pinned, because
+a trace had shown two on one CPU in its worst stall. **Neither was measured by itself,** and a gateway with one core is pinned in any case.
+
+## Profile and roofline
+
+**Wrong guess:** that less CPU time at one load means more capacity. A full worker's turns grow until it keeps up, which batches as well as
+any delay. At 14,500 connections both builds took 15.1 to 15.4 µs. Only the cost that no batch shares limits capacity.
+
+| share of a worker that is 90% busy, on a loaded machine | kernel | with the loopback peer's input and wake-up | user |
+|---|---|---|---|
+| TCP clients | 13% | 27% | 5% |
+| QUIC clients | 10% | 17% | 22% |
+| Links | 7% | 20% | 10% |
+| epoll, handshakes, other | 2% | 2% | 2% |
+
+The client legs are 70%, so links that cost nothing would give 1.43 times, and halving them 1.18. A gateway allocates 3.2 times for a message and an
+instance 0.9 times, test service included. The allocator is under 3% of the gateway, so those remain. A QUIC recipient costs a send, the receipt
+of its acknowledgement, and two visits to cold state in quinn; [earlier attempts](quic-fleet-cost.md) on each gained little, and none was added.
+At 51,000 messages a second per core, a fleet gateway's 250,000 need 4.9 cores. That is an extrapolation.
+
+## What else failed
+
+- **Short turns.** An echo waits for up to four turns, so a burst's long turn counts four times. Taking at most 96 messages from the links in a turn
+  (`experiments/turn-message-limit.patch`) should have made it wait once. At 10,000 connections the stall was 80, 72* and 82 ms, and with a limit of 24 it was
+  63, 23* and 13, against 25, 22* and 12. Probably a busy link then waits for a whole round of the others; that was not traced.
+- **One link for TCP and QUIC clients was not built.** It saves a quarter of the link packets, but its CPU gain above is 1% in one run and 14% in the
+  other. QUIC connections stay behind in an upgrade, so the link must split first. Forking the tunnel changes the identity of streams in the SDK, in
+  checkpoints and in replicas. Two tunnels on one socket need a step before the freeze that dials every service again. It is the largest gain that remains.
+- **The sidecar does not batch.** Its event window is sized by round trips to its child, which a sleep would distort.
