@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 from websockets.sync.client import connect
 
-from cluster import Cluster, run_splice, wait_until
+from cluster import SPLICE_BINARY, Cluster, run_splice, wait_until
 from payload import generate_payload
 from quic_client import QuicClient
 from sidecar_commands import build_node_command, wrap_in_sidecar
@@ -173,3 +173,19 @@ def test_port_of_another_process_fails_the_start() -> None:
         forward = f"--forward=127.0.0.1:{other.getsockname()[1]}"
         result = run_splice("sidecar", forward, "--", "sleep", "60", check=False)
     assert "outside the service" in result.stderr
+
+
+@pytest.mark.parametrize("has_port_range", [True, False])
+def test_template_leaves_the_port_placeholder_to_the_sidecar(
+    cluster: Cluster, has_port_range: bool
+) -> None:
+    port = cluster.allocate_port()
+    name, options = f"forwarded{port}", [f"--listen=ws://0.0.0.0:{port}/{{name}}"]
+    if has_port_range:
+        options = ["--listen=ws://0.0.0.0:{port}", f"--ports={port}-{port}"]
+    server = [sys.executable, "-m", "http.server", "--bind=127.0.0.1", "{port}"]
+    command = [SPLICE_BINARY, "sidecar", "--forward", "127.0.0.1:0", "--", *server]
+    cluster.run_command("template", "set", name, *options, "--", *command)
+    service = cluster.run_json("service", "create", f"{name}-1", f"--template={name}")
+    assert service["command"][-1] == "{port}"
+    assert service["holder"] is not None

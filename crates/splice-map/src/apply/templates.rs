@@ -115,7 +115,7 @@ impl RouteMap {
         } else if template.command.is_empty() {
             "the command of a template must not be empty".to_owned()
         } else {
-            let spec = fill_template(name, template, &format!("{name}-0"), first_port)?;
+            let spec = self.fill_template(name, template, &format!("{name}-0"), first_port)?;
             validate_spec(&spec, self.format_version())?;
             return self.check_change(None, &spec);
         };
@@ -182,7 +182,7 @@ impl RouteMap {
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
         let Some([first_port, last_port]) = template.ports else {
-            return fill_template(template_name, template, name, 0);
+            return self.fill_template(template_name, template, name, 0);
         };
         // The search starts at a varying port, so that one that was just freed is seldom reused.
         let start_port =
@@ -194,12 +194,53 @@ impl RouteMap {
                 port,
             )?;
             if urls.iter().all(|url| self.find_listen_conflict(url, ServiceId(0)).is_none()) {
-                return fill_template(template_name, template, name, port);
+                return self.fill_template(template_name, template, name, port);
             }
         }
         let message =
             format!("ports {first_port} to {last_port} of template {template_name} are in use");
         Err(ApiError::new(ErrorCode::Refused, message))
+    }
+
+    fn fill_template(
+        &self,
+        template_name: &str,
+        template: &ServiceTemplate,
+        name: &str,
+        port: u16,
+    ) -> Result<ServiceSpec, ApiError> {
+        let ServiceTemplate {
+            listen,
+            mut command,
+            mut environment,
+            mut labels,
+            group,
+            working_directory,
+            ..
+        } = template.clone();
+        let server_index = find_forwarded_server(&command).filter(|_| self.cluster.is_version_3());
+        let own_count = server_index.unwrap_or(command.len());
+        let (own_arguments, server_arguments) = command.split_at_mut(own_count);
+        for text in own_arguments.iter_mut().chain(environment.values_mut()) {
+            *text = match template.ports.is_none() && self.cluster.is_version_3() {
+                true => text.replace(NAME_PLACEHOLDER, name),
+                false => fill_placeholders(text, name, port),
+            };
+        }
+        server_arguments.iter_mut().for_each(|text| *text = text.replace(NAME_PLACEHOLDER, name));
+        labels.insert(TEMPLATE_LABEL.to_owned(), template_name.to_owned());
+        let (name, listen) = (name.to_owned(), fill_urls(listen.iter(), name, port)?);
+        Ok(ServiceSpec {
+            name,
+            listen,
+            command,
+            environment,
+            labels,
+            group,
+            host: None,
+            replicas: template.replicas,
+            working_directory,
+        })
     }
 }
 
@@ -216,6 +257,17 @@ fn check_permission(
     Err(ApiError::new(ErrorCode::Forbidden, message))
 }
 
+/// Returns the index of the server's command in `sidecar --forward IP:0 -- SERVER...`. There,
+/// `{port}` stands for the port that the sidecar picks.
+fn find_forwarded_server(command: &[String]) -> Option<usize> {
+    let sidecar_index = command.iter().position(|it| it == "sidecar")?;
+    let option_count = command[sidecar_index..].iter().position(|it| it == "--")?;
+    let options = &command[sidecar_index..][..option_count];
+    let mut values =
+        options.iter().flat_map(|it| it.split('=')).skip_while(|it| *it != "--forward");
+    values.nth(1)?.ends_with(":0").then_some(sidecar_index + option_count)
+}
+
 fn fill_placeholders(text: &str, name: &str, port: u16) -> String {
     text.replace(NAME_PLACEHOLDER, name).replace(PORT_PLACEHOLDER, &port.to_string())
 }
@@ -228,37 +280,4 @@ fn fill_urls<'a>(
     let urls = urls.map(|url| fill_placeholders(url, name, port).parse::<ListenUrl>());
     urls.collect::<Result<_, _>>()
         .map_err(|error| ApiError::new(ErrorCode::InvalidRequest, error.to_string()))
-}
-
-fn fill_template(
-    template_name: &str,
-    template: &ServiceTemplate,
-    name: &str,
-    port: u16,
-) -> Result<ServiceSpec, ApiError> {
-    let ServiceTemplate {
-        listen,
-        mut command,
-        mut environment,
-        mut labels,
-        group,
-        working_directory,
-        ..
-    } = template.clone();
-    for text in command.iter_mut().chain(environment.values_mut()) {
-        *text = fill_placeholders(text, name, port);
-    }
-    labels.insert(TEMPLATE_LABEL.to_owned(), template_name.to_owned());
-    let (name, listen) = (name.to_owned(), fill_urls(listen.iter(), name, port)?);
-    Ok(ServiceSpec {
-        name,
-        listen,
-        command,
-        environment,
-        labels,
-        group,
-        host: None,
-        replicas: template.replicas,
-        working_directory,
-    })
 }
