@@ -1,6 +1,7 @@
-"""Release 0.1.0's data opens, and its cluster upgrades under load as docs/deployment.md says."""
+"""Released data opens, and a cluster of 0.2.0 upgrades under load as the changelog says."""
 
 import asyncio
+import contextlib
 import json
 import shutil
 import tarfile
@@ -18,13 +19,14 @@ from cluster import (
     run_splice,
     wait_until,
 )
+from gateway_upgrade import create_upgrader
 from ledger_clients import SCHEMES, Ledger
 from ledger_load import run_clients
 from node_maintenance import restart_node
 from sidecar_commands import build_example_command
 
 GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
-PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/previous-release"
+PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/release-0.2.0"
 DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
 
 
@@ -78,8 +80,8 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     restart_node(cluster, leader, should_erase_disk=True)
     move_services(cluster)
     assert leader.is_ready()
-    assert read_format_version(cluster) == 1
-    result = cluster.run_command("service", "update", "rust", "--working-directory=/", check=False)
+    assert read_format_version(cluster) == 2
+    result = cluster.run_command("service", "update", "rust", "--replicas=1", check=False)
     assert result.returncode != 0
 
     upgrade_node(cluster, leader)
@@ -90,22 +92,26 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     move_services(cluster)
 
 
-async def upgrade_cluster(cluster: Cluster, ledgers: list[Ledger], program: Path) -> None:
+def upgrade_cluster(cluster: Cluster, program: Path, stack: contextlib.ExitStack) -> None:
+    upgrade_control_and_agents(cluster)
+    for gateway in cluster.gateways:
+        gateway.command[0] = SPLICE_BINARY
+        stack.enter_context(create_upgrader(gateway)).upgrade_gateway()
+        move_services(cluster)
+    program.unlink()
+    program.symlink_to(SPLICE_BINARY)
+    # From old instances to new ones, and on. The old gateway processes still have the QUIC clients.
+    for _ in range(2):
+        move_services(cluster)
+
+
+async def upgrade_under_load(cluster: Cluster, ledgers: list[Ledger], program: Path) -> None:
     first, second = cluster.gateways
-    async with run_clients(ledgers, second):
-        async with run_clients(ledgers, first):
-            await asyncio.to_thread(upgrade_control_and_agents, cluster)
-        await asyncio.to_thread(upgrade_node, cluster, first)
-        async with run_clients(ledgers, first):
-            await asyncio.to_thread(move_services, cluster)
-            program.unlink()
-            program.symlink_to(SPLICE_BINARY)
-            # From old instances to new ones, and on, behind one new and one old gateway.
-            for _ in range(2):
-                await asyncio.to_thread(move_services, cluster)
-            for gateway in cluster.gateways:
-                async with run_clients(ledgers, gateway):
-                    pass
+    with contextlib.ExitStack() as stack:
+        async with run_clients(ledgers, first), run_clients(ledgers, second):
+            await asyncio.to_thread(upgrade_cluster, cluster, program, stack)
+        async with run_clients(ledgers, first), run_clients(ledgers, second):
+            pass
 
 
 @pytest.mark.upgrade
@@ -129,7 +135,7 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(tmp_pa
             Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
             for name, (schemes, command) in commands.items()
         ]
-        asyncio.run(upgrade_cluster(cluster, ledgers, program))
+        asyncio.run(upgrade_under_load(cluster, ledgers, program))
         for ledger in ledgers:
             assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
             executable = Path(f"/proc/{cluster.get_holder(ledger.name)['pid']}/exe")
