@@ -51,3 +51,21 @@ environment or command line. A watchdog process waits on a pipe and does the sam
 **Wrong guess:** that a process group per node was enough. With autogroup scheduling each session gets
 one CPU share. Every instance had its own session, while all gateways, control nodes and clients shared
 one. They now get their own sessions too. The gain was not measured separately.
+
+## Faults on several machines, and host faults
+
+Each machine used to draw a fault's targets from the seed and from a read of `status`. A machine whose read was answered late saw
+the next leader, so one `control_crash` killed three. The driver now draws once, and sends the targets on the start channel.
+
+A round that emptied hosts named a target host for each move, round-robin, and so waited out its deadline on hosts that were dead or full.
+It now cordons the sources, and the scheduler chooses.
+
+A host fault excuses a reset only if the service had no replica in sync *before* the fault. Looking again later would let a wrong `Drop`
+excuse the loss that it caused. Each service's excuse ends when it has left the host, and not with the fault.
+
+**Recovery** of a connection that survives was first the time until its next message. At two messages a second that is 2.3 s at p99 with
+no fault at all. It is now the connection's worst lateness, which equals the time from the fault for a probe, and is 0 for a client that
+noticed nothing. A reset connection counts from the fault to the first byte on its replacement.
+
+The first failover in the demo gave 192 wrong bytes. The test service marked its parts dirty at the end of a turn and before a freeze, and a
+checkpoint could precede both.

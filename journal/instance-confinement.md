@@ -42,3 +42,27 @@ host would collect one for every service that ever passed through.
 Landlock does not restrict `connect` on a Unix socket, and instances share a user. While a sidecar waited for its child,
 another instance could therefore connect first and receive the snapshot. Moving the socket to the instance's directory
 would not help, and a secret in `Hello` would break released programs. The sidecar checks the peer's ancestry instead.
+
+## Other paths to the agent's files
+
+The ruleset withheld the agent's files by path, and granted every sibling. A state directory that is bind-mounted from a data
+disk is also visible below that disk's mount point, which was such a sibling. Each launch now reads `/proc/self/mountinfo`, and
+withholds every alias: mounts of a protected path, of its ancestors, and of anything below it.
+
+Landlock has no right for `chmod`, and instances share the agent's user. A mount namespace for each instance would close that,
+but without root it needs a user namespace, in which other owners appear as `nobody`. A seccomp filter would forbid `chmod`
+everywhere. The agent's unit mounts the key read-only instead. That has passed `systemd-analyze verify`, and has not run under a
+booted systemd; neither has the shutdown unit.
+
+## Files of a service that has left
+
+A service that returned to a host read the files of its earlier stay, and so silently went back in time.
+
+| rule | problem |
+|---|---|
+| Outdated if a later holder ran elsewhere, by a stamp of the epoch on disk | A power cut before the stamp is synced makes a current directory look outdated. |
+| The same, by a field in the map | After a takeover the old directory may be the only copy, and the operator returns to that host for it. |
+| **Outdated once the holder has released the service, and no other instance on the host uses it** | Chosen. The state went with the move. A takeover keeps the files. |
+
+The directory is renamed and not deleted. A restarted agent can adopt a retiring source before the holder on the same host, so only a
+new launch, or the last exit, renames it.

@@ -19,3 +19,9 @@ start of each process, instances included, so neither could be replaced in a run
 - **Nodes renew when the announced issuer differs from theirs.** Reissuing 640 node directories by hand would
   work too, but instances have no directory. Control closes connections of the old issuer after some seconds,
   which makes the gauge of such connections truthful, and ends them once the old root is removed.
+
+## Telling the caller
+
+`kill -HUP` exits 0 whatever the node decides. The caller cannot find a socket through the configuration file, because that
+file may be what is broken, so the socket is abstract and named by the process id. Instances can connect to it. It therefore
+neither starts a reload nor carries the reason, which may quote the file: the caller connects, sends the signal, and reads one byte.

@@ -73,6 +73,8 @@ def test_demo_passes_with_1024_descriptors(tmp_path: Path) -> None:
 
     assert result.returncode == 0, result.stdout + result.stderr
     assert " 0 wrong bytes" in result.stdout
+    assert "Killed host-" in result.stdout
+    assert "\n  0 were reset;" in result.stdout
     assert all(f" {protocol} " in result.stdout for protocol in ["tcp", "tls", "ws", "wss", "quic"])
     assert not list(tmp_path.iterdir()), "only a failed run keeps its logs"
 

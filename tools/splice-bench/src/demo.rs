@@ -1,7 +1,7 @@
-//! `splice demo`: one small storm, with a short report.
+//! `splice demo`: one small storm and the crash of a host, with a short report.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io::{self, Write},
     path::Path,
 };
@@ -50,6 +50,7 @@ fn write_report(output: &mut impl Write, run: &RunReport) -> io::Result<()> {
         )?;
         write_histogram(output, entry)?;
     }
+    write_failover(output, run)?;
     write_totals(output, run)?;
     write_gates(output, run)?;
     if !run.invalid_reasons.is_empty() {
@@ -57,6 +58,25 @@ fn write_report(output: &mut impl Write, run: &RunReport) -> io::Result<()> {
         writeln!(output, "\nThe times include delays of the load generator: {reasons}")?;
     }
     Ok(())
+}
+
+fn write_failover(output: &mut impl Write, run: &RunReport) -> io::Result<()> {
+    let (faults, recovery) = (&run.driver.faults, run.driver.traffic.recovery);
+    let hosts: Vec<_> = faults.iter().flat_map(|fault| fault.targets.nodes.clone()).collect();
+    let services: BTreeSet<_> = faults.iter().flat_map(|fault| &fault.targets.services).collect();
+    writeln!(
+        output,
+        "\nKilled {}, with the holders or replicas of {} services and their {} connections",
+        hosts.join(", "),
+        services.len(),
+        HumanCount(recovery.sample_count)
+    )?;
+    let [p99, max] = [recovery.p99_ms, recovery.max_ms].map(format_time);
+    writeln!(
+        output,
+        "  {} were reset; worst message delay: p99 {p99}, max {max}",
+        run.figures.resets
+    )
 }
 
 fn write_histogram(output: &mut impl Write, entry: &EntryReport) -> io::Result<()> {

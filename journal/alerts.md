@@ -1,0 +1,14 @@
+# Alerts
+
+The manual listed eight conditions. None fired when a host's loss restarted 133 services empty, and `max(has_quorum) == 0` has no
+value once every control node is down.
+
+| event | first idea | what was wrong | rule |
+|---|---|---|---|
+| Lost state | `unavailable_services > 0` | A takeover takes seconds, and ends between two scrapes. | A stored count of takeovers. |
+| That count | `increase()` | A restarted node reports 0 until it has loaded the map, and the jump counts as an increase. | The maximum over nodes and over a minute, minus its minimum over ten. |
+| A gateway's crash | Its close counters | They die with it. | Its last number of connections while it is down, or a fall by half across a restart with no drain and no predecessor. |
+| No control node | `max(...) == 0` | No series. | `absent()`. |
+
+The live test accepts an alert that is still pending, so the shipped file runs unchanged, with its `for` of minutes. `promtool`'s unit tests
+cover what needs time: a restart's jump, a restart between two scrapes, and that each `for` ends.
