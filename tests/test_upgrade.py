@@ -30,8 +30,9 @@ PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/release-0.2.0"
 DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
 
 
-def test_released_control_disk_opens_whole(tmp_path: Path) -> None:
-    with tarfile.open(GOLDEN_DIRECTORY / "control-v1.tar.xz") as archive:
+@pytest.mark.parametrize("version", [1, 2])
+def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None:
+    with tarfile.open(GOLDEN_DIRECTORY / f"control-v{version}.tar.xz") as archive:
         archive.extractall(tmp_path / "golden", filter="data")
     with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:
         for node in cluster.nodes:
