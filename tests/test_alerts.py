@@ -155,5 +155,7 @@ def test_lasting_risks_raise_their_alerts(prometheus: Prometheus, tmp_path: Path
 
     cluster.run_command("host", "cordon", "host-2")
     listen = f"--listen=tcp://0.0.0.0:{cluster.allocate_port()}"
-    cluster.run_command("service", "create", "alone", listen, "--replicas=1", "--", *LEDGER_COMMAND)
+    cluster.run_command(
+        "service", "create", "alone", listen, "--replicas=1", "--no-wait", "--", *LEDGER_COMMAND
+    )
     prometheus.wait_for_alert("SpliceServiceUnprotected")

@@ -1,6 +1,6 @@
 //! Merges the peers' reports. Per-connection samples are kept only for recent moves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -64,6 +64,8 @@ struct ServiceHistory {
     window_ids: Vec<usize>,
     /// The activation time and the latest input of each instance.
     tenures: BTreeMap<Micros, Micros>,
+    /// The activation times of the instances that were the target of a move.
+    move_activations: BTreeSet<Micros>,
 }
 
 impl Aggregate {
@@ -138,7 +140,11 @@ impl Aggregate {
             self.diagnostics.truncate(MAX_DIAGNOSTIC_COUNT);
             let Role::Service { service, .. } = *role else { continue };
             let tenure = events.tenure.map(|tenure| (tenure.start, tenure.end));
-            self.services[usize::from(service)].tenures.extend(tenure);
+            let history = &mut self.services[usize::from(service)];
+            history.tenures.extend(tenure);
+            let activation = tenure.map(|(start, _)| start);
+            let is_moved = |start: &Micros| events.pauses.iter().any(|pause| pause.end <= *start);
+            history.move_activations.extend(activation.filter(is_moved));
             for pause in events.pauses {
                 if let Some(window) = self.list_windows(service, pause).last() {
                     let duration = pause.end.saturating_sub(pause.start);
@@ -262,14 +268,21 @@ impl Aggregate {
             // A paused process may wake between reading its input and handling it.
             let was_paused = |time| {
                 self.faults.iter().any(|fault| {
-                    matches!(fault.scope.kind, FaultKind::SourcePause | FaultKind::HostPause)
+                    fault.scope.kind == FaultKind::SourcePause
                         && fault.affects_service(service)
                         && fault.interval.contains(time)
                 })
             };
+            // A holder that a replica has deposed may handle input, whose output reaches nobody.
+            let group = &self.spec.size.groups[self.plan.services[usize::from(service)].group];
+            let is_failover =
+                |time| group.replicas > 0 && !history.move_activations.contains(&time);
             let successions = history.tenures.values().zip(history.tenures.keys().skip(1));
             for (&last_input, &activation) in successions {
-                if last_input > activation + TENURE_TOLERANCE && !was_paused(activation) {
+                if last_input > activation + TENURE_TOLERANCE
+                    && !was_paused(activation)
+                    && !is_failover(activation)
+                {
                     self.counters[Counter::MisdeliveredBytes] += 1;
                     self.diagnostics.push(format!(
                         "service {service}: an instance got input at {last_input} us, \

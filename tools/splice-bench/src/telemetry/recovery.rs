@@ -70,7 +70,9 @@ impl RecoveryTracker {
             let measure_from =
                 |time| if served_at == NEVER { INFINITE } else { served_at.saturating_sub(time) };
             samples.push((Series::Recovery, measure_from(start)));
-            samples.push((Series::RecoveryFromRetry, measure_from(first_retry)));
+            if first_retry < NEVER {
+                samples.push((Series::RecoveryFromRetry, measure_from(first_retry)));
+            }
         }
         samples.extend(self.stalls.into_values().map(|stall| (Series::Recovery, stall)));
         samples
@@ -142,6 +144,6 @@ mod tests {
             values
         };
         assert_eq!(list_values(Series::Recovery), [3 * SECOND, 7 * SECOND, INFINITE]);
-        assert_eq!(list_values(Series::RecoveryFromRetry), [4 * SECOND, INFINITE]);
+        assert_eq!(list_values(Series::RecoveryFromRetry), [4 * SECOND]);
     }
 }
