@@ -15,8 +15,15 @@ from typing import Any
 
 import pytest
 
-from cluster import LEDGER_COMMAND, REPOSITORY_ROOT, Cluster, run_dev_cluster, wait_until
-from node_maintenance import reload_node, restart_node
+from cluster import (
+    LEDGER_COMMAND,
+    REPOSITORY_ROOT,
+    Cluster,
+    is_process_running,
+    run_dev_cluster,
+    wait_until,
+)
+from node_maintenance import reload_node
 
 RULE_FILE = REPOSITORY_ROOT / "deploy/prometheus/alerts.yml"
 CLIENT_COUNT = 150
@@ -99,8 +106,11 @@ def test_moves_and_a_drain_raise_no_alert_and_fill_the_dashboard(prometheus: Pro
         wait_until(lambda: prometheus.run_query("splice_gateway_stall_seconds_count > 0"), "a move")
         cluster.run_command("gateway", "drain", gateway.name, "--close-over=2")
     wait_until(lambda: prometheus.run_query("sum(splice_gateway_connections) == 0"), "no client")
-    restart_node(cluster, gateway)
+    os.kill(gateway.pid, signal.SIGTERM)
+    wait_until(lambda: not is_process_running(gateway.pid), "the gateway's exit")
+    cluster.restart_node(gateway)
     cluster.run_command("gateway", "uncordon", gateway.name)
+    wait_until(gateway.is_ready, "the gateway")
     prometheus.wait_for_scrapes()
 
     wait_until(lambda: not prometheus.list_alerts(), "no pending alert")
