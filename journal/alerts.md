@@ -8,6 +8,7 @@ value once every control node is down.
 | Lost state | `unavailable_services > 0` | A takeover takes seconds, and ends between two scrapes. | A stored count of takeovers. |
 | That count | `increase()` | A restarted node reports 0 until it has loaded the map, and the jump counts as an increase. | The maximum over nodes and over a minute, minus its minimum over ten. |
 | A gateway's crash | Its close counters | They die with it. | Its last number of connections while it is down, or a fall by half across a restart with no drain and no predecessor. |
+| Mass resets | Every reason that the cluster causes | A paced drain closes its clients as `gateway_shutdown`, and so fired it. | Without that reason. A stop with clients left is a gateway that failed. |
 | No control node | `max(...) == 0` | No series. | `absent()`. |
 
 The live test accepts an alert that is still pending, so the shipped file runs unchanged, with its `for` of minutes. `promtool`'s unit tests

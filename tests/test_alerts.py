@@ -113,7 +113,9 @@ def test_moves_and_a_drain_raise_no_alert_and_fill_the_dashboard(prometheus: Pro
     wait_until(gateway.is_ready, "the gateway")
     prometheus.wait_for_scrapes()
 
-    wait_until(lambda: not prometheus.list_alerts(), "no pending alert")
+    with contextlib.suppress(TimeoutError):
+        wait_until(lambda: not prometheus.list_alerts(), "no pending alert")
+    assert prometheus.list_alerts() == set()
     assert prometheus.list_alerts('count_over_time(ALERTS{alertstate="firing"}[1h])') == set()
     dashboard = json.loads((REPOSITORY_ROOT / "deploy/grafana/splice.json").read_text())
     for target in (target for panel in dashboard["panels"] for target in panel["targets"]):
@@ -141,6 +143,7 @@ def test_lost_state_clients_and_control_nodes_raise_their_alerts(prometheus: Pro
 
 def test_lasting_risks_raise_their_alerts(prometheus: Prometheus, tmp_path: Path) -> None:
     cluster, gateway = prometheus.cluster, prometheus.cluster.gateways[0]
+    assert prometheus.list_alerts() == set()
     files = f'certificate_file = "{tmp_path}/public.pem"\nkey_file = "{tmp_path}/key.pem"'
     command = "openssl req -x509 -days 1 -nodes -subj /CN=a -out public.pem -keyout key.pem"
     subprocess.run(command.split(), cwd=tmp_path, check=True, capture_output=True)

@@ -11,7 +11,7 @@ groups:
           summary: Services lost their holder and restarted empty.
           description: "`splice audit` names them. `--replicas 1` keeps a service through the loss of its host."
       - alert: SpliceMassResets
-        expr: sum(increase(splice_gateway_closes_total{reason=~"takeover|connect_timeout|unknown_tunnel|gateway_lost|gateway_shutdown"}[5m])) > 100
+        expr: sum(increase(splice_gateway_closes_total{reason=~"takeover|connect_timeout|unknown_tunnel|gateway_lost"}[5m])) > 100
         labels: { severity: critical }
         annotations:
           summary: The cluster reset over 100 clients in 5 minutes.
@@ -103,8 +103,8 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has failed to renew its cluster certificate."
       - alert: SplicePublicCertificateExpiring
-        expr: (splice_gateway_public_certificate_expiry_timestamp_seconds > 0) - time() < 14 * 86400
+        expr: (splice_gateway_public_certificate_expiry_timestamp_seconds > 0) - time() < 7 * 86400
         for: 10m
         labels: { severity: warning }
         annotations:
-          summary: A certificate that gateway {{ $labels.instance }} shows to clients expires within 14 days.
+          summary: A certificate that gateway {{ $labels.instance }} shows to clients expires within 7 days.
