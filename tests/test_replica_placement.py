@@ -1,10 +1,14 @@
 """What operators can do with replicas, and what they see of them."""
 
+import contextlib
 import os
 import signal
+import socket
 import sys
 from pathlib import Path
 from typing import Any
+
+import pytest
 
 from cluster import LEDGER_COMMAND, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
 
@@ -85,3 +89,22 @@ def test_status_and_metrics_name_the_release_of_each_node(cluster: Cluster) -> N
     wait_until(lambda: read_leader_metric(cluster, agents) == len(cluster.agents), "the metric")
     for node in cluster.nodes:
         assert node.read_metrics()[f'splice_build_info{{release="{release}"}}'] == 1
+
+
+@pytest.mark.parametrize("command", ["move", "readdress"])
+def test_move_of_a_dead_holder_keeps_its_replica(command: str, tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path / "cluster") as cluster:
+        port = cluster.create_service("game", "tcp")["tcp"]
+        cluster.run_command("service", "update", "game", "--replicas=1")
+        with socket.create_connection((cluster.gateways[0].public_ip, port), 60) as client:
+            client.sendall(b"request\n")
+            assert client.recv(100).startswith(b"1 ")
+            holder = wait_for_protection(cluster, "game")["holder"]
+            os.kill(holder["pid"], signal.SIGSTOP)
+            try:
+                cluster.run_command(command, "game")
+                client.sendall(b"request\n")
+                assert client.recv(100).startswith(b"2 ")
+            finally:
+                with contextlib.suppress(ProcessLookupError):
+                    os.kill(holder["pid"], signal.SIGKILL)

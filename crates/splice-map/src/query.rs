@@ -150,6 +150,11 @@ impl RouteMap {
         Some(match (status.phase, status.mode) {
             (MovePhase::Finished, _) => return None,
             (MovePhase::Queued, _) => describe_queue_wait(self.find_service(&status.service).ok()?),
+            (MovePhase::Starting, _)
+                if self.find_service(&status.service).ok()?.replication.is_in_sync() =>
+            {
+                format!("the source on host {} to release its replica", get_host(&status.source)?)
+            }
             (MovePhase::Starting, MoveMode::Move) => {
                 format!("the target on host {} to start", get_host(&status.target)?)
             }
@@ -252,6 +257,9 @@ pub(crate) fn describe_unprotected_reason(service: &ServiceRecord) -> Option<Str
 pub(crate) fn describe_queue_wait(service: &ServiceRecord) -> String {
     match service.get_active_move() {
         Some(record) => format!("move {} of the same service", record.id()),
+        None if service.replication.get_query().is_some() => {
+            "the holder or its replica to answer".to_owned()
+        }
         None if service.get_admissible_move().is_none() => "the service to get a holder".to_owned(),
         None if service.has_agent() => "its scheduled time and admission".to_owned(),
         None => "an instance to join".to_owned(),

@@ -195,7 +195,6 @@ impl<'a> MovePlanner<'a, '_> {
     ) -> Result<&'a str, Blocker<'a>> {
         self.check_pacing(record)?;
         require(!service.recovery.is_holder_hung(), Blocker::HungHolder)?;
-        require(self.observation.can_drop_replica(service), Blocker::Agent(source_host))?;
         for key in list_trial_batches(service, record) {
             let added_count = self.trial_counts.get(&key).copied().unwrap_or(0);
             require(

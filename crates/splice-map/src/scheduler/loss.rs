@@ -27,7 +27,7 @@ use crate::{
 };
 
 /// An instance's heartbeat shows that it runs for this time.
-pub(super) const HEARTBEAT_VALIDITY_MS: u64 = 2 * HEARTBEAT_INTERVAL.as_millis() as u64;
+const HEARTBEAT_VALIDITY_MS: u64 = 2 * HEARTBEAT_INTERVAL.as_millis() as u64;
 
 #[derive(Default)]
 pub(super) struct LossDetector {

@@ -5,7 +5,6 @@ use splice_api::{ApiError, ErrorCode, ReplicaState, ServiceSpec};
 use super::{
     Observation, Scheduler,
     capacity::{Blocker, Capacity},
-    loss::{HEARTBEAT_VALIDITY_MS, has_recent_heartbeat},
 };
 use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::ServiceRecord};
 
@@ -104,17 +103,6 @@ impl<'a> Observation<'a> {
             }
         };
         Some(Decision::Replicate { service_id: service.id(), step })
-    }
-
-    /// An admission drops the replica, which may have the only copy unless the holder's host has just
-    /// been heard. After an election, its request for a promotion may still be on its way.
-    pub fn can_drop_replica(&self, service: &ServiceRecord) -> bool {
-        !service.replication.is_in_sync()
-            || service.get_holder().is_some_and(|holder| {
-                let agent = self.heartbeats.agents.get(&holder.host);
-                agent.is_some_and(|it| self.is_recent(it.at_ms, HEARTBEAT_VALIDITY_MS))
-                    || has_recent_heartbeat(*self, holder)
-            })
     }
 
     /// Iterates over the services whose next replica waits only for capacity.

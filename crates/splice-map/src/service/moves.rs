@@ -193,8 +193,7 @@ impl ServiceRecord {
             }
             MoveMode::Readdress => self.add_holder_address(request.address, cluster)?,
         };
-        // Otherwise both could activate, or gateways would ignore the replica's lower epoch.
-        self.drop_replica();
+        self.release_replica(cluster);
         self.start_attempt(move_id, source, target, cluster)
     }
 
@@ -218,11 +217,20 @@ impl ServiceRecord {
         Some(target)
     }
 
-    /// Grants the attempt with the target epoch `epoch`, if it is starting.
+    /// Grants the attempt with the target epoch `epoch`, if it is starting. While the service has a
+    /// replica, the grant is left to `advance_replication`.
     pub fn grant_move(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<()> {
         let target = self.get_active_move()?.target().filter(|target| target.epoch == epoch)?;
         if self.route.pending.is_some() {
             return None;
+        }
+        // Otherwise both could activate, or gateways would ignore the replica's lower epoch.
+        let has_replica = self.replication.is_in_sync();
+        if !self.is_holder(target.instance_id) {
+            self.get_instance_mut(target.instance_id)?.may_be_active = !has_replica;
+        }
+        if has_replica {
+            return Some(());
         }
         let described_target = self.describe_placement(target);
         let record = self.find_move_by_epoch(epoch)?;

@@ -4,13 +4,13 @@
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
-use splice_api::{AddressPolicy, Directive, Failover, ReplicaState};
+use splice_api::{AddressPolicy, AddressState, Directive, Failover, ReplicaState};
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
     route::Placement,
 };
 
-use super::{InstanceRecord, Location, ServiceRecord, takeover::compute_backoff_ms};
+use super::{InstanceRecord, Location, MoveRecord, ServiceRecord, takeover::compute_backoff_ms};
 use crate::{Stored, state::Cluster};
 
 /// A second exit of the holder within this time is a takeover, which discards poison input.
@@ -54,8 +54,8 @@ pub(crate) struct ReplicaRecord {
     pub query: Option<ReplicaQuery>,
 }
 
-/// An open question to the holder and its replica, one of which does not hear the other. An answer
-/// proves that control reaches the instance in both directions.
+/// An open question to the holder and its replica, because one does not hear the other, or a move
+/// needs the replica dropped. An answer proves that control reaches the instance in both directions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReplicaQuery {
     pub version: MapVersion,
@@ -64,6 +64,23 @@ pub(crate) struct ReplicaQuery {
     drop_reason: Option<String>,
     is_promotion_requested: bool,
     pub has_replica_answered: bool,
+}
+
+impl ReplicaQuery {
+    fn new(cluster: &Cluster) -> Self {
+        Self {
+            version: cluster.version,
+            asked_at_ms: cluster.time_ms,
+            drop_reason: None,
+            is_promotion_requested: false,
+            has_replica_answered: false,
+        }
+    }
+
+    /// Returns whether neither instance has reported the other as lost.
+    fn is_for_move(&self) -> bool {
+        self.drop_reason.is_none() && !self.is_promotion_requested
+    }
 }
 
 /// A decision about a service's replica. The log stores the variants by position.
@@ -85,7 +102,7 @@ pub enum ReplicaStep {
     ExpireQuery {
         query: MapVersion,
     },
-    /// Drops the replica of `epoch`, because a move of its service needs its capacity.
+    /// Releases the replica of `epoch`, because a move of its service needs its capacity.
     Evict {
         epoch: Epoch,
     },
@@ -175,7 +192,7 @@ impl ServiceRecord {
                 if self.get_admissible_move().is_some()
                     && self.replication.find_replica(epoch).is_some()
                 {
-                    self.drop_replica();
+                    self.release_replica(cluster);
                 }
             }
             ReplicaStep::ExpireQuery { query } => {
@@ -236,14 +253,27 @@ impl ServiceRecord {
     fn open_replica_query(&mut self, epoch: Epoch, cluster: &Cluster) -> Option<&mut ReplicaQuery> {
         let replica = self.replication.find_replica(epoch)?;
         (replica.state == ReplicaState::InSync).then(|| {
-            replica.query.get_or_insert(ReplicaQuery {
-                version: cluster.version,
-                asked_at_ms: cluster.time_ms,
-                drop_reason: None,
-                is_promotion_requested: false,
-                has_replica_answered: false,
-            })
+            // An answer from before the report of a loss proves nothing.
+            replica.query.take_if(|query| query.is_for_move());
+            replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster))
         })
+    }
+
+    /// Drops the replica for a move. One that is in sync stays until the holder has answered a
+    /// query, because the holder may have died unnoticed.
+    pub(super) fn release_replica(&mut self, cluster: &Cluster) {
+        match self.replication.replica.as_mut().filter(|it| it.state == ReplicaState::InSync) {
+            Some(replica) => _ = replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster)),
+            None => self.drop_replica(),
+        }
+    }
+
+    /// Returns the target of the move that is ready, and not yet granted.
+    fn get_ungranted_target(&self) -> Option<Placement> {
+        let target = self.get_active_move()?.target().filter(|_| self.route.pending.is_none())?;
+        let instance = self.get_instance(target.instance_id)?;
+        let is_assigned = instance.get_address(target.epoch)?.state == AddressState::Assigned;
+        (instance.pid.is_some() && is_assigned).then_some(target)
     }
 
     pub(super) fn handle_replica_answer(
@@ -255,8 +285,11 @@ impl ServiceRecord {
         let (is_holder, is_replica) = (self.is_holder(instance_id), self.is_replica(instance_id));
         let query = self.replication.replica.as_mut()?.query.as_mut();
         let query = query.filter(|query| query.version == version)?;
-        query.has_replica_answered |= is_replica;
-        if is_holder {
+        // Otherwise the query would expire, and depose a holder that is only slow.
+        query.has_replica_answered |= is_replica && !query.is_for_move();
+        if is_holder && query.is_for_move() {
+            self.drop_replica();
+        } else if is_holder {
             let reason = query.drop_reason.take();
             let reason = reason.unwrap_or_else(|| "it did not hear the running holder".to_owned());
             self.fail_replica(reason, cluster);
@@ -323,6 +356,9 @@ impl ServiceRecord {
             promoted_at_ms: cluster.time_ms,
             activated_at_ms: None,
         });
+        if let Some(target) = self.get_active_move().and_then(MoveRecord::target) {
+            self.abandon_attempt(target.epoch, "the service failed over".to_owned(), cluster);
+        }
         // It may be active until the replica, which still acknowledges its checkpoints, knows this.
         self.get_instance_mut(source_id)?.directive = Directive::Stop;
         (self.route.holder, self.holder_epoch) = (Some(placement), placement.epoch);
@@ -357,6 +393,9 @@ impl ServiceRecord {
         let replica_id =
             self.get_replica().map(InstanceRecord::id).filter(|&id| !self.is_holder(id));
         self.instances.retain(|instance| Some(instance.id()) != replica_id);
+        if let Some(Placement { instance_id, epoch, .. }) = self.get_ungranted_target() {
+            self.set_address_state(instance_id, epoch, AddressState::Removing);
+        }
         let failover_count = self.replication.failover_count;
         *self.replication = Replication { failover_count, ..Replication::default() };
     }
@@ -368,6 +407,9 @@ impl ServiceRecord {
         let query = self.replication.get_query();
         if query.is_some_and(|it| it.is_promotion_requested && it.has_replica_answered) {
             self.promote_replica("the replica does not hear the holder", cluster);
+        }
+        if let Some(target) = self.get_ungranted_target().filter(|_| cluster.is_version_3()) {
+            self.grant_move(target.epoch, cluster);
         }
         let since_ms = self.replication.unprotected_since_ms.unwrap_or(cluster.time_ms);
         self.replication.unprotected_since_ms = self.is_unprotected().then_some(since_ms);

@@ -167,10 +167,8 @@ fn replica_that_is_not_in_sync_is_never_promoted() {
 }
 
 #[test]
-fn move_readdress_finish_and_update_drop_the_replica_in_their_commit() {
-    let changes: [fn(&mut Fleet, InstanceId); 4] = [
-        |fleet, _| admit_move(fleet, build_move("s0")),
-        |fleet, _| admit_move(fleet, build_readdress("s0")),
+fn finish_and_update_drop_the_replica_in_their_commit() {
+    let changes: [fn(&mut Fleet, InstanceId); 2] = [
         |fleet, holder_id| fleet.report(holder_id, InstanceReport::Finished),
         |fleet, _| drop(fleet.apply(set_replicas(0))),
     ];
@@ -183,6 +181,76 @@ fn move_readdress_finish_and_update_drop_the_replica_in_their_commit() {
         assert_eq!(fleet.get_instance_view(replica.instance_id).directive, Directive::Stop);
         assert!(run_until_protected(&mut fleet) <= 3_000);
     }
+}
+
+/// Admits `request`, and makes its target ready before the holder has seen the admission.
+fn prepare_move(fleet: &mut Fleet, request: MoveRequest) {
+    admit_move(fleet, request);
+    let Move { target, epoch, mode, .. } = fleet.get_status().moves.remove(0);
+    let (Instance { instance_id, host, .. }, epoch) = (target.unwrap(), epoch.unwrap());
+    match mode {
+        MoveMode::Move => fleet.report(instance_id, InstanceReport::Ready { pid: 1 }),
+        _ => fleet.report_as_agent(&host, AgentReport::AddressAdded { instance_id, epoch }),
+    }
+}
+
+#[test]
+fn move_is_granted_in_the_commit_in_which_the_holders_answer_drops_the_replica() {
+    for request in [build_move("s0"), build_readdress("s0")] {
+        let mut fleet = create_fleet();
+        let (holder_id, replica) = get_pair(&fleet, "s0");
+        prepare_move(&mut fleet, request);
+        // A slow holder is not deposed.
+        answer_query(&mut fleet, replica.instance_id);
+        fleet.tick_for(2_000);
+        let view = fleet.get_instance_view(holder_id);
+        assert_eq!((view.replica, view.route.unwrap().pending), (Some(replica), None));
+        assert_contains(fleet.get_status().moves.remove(0).waiting_for, "its replica");
+
+        answer_query(&mut fleet, holder_id);
+        let view = fleet.get_instance_view(holder_id);
+        assert_eq!((view.replica, view.dropped_replica_epoch), (None, replica.epoch));
+        assert!(view.route.unwrap().pending.is_some());
+        assert_eq!(fleet.get_instance_view(replica.instance_id).directive, Directive::Stop);
+        assert!(run_until_protected(&mut fleet) <= 3_000);
+        assert_eq!(fleet.get_status().failover_count, 0);
+    }
+}
+
+#[test]
+fn holder_that_died_before_an_admission_is_replaced_by_its_replica() {
+    let detections: [fn(&mut Fleet, InstanceId, Placement); 3] = [
+        |fleet, _, replica| promote_replica(fleet, replica),
+        |fleet, holder_id, _| fleet.report_exit(holder_id),
+        |fleet, _, _| fleet.run_for(8_000),
+    ];
+    for detect_loss in detections {
+        for request in [build_move("s0"), build_readdress("s0")] {
+            let mut fleet = create_fleet();
+            let (holder_id, replica) = get_pair(&fleet, "s0");
+            prepare_move(&mut fleet, request);
+            fleet.silence_nodes(&["h0"]);
+            detect_loss(&mut fleet, holder_id, replica);
+            run_until_protected(&mut fleet);
+            let service = fleet.get_service("s0");
+            assert_eq!((service.failover_count, fleet.count_takeovers()), (1, 0));
+            assert!(service.epoch > replica.epoch, "the move was not retried");
+        }
+    }
+}
+
+#[test]
+fn eviction_keeps_the_replica_of_a_dead_holder() {
+    let mut fleet = create_full_fleet(2);
+    let (_, replica) = get_pair(&fleet, "s0");
+    fleet.silence_nodes(&["h0"]);
+    fleet.request_move(build_move("s0"));
+    while fleet.get_instance_view(replica.instance_id).replica_query.is_none() {
+        assert_eq!(fleet.get_service("s0").replicas.len(), 1);
+        fleet.tick();
+    }
+    promote_replica(&mut fleet, replica);
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
 }
 
 #[test]
