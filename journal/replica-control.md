@@ -15,7 +15,7 @@ the wrong choice keeps an instance that nobody can reach, and stops the only oth
 | The holder stops its heartbeats when it asks, so that a live replica asks too | Not built. It takes 200 + 300 ms before any commit. |
 | Either request opens a query in both views, and an answer decides | Chosen. It costs a second commit, and proves the watch stream on which the winner depends. |
 
-The holder's answer drops the replica at once. The replica's answer promotes it at once if it had asked, and otherwise after 100 ms, in which a healthy holder
+The holder's answer drops the replica at once. The replica's answer promotes it at once if it had asked, and otherwise after 1 s (100 ms until a [congested fleet](replica-data-path.md#timeouts-under-congestion) ran), in which a healthy holder
 wins. If both reach control but not each other, the holder wins, because it asks first. That is the wrong choice if gateways cannot reach it either.
 
 The replica is not in the route. Gateways follow a promotion like a move whose grant they missed, so a rebuild costs them nothing.

@@ -73,6 +73,23 @@ Three ways to combine the two sleeps ran on a machine with a load average of 16 
 The second adds the round trip to each interval. With neither loop paced, the third used 19.1% against
 17.5%, and added 2.3 ms at p99, in one pair of runs. It was not measured on an idle machine.
 
+## Timeouts under congestion
+
+Fixed timeouts of 200 and 300 ms held on 106 machines with 400 services: 17 failovers, all real. With 4,000 services on a congested
+network, where round trips rose to seconds, they gave over 24,000 drops and 1,187 failovers for 20 real losses. Each rebuild added traffic.
+
+| change | why |
+|---|---|
+| The timeout is four times the peak delay, from 200 ms to 3 s, with a half-life of 60 s. The pair shares its peaks. | Heartbeats and acknowledgements sample the path at no cost. |
+| An expiry raises it to 300 ms, and then doubles it. | The delay that exceeds the timeout is never measured. The first step keeps a second real failure under 500 ms. |
+| A promoted replica inherits the peak and counts its own request. | The first version did not. In the simulator an idle service then failed over at nearly every spike, because each new holder started at 200 ms. |
+| The first checkpoint gets 1 s more, and an idle pair 3 s more. | 3,448 of the drops came while syncing. |
+| Control waits 1 s, not 100 ms, for a holder that its replica still hears. | 515 failovers came from a late answer. A holder that receives nothing stops sending over TCP, so its replica asks anyway. |
+
+Repeated real failures of one service look like false alarms, so its third within a minute stalls for about 0.7 s. Withdrawing a request
+when the peer answers before the commit was not built: it covers only one round trip to control. The simulator stalls a
+pair twelve times for up to 1 s, and allows five replacements. These changes have not run on the congested fleet.
+
 ## Checks
 
 The simulator's service is random, so a replica's replay differs from the holder's run. Its state counts its steps. At a promotion

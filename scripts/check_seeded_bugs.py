@@ -272,6 +272,14 @@ BUGS = [
         "P9",
         ("--replicas",),
     ),
+    Bug(
+        "keep fixed timeouts under delay spikes",
+        "splice-sdk/src/transfer/delay.rs",
+        "if delay > MIN_TIMEOUT / DELAY_MULTIPLE",
+        "if !IS_ENABLED && delay > MIN_TIMEOUT / DELAY_MULTIPLE",
+        "P9",
+        ("--replicas",),
+    ),
     # 9: a blocked holder pauses.
     Bug(
         "deliver events without acknowledgements",

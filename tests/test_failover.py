@@ -96,7 +96,7 @@ def fail_hosts(cluster: Cluster) -> None:
     while failure_count < HOST_FAILURE_COUNT:
         role = "replica" if failure_count % 5 == 4 else "holder"
         failure_count += fail_host(cluster, role, should_kill=failure_count % 3 == 0)
-        if failure_count % 4 == 0:
+        if failure_count % 2 == 0:
             wait_for_protection(cluster)
             cluster.run_command("readdress" if failure_count % 12 == 0 else "move", SERVICE)
 

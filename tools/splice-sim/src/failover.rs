@@ -1,5 +1,7 @@
 //! Fails one host at a time while every replica is in sync, which must cost no service its state.
 
+use std::collections::BTreeSet;
+
 use splice_api::{ReplicaState, Service};
 use splice_proto::id::{InstanceId, ServiceId};
 
@@ -15,10 +17,15 @@ pub const MAX_STEP_MS: usize = 12;
 const PROTECTION_TIMEOUT_MS: u64 = 30_000;
 /// After this long with the same instances, no earlier fault still has an effect.
 const SETTLE_TIME_MS: u64 = 300;
-/// Every service runs outside a failed host within this time after control is available.
-const FAILOVER_TIMEOUT_MS: u64 = 1_500;
+/// Every service runs outside a failed host within this time after control is available. Earlier
+/// faults may have raised the instances' timeouts to 3 s.
+const FAILOVER_TIMEOUT_MS: u64 = 4_300;
 /// A holder without acknowledgements handles events for at most this long.
 const MAX_UNACKNOWLEDGED_MS: u64 = 350;
+
+const SPIKE_COUNT: usize = 12;
+/// By then the timeouts have adapted to the spikes.
+const MAX_SPIKE_REPLACEMENT_COUNT: usize = 5;
 
 impl World {
     pub fn run_failover_rounds(&mut self) {
@@ -26,11 +33,12 @@ impl World {
             self.run_moves_and_gateway_faults();
             let services = self.wait_for_protection();
             let service = &services[self.environment.draw_index(services.len())];
-            match self.environment.draw_index(11) {
+            match self.environment.draw_index(12) {
                 0 => self.block_event_loop(service),
                 1 => self.lose_replica_without_quorum(service),
                 2 => self.crash_holder_twice(service.service_id),
                 3 => self.cut_off_all_hosts(),
+                4 => self.inject_delay_spikes(service.service_id),
                 _ => self.fail_host(&services),
             }
         }
@@ -104,7 +112,8 @@ impl World {
         }
         // A short pause or cut may end before any timeout. A killed host stays away for longer.
         let kind = environment.draw_index(5);
-        let extra_ms = environment.draw_index(2_000) as u64;
+        let max_extra_ms = [2_000, 5_500][usize::from(kind != 0 && environment.draw_bool(0.6))];
+        let extra_ms = environment.draw_index(max_extra_ms) as u64;
         let until_ms = available_ms + extra_ms + if kind == 0 { FAILOVER_TIMEOUT_MS } else { 0 };
         let cut = |open_direction| Health {
             control_cut_until_ms: until_ms,
@@ -201,6 +210,24 @@ impl World {
         while self.environment.now_ms < until_ms {
             self.run_step(300);
         }
+    }
+
+    /// Stalls a service's private connections again and again, as a congested network does.
+    fn inject_delay_spikes(&mut self, service_id: ServiceId) {
+        let mut instance_ids = BTreeSet::new();
+        for _ in 0..SPIKE_COUNT {
+            let until_ms = self.environment.now_ms + 100 + self.environment.draw_index(900) as u64;
+            for (id, instance) in &mut self.instances {
+                if instance.launch.service_id == service_id {
+                    instance.health.data_cut_until_ms = until_ms;
+                    instance_ids.insert(*id);
+                }
+            }
+            self.run_until(until_ms + 300);
+        }
+        let replacement_count = instance_ids.len().saturating_sub(2);
+        assert!(replacement_count <= MAX_SPIKE_REPLACEMENT_COUNT, "P9: replicas flap under delays");
+        self.environment.count_event("series of delay spikes");
     }
 
     /// Stands for input that crashes every instance that handles it.

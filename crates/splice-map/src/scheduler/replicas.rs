@@ -10,7 +10,10 @@ use crate::{Command, Decision, ReplicaStep, RouteMap, TemplateCommand, service::
 
 /// How long a holder that has lost its replica may take to answer control before that replica,
 /// which has answered, is promoted.
-const HOLDER_ANSWER_TIMEOUT_MS: u64 = 100;
+///
+/// It can be long, because a holder that receives nothing soon sends nothing over TCP either, and
+/// its replica then asks for the promotion.
+const HOLDER_ANSWER_TIMEOUT_MS: u64 = 1_000;
 /// A replica has at least this time to start on a host that has missed heartbeats.
 const MIN_START_TIMEOUT_MS: u64 = 1_000;
 /// Outside a full scan, a plan ends after it has found this many replicas blocked.

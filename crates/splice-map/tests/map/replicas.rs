@@ -469,7 +469,7 @@ fn open_query_survives_a_leader_change() {
     request_drop(&mut fleet, holder_id, replica);
     answer_query(&mut fleet, replica.instance_id);
     fleet.replace_leader();
-    fleet.tick_for(150);
+    fleet.tick_for(1_050);
     assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
 }
 
@@ -483,7 +483,7 @@ fn step_back_of_the_clock_delays_neither_a_promotion_nor_a_rebuild() {
     request_drop(&mut fleet, holder_id, replica);
     fleet.now_ms -= 1_800_000;
     answer_query(&mut fleet, replica.instance_id);
-    fleet.tick_for(200);
+    fleet.tick_for(1_100);
     assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
     assert!(run_until_protected(&mut fleet) <= 3_000);
 }

@@ -40,6 +40,7 @@ use crate::{
     runtime::token::EventSource,
     timers::Timers,
     transfer::{
+        delay::PeakDelay,
         parts::{PartCopier, push_part},
         record::RecordWriter,
     },
@@ -66,6 +67,8 @@ pub struct Context {
     pub(crate) is_move_urgent: bool,
     /// The service may have changed its state since its last snapshot for a replica.
     pub(crate) has_service_changes: bool,
+    /// The delays between this instance and its replicas or its former holder.
+    pub(crate) peak_delay: PeakDelay,
     /// Records for the other instance of a move, or for the replica.
     pub(crate) record_writer: RecordWriter,
     pub(crate) failure: Option<Error>,
@@ -296,6 +299,7 @@ impl Context {
             part_copier: None,
             is_move_urgent: false,
             has_service_changes: false,
+            peak_delay: PeakDelay::default(),
             record_writer: RecordWriter::default(),
             failure: None,
             finish: None,

@@ -50,6 +50,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let Some(replica) = self.replica.take() {
             let epoch = self.context.holder.placement().epoch;
             tracing::info!(%epoch, "promoted");
+            self.context.peak_delay = replica.get_inherited_delay(self.context.now);
             let records = replica.into_store().into_records(epoch, self.context.now)?;
             self.target = Some(Target::from_records(records));
         }

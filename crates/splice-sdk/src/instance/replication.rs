@@ -102,6 +102,11 @@ impl<S: Service, K: Socket> Instance<S, K> {
         // Control has no way to promote a replica for which the gate has never closed.
         let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
         if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
+            // Otherwise the replica has answered meanwhile, and its delay is recorded.
+            if self.replication.replicator.is_some() && self.replication.next_request_time.is_some()
+            {
+                self.context.peak_delay.record_expiry(self.context.now);
+            }
             self.stop_replicator(driver);
             self.replication.failure = None;
             self.links.open_gate();
@@ -135,7 +140,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let (now, is_gated) = (self.context.now, self.is_gated());
         let Replication { replicator, failure, next_request_time, epoch, .. } =
             &mut self.replication;
-        let silence = replicator.as_mut().and_then(|replicator| replicator.poll_silence(now));
+        let silence =
+            replicator.as_mut().and_then(|replicator| replicator.poll_silence(&self.context));
         if failure.is_none() && silence.is_none() {
             *next_request_time = None;
         } else if *next_request_time <= Some(now) {

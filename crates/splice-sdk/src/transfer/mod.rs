@@ -2,6 +2,7 @@
 //! checkpoints to a replica.
 
 mod channel;
+pub(crate) mod delay;
 mod difference;
 mod error;
 mod heap;

@@ -13,6 +13,7 @@ use splice_proto::{
 
 use super::{
     Channel, Result, TransferError,
+    delay::PeakDelay,
     record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
     silence::{REQUEST_INTERVAL, SilenceTimer},
 };
@@ -20,8 +21,8 @@ use crate::{context::StreamCopies, instance::Socket};
 
 /// A holder sends a heartbeat this often, on a second connection and from outside its event loop.
 pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-/// The replica requests its promotion after this silence.
-const SILENCE_TIMEOUT: Duration = Duration::from_millis(300);
+/// The replica waits this much longer than the holder, so a holder that can reach control wins.
+const PROMOTION_MARGIN: Duration = Duration::from_millis(100);
 /// The replica answers this often while a large checkpoint arrives.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 /// The replica answers heartbeats this often, so that an idle holder notices its loss.
@@ -59,6 +60,9 @@ pub(crate) struct CheckpointStore {
     parts: BTreeMap<u64, Vec<u8>>,
     snapshot: Vec<u8>,
     answers: RecordWriter,
+    /// The gaps in the holder's input.
+    own_delay: PeakDelay,
+    holder_delay: PeakDelay,
 }
 
 impl<K: Socket> Replica<K> {
@@ -88,17 +92,18 @@ impl<K: Socket> Replica<K> {
         if self.channels.iter().flatten().any(|channel| channel.socket.is_readable()) {
             return Some(now);
         }
-        self.store.sequence.map(|_| self.silence_timer.next_deadline(SILENCE_TIMEOUT))
+        self.store.sequence.map(|_| self.silence_timer.next_deadline(self.get_timeout(now)))
     }
 
     /// Reads each connection once, and answers. After an error the store is unusable.
     pub(crate) fn advance(&mut self, buffer: &mut K::Buffer, epoch: Epoch, now: Instant) -> Result {
-        let mut answer_interval = Duration::MAX;
+        let (mut answer_interval, timeout) = (Duration::MAX, self.get_timeout(now));
         for (index, slot) in self.channels.iter_mut().enumerate() {
             let Some(channel) = slot.as_mut().filter(|it| it.socket.is_readable()) else {
                 continue;
             };
             channel.has_progressed = false;
+            let was_in_sync = self.store.sequence.is_some();
             let result = channel.read_records(buffer, |record| {
                 if record.kind == Kind::Hello {
                     self.checkpoint_index = Some(index);
@@ -106,6 +111,11 @@ impl<K: Socket> Replica<K> {
                 self.store.handle_record(record, epoch, now)
             });
             if channel.has_progressed {
+                if was_in_sync {
+                    self.silence_timer.update(now, timeout);
+                    let delay = self.silence_timer.silence().saturating_sub(HEARTBEAT_INTERVAL);
+                    self.store.own_delay.record_delay(delay, now);
+                }
                 (self.silence_timer, self.next_request_time) = (SilenceTimer::new(now), None);
                 let is_checkpoint = self.checkpoint_index == Some(index);
                 let interval = if is_checkpoint { PROGRESS_INTERVAL } else { IDLE_ANSWER_INTERVAL };
@@ -119,7 +129,11 @@ impl<K: Socket> Replica<K> {
         }
         let answers = &mut self.store.answers;
         if answers.backlog_bytes() == 0 && now - self.answer_time >= answer_interval {
-            answers.push(Kind::Committed, self.store.sequence.unwrap_or(0), &[]);
+            answers.push(
+                Kind::Committed,
+                self.store.sequence.unwrap_or(0),
+                &self.store.own_delay.encode_delay(now),
+            );
         }
         if let Some(slot) = self.checkpoint_index.map(|index| &mut self.channels[index])
             && let Some(channel) = slot
@@ -137,7 +151,7 @@ impl<K: Socket> Replica<K> {
     /// Returns whether to ask control for the promotion now.
     pub(crate) fn poll_promotion_request(&mut self, now: Instant) -> bool {
         let is_due = self.store.sequence.is_some()
-            && self.silence_timer.update(now, SILENCE_TIMEOUT)
+            && self.silence_timer.update(now, self.get_timeout(now))
             && self.next_request_time <= Some(now);
         if is_due {
             self.next_request_time = Some(now + REQUEST_INTERVAL);
@@ -145,9 +159,25 @@ impl<K: Socket> Replica<K> {
         is_due
     }
 
+    /// Returns the delay with which a promoted replica goes on. Otherwise each false alarm would
+    /// be forgotten with the holder that it deposes.
+    pub(crate) fn get_inherited_delay(&self, now: Instant) -> PeakDelay {
+        let mut delay = self.store.own_delay;
+        delay.merge_delay(&self.store.holder_delay, now);
+        if self.next_request_time.is_some() {
+            delay.record_expiry(now);
+        }
+        delay
+    }
+
     /// Closes the connections, so that no checkpoint is acknowledged after the one returned.
     pub(crate) fn into_store(self) -> CheckpointStore {
         self.store
+    }
+
+    fn get_timeout(&self, now: Instant) -> Duration {
+        let CheckpointStore { own_delay, holder_delay, .. } = &self.store;
+        own_delay.get_timeout(now).max(holder_delay.get_timeout(now)) + PROMOTION_MARGIN
     }
 }
 
@@ -167,7 +197,8 @@ impl CheckpointStore {
                     self.apply_record(record, now)?;
                 }
                 self.sequence = Some(key);
-                self.answers.push(Kind::Committed, key, &[]);
+                self.holder_delay.record_encoded_delay(payload, now);
+                self.answers.push(Kind::Committed, key, &self.own_delay.encode_delay(now));
             }
             // Before the first checkpoint there is nothing to keep consistent.
             (_, true) if self.sequence.is_none() => {

@@ -28,10 +28,10 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 25e6;
 const LAZY_INTERVAL: Duration = Duration::from_millis(100);
 /// The holder delivers no events once it has waited this long for an acknowledgement.
 const BLOCK_DELAY: Duration = Duration::from_millis(50);
-/// The replica counts as lost after this silence while a checkpoint is unacknowledged.
-const ACKNOWLEDGEMENT_TIMEOUT: Duration = Duration::from_millis(200);
-/// The same, while no client waits for it.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Added to the timeout while no checkpoint is unacknowledged, so that no client waits.
+const IDLE_MARGIN: Duration = Duration::from_secs(3);
+/// Added to the timeout of the first checkpoint, which queues behind the parts.
+const FIRST_CHECKPOINT_MARGIN: Duration = Duration::from_secs(1);
 
 /// An error from any method means that the replica must be dropped.
 pub(crate) struct Replicator {
@@ -40,6 +40,7 @@ pub(crate) struct Replicator {
     /// The sequence number and send time of each unacknowledged checkpoint.
     unacknowledged: VecDeque<(u64, Instant)>,
     acknowledgement_time: Instant,
+    is_in_sync: bool,
     silence_timer: SilenceTimer,
     /// `None` until the first checkpoint.
     checkpoint_time: Option<Instant>,
@@ -75,6 +76,7 @@ impl Replicator {
             step: Step::AwaitingService,
             unacknowledged: VecDeque::new(),
             acknowledgement_time: context.now,
+            is_in_sync: false,
             silence_timer: SilenceTimer::new(context.now),
             checkpoint_time: None,
             interval: MIN_INTERVAL,
@@ -128,7 +130,7 @@ impl Replicator {
             }
             _ => self.get_due_time(context),
         };
-        let silence_deadline = self.silence_timer.next_deadline(self.get_timeout());
+        let silence_deadline = self.silence_timer.next_deadline(self.get_timeout(context));
         step_deadline.map_or(silence_deadline, |deadline| deadline.min(silence_deadline))
     }
 
@@ -141,9 +143,13 @@ impl Replicator {
     ) -> Result<Option<u64>> {
         let (now, mut committed_sequence) = (context.now, None);
         channel.read_records(buffer, |record| {
+            if self.is_in_sync && !self.unacknowledged.is_empty() {
+                context.peak_delay.record_delay(self.silence_timer.silence(), now);
+            }
             self.silence_timer = SilenceTimer::new(now);
             match (record.kind, &mut context.part_copier) {
                 (Kind::Committed, _) => {
+                    context.peak_delay.record_encoded_delay(record.payload, now);
                     while let Some((sequence, _)) =
                         self.unacknowledged.pop_front_if(|(sequence, _)| *sequence <= record.key)
                     {
@@ -155,13 +161,14 @@ impl Replicator {
             }
             Ok(())
         })?;
+        self.is_in_sync |= committed_sequence.is_some();
         Ok(committed_sequence)
     }
 
     /// Returns the timeout if the replica has been silent for it. It may still recover.
-    pub(crate) fn poll_silence(&mut self, now: Instant) -> Option<Duration> {
-        let timeout = self.get_timeout();
-        self.silence_timer.update(now, timeout).then_some(timeout)
+    pub(crate) fn poll_silence(&mut self, context: &Context) -> Option<Duration> {
+        let timeout = self.get_timeout(context);
+        self.silence_timer.update(context.now, timeout).then_some(timeout)
     }
 
     /// Writes waiting records and copies one slice ahead. Returns whether a checkpoint is due.
@@ -241,7 +248,11 @@ impl Replicator {
             return Err(TransferError::Finished);
         }
         let state_bytes = snapshot_bytes + write_own_changes(&self.replica, context)?;
-        context.record_writer.push(Kind::Commit, sequence, &[]);
+        context.record_writer.push(
+            Kind::Commit,
+            sequence,
+            &context.peak_delay.encode_delay(context.now),
+        );
         channel.write_records(&mut context.record_writer)?;
 
         let snapshot_duration = self.snapshot_durations.into_iter().min().unwrap_or_default();
@@ -267,8 +278,13 @@ impl Replicator {
         }
     }
 
-    fn get_timeout(&self) -> Duration {
-        if self.unacknowledged.is_empty() { IDLE_TIMEOUT } else { ACKNOWLEDGEMENT_TIMEOUT }
+    fn get_timeout(&self, context: &Context) -> Duration {
+        let margin = match (self.unacknowledged.is_empty(), self.is_in_sync) {
+            (true, _) => IDLE_MARGIN,
+            (false, false) => FIRST_CHECKPOINT_MARGIN,
+            (false, true) => Duration::ZERO,
+        };
+        context.peak_delay.get_timeout(context.now) + margin
     }
 }
 

@@ -23,6 +23,11 @@ impl SilenceTimer {
         self.silence >= timeout
     }
 
+    /// Returns the silence as of the last update.
+    pub(super) fn silence(&self) -> Duration {
+        self.silence
+    }
+
     pub(super) fn next_deadline(&self, timeout: Duration) -> Instant {
         let remaining = timeout.checked_sub(self.silence).filter(|it| !it.is_zero());
         self.update_time + remaining.unwrap_or(timeout).min(timeout / 2)

@@ -1,0 +1,70 @@
+//! Adapts the timeouts between a holder and its replica to the delays that they have seen.
+//!
+//! With fixed ones, a congested network replaces healthy instances, and each rebuild adds traffic.
+
+use std::time::{Duration, Instant};
+
+const MIN_TIMEOUT: Duration = Duration::from_millis(200);
+/// Below the timeouts of links and of a takeover.
+const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// The timeout is this many times the peak delay.
+const DELAY_MULTIPLE: u32 = 4;
+const HALF_LIFE: Duration = Duration::from_secs(60);
+
+/// The longest recent delay, which decays with [`HALF_LIFE`].
+#[derive(Default, Clone, Copy)]
+pub(crate) struct PeakDelay(Option<(Duration, Instant)>);
+
+impl PeakDelay {
+    pub(super) fn record_delay(&mut self, delay: Duration, now: Instant) {
+        if delay > MIN_TIMEOUT / DELAY_MULTIPLE && delay > self.get_delay(now) {
+            self.0 = Some((delay.min(MAX_TIMEOUT), now));
+        }
+    }
+
+    /// Records that the timeout has expired, by an unknown margin. Once is usually a real failure,
+    /// so only a repeated expiry raises the timeout steeply.
+    pub(crate) fn record_expiry(&mut self, now: Instant) {
+        let timeout = self.get_timeout(now);
+        let next_timeout = if timeout == MIN_TIMEOUT { timeout * 3 / 2 } else { timeout * 2 };
+        self.record_delay(next_timeout / DELAY_MULTIPLE, now);
+    }
+
+    pub(super) fn merge_delay(&mut self, other: &Self, now: Instant) {
+        self.record_delay(other.get_delay(now), now);
+    }
+
+    pub(super) fn get_timeout(&self, now: Instant) -> Duration {
+        (self.get_delay(now) * DELAY_MULTIPLE).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+    }
+
+    /// Returns the payload of a `Commit` or `Committed` record: the delay in milliseconds.
+    pub(super) fn encode_delay(&self, now: Instant) -> [u8; 4] {
+        (self.get_delay(now).as_millis() as u32).to_le_bytes()
+    }
+
+    pub(super) fn record_encoded_delay(&mut self, payload: &[u8], now: Instant) {
+        let delay_ms = payload.first_chunk().copied().map_or(0, u32::from_le_bytes);
+        self.record_delay(Duration::from_millis(delay_ms.into()), now);
+    }
+
+    fn get_delay(&self, now: Instant) -> Duration {
+        self.0.map_or(Duration::ZERO, |(delay, time)| {
+            delay.mul_f64((-now.saturating_duration_since(time).div_duration_f64(HALF_LIFE)).exp2())
+        })
+    }
+}
+
+#[test]
+fn timeout_follows_delays_and_expiries_and_then_returns_to_the_minimum() {
+    let (mut peak, now) = (PeakDelay::default(), Instant::now());
+    peak.record_delay(Duration::from_millis(40), now);
+    for expected_ms in [200, 300, 600, 1200, 2400, 3000] {
+        assert_eq!(peak.get_timeout(now), Duration::from_millis(expected_ms));
+        peak.record_expiry(now);
+    }
+    let now = now + 6 * HALF_LIFE;
+    assert_eq!(peak.get_timeout(now), MIN_TIMEOUT);
+    peak.record_delay(Duration::from_millis(250), now);
+    assert_eq!(peak.get_timeout(now), Duration::from_secs(1));
+}
