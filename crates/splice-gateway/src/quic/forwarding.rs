@@ -47,6 +47,12 @@ impl Roster {
         let is_newer = gateway_id.wrapping_sub(to_gateway_id(newest)).cast_signed() > 0;
         if is_newer { Owner::Unknown } else { Owner::Nobody }
     }
+
+    /// Returns whether `gateway_id` may be that of this or an earlier registration of this gateway.
+    /// A restore makes incarnations jump, so the 32 bits of an earlier one can appear newer.
+    pub(super) fn is_possible_own_id(&self, gateway_id: GatewayId) -> bool {
+        !matches!(self.find_owner(gateway_id), Owner::Peer(_))
+    }
 }
 
 pub(super) fn to_gateway_id(incarnation: Incarnation) -> GatewayId {
@@ -109,6 +115,18 @@ mod tests {
             Owner::Unknown,
         ];
         assert_eq!([10, 15, 20, 30, 31].map(|id| roster.find_owner(id)), expected);
+    }
+
+    #[test]
+    fn id_from_before_a_restore_may_belong_to_a_predecessor() {
+        // After a restore, incarnations continue from the Unix time in microseconds.
+        for own in (0..4).map(|quarter| (400_000 << 32) + (quarter << 30) + 100) {
+            let peers = [(own, ""), (own + 1, "127.0.0.1:2")];
+            let peers = peers.map(|(incarnation, address)| create_peer(incarnation, address));
+            let roster = Roster { own_incarnation: Incarnation(own), peers: peers.into() };
+            let ids = [10, own, own + 1].map(|it| to_gateway_id(Incarnation(it)));
+            assert_eq!(ids.map(|id| roster.is_possible_own_id(id)), [true, true, false]);
+        }
     }
 
     #[test]

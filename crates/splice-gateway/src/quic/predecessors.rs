@@ -12,7 +12,6 @@ use serde::{Deserialize, Serialize};
 use super::{
     QuicDriver,
     connection_id::{GatewayId, decode_worker_index},
-    forwarding::Owner,
     ingress::Datagram,
 };
 use crate::token::Source;
@@ -50,8 +49,7 @@ impl QuicDriver {
     }
 
     fn find_predecessor(&self, id: GatewayId, packet: &[u8]) -> Option<SocketAddr> {
-        // The ID may be that of an earlier registration of this gateway.
-        if matches!(self.roster.find_owner(id), Owner::Peer(_)) {
+        if !self.roster.is_possible_own_id(id) {
             return None;
         }
         let process_index = self.settings.id_codec.decode_process_index(packet)?;
