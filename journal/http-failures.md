@@ -57,4 +57,16 @@ These are single runs of a debug build on a busy machine. The truncated route pa
 
 Transfer format 1 counts a partial head as sent. An export therefore appends it to the backlog, and the importer
 passes the rest on unchanged. One state has no place in that format: the `H` was sent, and the service has sent nothing.
-It travels in a field that release 0.2.0 ignores, so a rollback to that release gives such a client a malformed response.
+It travels in a field that release 0.2.0 ignores, so a rollback to that release first gave such a client `HHTTP/1.1 200 OK`.
+The export now also marks the output as aborted: 0.2.0 resets the client, and later releases undo the mark.
+Completing the `H` to a `100 Continue` would keep the client, but HTTP/1.0 forbids it, and 0.2.0 passes the FIN on anyway.
+
+The first export also forgot that a half-close was probed. The successor read the FIN again, took it for one in the middle of the response,
+and passed it on after 1 s, so Node cut a slow response short. That state now travels in the request's unused authority.
+
+## Behind nginx and HAProxy
+
+Twelve clients sent random `GET`, `HEAD`, chunked and `Expect` requests to two Node servers, pipelined, half-closed, and through both proxies,
+while the gateway changed its process 14 times between this release and 0.2.0. Every body was checked. Apart from the two faults above,
+only half-closed clients failed, under 0.2.0. Wrong guess: HAProxy 2.6.12 ended some chunked responses after their first chunk, which looked like a fault here.
+It does so without a gateway too, and not without `Expect: 100-continue`.

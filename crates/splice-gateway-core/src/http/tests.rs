@@ -2,7 +2,9 @@ use proptest::{prelude::*, sample::Index};
 use splice_proto::budget::Budget;
 
 use super::{head::*, *};
-use crate::{Destination, test_support::create_service};
+use crate::{
+    Destination, relay::TcpRelay, test_support::create_service, upgrade::format::OutputState,
+};
 
 const GET: &str = "GET / HTTP/1.1\r\nHost: a.test\r\n\r\n";
 const UPGRADE: &str = "GET / HTTP/1.1\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n\r\n";
@@ -260,6 +262,24 @@ fn client_gets_each_byte_of_a_head_once_across_a_probe_and_an_upgrade() {
             Exchange::import_state(exchange.export_state(), &create_service(1), &create_budget());
         output.extend(filter_output(&mut exchange, second, false).unwrap().0.bytes());
         assert_eq!(output, OK.as_bytes());
+    }
+}
+
+#[test]
+fn upgrade_keeps_a_probed_client_and_release_0_2_0_resets_it() {
+    for (output, is_reset_expected) in [("", true), ("HT", false), (&OK[..OK.len() - 1], false)] {
+        let mut exchange = start_exchange(GET);
+        exchange.take_probe();
+        exchange.half_close = HalfClose::Probed;
+        filter_output(&mut exchange, output.as_bytes(), false).unwrap();
+        let imported =
+            Exchange::import_state(exchange.export_state(), &create_service(1), &create_budget());
+        assert!(imported.half_close == HalfClose::Probed, "{output}");
+        let state = TcpRelay::new(Some(exchange.into())).export_state();
+        assert_eq!(matches!(state.output_state, OutputState::Aborted(_)), is_reset_expected);
+        let mut relay = TcpRelay::import_state(state, None, Some(imported));
+        relay.exchange = None;
+        assert!(relay.export_state().output_state == OutputState::Open, "{output}");
     }
 }
 

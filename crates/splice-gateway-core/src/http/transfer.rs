@@ -2,7 +2,7 @@
 
 use super::{
     budget::HttpBudget,
-    exchange::{Exchange, RESPONSE_PREFIX, Response},
+    exchange::{Exchange, HalfClose, RESPONSE_PREFIX, Response},
     head::{Framing, HeadBuffer, Request},
     reader::RequestReader,
 };
@@ -10,6 +10,9 @@ use crate::{
     Destination, Service,
     upgrade::format::{ExchangeState, RequestReaderState, ResponseState},
 };
+
+/// Marks [`HalfClose::Probed`] in [`ExchangeState::target`]. No valid authority has a space.
+const PROBED_MARKER: &str = "half-close probed";
 
 impl RequestReader {
     pub fn export_state(&self) -> RequestReaderState {
@@ -34,12 +37,18 @@ impl Exchange {
         buffer.bytes.get(sent.len()..).unwrap_or_default()
     }
 
+    /// Returns whether the client has the response's first byte, and the service has not sent it.
+    pub(crate) fn is_probe_ahead(&self) -> bool {
+        matches!(&self.response, Response::Head { buffer, sent } if sent.len() > buffer.bytes.len())
+    }
+
     pub fn export_state(&self) -> ExchangeState {
+        let marker = if self.half_close == HalfClose::Probed { PROBED_MARKER } else { "" };
         let Request { is_head_method, is_connect_method, has_upgrade_header, framing } =
             self.request.clone();
         ExchangeState {
             input: self.input.clone().into(),
-            target: Default::default(),
+            target: (marker.into(), String::new()),
             is_head_method,
             is_connect_method,
             has_upgrade_header,
@@ -47,9 +56,9 @@ impl Exchange {
             body: framing.body,
             is_persistent: framing.is_persistent,
             response: match &self.response {
-                Response::Head { buffer, sent } => ResponseState::Head {
+                Response::Head { buffer, .. } => ResponseState::Head {
                     bytes: buffer.bytes.clone().into(),
-                    scanned_len: usize::from(buffer.bytes.is_empty() && !sent.is_empty()),
+                    scanned_len: usize::from(self.is_probe_ahead()),
                 },
                 Response::Body(body) => ResponseState::Body(body.clone()),
                 Response::Upgraded => ResponseState::Upgraded,
@@ -83,6 +92,9 @@ impl Exchange {
             ResponseState::Body(body) => Response::Body(body),
             ResponseState::Upgraded => Response::Upgraded,
         };
+        if state.target.0 == PROBED_MARKER {
+            exchange.half_close = HalfClose::Probed;
+        }
         exchange.update_charge();
         exchange
     }

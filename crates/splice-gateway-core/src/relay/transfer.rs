@@ -1,6 +1,7 @@
 //! Converts a [`TcpRelay`] to and from its layout in an upgrade.
 
 use serde_bytes::ByteBuf;
+use splice_proto::frame::AbortReason;
 
 use super::{Input, Output, Relay, TcpRelay};
 use crate::{
@@ -8,6 +9,10 @@ use crate::{
     http::Exchange,
     upgrade::format::{InputState, OutputState, RelayState},
 };
+
+/// Stands for [`Output::Open`] while the client has only the response's first byte. Release 0.2.0
+/// would send that byte again, so it must reset the client. Only QUIC has a nonzero code.
+const AWAITING_PROBED_HEAD: OutputState = OutputState::Aborted(AbortReason::Client(1));
 
 impl TcpRelay {
     /// Copies everything but the exchange.
@@ -31,6 +36,7 @@ impl TcpRelay {
                 Input::Ended => InputState::Ended,
             },
             output_state: match output {
+                Output::Open if is_probe_ahead(&self.exchange) => AWAITING_PROBED_HEAD,
                 Output::Open => OutputState::Open,
                 Output::Finishing => OutputState::Finishing,
                 Output::Finished => OutputState::Finished,
@@ -51,6 +57,7 @@ impl TcpRelay {
             InputState::Ended => Input::Ended,
         };
         let output = match state.output_state {
+            AWAITING_PROBED_HEAD if is_probe_ahead(&exchange) => Output::Open,
             OutputState::Open => Output::Open,
             OutputState::Finishing => Output::Finishing,
             OutputState::Finished => Output::Finished,
@@ -62,4 +69,8 @@ impl TcpRelay {
         state.backlog.iter().for_each(|chunk| relay.push_backlog(chunk));
         Self { relay, stream, exchange, undelivered_len }
     }
+}
+
+fn is_probe_ahead(exchange: &Option<Box<Exchange>>) -> bool {
+    exchange.as_deref().is_some_and(Exchange::is_probe_ahead)
 }

@@ -45,7 +45,7 @@ pub(crate) enum InputState {
     Ended,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(PartialEq, Serialize, Deserialize)]
 pub(crate) enum OutputState {
     Open,
     Finishing,
@@ -58,7 +58,8 @@ pub(crate) enum OutputState {
 #[derive(Serialize, Deserialize)]
 pub struct ExchangeState {
     pub(crate) input: ByteBuf,
-    /// The request's authority and path, which nothing reads.
+    /// From release 0.2.0, the request's authority and path, which nothing reads. Later releases
+    /// write a marker as the authority if the client's half-close was probed.
     pub(crate) target: (String, String),
     pub(crate) is_head_method: bool,
     pub(crate) is_connect_method: bool,
