@@ -37,3 +37,5 @@ and rustls sends 32 with no option.
 | Truncate the nonce in the provider's HMAC and record encrypter | Chosen. Both are public traits, and the ticket's contents do not change, so tickets resume across releases. |
 
 It depends on how rustls splits the fields of `HkdfLabel`. If that changes, resumption fails, which the tests notice.
+RFC 8446 section 4.6.1 needs the nonce to be unique only among one connection's tickets, for which 8 random bytes suffice.
+A unit test compares the key schedule with the provider's own.

@@ -20,7 +20,7 @@ allocates for each record, and keeps [3.6 kB](tls-streams.md) for an idle connec
   and the logged secret would be one generation old. Our next update would then repeat a key with sequence
   number 0. As a second defence, the IV is derived from the logged secret and compared with the extracted one.
 - **The sequence number is the usage count.** At the cipher suite's limit, TLS 1.3 sends a KeyUpdate. TLS 1.2
-  has none, so the write fails and the client is reset, which cannot be mistaken for a clean end.
+  has none, and [no limit](#two-limits-that-reset-honest-clients).
 - **One KeyUpdate answers all requests**, before the next data. A peer that does not read cannot grow the output.
 - **A key is expanded for each short record.** In a profile of 6,250 clients, the first accesses to the two
   600-byte AEAD contexts took 1.0 µs a message. Their addresses are private to the library, so they cannot be
@@ -39,7 +39,8 @@ purpose: a hostile client could always restart it with one byte of data.
 **2^24 records on TLS 1.2.** rustls's limit keeps AES-GCM's distinguishing advantage below 2^-60 if every
 record has 16 KiB. TLS 1.2 cannot change its key, so a game at 60 records a second was reset after three days.
 Counting bytes instead would move the reset to 256 GiB. We removed the limit: the advantage grows with the
-square of the bytes, and is still 2^-40 after 256 TiB on one connection. TLS 1.3 keeps it, and updates its key.
+square of the bytes, and is still 2^-40 after 256 TiB on one connection. Nonces still never repeat, because the
+sequence number has 64 bits. TLS 1.3 keeps the limit, and updates its key.
 
 ## Tests
 

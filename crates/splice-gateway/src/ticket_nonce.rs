@@ -30,6 +30,7 @@ struct RecordAlgorithm(&'static dyn Tls13AeadAlgorithm);
 struct RecordEncrypter(Box<dyn MessageEncrypter>);
 
 /// Makes `suite` issue short nonces. QUIC has no records, so it also calls [`truncate_nonces`].
+/// Only a server may use the suite: a client must derive its key from the whole nonce.
 pub(crate) fn wrap_suite(suite: &mut Tls13CipherSuite) {
     let hmac = match suite.common.hash_provider.algorithm() {
         HashAlgorithm::SHA384 => &ScheduleHmac(aws_hmac::HMAC_SHA384),
@@ -74,7 +75,9 @@ impl Key for ScheduleKey {
     /// In an expansion, `middle` has the six fields of `HkdfLabel` (RFC 8446 section 7.1).
     fn sign_concat(&self, first: &[u8], middle: &[&[u8]], last: &[u8]) -> Tag {
         let middle = match *middle {
-            [output_len, label_len, prefix, label @ b"resumption", _, nonce] => {
+            [output_len, label_len, prefix, label @ b"resumption", _, nonce]
+                if nonce.len() > NONCE_LEN =>
+            {
                 &[output_len, label_len, prefix, label, &[NONCE_LEN as u8], &nonce[..NONCE_LEN]]
             }
             _ => middle,
@@ -140,4 +143,32 @@ fn only_complete_tickets_are_rewritten() {
     assert_eq!(truncate_nonces(&ticket.repeat(2)), Some(expected.repeat(2)));
     assert!((1..ticket.len()).all(|len| truncate_nonces(&ticket[..len]).is_none()));
     assert_eq!(truncate_nonces(&[&[8], &ticket[1..]].concat()), None);
+}
+
+#[test]
+fn key_schedule_differs_from_the_providers_only_in_the_nonce() {
+    use rustls::crypto::tls13::Hkdf;
+
+    let expand_label = |hkdf: &dyn Hkdf, label: &[u8], context: &[u8]| {
+        let (label_len, context_len) = ([6 + label.len() as u8], [context.len() as u8]);
+        let info: [&[u8]; _] = [&[0, 32], &label_len, b"tls13 ", label, &context_len, context];
+        hkdf.extract_from_secret(Some(b"salt"), b"secret").expand_block(&info).as_ref().to_vec()
+    };
+    let suites = crate::compact_keys::CIPHER_SUITES.iter();
+    let pairs =
+        suites.zip(&crate::certificates::PROVIDER.cipher_suites).filter_map(|(own, original)| {
+            Some((own.tls13()?.hkdf_provider, original.tls13()?.hkdf_provider))
+        });
+    assert_eq!(pairs.clone().count(), 3);
+    let context = Vec::from_iter(0..32);
+    for (own, original) in pairs {
+        for (label, context_len, expected_len) in
+            [("resumption", 32, NONCE_LEN), ("resumption", 1, 1), ("res master", 32, 32)]
+        {
+            assert_eq!(
+                expand_label(own, label.as_bytes(), &context[..context_len]),
+                expand_label(original, label.as_bytes(), &context[..expected_len])
+            );
+        }
+    }
 }
