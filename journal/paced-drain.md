@@ -25,8 +25,12 @@ instance is aborted while one of its streams waits for its backlog.
 
 A TCP client is reset once its kernel has acknowledged everything. No event reports that, so a closing client is
 checked every 100 ms. quinn reports delivery only up to a FIN, which would hide the truncation, and `RESET_STREAM`
-stops retransmissions. So the gateway closes a QUIC connection after it has sent no stream frame or probe for three
-round trips and 100 ms. That infers delivery. A wrong inference costs output before an error, never a clean end.
+stops retransmissions. So the gateway pings a QUIC client, and closes once it has answered within three round trips and
+100 ms, in which no stream frame was sent again. That infers delivery. A wrong inference costs output before an error,
+never a clean end.
+
+The first version took a silence of that length for delivery. But probes back off, so a client whose network failed
+for 2 s lost all 5,000 bytes of its output.
 
 ## Pacing
 

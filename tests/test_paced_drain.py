@@ -4,7 +4,9 @@ import sys
 import time
 from collections.abc import Iterator
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
+from unittest import mock
 
 import pytest
 from websockets.exceptions import ConnectionClosed
@@ -33,6 +35,12 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
 def start_drain(cluster: Cluster, seconds: int) -> None:
     name = cluster.gateways[0].name
     cluster.run_command("gateway", "drain", name, f"--close-over={seconds}", "--no-wait")
+
+
+def connect_quic_client(cluster: Cluster) -> QuicClient:
+    command = wrap_in_sidecar([sys.executable, scripted_service.__file__])
+    port = cluster.create_service("scripted", "quic", command=command)["quic"]
+    return QuicClient(cluster, (cluster.gateways[0].public_ip, port))
 
 
 def test_streams_get_their_output_and_an_error_across_a_move(cluster: Cluster) -> None:
@@ -81,12 +89,7 @@ def test_uncordon_stops_the_closes(cluster: Cluster) -> None:
 
 
 def test_quic_client_of_an_old_process_gets_its_output_and_an_error(cluster: Cluster) -> None:
-    gateway, command = (
-        cluster.gateways[0],
-        wrap_in_sidecar([sys.executable, scripted_service.__file__]),
-    )
-    port = cluster.create_service("scripted", "quic", command=command)["quic"]
-    client = QuicClient(cluster, (gateway.public_ip, port))
+    gateway, client = cluster.gateways[0], connect_quic_client(cluster)
     stream_id = client.open_stream()
     client.quic.send_stream_data(stream_id, f"pause {OUTPUT_LEN}\n".encode())
     client.run_until(lambda: client.streams[stream_id].data)
@@ -98,5 +101,25 @@ def test_quic_client_of_an_old_process_gets_its_output_and_an_error(cluster: Clu
     stream = client.streams[stream_id]
     assert stream.data == generate_seeded_payload(OUTPUT_LEN)
     assert not stream.is_finished
+    assert client.close_event
+    assert client.close_event.error_code == GATEWAY_ERROR_CODE
+
+
+def test_quic_client_gets_its_output_after_a_network_outage(cluster: Cluster) -> None:
+    gateway, client, output_len = cluster.gateways[0], connect_quic_client(cluster), 5000
+    stream_id = client.open_stream()
+    client.quic.send_stream_data(stream_id, b"echo\na")
+    client.run_until(lambda: client.streams[stream_id].data)
+    payload = generate_seeded_payload(output_len)
+    read_link_input_len = partial(gateway.read_gateway_metric, "link_received_bytes_total")
+    expected_len = read_link_input_len() + output_len
+    client.quic.send_stream_data(stream_id, payload)
+    with mock.patch.object(client.quic, "receive_datagram"):
+        client.run_until(lambda: read_link_input_len() >= expected_len)
+        start_drain(cluster, 0)
+        # The gateway's probes back off to longer intervals than that between its checks.
+        client.run_for(2)
+    client.run_until(lambda: client.close_event)
+    assert client.streams[stream_id].data == b"a" + payload
     assert client.close_event
     assert client.close_event.error_code == GATEWAY_ERROR_CODE

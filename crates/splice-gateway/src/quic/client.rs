@@ -33,6 +33,8 @@ const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
 const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// Exceeds a client's acknowledgement delay, and so with three round trips a probe timeout.
 const DELIVERY_ALLOWANCE: Duration = Duration::from_millis(100);
+/// Ends the delivery to a client that keeps sending, but never acknowledges its output.
+const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
 
 enum Phase {
     Handshaking(
@@ -42,13 +44,19 @@ enum Phase {
     /// Waiting for a tunnel that accepts the connection.
     Waiting,
     Open(StreamKey),
-    /// Gone from the tunnel in a paced drain. It closes with an error once its output has arrived:
-    /// when this count of sent frames has not risen for a probe timeout.
-    Delivering(u64),
+    /// Gone from the tunnel in a paced drain. It closes with an error once its output has arrived.
+    Delivering(Box<Delivery>),
     /// Gone from the tunnel. QUIC may still be exchanging its last packets.
     Closed,
     /// QUIC's closing or draining period was ended early.
     Discarded,
+}
+
+/// The state of a connection at the last check of its delivery.
+struct Delivery {
+    sent_frame_count: u64,
+    largest_acknowledged: u64,
+    end_time: Instant,
 }
 
 pub(super) struct Client {
@@ -398,17 +406,27 @@ impl Client {
         }
     }
 
-    /// quinn does not report the acknowledgement of a stream without a FIN.
+    /// quinn does not report the acknowledgement of a stream without a FIN. So the output counts as
+    /// delivered once the client has answered a ping, and that has caused no retransmission.
     fn wait_for_delivery(&mut self, now: Instant) {
-        let frames = self.session.quic.stats().frame_tx;
-        let frame_count = frames.stream + frames.datagram + frames.ping;
-        if matches!(self.phase, Phase::Delivering(count) if count == frame_count) {
-            self.session.close(now, GATEWAY_ERROR_CODE, AbortReason::GatewayShutdown.as_str());
-            self.phase = Phase::Closed;
-        } else {
-            self.phase = Phase::Delivering(frame_count);
-            self.deadline = Some(now + 3 * self.session.quic.rtt() + DELIVERY_ALLOWANCE);
+        let quic = &mut self.session.quic;
+        let (frames, largest_acknowledged) = (quic.stats().frame_tx, quic.largest_acknowledged);
+        let (sent_frame_count, mut end_time) =
+            (frames.stream + frames.datagram, now + DELIVERY_TIMEOUT);
+        if let Phase::Delivering(previous) = &self.phase {
+            end_time = previous.end_time;
+            let is_delivered = sent_frame_count == previous.sent_frame_count
+                && largest_acknowledged > previous.largest_acknowledged;
+            if is_delivered || end_time <= now {
+                self.session.close(now, GATEWAY_ERROR_CODE, AbortReason::GatewayShutdown.as_str());
+                self.phase = Phase::Closed;
+                return;
+            }
         }
+        quic.ping();
+        self.deadline = Some(now + 3 * quic.rtt() + DELIVERY_ALLOWANCE);
+        let delivery = Delivery { sent_frame_count, largest_acknowledged, end_time };
+        self.phase = Phase::Delivering(delivery.into());
     }
 
     fn handle_deadline(&mut self, is_accepting: bool, now: Instant) {
