@@ -52,10 +52,28 @@ instance is busy was rejected on paper: it adds latency while every core is idle
 
 10 ms meets the targets for link packets, and nearly that for an instance's CPU time. But it costs capacity under a tighter limit. `bench peers`
 allows a p99 of 10 ms, and 7 ms, with 4 for the instances, already took `fleet_echo_affinity` from 87*, 84* and 95* k/s to 73*, 77* and 77*.
-With 6 ms it had 87 and 95 against 87 and 99, and the other four cases that were run stayed within their ranges or above.
+With 6 ms it had 87 and 95 against 87 and 99 in two uncontended runs, and the other four cases that were run had 0.88 to 1.19 times their rate.
 
 A worker now also reads 384 QUIC packets a turn instead of 128, which a turn of 6 ms reaches. Workers with a CPU each are pinned, because
 a trace had shown two on one CPU in its worst stall. **Neither was measured by itself,** and a gateway with one core is pinned in any case.
+
+## The result
+
+The host was contended in nearly all of these runs, so they establish no change in the stall. The new build has this release's other changes too.
+The storm is `bench run experiments/production-short.toml --quick --steering affinity` on all 32 cores.
+
+| 0.2.0; new | gateway µs | instance µs | link packets | stall p99, ms |
+|---|---|---|---|---|
+| Affinity, 10,500 connections, the one uncontended run | 20.0; 18.3 | 21.6; 19.7 | 0.61; 0.52 | 16; 17 |
+| That, two contended runs | 19.1, 19.5; 18.7, 19.3 | 23.9, 23.2; 23.9, 22.8 | 0.43, 0.49; 0.42, 0.43 | 171, 54; 170, 112 |
+| Spread, 5,500 connections, the one uncontended run | 22.8; 21.6 | 38.8; 43.6 | 0.90; 0.89 | 57; 66 |
+| Storm*, 6 ms | 20.4, 20.3, 24.4; 15.9, 21.5, 21.8 | 9.9, 10.1, 11.9; 7.5, 12.1, 12.2 | 0.45, 0.42, 0.54; 0.36, 0.54, 0.54 | 2,343, 545, 541; 1,516, 53, 44 |
+| Storm*, 7 ms | 24.0, 25.0, 17.8; 23.6, 23.2, 22.3 | 13.4, 13.4, 9.6; 13.4, 13.1, 12.7 | 0.53, 0.59, 0.43; 0.57, 0.51, 0.51 | 48, 60, 71; 49, 144, 99 |
+
+In the 6 ms storms, all of 0.2.0's runs and the first new one were invalid. With a budget of 0, three other storms had 116*, 55 and 92* ms.
+**Spread gains nothing, and its instances cost 2 to 12% more.** Few of their events share a turn, so a sleep is probably often a second wake-up.
+With one gateway, all 200 services' probes also fall on one core, so that row understates the capacity. An idle connection took 5,241 bytes against 5,228,
+and the gateways' peak memory in the storm was 2% higher.
 
 ## Profile and roofline
 
@@ -66,10 +84,10 @@ any delay. At 14,500 connections both builds took 15.1 to 15.4 µs. Only the cos
 |---|---|---|---|
 | TCP clients | 13% | 27% | 5% |
 | QUIC clients | 10% | 17% | 22% |
-| Links | 7% | 20% | 10% |
+| Links | 7% | 16% | 10% |
 | epoll, handshakes, other | 2% | 2% | 2% |
 
-The client legs are 70%, so links that cost nothing would give 1.43 times, and halving them 1.18. A gateway allocates 3.2 times for a message and an
+The links are 26%, so links that cost nothing would give 1.35 times, and halving them 1.15. A gateway allocates 3.2 times for a message and an
 instance 0.9 times, test service included. The allocator is under 3% of the gateway, so those remain. A QUIC recipient costs a send, the receipt
 of its acknowledgement, and two visits to cold state in quinn; [earlier attempts](quic-fleet-cost.md) on each gained little, and none was added.
 At 51,000 messages a second per core, a fleet gateway's 250,000 need 4.9 cores. That is an extrapolation.
