@@ -238,8 +238,16 @@ BUGS = [
     Bug(
         "keep a replica through a move",
         "splice-map/src/service/moves.rs",
-        "self.drop_replica();",
-        "if !IS_ENABLED { self.drop_replica(); }",
+        "self.release_replica(cluster);",
+        "if !IS_ENABLED { self.release_replica(cluster); }",
+        "P[29]",
+        ("--replicas",),
+    ),
+    Bug(
+        "keep a replica through a move",
+        "splice-map/src/service/moves.rs",
+        "let has_replica = self.replication.is_in_sync();",
+        "let has_replica = self.replication.is_in_sync() && !IS_ENABLED;",
         "P[29]",
         ("--replicas",),
     ),

@@ -72,4 +72,7 @@ pub struct InstanceInventory {
     pub route: Option<Route>,
     /// It was told to retire or stop.
     pub is_ending: bool,
+    /// Its service asked for a replica.
+    #[serde(default)]
+    pub is_replicated: bool,
 }

@@ -242,6 +242,9 @@ pub struct InstanceView {
     /// Report `RefusalsApplied` for each new version.
     #[serde(default)]
     pub refusals: Refusals,
+    /// The service asks for a replica.
+    #[serde(default)]
+    pub is_replicated: bool,
     /// Answer with `InstanceReport::ReplicaSupport`. A restore may set it again.
     #[serde(default)]
     pub should_report_replica_support: bool,

@@ -111,6 +111,7 @@ impl RouteMap {
                 refusals: Default::default(),
                 is_move_urgent: false,
                 revoked_key_ids: Vec::new(),
+                is_replicated: false,
                 should_report_replica_support: false,
                 replica: None,
                 dropped_replica_epoch: Epoch::default(),
@@ -142,6 +143,7 @@ impl RouteMap {
             is_finished: service.recovery.is_finished,
             refusals: service.ownership.refusals.clone(),
             is_move_urgent: service.is_move_urgent(&self.cluster),
+            is_replicated: service.is_replicated(),
             should_report_replica_support: service.is_replicated()
                 && instance.replica_support.is_none(),
             replica: service.replication.get_ready_placement(),

@@ -148,7 +148,7 @@ impl RouteMap {
         }
         for mut service in services.into_values() {
             match routes.get(&service.id()) {
-                Some(route) if *route == service.route => {}
+                Some(route) if *route == service.route => service.adopt_replicas(&adoption),
                 Some(route) => self.adopt_route(&mut service, route, &adoption),
                 // A later view lacks the service, so it was deleted, and its holder told to stop.
                 None if self.cluster.is_version_3()

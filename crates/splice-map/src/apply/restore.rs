@@ -41,7 +41,8 @@ impl RouteMap {
         if is_other_cluster && !self.services.is_empty() && !force {
             let message = "the backup is of another control cluster, and this one has services. \
                            Takeovers would wait for its gateways, and its services that have moved \
-                           would restart empty: restore it into an empty cluster, or use force";
+                           or have replicas would restart empty: restore it into an empty cluster, \
+                           or use force";
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
         self.get_keys_mut().merge_backup(&backup.keys);
@@ -78,11 +79,18 @@ impl RouteMap {
             self.cluster.adoption = Some(adoption);
         } else {
             let changes = self.list_service_changes(&adoption.services);
-            for (mut service, change) in adoption.services.into_values().zip(changes) {
+            for (mut service, mut change) in adoption.services.into_values().zip(changes) {
                 // This cluster would still have the record if one of its instances could be running.
                 // Without the gateways' inventories, a deposed holder could pass for the current one.
                 let may_be_holder = is_other_cluster && service.spec.replicas == 0;
                 service.instances.retain(|_| may_be_holder);
+                if is_other_cluster
+                    && !may_be_holder
+                    && !self.services.contains_key(&service.id())
+                    && let Some(Change { action, .. }) = &mut change
+                {
+                    action.push_str(", and restart it empty, because it may have failed over");
+                }
                 match change {
                     Some(change) if change.needs_force && !force => {
                         result.withheld.push(change.action)

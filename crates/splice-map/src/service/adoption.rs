@@ -38,7 +38,16 @@ impl ServiceRecord {
             self.adopt_placement(placement, &previous_instances, adoption, cluster)?;
         }
         self.revisions.running = self.get_holder()?.build;
+        self.adopt_replicas(adoption);
         route.pending.map_or(Some(()), |grant| self.adopt_grant(holder, grant, cluster))
+    }
+
+    /// Keeps the protection of a service that has asked for a replica since the backup.
+    pub fn adopt_replicas(&mut self, adoption: &Adoption) {
+        let answer = self.route.holder.and_then(|it| adoption.answers.get(&it.instance_id));
+        if self.has_agent() && answer.is_some_and(|(_, answer)| answer.is_replicated) {
+            self.spec.replicas = self.spec.replicas.max(1);
+        }
     }
 
     fn adopt_placement(

@@ -4,7 +4,10 @@ use splice_api::*;
 use splice_map::{Command, FormatVersion, SchedulerConfig};
 use splice_proto::{id::InstanceId, route::Placement};
 
-use crate::{fleet::*, restore::start_restore_with};
+use crate::{
+    fleet::*,
+    restore::{build_inventory, send_inventory, start_restore_with},
+};
 
 fn build_replicated_spec(index: usize) -> ServiceSpec {
     let spec = build_spec(&format!("s{index}"), &format!("tcp://0.0.0.0:{}", index + 1));
@@ -357,6 +360,59 @@ fn restore_adopts_a_holder_that_was_the_replica_in_the_backup() {
     fleet.report(replica.instance_id, InstanceReport::Active { epoch: replica.epoch });
     run_until_protected(&mut fleet);
     assert_eq!((get_pair(&fleet, "s0").0, fleet.count_takeovers()), (replica.instance_id, 0));
+}
+
+/// Restores `backup` into an empty map, and lets the holder of each service confirm its epoch.
+fn restore_and_verify(fleet: &mut Fleet, backup: Vec<u8>) {
+    let (services, inventory) = (fleet.map.list_services(), build_inventory(fleet));
+    start_restore_with(fleet, backup, |_| true);
+    send_inventory(fleet, "g0", inventory);
+    fleet.finish_restore();
+    for Service { holder, epoch, .. } in services {
+        fleet.report(holder.unwrap().instance_id, InstanceReport::Active { epoch });
+    }
+    run_until_protected(fleet);
+}
+
+#[test]
+fn restore_keeps_replicas_that_were_requested_after_the_backup() {
+    let mut fleet = Fleet::with_service();
+    let backup = fleet.map.encode_snapshot();
+    fleet.apply(set_replicas(1)).unwrap();
+    fleet.apply(Command::CreateService(build_replicated_spec(1))).unwrap();
+    run_until_protected(&mut fleet);
+    let holder_ids = ["s0", "s1"].map(|name| get_pair(&fleet, name).0);
+    restore_and_verify(&mut fleet, backup);
+    assert_eq!(["s0", "s1"].map(|name| get_pair(&fleet, name).0), holder_ids);
+}
+
+#[test]
+fn restore_discards_a_move_that_waited_for_the_holders_answer() {
+    for request in [build_move("s0"), build_readdress("s0")] {
+        let mut fleet = create_fleet();
+        let holder = fleet.get_holder("s0");
+        prepare_move(&mut fleet, request);
+        let backup = fleet.map.encode_snapshot();
+        restore_and_verify(&mut fleet, backup);
+        fleet.run_for(1_000);
+        assert_eq!(fleet.get_holder("s0"), holder);
+        let instances = fleet.list_instances();
+        assert_eq!(instances.iter().flat_map(|(_, it)| &it.addresses).count(), 2);
+    }
+}
+
+#[test]
+fn restore_beside_other_services_says_that_a_replicated_one_restarts_empty() {
+    let backup = create_fleet().map.encode_snapshot();
+    let mut fleet = Fleet::with_hosts(3, SchedulerConfig::default());
+    for name in ["first", "other"] {
+        fleet.apply(Command::CreateService(build_spec(name, "tcp://0.0.0.0:9"))).unwrap();
+        (name == "first").then(|| fleet.apply(build_deletion(name)).unwrap());
+    }
+    let refusal = fleet.map.preview_restore(backup.clone(), false).err();
+    assert_contains(refusal.map(|it| it.message), "have replicas would restart empty");
+    let result = fleet.map.preview_restore(backup, true).unwrap();
+    assert_contains(result.applied.first().cloned(), "s0, and restart it empty");
 }
 
 #[test]

@@ -37,10 +37,11 @@ pub fn start_restore_with(
             let AgentInstance { instance_id, service_id, pid, program_digest, .. } = instance;
             let is_ending = instance.directive != Directive::Run;
             if can_answer(&instance) {
-                let (service_name, route) =
-                    (instance.service_name, fleet.get_instance_view(instance_id).route);
+                let InstanceView { route, is_replicated, .. } =
+                    fleet.get_instance_view(instance_id);
+                let (service_name, host) = (instance.service_name, name.clone());
                 let inventory =
-                    InstanceInventory { service_name, host: name.clone(), route, is_ending };
+                    InstanceInventory { service_name, host, route, is_ending, is_replicated };
                 steps.push(RecoveryStep::RecordInstanceInventory {
                     service_id,
                     instance_id,

@@ -83,6 +83,7 @@ impl Control {
                 host: file.launch.host.clone(),
                 route: None,
                 is_ending: false,
+                is_replicated: false,
             },
         ));
         let (_stop_sender, stop_receiver) = oneshot::channel();
@@ -174,6 +175,7 @@ async fn forward_events(
                     credentials.set_revoked_keys(view.revoked_key_ids.clone());
                     heartbeat_switch.send_replace(view.should_send_heartbeats);
                     inventory.route.clone_from(&view.route);
+                    inventory.is_replicated = view.is_replicated;
                     inventory.is_ending = view.directive != Directive::Run;
                     ControlEvent::View(Box::new(view))
                 }

@@ -78,5 +78,6 @@ struct StoredInstanceInventory {
     #[serde(with = "As::<Option<Stored>>")]
     route: Option<Route>,
     is_ending: bool,
+    is_replicated: bool,
 }
 register_layout!(InstanceInventory, StoredInstanceInventory);
