@@ -4,7 +4,7 @@ Every run that was published with that release. [Performance](../docs/performanc
 
 *Stall* is the worst lateness that a connection sees from a move's request until 2 s after its
 completion, so it includes the network and the machine. The *pause* is the part in which no instance
-runs, from export to import. [Workloads](../docs/workloads.md) defines both. Every byte is checked.
+runs, from export to import. [Workloads](../docs/contributing/workloads.md) defines both. Every byte is checked.
 
 Unless stated otherwise, figures are from one 32-vCPU AMD EPYC virtual machine with Linux 6.18, over
 loopback, with a limit of 20,000 descriptors per process. Nothing else ran in it, but its speed varies by
@@ -83,7 +83,7 @@ Only `address-reuse` and `slow-readers` meet their whole goal, which includes 10
 
 ## Full size
 
-`workloads/fleet.toml`, run on [several machines](../docs/benchmarks.md#several-machines) with
+`workloads/fleet.toml`, run on [several machines](../docs/contributing/benchmarks.md#several-machines) with
 `--set gateway.worker_count=3`: 2,000,000 connections, 4,000 services, 600 agents, 40 gateways and 5
 control nodes. The descriptor limit sets the mix of 25% `wss` and 75% QUIC. Each connection gets a
 broadcast every 20 s and sends an echo every 33 s on average, skewed; about 5,000 probes echo at 20 Hz.
@@ -132,7 +132,7 @@ Control connections are the first limit, above all their reconnects after a lead
 
 ## Cost beside other proxies
 
-`splice bench peers --rounds 3 --step-ms 400` ([method](../docs/peer-benchmark.md)): one proxy core, TLS 1.3 on
+`splice bench peers --rounds 3 --step-ms 400` ([method](../docs/contributing/peer-benchmark.md)): one proxy core, TLS 1.3 on
 both legs, HAProxy 2.6.12 and nginx 1.22.1. Medians of three; plaintext is one run. Message
 rates are within a p99 of 10 ms.
 

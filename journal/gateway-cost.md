@@ -3,7 +3,7 @@
 ## Problem
 
 The target is a geometric mean of twice the better peer over seven cases, with none below 1.
-[The benchmark](../docs/peer-benchmark.md) defines them. The figures here are from an otherwise idle
+[The benchmark](../docs/contributing/peer-benchmark.md) defines them. The figures here are from an otherwise idle
 32-vCPU AMD EPYC VM (Linux 7.3, loopback, BBR), with HAProxy 2.6.12 and nginx 1.22.1 on OpenSSL 3.0,
 at commit b5d63341fb1a. Steps lasted 400 ms, and two benchmarks ran at a time on separate halves of
 the machine. `experiments/gateway-options/compare.sh` repeats them. Identical runs differ by up to 30%
