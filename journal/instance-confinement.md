@@ -66,3 +66,10 @@ A service that returned to a host read the files of its earlier stay, and so sil
 
 The directory is renamed and not deleted. A restarted agent can adopt a retiring source before the holder on the same host, so only a
 new launch, or the last exit, renames it.
+
+The first version deleted the earlier `previous` directory at the second departure, so a reshuffle policy erased every replay and report
+within two visits. Keeping each stay apart would grow without bound. The earlier files are now merged in, and only those with a newer
+version of the same path are lost.
+
+`--stop-instances` first signalled each process group. A wrapper script without `exec` died of that, and its exit ended the instance
+before the move. Only the processes that catch SIGTERM get it now, if the group has any.

@@ -10,6 +10,7 @@ from pathlib import Path
 import pytest
 
 from cluster import (
+    LEDGER_COMMAND,
     SPLICE_BINARY,
     Cluster,
     is_process_running,
@@ -78,6 +79,11 @@ def test_working_directory_is_private_and_lasts_as_long_as_the_service(cluster: 
     assert (first / "starts").read_text() == "start\n", "the state is newer than those files"
     assert (previous / "starts").read_text() == "start\n" * 3
     assert (second / "starts").read_text() == "start\n"
+    (previous / "replay").touch()
+    cluster.run_command("move", "first", "--to=host-2")
+    wait_until(lambda: not first.exists() and (previous / "replay").exists(), "the older files")
+    assert (previous / "starts").read_text() == "start\n"
+    cluster.run_command("move", "first", "--to=host-1")
 
     cluster.run_command("move", "second", "--to=host-2")
     cluster.run_command("service", "delete", "first")
@@ -216,7 +222,8 @@ def test_output_survives_a_reopened_stream_and_a_stopped_agent(cluster: Cluster,
 def test_stopping_the_instances_of_a_host_moves_their_services(tmp_path: Path) -> None:
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
         create_service(cluster, "leaving", *wrap_ledger(""))
+        create_service(cluster, "wrapped", "--", "sh", "-c", '"$@"; echo', "sh", *LEDGER_COMMAND)
         agent = cluster.get_node("host-1")
         run_splice("agent", f"--config={agent.config_file}", "--stop-instances")
-        service = cluster.run_json("service", "get", "leaving")
-        assert (service["holder"]["host"], service["generation"]) == ("host-2", 1)
+        for service in cluster.run_json("service", "list"):
+            assert (service["holder"]["host"], service["generation"]) == ("host-2", 1)

@@ -5,16 +5,25 @@
 
 use std::{
     collections::{HashMap, HashSet},
+    ffi::OsStr,
     fs, io,
+    os::{
+        fd::{AsFd, BorrowedFd},
+        unix::ffi::OsStrExt,
+    },
     path::{Path, PathBuf},
     sync::{
         Arc, Mutex, MutexGuard, PoisonError,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Result;
+use rustix::{
+    fs::{CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat_with},
+    io::Errno,
+};
 use splice_api::{AgentInstance, path};
 use splice_client::ControlClient;
 use splice_proto::id::ServiceId;
@@ -154,14 +163,65 @@ impl Drop for WorkingDirectory {
     }
 }
 
-/// Renames the directory at `path` unless it is empty, in place of the one that was set aside before.
+/// Renames the directory at `path` unless it is empty. The files that were set aside before then
+/// join it in the background, except those that have a newer version.
 fn set_aside(path: &Path) {
-    let service_id = path.extension().unwrap_or_default();
-    let previous_path = path.with_extension("previous").with_added_extension(service_id);
-    if fs::remove_dir(path).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
-        _ = fs::remove_dir_all(&previous_path);
-        if let Err(error) = fs::rename(path, &previous_path) {
-            tracing::warn!(%error, ?path, "cannot set an outdated working directory aside");
+    if !fs::remove_dir(path).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
+        return;
+    }
+    let get_path = |infix: &str| {
+        path.with_extension(infix).with_added_extension(path.extension().unwrap_or_default())
+    };
+    let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
+    let (previous_path, older_path) = (get_path("previous"), get_path(&format!("older-{now_ns}")));
+    let has_older_files = fs::rename(&previous_path, &older_path).is_ok();
+    if let Err(error) = fs::rename(path, &previous_path) {
+        tracing::warn!(%error, ?path, "cannot set an outdated working directory aside");
+    } else if has_older_files {
+        spawn_blocking(move || {
+            let result = merge_directory((CWD, &older_path), (CWD, &previous_path));
+            if let Err(error) = result.and_then(|()| fs::remove_dir_all(&older_path)) {
+                tracing::warn!(%error, ?older_path, "cannot merge an outdated working directory");
+            }
+        });
+    }
+}
+
+/// Moves what `source` has and `target` lacks. It follows no link, because an instance wrote both.
+fn merge_directory(source: (BorrowedFd, &Path), target: (BorrowedFd, &Path)) -> io::Result<()> {
+    let flags = OFlags::DIRECTORY | OFlags::NOFOLLOW | OFlags::CLOEXEC;
+    let (source, target) =
+        match [source, target].map(|(parent, path)| openat(parent, path, flags, Mode::empty())) {
+            [Err(Errno::NOTDIR | Errno::LOOP), _] | [_, Err(Errno::NOTDIR | Errno::LOOP)] => {
+                return Ok(());
+            }
+            [source, target] => (source?, target?),
+        };
+    for entry in Dir::read_from(&source)?.collect::<Result<Vec<_>, _>>()? {
+        let name = entry.file_name().to_bytes();
+        if name == b"." || name == b".." {
+            continue;
+        }
+        let name = Path::new(OsStr::from_bytes(name));
+        match renameat_with(&source, name, &target, name, RenameFlags::NOREPLACE) {
+            Err(Errno::EXIST) => merge_directory((source.as_fd(), name), (target.as_fd(), name))?,
+            result => result?,
         }
     }
+    Ok(())
+}
+
+#[test]
+fn merge_keeps_the_newest_version_of_each_file_and_follows_no_link() {
+    let root = tempfile::tempdir().unwrap();
+    let get_path = |name: &str| root.path().join(name);
+    for name in ["old/games/1", "old/state", "old/link/a", "new/games/2", "new/state", "other/b"] {
+        fs::create_dir_all(get_path(name).parent().unwrap()).unwrap();
+        fs::write(get_path(name), name).unwrap();
+    }
+    std::os::unix::fs::symlink(get_path("other"), get_path("new/link")).unwrap();
+    merge_directory((CWD, &get_path("old")), (CWD, &get_path("new"))).unwrap();
+    let contents = ["new/games/1", "new/games/2", "new/state", "other/a"]
+        .map(|name| fs::read_to_string(get_path(name)).unwrap_or_default());
+    assert_eq!(contents, ["old/games/1", "new/games/2", "new/state", ""]);
 }
