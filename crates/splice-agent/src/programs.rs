@@ -169,7 +169,15 @@ mod tests {
     use super::*;
 
     /// Each file's name and content.
-    const FILES: [(&str, &str); 15] = [
+    const FILES: [(&str, &str); 20] = [
+        (
+            "start",
+            "#!/bin/sh\ncat state.db\nexec \"$(dirname $0)/splice\" sidecar -- python3 app.py",
+        ),
+        ("start.sh", "splice sidecar -- node main"),
+        ("splice", ""),
+        ("bin/splice", ""),
+        ("opt/splice", ""),
         ("lib/libc.so.6", ""),
         ("bin/node", ""),
         ("App.JS", "import { a } from './lib/a';"),
@@ -201,6 +209,7 @@ mod tests {
         let variables = [
             ("PATH", format!("{root}/bin")),
             ("LD_LIBRARY_PATH", "lib".into()),
+            ("BINARY", format!("{root}/opt/splice")),
             (PROGRAM_FILES_VARIABLE, "package-lock.json".into()),
         ];
         ProgramDigests::default().compute_digest(&AgentInstance {
@@ -229,6 +238,11 @@ mod tests {
             (&["node", "app.py"], "game/score.py", true),
             (&["node", "-m", "app:api"], "game/__init__.py", true),
             (&["/bin/sh"], "lib/libc.so.6", true),
+            (&["node", "start"], "splice", true),
+            (&["node", "start"], "game/score.py", true),
+            (&["node", "start.sh"], "bin/splice", true),
+            (&["node", "-c", "$BINARY sidecar"], "opt/splice", true),
+            (&["node", "start"], "state.db", false),
             (&["node", "app.py"], "game/unused.py", false),
             (&["node", "server", "state"], "state", false),
             (&["node", "state.db"], "state.db", false),

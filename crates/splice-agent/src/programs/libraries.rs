@@ -8,6 +8,7 @@ use std::{
     ffi::OsString,
     fs::{self, File},
     io::Read,
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
 };
@@ -33,12 +34,18 @@ static NODE_IMPORT: LazyLock<Regex> = LazyLock::new(|| {
 });
 static PACKAGE_ENTRY: LazyLock<Regex> =
     LazyLock::new(|| Regex::new(r#""([\w./-]+\.[cm]?js)""#).expect("the pattern is valid"));
+static WRAPPED_PROGRAM: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(r#"([\w./-]*(?:\bsplice|\.(?:py|[cm]?js)))(?:[\s"';}]|$)"#)
+        .expect("the pattern is valid")
+});
 
 /// What a file names as a dependency.
 pub(super) enum Import {
     /// A dotted name, whose leading dots make it relative.
     Python(String),
     Node(String),
+    /// The sidecar's binary, or a script, in a wrapper script that starts a sidecar.
+    Wrapped(String),
     SharedLibrary {
         name: String,
         run_path: String,
@@ -49,6 +56,8 @@ struct Resolver {
     python_roots: Vec<PathBuf>,
     node_roots: Vec<PathBuf>,
     library_roots: Vec<PathBuf>,
+    executable_roots: Vec<PathBuf>,
+    working_directory: PathBuf,
     visited_paths: HashSet<PathBuf>,
     /// Whether each is a directory. A large framework imports the same names thousands of times.
     visited_modules: HashMap<OsString, bool>,
@@ -71,6 +80,9 @@ pub(super) fn list_libraries(
             );
         }
     }
+    // As in `sh -c '$BINARY sidecar'`.
+    let values = assignment.environment.values().map(PathBuf::from);
+    values.filter(|path| path.ends_with("splice")).for_each(|path| resolver.add_file(path));
     let mut index = 0;
     while let Some(file) =
         programs.get(index).or_else(|| resolver.libraries.get(index - programs.len()))
@@ -92,12 +104,11 @@ pub(super) fn read_imports(path: &Path) -> Option<Vec<Import>> {
         "py" => &PYTHON_IMPORT,
         "cjs" | "cts" | "js" | "mjs" | "mts" | "ts" => &NODE_IMPORT,
         _ if path.ends_with("package.json") => &PACKAGE_ENTRY,
+        _ if extension == "sh" || has_shebang(&file) => return read_wrapped_programs(file),
         _ => return read_needed_libraries(file),
     };
-    let mut source = Vec::new();
-    file.take(MAX_SOURCE_BYTES).read_to_end(&mut source).ok()?;
     let mut imports = Vec::new();
-    for found in pattern.captures_iter(&String::from_utf8_lossy(&source)) {
+    for found in pattern.captures_iter(&read_source(file)?) {
         let first = found.get(1).map_or("", |it| it.as_str());
         if let Some(names) = found.get(2) {
             let separator = if first.is_empty() || first.ends_with('.') { "" } else { "." };
@@ -110,6 +121,22 @@ pub(super) fn read_imports(path: &Path) -> Option<Vec<Import>> {
         }
     }
     Some(imports)
+}
+
+fn read_source(file: File) -> Option<String> {
+    let mut source = Vec::new();
+    file.take(MAX_SOURCE_BYTES).read_to_end(&mut source).ok()?;
+    Some(String::from_utf8_lossy(&source).into_owned())
+}
+
+fn has_shebang(file: &File) -> bool {
+    let mut prefix = [0; 2];
+    file.read_exact_at(&mut prefix, 0).is_ok() && &prefix == b"#!"
+}
+
+fn read_wrapped_programs(file: File) -> Option<Vec<Import>> {
+    let source = read_source(file).filter(|source| source.contains("sidecar"))?;
+    Some(WRAPPED_PROGRAM.captures_iter(&source).map(|it| Import::Wrapped(it[1].into())).collect())
 }
 
 /// Reads the dynamic section of a 64-bit ELF file in this machine's byte order.
@@ -152,6 +179,8 @@ impl Resolver {
             python_roots,
             node_roots: list_roots("NODE_PATH"),
             library_roots: list_roots("LD_LIBRARY_PATH"),
+            executable_roots: list_roots("PATH"),
+            working_directory: working_directory.unwrap_or_default(),
             visited_paths: programs.iter().map(|(path, _)| path.clone()).collect(),
             visited_modules: HashMap::new(),
             libraries: Vec::new(),
@@ -169,6 +198,19 @@ impl Resolver {
                 let roots = directory.ancestors().map(|it| it.join("node_modules"));
                 for path in roots.chain(self.node_roots.clone()).map(|root| root.join(name)) {
                     self.add_node_file(&path);
+                }
+            }
+            Import::Wrapped(word) => {
+                // A variable or a `cd` before the word most often names the wrapper's directory.
+                let sibling = directory.join(Path::new(word).file_name().unwrap_or_default());
+                let roots = self.executable_roots.iter().filter(|_| !word.contains('/'));
+                let paths = roots.chain([&self.working_directory]).map(|it| it.join(word));
+                let path = paths.chain([sibling]).find(|path| path.is_absolute() && path.is_file());
+                if let Some(path) = path {
+                    if path.extension().is_some_and(|it| it == "py") {
+                        self.python_roots.extend(path.parent().map(Into::into));
+                    }
+                    self.add_file(path);
                 }
             }
             Import::SharedLibrary { name, run_path } => {
