@@ -1,8 +1,11 @@
 """Commands that would harm others are refused, and figures say when they are incomplete."""
 
+import socket
+
 from playwright.sync_api import Browser, expect
 
 from cluster import LEDGER_COMMAND, Cluster, run_splice, wait_until
+from lab import Lab
 from test_recovery import connect_to_new_service
 from test_status import open_dashboard
 
@@ -16,6 +19,19 @@ def test_live_gateway_is_removed_or_revoked_only_by_force(isolated_cluster: Clus
     client.verify_request()
     cluster.run_command("gateway", "remove", "gateway-1", "--force")
     assert [gateway["name"] for gateway in cluster.run_json("gateway", "list")] == ["gateway-2"]
+
+
+def test_gateway_that_is_cut_off_only_from_control_is_not_removed(lab: Lab) -> None:
+    port, name = lab.create_service("ledger", "tcp")["tcp"], lab.gateways[0].name
+    with lab.enter_namespace("clients-1"):
+        client = socket.create_connection((lab.gateways[0].public_ip, port), timeout=30)
+    wait_until(lambda: lab.run_json("top")[0]["connection_count"], "a report")
+    lab.add_partition(f"--from={name}", "--to=control")
+    wait_until(lambda: not lab.run_json("gateway", "list")[0]["is_live"], "the gateway's timeout")
+    assert "cut off" in lab.run_command("gateway", "remove", name, check=False).stderr
+    lab.add_partition(f"--from={name}")
+    lab.run_command("gateway", "remove", name)
+    client.close()
 
 
 def test_matchmaker_takes_no_name_of_another_template_or_domain(isolated_cluster: Cluster) -> None:

@@ -18,8 +18,9 @@ use super::{
     session::{Progress, Session},
 };
 
-/// Control counts a gateway as live for `node_timeout_ms` after its exit, which is 3 s by default.
-const LIVENESS_GRACE: Duration = Duration::from_secs(5);
+/// After a gateway's machine has stopped, instances keep its links for 6 s by default, and control
+/// counts their reports of those for 2 s more.
+const LIVENESS_GRACE: Duration = Duration::from_secs(10);
 const LIVENESS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 #[derive(Subcommand)]
@@ -34,7 +35,7 @@ pub enum GatewayCommand {
     Remove {
         #[command(flatten)]
         gateway: GatewayName,
-        /// Also remove a live gateway, which resets its clients.
+        /// Also remove a gateway that still runs, which resets its clients.
         #[arg(long)]
         force: bool,
     },
@@ -222,7 +223,7 @@ async fn remove_gateway(session: &Session, name: &str, force: bool) -> Result<()
     let mut committed = commit_unless_live(&request).await?;
     // If the name had replaced incarnations, the first call removed only those.
     if find_gateway(session, name).await?.is_some_and(|gateway| !gateway.is_live) {
-        committed = session.client.delete(gateway_path).send().await?;
+        committed = commit_unless_live(&request).await?;
     }
     session.output.print(&committed, |_| format!("removed gateway {name}"))
 }

@@ -1,18 +1,25 @@
 //! Calls about hosts, gateways and instances: by operators, and by those nodes themselves.
 
+use std::time::{Duration, Instant};
+
 use splice_api::{
     AgentHeartbeat, AgentInventory, AgentReport, ApiError, Committed, ErrorCode, ForceQuery,
     Gateway, GatewayHeartbeat, GatewayInventory, GatewayRegistration, GatewayStop, Host,
     HostRegistration, InstanceHeartbeat, InstanceInventory, InstanceReport, TicketKeys,
 };
-use splice_map::{Command, RecoveryStep};
+use splice_map::{Command, FormatVersion, RecoveryStep};
 use splice_proto::id::ServiceId;
+use tokio::time::sleep;
 
 use super::{
     body::{Json, NoBody},
     call::{Call, JsonResult},
 };
+use crate::diagnostics::DiagnosticRequest;
 use crate::leader_request::{Heartbeat, LeaderRequest};
+
+/// The time in which instances say which gateways they hear.
+const LINK_ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub(super) async fn list_hosts(call: Call, _: NoBody) -> JsonResult<Vec<Host>> {
     call.call_leader(LeaderRequest::ListHosts).await
@@ -45,13 +52,16 @@ pub(super) async fn remove_gateway(call: Call<ForceQuery>, _: NoBody) -> JsonRes
 /// Refuses a call that would reset the clients of the live gateway `name`.
 pub(super) async fn check_no_clients(call: &Call<ForceQuery>, name: &str) -> Result<(), ApiError> {
     let gateways: Vec<Gateway> = call.call_leader(LeaderRequest::ListGateways).await?.decode()?;
-    let gateway = gateways.into_iter().find(|it| it.name == name && it.is_live);
-    let (code, message) = match gateway.map(|it| it.load.map(|load| load.connection_count)) {
-        None | Some(Some(0)) => return Ok(()),
-        Some(None) => {
+    let Some(gateway) = gateways.into_iter().find(|it| it.name == name) else { return Ok(()) };
+    if !gateway.is_live {
+        return check_no_links(call, gateway).await;
+    }
+    let (code, message) = match gateway.load.map(|load| load.connection_count) {
+        Some(0) => return Ok(()),
+        None => {
             (ErrorCode::Unavailable, format!("gateway {name} has yet to report to this leader"))
         }
-        Some(Some(count)) => (
+        Some(count) => (
             ErrorCode::Refused,
             format!(
                 "gateway {name} is live, and its {count} connections would be reset: drain or stop it, or use force"
@@ -59,6 +69,32 @@ pub(super) async fn check_no_clients(call: &Call<ForceQuery>, name: &str) -> Res
         ),
     };
     Err(ApiError::new(code, message))
+}
+
+/// Asks the instances whether the silent `gateway` is only cut off from control, and fails if so.
+async fn check_no_links(call: &Call<ForceQuery>, gateway: Gateway) -> Result<(), ApiError> {
+    let Gateway { name, group, incarnation, .. } = gateway;
+    // A leader of release 0.2.0 lacks the request.
+    if call.consensus.read_map().await?.format_version() < FormatVersion::V3 {
+        return Ok(());
+    }
+    let started_at = Instant::now();
+    call.propose_command::<Committed>(RecoveryStep::QueryLinks { group }.into(), None).await?;
+    sleep(LINK_ANSWER_TIMEOUT).await;
+    let answer =
+        call.consensus.call_diagnostics(&DiagnosticRequest::GetLinkAge(incarnation)).await?;
+    let age_ms: Option<u64> = Json::from_text(answer).decode()?;
+    // The answer to a previous try counts too, so that one late answer removes no gateway.
+    if age_ms
+        .is_none_or(|it| Duration::from_millis(it) > started_at.elapsed() + LINK_ANSWER_TIMEOUT * 2)
+    {
+        return Ok(());
+    }
+    let message = format!(
+        "gateway {name} is cut off from control, but instances still hear it, and its clients \
+         would be reset: stop it, or use force"
+    );
+    Err(ApiError::new(ErrorCode::Refused, message))
 }
 
 pub(super) async fn start_drain(call: Call, _: NoBody) -> JsonResult<Committed> {

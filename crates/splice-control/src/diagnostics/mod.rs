@@ -9,7 +9,7 @@ use splice_api::{ApiError, EventDetail, GatewayEventReport, LogAnswer, LogReques
 use splice_map::Scheduler;
 use splice_proto::{
     frame::AbortReason,
-    id::{Epoch, InstanceId},
+    id::{Epoch, Incarnation, InstanceId},
 };
 use std::collections::BTreeMap;
 
@@ -23,6 +23,7 @@ pub(crate) enum DiagnosticRequest {
     Measure(MeasurementQuery),
     ReadLogs { service: String, request: LogRequest },
     PollLogQueries { host: String, answer: LogAnswer, wait_ms: u64 },
+    GetLinkAge(Incarnation),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -81,6 +82,11 @@ impl Consensus {
             DiagnosticRequest::Measure(query) => {
                 serde_json::to_vec(&self.collect_measurements(query).await?)
             }
+            DiagnosticRequest::GetLinkAge(incarnation) => serde_json::to_vec(
+                &self
+                    .read_scheduler(|it, _, now_ms| it.get_link_age_ms(incarnation, now_ms))
+                    .await?,
+            ),
             DiagnosticRequest::ReadLogs { service, request } => {
                 let hosts = self.read_scheduler(Scheduler::list_hosts).await?;
                 serde_json::to_vec(&logs.collect_page(&hosts, service, request).await)

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use splice_proto::id::Incarnation;
 
-use super::Observation;
+use super::{Observation, Scheduler};
 use crate::{Decision, RecoveryStep};
 
 /// The removal timeout has this many intervals. The instances are asked after each but the last.
@@ -22,6 +22,13 @@ pub(super) struct GatewayExpiry {
 struct UnansweredQueries {
     count: u64,
     last_at_ms: u64,
+}
+
+impl Scheduler {
+    /// Returns the time since an instance last reported a link from the gateway `incarnation`.
+    pub fn get_link_age_ms(&self, incarnation: Incarnation, now_ms: u64) -> Option<u64> {
+        self.heartbeats.linked_gateways.get(&incarnation).map(|&it| now_ms.saturating_sub(it))
+    }
 }
 
 impl GatewayExpiry {
