@@ -52,11 +52,14 @@ Expiry is useful only before a host dies, because the holder must acknowledge it
 The question is a republished roster, which every instance already answers, so it costs what one gateway registration
 costs, every 100 s while a gateway is silent. A gateway without clients has no links, so one with a stale map dials eight holders.
 
+`gateway remove` asks the same question about a silent gateway. Its last number of clients would not do: a dead gateway has one too,
+and its removal must need no `--force`.
+
 ## Evidence
 
 The simulator's oracle, `loss_oracle.rs`, sees the injected faults and not the heartbeats. Each of four seeded bugs fails it
 within 2,000 seeds: ignoring gateways that hear the holder, ignoring blockers, treating an outage as a crash, and
-reclaiming no address.
+reclaiming no address. A unit test fences an active target that only gateways hear, and expects the oracle to object.
 
 With outages as rare as a twentieth of the other faults, 4,000 seeds had only 22 fences of a live holder. Drawing them by
 simulated time raised that to 30 in 2,000.

@@ -168,3 +168,35 @@ impl World {
         }
     }
 }
+
+#[test]
+#[should_panic = "the holder was heard within its timeout, on HolderToWitness"]
+fn fence_of_an_active_target_that_only_gateways_hear_is_caught() {
+    use crate::environment::{Environment, Options};
+
+    let mut world = World::new(Environment::new(0, Options::default()));
+    let is_active_target = |world: &World, instance: &Instance| {
+        world.is_active(instance)
+            && !world.environment.control.is_holder(instance.launch.placement.instance_id)
+    };
+    let target_id = (0..100_000).find_map(|_| {
+        world.request_move();
+        world.run_step(3);
+        world.instances.iter().find(|(_, it)| is_active_target(&world, it)).map(|(&id, _)| id)
+    });
+    let target_id = target_id.expect("no target became active before control knew");
+    world.instances.values_mut().for_each(|it| it.health.control_cut_until_ms = u64::MAX);
+    let end_ms = world.environment.now_ms + 2 * world.environment.control.config.holder_timeout_ms;
+    while world.environment.now_ms < end_ms {
+        world.run_step(20);
+    }
+    let target = &world.instances[&target_id];
+    assert!(is_active_target(&world, target));
+    let (service_id, epoch) = (target.launch.service_id, target.launch.placement.epoch);
+    let reason = String::new();
+    world.check_decision(&Command::Schedule(Decision::DeclareHolderLost {
+        service_id,
+        epoch,
+        reason,
+    }));
+}

@@ -109,7 +109,7 @@ pub fn build_service_spec(index: usize, options: Options) -> ServiceSpec {
 }
 
 impl World {
-    fn new(mut environment: Environment) -> Self {
+    pub fn new(mut environment: Environment) -> Self {
         let options = environment.options;
         let host_count = 3 + usize::from(options.has_replicas);
         let agents: Vec<_> =
