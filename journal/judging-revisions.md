@@ -37,8 +37,19 @@ next service during its retry delay. A retry now outranks every other move: the 
 ## After the operation
 
 A longer trial only moves the limit, and multiplies by seven batches. The watch instead outlives the operation by 10 minutes.
-More than one exit in 50 services halts it, so a small rollout is reversed by its first crash, as it is while it runs. A threshold of
-two would spare a rollback after one unrelated crash, but the second loss is a whole batch, whose members started together.
+The second exit halts it, or more than one in 50 services. At first one exit did, because a build that dies at a fixed age takes a
+whole batch next. But then one `kill -9` or OOM kill reversed a healthy rollout and marked its revision as failed.
+
+## False alarms
+
+| healthy case | what happened | rule now |
+|---|---|---|
+| A client sends `Transfer-Encoding: gzip, chunked` | The library's own 501 counted, and halted a canary on a live cluster. | Requests that never reach the service do not count, nor do 501, 505, or 503 with `Retry-After`. |
+| Three malformed messages make a handler raise | Enough to reverse a finished rollout. | Once a build has passed a trial with clients, errors must span 20 s, or leave a service without its clients. |
+| A scan hits every service while the policy runs | Each recently moved service counted as lost, and three halt the policy. | Not if a quarter of the unmoved services have new errors too. |
+
+A handler's errors still halt an open trial, whoever caused them: a canary has no other evidence, and the cost is a retry. Comparing
+resets with arrivals, to spare those of new connections, fails on clients that reconnect after each reset.
 
 ## Failed builds and history
 
@@ -65,5 +76,7 @@ debug build on 32 shared cores. The load differed, so compare only within a colu
 | Imports only the Splice library | 37 to 45 ms | 11 to 14 ms |
 | Also imports FastAPI and Socket.IO | 388 to 508 ms | 70 to 154 ms |
 
-A replaced `splice` binary under the policy was suspected too. A test with a replaced launcher passes with and without this
-change, because the executables of a command already counted.
+The policy also deployed a replaced `splice` binary. A first test missed that, because a binary that the command names already counted.
+Of six ways to start a sidecar, release 0.2.0 moved two to the new binary: a wrapper script, and `sh -c '$BINARY sidecar'`. A script that
+contains `sidecar` now adds the `splice` binary and the Python and JavaScript files that it names, and so does a variable's value that names `splice`.
+Its other words do not count, since they may be data files or the system's tools.

@@ -68,11 +68,12 @@ def test_revision_that_answers_with_server_errors_halts_its_rollout(rooms: Rooms
     cluster.run_command("service", "update", "room-0", listen, *rooms.get_command(), "raising")
     cluster.run_command("rollout", "start", "--no-wait")
     wait_until(lambda: cluster.run_json("service", "get", "room-0")["is_on_trial"], "the canary")
-    with contextlib.closing(
-        HTTPConnection(cluster.gateways[0].public_ip, port, timeout=30)
-    ) as connection:
-        connection.request("GET", "/")
-        assert connection.getresponse().status == 500
+    # A request that the library refuses is the client's error.
+    for headers, expected in [({"Transfer-Encoding": "gzip, chunked"}, 501), ({}, 500)]:
+        connection = HTTPConnection(cluster.gateways[0].public_ip, port, timeout=30)
+        with contextlib.closing(connection):
+            connection.request("POST", "/", b"0\r\n\r\n", headers)
+            assert connection.getresponse().status == expected
     assert "1 server errors" in cluster.run_command("rollout", "status", check=False).stderr
 
 

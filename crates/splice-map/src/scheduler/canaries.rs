@@ -6,6 +6,7 @@ use std::{
 };
 
 use splice_api::OperationId;
+use splice_proto::id::ServiceId;
 
 use super::Observation;
 use crate::{
@@ -26,9 +27,10 @@ enum Rank {
     Retry,
 }
 
-/// The batches whose subject has passed a trial with clients. A new leader tests them again.
+/// The batches whose subject has passed a trial with clients, each with the services of those
+/// trials. A new leader tests them again.
 #[derive(Default)]
-pub(super) struct ProvenBatches(BTreeSet<Batch>);
+pub(super) struct ProvenBatches(BTreeMap<Batch, BTreeSet<ServiceId>>);
 
 /// Decides for one plan which moves may join a batch.
 pub(super) struct CanarySelector<'a> {
@@ -42,15 +44,22 @@ impl ProvenBatches {
     /// Notes the trials with clients that `decisions` pass.
     pub fn record_passes(&mut self, observation: Observation, decisions: &[Decision]) {
         let map = observation.map;
-        self.0.retain(|&(id, _)| map.cluster.is_watching(id));
+        self.0.retain(|&(id, _), _| map.cluster.get_watch(id).is_some());
         for decision in decisions {
             if let Decision::Watch(WatchStep::PassTrial { service_id, .. }) = decision
                 && let service = &map.services[service_id]
                 && rank_clients(observation, service) > Rank::NoClients
             {
-                self.0.extend(service.list_trial_batches());
+                for batch in service.list_trial_batches() {
+                    self.0.entry(batch).or_default().insert(*service_id);
+                }
             }
         }
+    }
+
+    /// Returns the services that had clients when they passed a trial of `batch`, if any had.
+    pub fn get_services(&self, batch: Batch) -> Option<&BTreeSet<ServiceId>> {
+        self.0.get(&batch)
     }
 }
 
@@ -72,7 +81,7 @@ impl<'a> CanarySelector<'a> {
         if added_count >= map.count_free_batch_slots(batch, service.id()) {
             return false;
         }
-        if self.proven.0.contains(&batch) {
+        if self.proven.0.contains_key(&batch) {
             return true;
         }
         let best_rank = *self

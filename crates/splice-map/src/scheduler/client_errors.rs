@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use splice_api::{InstanceHeartbeat, OperationId};
 use splice_proto::id::ServiceId;
 
-use super::{Observation, Scheduler};
+use super::{Observation, Scheduler, canaries::ProvenBatches};
 use crate::{
     Decision, RouteMap, WatchStep,
     service::{ATTRIBUTION_PERIOD_MS, ServiceRecord, TrialSubject},
@@ -21,6 +21,11 @@ const WINDOW_MS: u64 = 60_000;
 const BUCKET_MS: u64 = 1_000;
 /// A forced move resets clients by design, and gateways report that within this time.
 const FORCED_RESET_MS: u64 = 3_000;
+/// Clients cause bursts of errors too, so those of a build that has served clients must last this
+/// time, unless they leave a service without its clients.
+const MIN_LASTING_MS: u64 = 20_000;
+/// If this share of the services that have not moved has new errors too, a move is not their cause.
+const MIN_BYSTANDER_SHARE: f64 = 0.25;
 /// A false alarm on a canary costs one retry.
 const CANARY_TOLERANCE: Tolerance = Tolerance { min_count: 0.0, share: 0.01 };
 /// Later batches are watched for minutes, in which single clients must not cause a rollback.
@@ -52,9 +57,13 @@ struct Evidence {
     exposed_count: f64,
 }
 
-/// The recent errors of each service, by the start of their bucket.
 #[derive(Default)]
-pub(super) struct ErrorLog(BTreeMap<(ServiceId, ErrorKind), BTreeMap<u64, u64>>);
+pub(super) struct ErrorLog {
+    /// The recent errors of each service, by the start of their bucket.
+    buckets: BTreeMap<(ServiceId, ErrorKind), BTreeMap<u64, u64>>,
+    /// When each service last failed its activation. Its errors excuse no other service.
+    failed_at_ms: BTreeMap<ServiceId, u64>,
+}
 
 impl Scheduler {
     /// Records that the service `name` reset `count` connections at `at_ms`.
@@ -82,9 +91,14 @@ impl Scheduler {
 
 impl ErrorLog {
     /// Fails the targets with excess errors, and discards the errors that no judgement needs.
-    pub fn check_targets(&mut self, observation: Observation, decisions: &mut Vec<Decision>) {
+    pub fn check_targets(
+        &mut self,
+        observation: Observation,
+        proven: &ProvenBatches,
+        decisions: &mut Vec<Decision>,
+    ) {
         let Observation { map, now_ms, .. } = observation;
-        self.0.retain(|(service_id, _), buckets| {
+        self.buckets.retain(|(service_id, _), buckets| {
             let Some(service) = map.services.get(service_id) else { return false };
             let trial = service.trial.as_ref().filter(|_| get_batch(map, service).is_some());
             let start_ms = trial.map_or(now_ms, |trial| trial.started_at_ms);
@@ -92,11 +106,18 @@ impl ErrorLog {
             buckets.retain(|at_ms, _| baseline.contains(at_ms) || at_ms + WINDOW_MS >= now_ms);
             !buckets.is_empty()
         });
-        let mut suspects = BTreeSet::new();
-        for &(service_id, kind) in self.0.keys() {
+        self.failed_at_ms.retain(|_, &mut at_ms| observation.is_recent(at_ms, BASELINE_MS));
+        let (mut suspects, mut shared_causes) = (BTreeSet::new(), BTreeMap::new());
+        for &(service_id, kind) in self.buckets.keys() {
             let service = &map.services[&service_id];
             suspects.extend(get_batch(map, service).map(|batch| (batch, kind)));
-            decisions.extend(self.check_activation(observation, service, kind).map(Decision::from));
+            if let Some(step) = self.check_activation(observation, service, kind)
+                && !*(shared_causes.entry(kind))
+                    .or_insert_with(|| self.has_shared_cause(observation, kind))
+            {
+                self.failed_at_ms.insert(service_id, now_ms);
+                decisions.push(step.into());
+            }
         }
         if suspects.is_empty() {
             return;
@@ -107,8 +128,13 @@ impl ErrorLog {
                 batches.entry(batch).or_default().push(&**service);
             }
         }
-        for (batch @ (id, _), kind) in suspects {
-            let step = self.check_batch(observation, id, &batches[&batch], kind);
+        for (batch @ (id, subjects), kind) in suspects {
+            let services = &batches[&batch];
+            let served_ids = subjects.first().and_then(|&it| proven.get_services((id, it)));
+            if served_ids.is_some_and(|it| self.is_burst(observation, services, it, kind)) {
+                continue;
+            }
+            let step = self.check_batch(observation, id, services, kind);
             decisions.extend(step.map(Decision::from));
         }
     }
@@ -116,9 +142,55 @@ impl ErrorLog {
     fn add_errors(&mut self, key: (ServiceId, ErrorKind), count: u64, at_ms: u64) {
         if count > 0 {
             let total =
-                self.0.entry(key).or_default().entry(at_ms - at_ms % BUCKET_MS).or_default();
+                self.buckets.entry(key).or_default().entry(at_ms - at_ms % BUCKET_MS).or_default();
             *total = total.saturating_add(count);
         }
+    }
+
+    /// Returns whether the errors of `services` are brief, and have spared each one that is still on
+    /// trial and a client of each of `served_ids`.
+    fn is_burst(
+        &self,
+        Observation { loads, now_ms, .. }: Observation,
+        services: &[&ServiceRecord],
+        served_ids: &BTreeSet<ServiceId>,
+        kind: ErrorKind,
+    ) -> bool {
+        let (mut first_ms, mut last_ms) = (u64::MAX, 0);
+        for service in services {
+            let Some(buckets) = self.buckets.get(&(service.id(), kind)) else { continue };
+            let started_at_ms = service.trial.as_ref().map_or(0, |trial| trial.started_at_ms);
+            let start_ms =
+                now_ms.saturating_sub(WINDOW_MS).max(started_at_ms - started_at_ms % BUCKET_MS);
+            let has_lost_clients = kind == ErrorKind::Connection
+                && served_ids.contains(&service.id())
+                && loads.get_traffic(service.id()).connection_count == 0.0;
+            for (&at_ms, _) in buckets.range(start_ms..) {
+                if has_lost_clients || service.get_open_trial().is_some() {
+                    return false;
+                }
+                (first_ms, last_ms) = (first_ms.min(at_ms), last_ms.max(at_ms));
+            }
+        }
+        last_ms.saturating_sub(first_ms) < MIN_LASTING_MS
+    }
+
+    /// Returns whether many services with clients have new errors, although they have not moved.
+    fn has_shared_cause(&self, observation: Observation, kind: ErrorKind) -> bool {
+        let start_ms = observation.now_ms.saturating_sub(ATTRIBUTION_PERIOD_MS);
+        let bystanders = observation.map.services.values().filter(|service| {
+            service.activation.as_ref().is_none_or(|it| it.at_ms < start_ms)
+                && service.get_open_trial().is_none()
+                && !self.failed_at_ms.contains_key(&service.id())
+        });
+        let (mut total_count, mut affected_count) = (0.0, 0.0);
+        for service in bystanders {
+            let evidence = self.collect_evidence(observation, service, kind, start_ms);
+            let is_affected = evidence.describe_excess(kind, BATCH_TOLERANCE).is_some();
+            total_count += f64::from(is_affected || evidence.exposed_count >= 1.0);
+            affected_count += f64::from(is_affected);
+        }
+        affected_count > 0.0 && affected_count >= MIN_BYSTANDER_SHARE * total_count
     }
 
     /// Adds up the `services` that test the same subjects, so that their number averages out chance.
@@ -149,7 +221,7 @@ impl ErrorLog {
         }
         let (reason, service) = (total.describe_excess(kind, tolerance)?, worst.0);
         // These errors must not become the baseline of the next attempt.
-        services.iter().for_each(|service| drop(self.0.remove(&(service.id(), kind))));
+        services.iter().for_each(|service| drop(self.buckets.remove(&(service.id(), kind))));
         Some(WatchStep::FailTrial { service_id: service.id(), epoch: service.holder_epoch, reason })
     }
 
@@ -177,7 +249,7 @@ impl ErrorLog {
         activated_at_ms: u64,
     ) -> Evidence {
         let count_errors = |start_ms: u64, end_ms: u64| {
-            let buckets = self.0.get(&(service.id(), kind)).filter(|_| start_ms < end_ms);
+            let buckets = self.buckets.get(&(service.id(), kind)).filter(|_| start_ms < end_ms);
             buckets.map_or(0.0, |it| it.range(start_ms..end_ms).map(|(_, &n)| n as f64).sum())
         };
         let bucket_start_ms = activated_at_ms - activated_at_ms % BUCKET_MS;

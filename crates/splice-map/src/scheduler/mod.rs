@@ -220,7 +220,7 @@ impl Scheduler {
         let mut decisions = Vec::new();
         // This precedes the passing of trials, which would admit the next batch.
         if should_balance {
-            self.errors.check_targets(observation, &mut decisions);
+            self.errors.check_targets(observation, &self.proven_batches, &mut decisions);
         }
         if should_check_liveness {
             self.monitors.run_checks(observation, &mut decisions);

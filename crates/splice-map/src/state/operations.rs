@@ -67,13 +67,13 @@ impl Cluster {
     }
 
     /// Returns whether this exit of a new build counts as a loss. After the operation has finished,
-    /// a few do not, because a large fleet has unrelated exits all the time.
+    /// the first does not, nor do a few in a large fleet, because tried builds crash too.
     pub fn count_exit(&mut self, id: OperationId, service: &str, reason: &str) -> bool {
         let Some((watch, operation)) = self.late_watches.get_mut(&id).zip(self.operations.get(&id))
         else {
             return self.is_watching(id);
         };
-        let max_count = (operation.completed_count / COMPLETED_MOVES_PER_LOSS) as usize;
+        let max_count = (operation.completed_count / COMPLETED_MOVES_PER_LOSS).max(1) as usize;
         if operation.halt_reason.is_none() && watch.late_exits.len() < max_count {
             watch.late_exits.push((service.to_owned(), strip_process_output(reason).to_owned()));
             return false;

@@ -129,3 +129,30 @@ fn policy_halts_when_its_moves_of_a_tried_build_reset_clients() {
     assert!(fleet.map.get_policy().halt_reason.is_some());
     assert!((3..=5).contains(&fleet.list_holders(is_moved).len()));
 }
+
+#[test]
+fn build_that_has_served_clients_is_reversed_only_by_lasting_resets_or_lost_clients() {
+    for (reset_s, connection_count, expected) in
+        [(15, 4, "bad"), (25, 4, "server"), (1, 0, "server")]
+    {
+        let mut fleet = Fleet::with_programs(6, None);
+        fleet.run_with_clients(2, |_| (4, 0));
+        fleet.set_command(0..6, "bad");
+        fleet.start_operation(build_rollout());
+        fleet.run_with_clients(90, |_| (4, 0));
+        assert!(fleet.get_last_operation(OperationKind::Rollout).has_succeeded());
+        fleet.run_with_clients(reset_s, |_| (4, 4));
+        fleet.run_with_clients(70, |_| (connection_count, 0));
+        assert_eq!(fleet.count_holders(expected), 6, "after {reset_s} s of resets");
+    }
+}
+
+#[test]
+fn resets_that_also_hit_unmoved_services_do_not_halt_the_policy() {
+    let mut fleet = Fleet::with_programs(30, None);
+    fleet.set_policy(120_000);
+    for (duration_s, reset_count) in [(100, 0), (40, 4), (60, 0)] {
+        fleet.run_with_clients(duration_s, |_| (4, reset_count));
+    }
+    assert_eq!(fleet.map.get_policy().halt_reason, None);
+}

@@ -69,9 +69,14 @@ fn build_that_cannot_start_is_tried_on_one_service() {
 
 #[test]
 fn exits_after_a_rollout_reverse_it_unless_they_are_rare() {
-    for (service_count, exit_count, expected) in
-        [(16, 1, "server"), (60, 1, "bad"), (60, 2, "server")]
-    {
+    for (service_count, exit_count, expected) in [
+        (1, 1, "bad"),
+        (1, 2, "server"),
+        (16, 1, "bad"),
+        (16, 2, "server"),
+        (100, 2, "bad"),
+        (100, 3, "server"),
+    ] {
         let mut fleet = Fleet::with_programs(service_count, None);
         fleet.set_command(0..service_count, "bad");
         assert!(fleet.run_operation(build_rollout(), |_| false).has_succeeded());

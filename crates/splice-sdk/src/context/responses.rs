@@ -17,6 +17,7 @@ impl Context {
         let Some((state, _)) = self.find_stream(stream) else { return };
         let Framing::Unanswered(encoder) = &state.framing else { return };
         let Some((bytes, continuation)) = encoder.encode_response(response) else { return };
+        crate::error_counts::count_response(&bytes);
         let framing = match continuation {
             Continuation::End => return self.end_exchange(stream, &bytes),
             Continuation::Body(coding) => Framing::Response(coding),

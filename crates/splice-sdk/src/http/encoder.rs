@@ -69,9 +69,6 @@ impl ResponseEncoder {
     /// Returns `None` for a deferred response.
     pub(crate) fn encode_response(&self, response: HttpResponse) -> Option<Encoded> {
         let ResponseParts { status, headers, body } = response.into_parts()?;
-        if status >= StatusCode::INTERNAL_SERVER_ERROR.as_u16() {
-            crate::error_counts::FAILED_REQUESTS.add_errors(1);
-        }
         let headers: Vec<_> = headers.iter().map(|(name, value)| Header { name, value }).collect();
         let result = check_head(status, &headers).and_then(|status| match status {
             StatusCode::SWITCHING_PROTOCOLS => self.encode_upgrade(&headers),
