@@ -2,13 +2,16 @@
 
 import json
 import urllib.request
+from pathlib import Path
 
 import pytest
+from redis import Redis
 from websockets.exceptions import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
 from chat_servers import create_chat_service
 from cluster import Cluster, wait_until
+from differential.driver import MovableServer, Program, run_redis
 from sidecar_commands import build_node_command
 
 TIMEOUT_S = 30
@@ -41,6 +44,50 @@ def test_blocker_is_reported_and_only_it_is_closed_by_force(cluster: Cluster) ->
         assert blocker.close_code == 1012
         assert send_command(other, "count") == "count 2"
         cluster.run_command("move", "blocked")
+
+
+def test_forced_evacuation_omits_state_that_cannot_move(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    url = f"ws://{create_service(cluster, 'stored', 'ws')}"
+    host = cluster.get_holder("stored")["host"]
+    with connect(url, proxy=None) as client:
+        assert send_command(client, "store") == "count 1"
+        assert "instance of URL" in cluster.run_command("move", "stored", check=False).stderr
+        cluster.run_command("host", "evacuate", host, "--force")
+        with pytest.raises(ConnectionClosed):
+            client.recv(TIMEOUT_S)
+        assert client.close_code == 1012
+    assert cluster.get_holder("stored")["host"] != host
+    with connect(url, proxy=None) as client:
+        assert send_command(client, "count") == "count 2"
+
+
+@pytest.mark.parametrize("package", ["redis", "ioredis"])
+def test_redis_sees_only_completed_moves_and_an_undeclared_feed_refuses(
+    cluster: Cluster, tmp_path: Path, package: str
+) -> None:
+    command = [*build_node_command("test/publishing-service.js"), package]
+    with run_redis() as redis_url, Redis.from_url(redis_url) as redis:
+        program = Program(f"publisher-{package}", command, [])
+        service = MovableServer(cluster, program, redis_url, tmp_path / "abort")
+        subscriber = redis.pubsub()
+        subscriber.subscribe("socket.io#/#")
+        assert subscriber.get_message(timeout=TIMEOUT_S)
+        url = f"ws://{service.address}/socket.io/?EIO=4&transport=websocket"
+        with connect(url, proxy=None) as client:
+            client.send("40")
+            while client.recv(TIMEOUT_S) != '42["joined",1]':
+                pass
+            service.run_step()
+            client.send('42["subscribe"]')
+            messages = []
+            while b"subscribed" not in (data := subscriber.get_message(timeout=TIMEOUT_S)["data"]):
+                messages.append(data)
+            assert [b"recovered" in message for message in messages] == [False, True]
+        refusal = cluster.run_command("move", program.name, check=False).stderr
+        assert "without createRedisSubscription" in refusal
+        cluster.run_command("move", program.name, "--force")
+        cluster.run_command("service", "delete", program.name)
 
 
 def test_websocket_gets_its_output_before_the_finish(cluster: Cluster) -> None:

@@ -119,7 +119,7 @@ export class Context {
     this.closeWebSocketUnchecked(stream, code, reason);
   }
 
-  /** @internal Also takes the code 1005, for a Close frame without a status. */
+  /** @internal Also takes the codes 1005, for a Close frame without a status, and 0, for none. */
   closeWebSocketUnchecked(stream: number, code: number, reason: string): void {
     this.#sendCommand(Command.CloseWebSocket, stream, reason, Uint8Array.of(code, code >> 8));
   }

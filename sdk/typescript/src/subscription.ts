@@ -7,6 +7,7 @@ import type { InstanceState } from "./state.js";
 
 /** The key of the part that describes all subscriptions to the target. */
 export const SUBSCRIPTIONS_PART_KEY = 2 ** 53 - 2;
+export const MARKER_CHANNEL_PREFIX = "splice-marker-";
 const SUBSCRIBE_TIMEOUT_MS = 3000;
 const MARKER_TIMEOUT_MS = 400;
 
@@ -33,7 +34,7 @@ export interface SubscriptionPart {
 export class Subscription<Message = unknown> {
   #channels = new Map<string, PromiseLike<unknown>>();
   /** Every holder of the service uses the same one. */
-  #markerChannel = `splice-marker-${randomUUID()}`;
+  #markerChannel = MARKER_CHANNEL_PREFIX + randomUUID();
   #markerSubscription?: PromiseLike<unknown>;
   /** Defined during a move, on both sides. */
   #move?: Pick<SubscriptionPart, "marker" | "phase"> & { hasReconnected?: boolean };

@@ -19,6 +19,7 @@ const options = {
 
 function handleCommand(command, send) {
   if (command === "block") return new Promise(() => send("blocking"));
+  if (command === "store") state.url = new URL("ws://unmovable");
   send(`count ${++state.count}`);
   if (command !== "finish") return;
   send("last");

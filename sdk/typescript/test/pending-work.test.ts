@@ -1,11 +1,18 @@
 // What an adapter does with a connection's timers, listeners and unfinished work in a move.
 
 import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { pbkdf2, pbkdf2Sync } from "node:crypto";
 import { EventEmitter, on, once } from "node:events";
-import { createServer, type Server } from "node:http";
-import { test } from "node:test";
+import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
+import { createServer, get, type Server, type ServerResponse } from "node:http";
+import type { AddressInfo } from "node:net";
+import { tmpdir } from "node:os";
+import { dirname, join } from "node:path";
+import { type TestContext, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 
+import type { Context } from "splice-sdk";
 import { ServiceTester } from "splice-sdk/testing";
 import {
   createWebSocketService,
@@ -45,6 +52,13 @@ async function sendMessages(tester: ServiceTester, ...messages: string[]) {
 
 function listenWith(listen: (socket: Member) => unknown) {
   return startTester((sockets) => sockets.on("connection", listen));
+}
+
+async function startBackend(context: TestContext, respond: (response: ServerResponse) => unknown) {
+  const server = createServer((_, response) => respond(response)).listen(0, "127.0.0.1");
+  context.after(() => server.close());
+  await once(server, "listening");
+  return `http://127.0.0.1:${(server.address() as AddressInfo).port}`;
 }
 
 const echoLater = (socket: WebSocket, data: unknown) =>
@@ -270,4 +284,123 @@ test("an adapter refuses replicas", async () => {
     { failsOver: true },
   );
   await assert.rejects(start, /refuses replicas/);
+});
+
+test("a timer with unref refuses moves too", async () => {
+  const tester = await listenWith((socket) =>
+    socket.on("message", () => void setTimeout(() => socket.send("late"), 60_000).unref()),
+  );
+  await sendMessages(tester, "");
+  assert.match(tester.refusals[0], /the timer from pending-work.test.js:\d+ is pending/);
+});
+
+test("a move waits for a package's debounced call", async (context) => {
+  const directory = await mkdtemp(join(tmpdir(), "splice-"));
+  context.after(() => rm(directory, { recursive: true }));
+  const path = join(directory, "node_modules/debounce/index.mjs");
+  await mkdir(dirname(path), { recursive: true });
+  await writeFile(path, "export default (callback) => () => void setTimeout(callback, 200);");
+  const { default: debounce } = await import(path);
+  const tester = await listenWith((socket) =>
+    socket.on(
+      "message",
+      debounce(() => socket.send("saved")),
+    ),
+  );
+  assert.deepEqual((await sendMessages(tester, "")).takeMessages(), ["saved"]);
+});
+
+test("a move waits for I/O that has only a callback", async (context) => {
+  const url = await startBackend(context, (response) => setTimeout(() => response.end(), 200));
+  const operations: Record<string, (callback: () => void) => unknown> = {
+    child: (callback) => execFile("sleep", ["0.2"], callback),
+    hash: (callback) => pbkdf2("", "", 500_000, 32, "sha256", callback),
+    get: (callback) => get(url, (response) => response.resume().on("end", callback)),
+    // These leave nothing to wait for.
+    synchronous: (callback) => pbkdf2Sync("", "", 1, 32, "sha256") && callback(),
+    missing: (callback) => execFile("/missing", callback),
+  };
+  const tester = await listenWith((socket) =>
+    socket.on("message", (name) => void operations[`${name}`](() => socket.send(`${name}`))),
+  );
+  const client = await sendMessages(tester, ...Object.keys(operations));
+  assert.deepEqual([client.takeMessages(), tester.refusals], [Object.keys(operations), []]);
+});
+
+test("an unreturned fetch refuses moves for as long as it runs", async (context) => {
+  const responses = new EventEmitter();
+  const url = await startBackend(context, (response) =>
+    responses.on("release", () => response.end("answer")),
+  );
+  const tester = await listenWith((socket) =>
+    socket.on("message", () => {
+      fetch(url).then(async (response) => {
+        socket.send(await response.text());
+        responses.emit("sent");
+      });
+    }),
+  );
+  const client = await sendMessages(tester, "");
+  await tester.moveService();
+  assert.match(tester.refusals[1], /an outgoing HTTP request on the WebSocket/);
+  responses.emit("release");
+  await once(responses, "sent");
+  await tester.moveService();
+  assert.deepEqual([client.takeMessages(), tester.refusals.length], [["answer"], 2]);
+});
+
+for (const location of ["state", "hook", "part"]) {
+  test(`a forced move omits a ${location} that cannot move, and closes all clients`, async () => {
+    const tester = await startTester((sockets) => {
+      const state: { count: number; value?: unknown } = { count: 0 };
+      let value: unknown = 0;
+      sockets.on("connection", (socket) =>
+        socket.on("message", () => {
+          socket.send(++state.count);
+          value = new URL("ws://a");
+          if (location === "state") state.value = value;
+          parts.markDirty("only");
+        }),
+      );
+      const parts = new Parts({
+        list: () => ["only"],
+        snapshot: () => (location === "part" ? value : 0),
+        restore() {},
+      });
+      const snapshot = () => (location === "hook" ? value : 0);
+      return { state, parts, snapshot, restore: (moved: unknown) => assert.equal(moved, 0) };
+    });
+    const client = await sendMessages(tester, "");
+    assert.match(tester.refusals[0], /instance of URL/);
+    await tester.moveService({ isForced: true });
+    assert.equal(client.closeCode, 1012);
+    assert.deepEqual((await sendMessages(tester, "")).takeMessages(), ["2"]);
+  });
+}
+
+test("a connection listener that fails on the target refuses the move", async () => {
+  const tester = await listenWith(async (socket) => {
+    socket.on("message", () => socket.send("served"));
+    if (isRecovered(socket)) throw new Error("no database");
+  });
+  const client = await sendMessages(tester, "");
+  assert.deepEqual(client.takeMessages(), ["served"]);
+  assert.match(tester.refusals[0], /fails on the target: Error: no database/);
+  await tester.moveService({ isForced: true });
+  assert.equal(client.closeCode, 1012);
+});
+
+test("a forced move runs no close listener before the target's activation", async () => {
+  const activities: boolean[] = [];
+  const tester = await startTester((sockets) => ({
+    handleStart(context: Context) {
+      sockets.on("connection", (socket) => {
+        socket.on("close", () => activities.push(context.isActive));
+        if (!isRecovered(socket)) socket.on("message", () => {});
+      });
+    },
+  }));
+  await sendMessages(tester);
+  await tester.moveService({ isForced: true });
+  assert.deepEqual(activities, [true]);
 });

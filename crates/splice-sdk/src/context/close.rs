@@ -44,6 +44,15 @@ impl Context {
         self.close_cleanly(stream, Some((code, reason)), CloseReason::Finished);
     }
 
+    /// Like [`close`](Self::close), but without a Close frame, so the client reports status 1006.
+    pub fn terminate_websocket(&mut self, stream: StreamId) {
+        self.finish_response(stream);
+        if let Some((state, _)) = self.find_stream(stream) {
+            state.is_sending = false;
+        }
+        self.close_cleanly(stream, None, AbortReason::Service(0).into());
+    }
+
     /// Aborts `stream` and drops its backlog. The client sees a TCP reset, or the QUIC error `code`.
     pub fn reset(&mut self, stream: StreamId, code: u64) {
         self.assert_active();

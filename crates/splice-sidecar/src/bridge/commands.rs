@@ -108,10 +108,10 @@ pub(super) fn apply_command(
         }
         Command::Finish => context.finish(stream),
         Command::Close => context.close(stream),
-        Command::CloseWebSocket => {
-            let code = payload.try_get_u16_le()?;
-            context.close_websocket(stream, code, from_utf8(payload)?);
-        }
+        Command::CloseWebSocket => match payload.try_get_u16_le()? {
+            0 => context.terminate_websocket(stream),
+            code => context.close_websocket(stream, code, from_utf8(payload)?),
+        },
         Command::Reset => context.reset(stream, payload.try_get_u64_le()?),
         Command::PauseReading => quotas.set_paused(context, stream, true),
         Command::ResumeReading => quotas.set_paused(context, stream, false),

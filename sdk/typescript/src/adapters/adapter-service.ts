@@ -26,14 +26,12 @@ import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
+import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import { snapshotTimers } from "./work/timers.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
 const SNAPSHOT_VERSION = 2;
 const DEFAULT_CALLBACK_TIMEOUT_MS = 500;
-/** How long the target waits for connection listeners while it can refuse the move, and after that. */
-const RESTORE_TIMEOUT_MS = 400;
-const RECOVERY_TIMEOUT_MS = 5000;
 const FINISH_TIMEOUT_MS = 5000;
 /** The frameworks have no limit. This one keeps a client from taking the whole memory budget. */
 export const BACKLOG_LIMIT_BYTES = 64 << 20;
@@ -85,11 +83,13 @@ export abstract class AdapterService<Connections> implements Service {
   #callbackTimeoutMs: number;
   #initialKeys: string[];
   #isForced = false;
-  /** The connections whose part had a value that cannot move. */
+  /** The parts that had a value that cannot move. */
   #uncopiedKeys = new Set<number>();
-  /** A recovery whose connection listeners have outlasted the restore. */
-  #lateRecovery?: Recovery;
-  /** The functions that end the operations of `#findUnmovableValues`. */
+  /** Why a forced move omits each value of the application's state that it does. */
+  #omissions: string[] = [];
+  /** Defined on a target from its restore until its activation. */
+  #recovery?: Recovery;
+  /** The functions that end the operations of `#findUnmovableValues` and `#checkSubscribers`. */
   #unmovableValues: (() => void)[] = [];
 
   constructor(
@@ -152,15 +152,18 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   snapshotPart(key: number): Buffer | string | undefined {
-    if (key >= FIRST_APPLICATION_KEY) return this.#parts?.snapshotPart(key);
+    const isApplicationPart = key >= FIRST_APPLICATION_KEY;
     try {
+      if (isApplicationPart) return this.#parts?.snapshotPart(key);
       // Besides the early failure, this has V8 compile the code of the snapshot ahead of the pause.
       for (const [, value] of this.listConnectionValues(key)) checkValue(value);
       return this.snapshotConnectionPart(key);
     } catch (error) {
-      // The drain refuses the move for this connection, or the pause closes it.
-      if (!(error instanceof MoveRefusedError) || !this.context.isActive) throw error;
-      this.#uncopiedKeys.add(key);
+      if (!(error instanceof MoveRefusedError)) throw error;
+      // The drain refuses the move for this part, or a forced pause does without it.
+      if (this.context.isActive) this.#uncopiedKeys.add(key);
+      else if (this.#isForced && isApplicationPart) this.#omissions.push(error.message);
+      else throw error;
     }
   }
 
@@ -175,6 +178,11 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   handleDrain(move: MoveInfo): Promise<void> {
+    for (const key of this.#uncopiedKeys) {
+      // It throws if the part still cannot move.
+      if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
+    }
+    this.#checkSubscribers();
     this.#requests.suspendRequests();
     this.#findUnmovableValues(this.#uncopiedKeys);
     return this.#gate.drainWork(move);
@@ -194,10 +202,12 @@ export abstract class AdapterService<Connections> implements Service {
   async snapshot(): Promise<Buffer> {
     const timers = snapshotTimers(this.work.listTimers());
     const { state = {}, snapshot } = this.options;
+    const hookValue: [unknown] | undefined = snapshot && [await snapshot.call(this.options)];
     return serializeValue({
       version: SNAPSHOT_VERSION,
-      hookValue: snapshot && [await snapshot.call(this.options)],
-      state,
+      ...this.#omitUnmovableValues({ hookValue }),
+      state: this.#omitUnmovableValues(state),
+      omissions: this.#omissions,
       deletedKeys: this.#initialKeys.filter((key) => !Object.hasOwn(state, key)),
       restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
@@ -225,17 +235,16 @@ export abstract class AdapterService<Connections> implements Service {
     const recovery = new Recovery(this.work, snapshot);
     const callListeners = await this.restoreConnections(snapshot.connections, recovery);
     for (const record of snapshot.windows ?? []) this.getWindow(record[0])?.restoreWindow(record);
-    if (restore) await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
-    callListeners();
-    if (await recovery.waitForListeners(RESTORE_TIMEOUT_MS)) recovery.verifyConnections(true);
-    else this.#lateRecovery = recovery;
+    // A source with the option `snapshot` sends no value only if that could not move.
+    if (restore && (hookValue || !this.options.snapshot || !snapshot.omissions?.length))
+      await this.work.serviceOwner.callFunction(restore, this.options, hookValue);
+    this.#recovery = recovery;
+    await recovery.restoreListeners(callListeners);
   }
 
   async handleActivate(instance: InstanceInfo): Promise<void> {
-    // Input must wait for the listeners, which may not have subscribed to it yet.
-    await this.#lateRecovery?.waitForListeners(RECOVERY_TIMEOUT_MS);
-    this.#lateRecovery?.verifyConnections(false);
-    this.#lateRecovery = undefined;
+    await this.#recovery?.finishRecovery();
+    this.#recovery = undefined;
     this.#parts?.forgetKeys();
     this.#timers.startInitialTimers();
     for (const timer of this.work.listTimers()) timer.resumeTimer();
@@ -250,6 +259,7 @@ export abstract class AdapterService<Connections> implements Service {
     this.#gate.endPause();
     this.#parts?.forgetKeys();
     this.#uncopiedKeys.clear();
+    this.#omissions = [];
     for (const endOperation of this.#unmovableValues.splice(0)) endOperation();
     for (const timer of this.work.listTimers()) timer.resumeTimer();
     this.#requests.resumeRequests();
@@ -306,6 +316,26 @@ export abstract class AdapterService<Connections> implements Service {
         .catch((error) => console.error("finishService failed:", error))
         .finally(endOperation);
     };
+  }
+
+  #checkSubscribers(): void {
+    const address = findUndeclaredSubscriber();
+    if (!address) return;
+    const description = `the Redis subscription to ${address} without createRedisSubscription`;
+    this.#unmovableValues.push(
+      this.work.startOperation(this.work.serviceOwner, description, "permanent"),
+    );
+  }
+
+  /** Returns `values`, in a forced move without the properties that cannot move. */
+  #omitUnmovableValues<Values extends object>(values: Values): Partial<Values> {
+    if (!this.#isForced) return values;
+    const movableEntries = Object.entries(values).filter(([name, value]) => {
+      const problem = findProblem({ [name]: value });
+      if (problem) this.#omissions.push(problem);
+      return !problem;
+    });
+    return Object.fromEntries(movableEntries) as Partial<Values>;
   }
 
   #findUnmovableValues(keys: Iterable<number>): void {

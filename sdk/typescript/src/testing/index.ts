@@ -214,6 +214,7 @@ export class ServiceTester {
       case Command.Close:
         return this.#queueClose(client, "finished");
       case Command.CloseWebSocket:
+        if (payload.readUInt16LE() === 0) return this.#queueClose(client, "service_reset");
         client.closeCode = payload.readUInt16LE();
         return this.#queueClose(client, "finished", client.closeCode);
       case Command.Interrupt:

@@ -40,6 +40,11 @@ recordValues("a client that does not log in", await (await connectWebSocket("/lo
 recordValues(await member.request(Buffer.alloc(2e6)));
 recordValues(await member.request("leave"), await member.closed);
 
+const intruder = await connectWebSocket("/login");
+intruder.send("secret");
+recordValues("output before terminate", (await intruder.request("kick")).length);
+recordValues(await intruder.closed);
+
 const flooder = await connectWebSocket("/onmessage");
 flooder.send(Buffer.alloc(4e6));
 recordValues("a message over maxPayload", (await flooder.closed)[0]);

@@ -53,6 +53,7 @@ const routes = {
         if (data.length > 100) socket.send(`${data.length} bytes`);
         else if (`${data}` === "ping") socket.ping("probe");
         else if (`${data}` === "leave") socket.send("bye", () => socket.close());
+        else if (`${data}` === "kick") kickClient(socket);
         else socket.send(`${request.user.name} ${socket.token}`);
       });
     socket.once("message", (token) => {
@@ -82,6 +83,11 @@ setInterval(() => {
     socket.isAlive = false;
   }
 }, HEARTBEAT_INTERVAL_MS);
+
+function kickClient(socket) {
+  socket.send("kicked".repeat(5000));
+  socket.terminate();
+}
 
 function relayMessage(text) {
   for (const socket of sockets.clients) if (socket.isRelay) socket.send(text);

@@ -21,10 +21,14 @@ import {
 import { Presence } from "./redis-presence.js";
 
 const REDIS_TIMEOUT_MS = 2000;
+/** The adapter's requests that change nothing: SOCKETS, ALL_ROOMS and REMOTE_FETCH. */
+const QUERY = /^\{"uid":"[^"]*","requestId":"[^"]*","type":[015]\b/;
 
 const relays = new WeakMap<InternalServer, RedisRelay>();
 /** The adapters that were constructed without subscribing, until a relay takes them. */
 const unsubscribedAdapters = new Map<InternalRedisAdapter, RedisClient>();
+/** The client behind each proxy that defers publications. */
+const publishers = new WeakMap<RedisClient, RedisClient>();
 /** A target that subscribed at its start would answer its peers as a server without clients. */
 let isStarting = process.env.SPLICE_SIDECAR_SOCKET !== undefined;
 let isIntercepting = false;
@@ -53,6 +57,8 @@ export class RedisRelay {
   #prefix: string;
   #confirmations: Promise<unknown>;
   #sourceClientId?: string;
+  /** What a target's listeners have published before its activation. An aborted move drops it. */
+  #deferredPublications?: (() => Promise<unknown>)[];
 
   /** Returns undefined unless `io` uses the Redis adapter on a single Redis server. */
   static attachServer(
@@ -123,6 +129,7 @@ export class RedisRelay {
         client.on("error", adapter.friendlyErrorHandler);
     }
     this.#adapters.set(name, adapter);
+    if (this.#deferredPublications) this.#deferPublications(adapter);
     this.#presence.addChannel(adapter.requestChannel);
     adapter.close = () => {
       this.#adapters.delete(name);
@@ -144,10 +151,16 @@ export class RedisRelay {
   restoreRelay(clientId?: string): void {
     // An id is valid only as long as the target's connection to the same run of Redis is.
     if (this.#presence.clientId) this.#sourceClientId = clientId;
+    this.#deferredPublications = [];
+    for (const adapter of this.#adapters.values()) this.#deferPublications(adapter);
   }
 
   activateRelay(): void {
     this.#presence.activatePresence(this.#sourceClientId);
+    for (const adapter of this.#adapters.values())
+      adapter.pubClient = publishers.get(adapter.pubClient) ?? adapter.pubClient;
+    for (const publish of this.#deferredPublications ?? []) publish().catch(logPublicationError);
+    this.#deferredPublications = undefined;
   }
 
   async stopRelay(hasMoved: boolean): Promise<void> {
@@ -156,6 +169,23 @@ export class RedisRelay {
       waitWithTimeout(publications, REDIS_TIMEOUT_MS),
       this.#presence.stopPresence(hasMoved),
     ]);
+  }
+
+  /** A connection listener may await a query, so that is sent at once. */
+  #deferPublications(adapter: InternalRedisAdapter): void {
+    const client = adapter.pubClient;
+    const publish = async (channel: string, message: string) => {
+      const isQuery = typeof message === "string" && QUERY.test(message);
+      if (isQuery || !this.#deferredPublications) return client.publish(channel, message);
+      this.#deferredPublications.push(() => client.publish(channel, message));
+    };
+    adapter.pubClient = new Proxy(client, {
+      get(_, name) {
+        const value = name === "publish" ? publish : Reflect.get(client, name);
+        return typeof value === "function" && name !== "constructor" ? value.bind(client) : value;
+      },
+    });
+    publishers.set(adapter.pubClient, client);
   }
 
   /** An adapter on another Redis subscribes by itself, and then refuses moves. */
@@ -188,6 +218,10 @@ export class RedisRelay {
       this.work.callListener(listener, adapter, channel, values, this.work.serviceOwner);
     }
   }
+}
+
+function logPublicationError(error: unknown): void {
+  console.error("a publication to Redis has failed:", error);
 }
 
 function isRedisAdapter(adapter: InternalAdapter): adapter is InternalRedisAdapter {

@@ -6,6 +6,7 @@ import { isPending } from "../../awaiting.js";
 import { BLOCKING_AGE_MS } from "../../holds.js";
 import type { InstanceState } from "../../state.js";
 import { NATIVE_KEY } from "./function-key.js";
+import { listPendingIo } from "./io.js";
 import type { Listener } from "./listeners.js";
 import { OWNER, Owner } from "./owner.js";
 import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
@@ -41,6 +42,8 @@ export class PendingWork {
   readonly serviceOwner = this.#createOwner(SERVICE_KEY);
   /** Owns what `handleActivate` starts, which the target starts again. */
   readonly backgroundOwner = this.#createOwner("background");
+  /** On a target until its activation, takes a listener's error instead of closing its connection. */
+  handleRecoveryError?: (owner: Owner, error: unknown) => void;
   /** Oldest first. */
   #operations = new Set<Operation>();
   /** Whether some of the application's promises stay pending, as the loser of a race does. */
@@ -120,7 +123,7 @@ export class PendingWork {
   /** Returns the operations that a move now would lose. */
   listOperations(): Operation[] {
     const abandonmentTime = performance.now() - ABANDONED_CALLBACK_MS;
-    return [...this.#operations].filter((operation) => {
+    return [...this.#operations, ...listPendingIo(this)].filter((operation) => {
       const { owner, kind, startTime } = operation;
       // The target's connection listener starts the same loop.
       const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
@@ -225,5 +228,7 @@ export function describeOperation({ description, owner }: Operation): string {
 
 function handleListenerError(name: string, error: unknown, owner: Owner): void {
   console.error("a listener of the event %j failed:", name, error);
-  if (!(error instanceof AcknowledgementError)) owner.connection.terminate();
+  if (error instanceof AcknowledgementError) return;
+  if (owner.work.handleRecoveryError) owner.work.handleRecoveryError(owner, error);
+  else owner.connection.terminate();
 }

@@ -18,7 +18,13 @@ export interface RecoveryRecord {
   programKey?: number;
   isForced?: boolean;
   timers?: TimerRecord[];
+  /** Why a forced move has omitted values of the application's state. */
+  omissions?: string[];
 }
+
+/** How long the target waits for connection listeners while it can refuse the move, and after that. */
+const RESTORE_TIMEOUT_MS = 400;
+const RECOVERY_TIMEOUT_MS = 5000;
 
 const rehearsalEmitter = new EventEmitter().on("connection", () => {});
 
@@ -33,6 +39,7 @@ export class Recovery {
   #owners: Owner[] = [];
   #failures: [connection: Connection | undefined, cause: string, isTransient?: boolean][] = [];
   #isNewRevision: boolean;
+  #isVerified = false;
 
   constructor(
     private readonly work: PendingWork,
@@ -49,8 +56,37 @@ export class Recovery {
     this.#failures.push([connection, `${connection.description} ${problem}`]);
   }
 
+  /** Runs the connection listeners, and refuses an unforced move if a connection is not exact. */
+  async restoreListeners(callListeners: () => void): Promise<void> {
+    this.work.handleRecoveryError = ({ connection }, error) =>
+      this.addFailure(connection, `has a listener that fails on the target: ${error}`);
+    callListeners();
+    if (await this.#waitForListeners(RESTORE_TIMEOUT_MS)) this.#verifyConnections();
+    if (this.record.isForced || this.#failures.length === 0) return;
+    const [, cause, isTransient] = this.#failures.find((it) => !it[2]) ?? this.#failures[0];
+    throw isTransient ? new Error(cause) : new MoveRefusedError(cause);
+  }
+
+  /** Closes the connections that are not exact. Close listeners must not run before the activation. */
+  async finishRecovery(): Promise<void> {
+    if (!this.#isVerified) {
+      // Input must wait for the listeners, which may not have subscribed to it yet.
+      await this.#waitForListeners(RECOVERY_TIMEOUT_MS);
+      this.#verifyConnections();
+    }
+    this.work.handleRecoveryError = undefined;
+    for (const [connection, cause] of this.#failures) {
+      console.warn(`a move ${connection ? "closes a connection" : "loses work"}: ${cause}`);
+      connection?.interrupt();
+    }
+    const { omissions = [] } = this.record;
+    if (omissions.length === 0) return;
+    console.warn(`a forced move loses state and closes all connections: ${omissions.join("; ")}`);
+    for (const { connection } of this.#owners) connection.interrupt();
+  }
+
   /** Returns whether all connection listeners have finished within `timeoutMs`. */
-  async waitForListeners(timeoutMs: number): Promise<boolean> {
+  async #waitForListeners(timeoutMs: number): Promise<boolean> {
     const findWork = () => {
       // A handler that a router calls has no promise that the adapter could await.
       const isIncomplete = (owner: Owner) => this.#findMissingListener(owner) !== undefined;
@@ -63,8 +99,8 @@ export class Recovery {
     return this.#listUnfinishedOwners().length === 0;
   }
 
-  /** If a connection is not exact, refuses the move if it `canRefuse`, and otherwise closes it. */
-  verifyConnections(canRefuse: boolean): void {
+  #verifyConnections(): void {
+    this.#isVerified = true;
     for (const { connection } of this.#listUnfinishedOwners()) {
       this.addFailure(connection, "has a connection listener that has not finished");
     }
@@ -78,14 +114,6 @@ export class Recovery {
       );
     }
     this.#verifyTimers();
-    if (canRefuse && !this.record.isForced && this.#failures.length > 0) {
-      const [, cause, isTransient] = this.#failures.find((it) => !it[2]) ?? this.#failures[0];
-      throw isTransient ? new Error(cause) : new MoveRefusedError(cause);
-    }
-    for (const [connection, cause] of this.#failures) {
-      console.warn(`a move ${connection ? "closes a connection" : "loses work"}: ${cause}`);
-      connection?.interrupt();
-    }
   }
 
   #verifyTimers(): void {
@@ -99,7 +127,7 @@ export class Recovery {
       this.#owners.map(({ connection }) => [connection.key, connection]),
     );
     for (const [ownerKey, , remainingMs, location] of missingTimers) {
-      const cause = `the timer from ${location} is pending, and the target does not start it again; clear it, unref it or use the option timers`;
+      const cause = `the timer from ${location} is pending, and the target does not start it again; clear it, start it in the option restore, or use the option timers`;
       this.#failures.push([connections.get(ownerKey), cause, remainingMs < BLOCKING_AGE_MS]);
     }
   }

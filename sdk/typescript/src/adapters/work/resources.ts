@@ -4,7 +4,9 @@ import { createHook, executionAsyncResource } from "node:async_hooks";
 import { fileURLToPath } from "node:url";
 
 import { getFunctionKey } from "./function-key.js";
+import { finishIo, trackIo } from "./io.js";
 import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
+import { observeSubscribers } from "./subscribers.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
 
 const LIBRARY_URL = new URL("../..", import.meta.url).href;
@@ -12,7 +14,9 @@ const LIBRARY_DIRECTORY = fileURLToPath(LIBRARY_URL);
 const TIMER_INTERNALS = /^node:(internal\/)?(async_hooks|timers)/;
 const PROMISE_INTERNALS = /^node:internal\/(async_hooks|promise_hooks|util)$/;
 const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
-const MAX_FRAME_COUNT = 10;
+/** These packages delay a call of the application's function. */
+const DELAYING_CALLER = /debounce|throttle/i;
+const MAX_FRAME_COUNT = 12;
 const MIN_PURGE_COUNT = 1024;
 
 /** By asynchronous id, oldest first. */
@@ -20,14 +24,21 @@ export const pendingPromises = new Map<number, { owner: Owner; startTime: number
 const timers = new Map<InternalTimeout, TrackedTimer>();
 let nextPurgeCount = MIN_PURGE_COUNT;
 
-const hook = createHook({ init: handleResource, promiseResolve: handleResolution });
+const hook = createHook({
+  init: handleResource,
+  before: finishIo,
+  promiseResolve: handleResolution,
+});
 
 export function observeResources(): void {
   hook.enable();
 }
 
 // A module that imports an adapter starts its own intervals before it calls the adapter.
-if (process.env.SPLICE_SIDECAR_SOCKET) observeResources();
+if (process.env.SPLICE_SIDECAR_SOCKET) {
+  observeResources();
+  observeSubscribers();
+}
 
 /** Returns the timers that have not fired or been cleared. */
 export function listPendingTimers(): Iterable<TrackedTimer> {
@@ -41,7 +52,8 @@ function handleResource(id: number, type: string, _: number, resource: Owned): v
   if (type === "Timeout") trackTimer(resource as InternalTimeout, owner);
   if (!owner) return;
   resource[OWNER] = owner;
-  if (type !== "PROMISE" || owner === owner.work.backgroundOwner) return;
+  if (owner === owner.work.backgroundOwner) return;
+  if (type !== "PROMISE") return void trackIo(id, type, resource, owner, isCalledByApplication);
   pendingPromises.set(id, { owner, startTime: performance.now() });
   if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput()) {
     owner.inputPromiseId = id;
@@ -61,24 +73,39 @@ function handleResolution(id: number): void {
 
 /** Returns whether the promise that is being created is that of an iterator's `next`. */
 function isAwaitingInput(): boolean {
-  const caller = findCaller(PROMISE_INTERNALS);
+  const [caller] = listCallers(PROMISE_INTERNALS);
   return (
     ITERATOR_MODULES.includes(caller?.getFileName() ?? "") &&
     /^(next|createAsyncIterator)$/.test(caller?.getFunctionName() ?? "")
   );
 }
 
+function isCalledByApplication(): boolean {
+  return (
+    listCallers(/^node:/)[0]
+      ?.getFileName()
+      ?.includes("/node_modules/") === false
+  );
+}
+
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   if (!owner && timer._repeat === null) return;
-  const caller = findCaller(TIMER_INTERNALS);
+  const callers = listCallers(TIMER_INTERNALS);
+  const [caller] = callers;
   const file = caller?.getFileName() ?? "node:";
   if (["node:", LIBRARY_URL, LIBRARY_DIRECTORY].some((prefix) => file.startsWith(prefix))) return;
   const isApplication = !file.includes("/node_modules/");
   if (!owner && !isApplication) return;
   const key = getFunctionKey(timer._onTimeout);
-  const isRepeating =
-    timer._repeat !== null || timers.get(executionAsyncResource() as InternalTimeout)?.key === key;
-  const location = isApplication ? `${file.split("/").at(-1)}:${caller?.getLineNumber()}` : "";
+  const previous = timers.get(executionAsyncResource() as InternalTimeout);
+  const isRestart = previous?.key === key;
+  const isDelayedCall =
+    !isApplication &&
+    timer._repeat === null &&
+    (isRestart ? previous.location !== "" : callers.slice(0, 3).some(isDelayingCaller));
+  const isRepeating = timer._repeat !== null || (isRestart && !isDelayedCall);
+  const location =
+    isApplication || isDelayedCall ? `${file.split("/").at(-1)}:${caller?.getLineNumber()}` : "";
   timers.set(timer, new TrackedTimer(timer, key, location, isRepeating, owner));
   if (timers.size > nextPurgeCount) listPendingTimers();
   if (!owner || owner.hasInput || owner.setupTimerKeys?.has(key)) return;
@@ -86,8 +113,13 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   owner.connection.markDirty?.();
 }
 
-/** Returns the first frame below the hook whose file does not match `internals`. */
-function findCaller(internals: RegExp): NodeJS.CallSite | undefined {
+function isDelayingCaller(caller: NodeJS.CallSite): boolean {
+  const packagePath = caller.getFileName()?.split("/node_modules/").slice(1).at(-1);
+  return DELAYING_CALLER.test(packagePath ? `${packagePath} ${caller.getFunctionName()}` : "");
+}
+
+/** Returns the frames below the hook whose file does not match `internals`. */
+function listCallers(internals: RegExp): NodeJS.CallSite[] {
   const { prepareStackTrace, stackTraceLimit } = Error;
   const holder: { stack?: NodeJS.CallSite[] } = {};
   Error.prepareStackTrace = (_, frames) => frames;
@@ -95,7 +127,7 @@ function findCaller(internals: RegExp): NodeJS.CallSite | undefined {
   Error.captureStackTrace(holder, handleResource);
   const frames = holder.stack;
   Object.assign(Error, { prepareStackTrace, stackTraceLimit });
-  return frames?.find((frame) => {
+  return (frames ?? []).filter((frame) => {
     const file = frame.getFileName();
     return file && !internals.test(file);
   });

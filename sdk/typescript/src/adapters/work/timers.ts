@@ -35,18 +35,18 @@ export class TrackedTimer {
   constructor(
     readonly timer: InternalTimeout,
     readonly key: number,
-    /** The file and line that has started it, or empty for one in `node_modules`. */
+    /** The file and line that has started it, or empty for a package's own timer. */
     readonly location: string,
     /** Whether it is an interval, or was started by its own callback. */
     readonly isRepeating: boolean,
     readonly owner?: Owner,
   ) {}
 
-  /** A package's timer is mostly a timeout or housekeeping, and `unref` says that it may not fire. */
+  /** A package's timer is mostly housekeeping. A promise's timer with `unref` is mostly a timeout. */
   get isRequired(): boolean {
     const { owner, location, timer } = this;
     if (!owner || owner === owner.work.backgroundOwner || owner.isRestartable) return false;
-    return location !== "" && timer.hasRef();
+    return location !== "" && (timer.hasRef() || this.key !== NATIVE_KEY);
   }
 
   getRemainingMs(now: number): number {

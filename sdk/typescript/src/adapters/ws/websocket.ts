@@ -23,6 +23,7 @@ type Callback = (error?: Error) => void;
 type SendOptions = { binary?: boolean; fin?: boolean };
 
 const NO_STATUS_CODE = 1005;
+const NO_FRAME_CODE = 0;
 const MAX_REASON_BYTES = 123;
 /** The servers of these protocols keep each connection's subscriptions in closures. */
 const UNMOVABLE_PROTOCOLS = ["graphql-transport-ws", "graphql-ws"];
@@ -134,7 +135,16 @@ export class MovableWebSocket extends BaseWebSocket {
     this._readyState = WebSocket.CLOSING;
   }
 
+  /** Output within the window still arrives, as it would from a kernel's socket buffer. */
   terminate(): void {
+    if (this._readyState !== WebSocket.OPEN || this.bufferedAmount > 0) this._reset();
+    else {
+      this._markDirty().closeWebSocketUnchecked(this._connection.stream, NO_FRAME_CODE, "");
+      this._readyState = WebSocket.CLOSING;
+    }
+  }
+
+  _reset(): void {
     if (this._readyState === WebSocket.CLOSED) return;
     this._markDirty().reset(this._connection.stream);
     this._readyState = WebSocket.CLOSING;
@@ -301,7 +311,7 @@ class WebSocketConnection implements Connection, ListenerSet {
   }
 
   terminate(): void {
-    this.socket.terminate();
+    this.socket._reset();
   }
 
   /** The close listeners run here, where the closures of the unfinished work are. */

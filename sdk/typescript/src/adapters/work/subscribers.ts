@@ -1,0 +1,45 @@
+/** Finds the Redis subscriptions that have no cut, from the commands that any client writes. */
+
+import { Socket } from "node:net";
+
+import { MARKER_CHANNEL_PREFIX } from "../../subscription.js";
+
+/** The package `redis` writes the name of the command by itself. */
+const SUBSCRIBE_COMMAND = /^(\*\d+\r\n\$\d+\r\n)?[ps]?subscribe(\r\n|$)/i;
+/** Only the connection that counts as a Socket.IO server sends this before it subscribes. */
+const KILL_COMMAND = /^\*4\r\n\$6\r\nclient\r\n\$4\r\nkill\r\n/i;
+const HEAD_BYTES = 32;
+const COMMAND_NAME_BYTES = "psubscribe".length;
+const ARRAY_TAG = "*".charCodeAt(0);
+
+const subscribers = new Set<Socket>();
+const declaredSockets = new WeakSet<Socket>();
+
+export function observeSubscribers(): void {
+  const { write } = Socket.prototype;
+  Socket.prototype.write = function (this: Socket, ...values: unknown[]) {
+    const [chunk] = values;
+    if (typeof chunk === "string" || Buffer.isBuffer(chunk)) inspectCommand(this, chunk);
+    return Reflect.apply(write, this, values);
+  };
+}
+
+/** Call it during a move, when each `Subscription` has subscribed to its marker channel. */
+export function findUndeclaredSubscriber(): string | undefined {
+  const [socket] = subscribers;
+  return socket && `${socket.remoteAddress}:${socket.remotePort}`;
+}
+
+function inspectCommand(socket: Socket, chunk: string | Buffer): void {
+  if (!subscribers.has(socket)) {
+    const firstByte = typeof chunk === "string" ? chunk.charCodeAt(0) : chunk[0];
+    if (firstByte !== ARRAY_TAG && chunk.length > COMMAND_NAME_BYTES) return;
+    const head = `${chunk.slice(0, HEAD_BYTES)}`;
+    if (KILL_COMMAND.test(head)) declaredSockets.add(socket);
+    if (!SUBSCRIBE_COMMAND.test(head) || declaredSockets.has(socket) || !socket.remotePort) return;
+    subscribers.add(socket.once("close", () => subscribers.delete(socket)));
+  }
+  if (!chunk.includes(MARKER_CHANNEL_PREFIX)) return;
+  subscribers.delete(socket);
+  declaredSockets.add(socket);
+}
