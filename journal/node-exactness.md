@@ -14,7 +14,7 @@ connection listener again reproduces a connection, and never checked.
 |---|---|
 | The source refuses if a listener was added after the setup | It refuses correct programs too, which add that listener again when they see `recovered`. |
 | The target checks after its activation | Too late to refuse. It can only close. Kept for connection listeners that take over 400 ms. |
-| **The target runs the connection listeners in its restore, and compares** | Chosen. Their output is deferred until the activation. A listener with an unguarded outside effect now has it in an aborted move too. |
+| **The target runs the connection listeners in its restore, and compares** | Chosen. Their output is deferred until the activation. So are their publications through the Redis adapter, and the close listeners of a forced move. Their own calls to a database happen in an aborted move too. |
 
 A listener or timer is identified by its event and a hash of its source text. Counts alone miss the common
 login: `once("message")` replaced by `on("message")` leaves one listener. The same comparison removes what had
@@ -35,9 +35,19 @@ test kit's second instance matters.
 - A promise may never settle, as the loser of a race. So an unreturned one is awaited for 5 s, and then ignored.
   Once a program has had such a promise, young ones no longer abort a move either. Both are limits, not proofs.
 - A timer from `node_modules` is mostly a pool's idle timeout, and would refuse every move of a busy server. It is
-  matched if possible, and otherwise dropped. A package's debounced save is thus lost.
+  matched if possible, and otherwise dropped. The exception is a caller named `debounce` or `throttle`, which delays the application's own call.
 - A `for await` loop always has a pending promise. By age alone, each move would pause for 500 ms. The call site of
   the promise tells the iterator's `next` from the loop's body, and is captured only on sockets with such a loop.
+
+A review found more work that vanished:
+
+| work | options | choice |
+|---|---|---|
+| A promise older than 5 s, and I/O with only a callback | A collection before the pause would separate dead promises from live ones, but a race with a long-lived promise stays reachable. A stack trace for each promise costs too much. Neither was built. | The I/O itself counts: `fetch`, `http`, child processes, files, DNS and key derivation. A query on a pooled connection has no resource of its own, and remains invisible. |
+| A timer with `unref` | It was the way to declare a timer dispensable. On a listening server it fires like any other. | It counts, unless it only resolves a promise. |
+| A plain Redis subscription | Its messages look like a database's answers. | The `SUBSCRIBE` command is recognized as any client writes it, and a connection without a marker channel refuses the move. |
+| A module's `setTimeout` | Clearing one that has fired on the source would skip a process's own initialization. | It waits for the activation and keeps its deadline. One that has fired runs again. |
+| State that cannot move, in a forced move | Refusing kept the host from being evacuated. | That property, part or hook value is omitted, and all clients get status 1012. |
 
 ## Acknowledgements
 
@@ -75,8 +85,11 @@ binary, on a shared 32-core machine at load averages of 45 to 150. The figures a
 The rate target of 0.9 holds. The pause misses its target of 25 ms, and has doubled for `ws`. In five `ws` moves, the
 snapshot took 7 to 15 ms, registering the sockets 4 to 8, their connection listeners 10 to 36, and the comparison 5 to 11.
 All of it is code that runs for the first time in its process, and the listeners no longer overlap with the gateways' resume.
-Rehearsing `on` and the comparison with empty listeners, ahead of the pause, showed no gain above the noise. The next step
-is a profile on an idle machine.
+Rehearsing `on` and the comparison with empty listeners, ahead of the pause, showed no gain above the noise.
+
+A profile of one process with 2,000 sockets and no cluster (load 46, three alternating runs) found no single cause. The restore and
+activation took 23, 55 and 20 ms, against 9, 12 and 15 in 0.2.0, and the snapshot 34, 22 and 24 against 17, 10 and 49. With preemptions
+removed, no function has over 3 ms: the comparison has about 5 ms in all, the observed `on` 3, and registering the sockets 4.
 
 ## Mistakes
 
@@ -88,4 +101,5 @@ is a profile on an idle machine.
 - Counting listeners did not show that a `handleUpgrade` callback had put its socket in a module's set. Now anything but a plain
   `emit` replays the upgrade.
 - Two minor collections on the target before the pause gained nothing: 19 to 30 ms of CPU time in the restore, against 21 to 34.
-- Output before `terminate` arrived in a test, but a reset does not promise it. That difference from `ws` remains.
+- Output before `terminate` arrived in a test, but a reset does not promise it. It now ends the stream after its
+  output with no Close frame, and resets it only if output waits beyond the window.

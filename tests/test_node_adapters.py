@@ -90,6 +90,12 @@ def test_redis_sees_only_completed_moves_and_an_undeclared_feed_refuses(
         cluster.run_command("service", "delete", program.name)
 
 
+def test_timeout_of_a_module_does_not_run_on_the_initial_state(cluster: Cluster) -> None:
+    with connect(f"ws://{create_service(cluster, 'ticking', 'ws')}", proxy=None) as client:
+        cluster.run_command("move", "ticking")
+        assert send_command(client, "ticks") == "0 ticks before the activation"
+
+
 def test_websocket_gets_its_output_before_the_finish(cluster: Cluster) -> None:
     with connect(f"ws://{create_service(cluster, 'match', 'ws')}", proxy=None) as client:
         client.send("finish")

@@ -17,7 +17,16 @@ const options = {
   },
 };
 
+let inactiveTickCount = 0;
+(function runTick() {
+  setTimeout(() => {
+    if (!context) inactiveTickCount++;
+    runTick();
+  }, 1);
+})();
+
 function handleCommand(command, send) {
+  if (command === "ticks") return send(`${inactiveTickCount} ticks before the activation`);
   if (command === "block") return new Promise(() => send("blocking"));
   if (command === "store") state.url = new URL("ws://unmovable");
   send(`count ${++state.count}`);

@@ -404,3 +404,18 @@ test("a forced move runs no close listener before the target's activation", asyn
   await tester.moveService({ isForced: true });
   assert.deepEqual(activities, [true]);
 });
+
+test("two timers with one text keep their own deadlines in any order", async () => {
+  const tester = await listenWith((socket) => {
+    const delaysMs = isRecovered(socket) ? [600_000, 300] : [300, 600_000];
+    for (const delayMs of delaysMs) {
+      const timer = setInterval(() => {
+        clearInterval(timer);
+        socket.send(delayMs);
+      }, delayMs);
+    }
+  });
+  const client = await sendMessages(tester);
+  while (client.messages.length === 0) await sleep(50).then(() => tester.moveService());
+  assert.equal(client.messages[0], "300");
+});

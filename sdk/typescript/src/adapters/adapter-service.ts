@@ -27,7 +27,7 @@ import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
-import { snapshotTimers } from "./work/timers.js";
+import { getLoopTime, snapshotTimers } from "./work/timers.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
 const SNAPSHOT_VERSION = 2;
@@ -123,8 +123,9 @@ export abstract class AdapterService<Connections> implements Service {
     if (this.#parts) this.#parts.context = context;
     this.#timers = (options.timers ?? new Timers({})) as Timers<Record<string, never>>;
     this.#timers.attachContext(context);
-    // A module's interval must not run on the target's initial state.
-    this.work.suspendIntervals();
+    // A module's timer must not run on the target's initial state.
+    const now = getLoopTime();
+    for (const timer of this.work.listTimers()) timer.suspendTimer(timer.getRemainingMs(now));
     context.state.callExternalHandler = (handler) => this.work.serviceOwner.callFunction(handler);
     this.#delayFinish();
     // A client of the server's own port could not move.
@@ -174,7 +175,8 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   findMoveBlocker(): string | undefined {
-    return this.#gate.findBlocker();
+    const subscriber = this.context.state.subscriptions.size === 0 && findUndeclaredSubscriber();
+    return this.#gate.findBlocker() ?? (subscriber ? `${subscriber} cannot move` : undefined);
   }
 
   handleDrain(move: MoveInfo): Promise<void> {
@@ -319,9 +321,8 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   #checkSubscribers(): void {
-    const address = findUndeclaredSubscriber();
-    if (!address) return;
-    const description = `the Redis subscription to ${address} without createRedisSubscription`;
+    const description = findUndeclaredSubscriber();
+    if (!description) return;
     this.#unmovableValues.push(
       this.work.startOperation(this.work.serviceOwner, description, "permanent"),
     );

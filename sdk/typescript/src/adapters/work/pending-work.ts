@@ -148,7 +148,7 @@ export class PendingWork {
     }
   }
 
-  /** Includes the intervals that no listener has started, unless services share the process. */
+  /** Includes the timers that no listener has started, unless services share the process. */
   listTimers(): TrackedTimer[] {
     return [...listPendingTimers()].filter(({ owner }) =>
       owner ? owner.work === this : !this.state.isInTestKit,

@@ -89,7 +89,6 @@ function isCalledByApplication(): boolean {
 }
 
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
-  if (!owner && timer._repeat === null) return;
   const callers = listCallers(TIMER_INTERNALS);
   const [caller] = callers;
   const file = caller?.getFileName() ?? "node:";

@@ -8,6 +8,8 @@ import { MARKER_CHANNEL_PREFIX } from "../../subscription.js";
 const SUBSCRIBE_COMMAND = /^(\*\d+\r\n\$\d+\r\n)?[ps]?subscribe(\r\n|$)/i;
 /** Only the connection that counts as a Socket.IO server sends this before it subscribes. */
 const KILL_COMMAND = /^\*4\r\n\$6\r\nclient\r\n\$4\r\nkill\r\n/i;
+/** A `Subscription` has the marker. The others are a client's own, for Sentinel and its cache. */
+const DECLARING_CHANNELS = [MARKER_CHANNEL_PREFIX, "switch-master", "__redis__:invalidate"];
 const HEAD_BYTES = 32;
 const COMMAND_NAME_BYTES = "psubscribe".length;
 const ARRAY_TAG = "*".charCodeAt(0);
@@ -24,10 +26,11 @@ export function observeSubscribers(): void {
   };
 }
 
-/** Call it during a move, when each `Subscription` has subscribed to its marker channel. */
+/** Describes one. A `Subscription` counts too until a move has subscribed to its marker channel. */
 export function findUndeclaredSubscriber(): string | undefined {
   const [socket] = subscribers;
-  return socket && `${socket.remoteAddress}:${socket.remotePort}`;
+  if (!socket) return;
+  return `the Redis subscription to ${socket.remoteAddress}:${socket.remotePort} without createRedisSubscription`;
 }
 
 function inspectCommand(socket: Socket, chunk: string | Buffer): void {
@@ -39,7 +42,7 @@ function inspectCommand(socket: Socket, chunk: string | Buffer): void {
     if (!SUBSCRIBE_COMMAND.test(head) || declaredSockets.has(socket) || !socket.remotePort) return;
     subscribers.add(socket.once("close", () => subscribers.delete(socket)));
   }
-  if (!chunk.includes(MARKER_CHANNEL_PREFIX)) return;
+  if (!DECLARING_CHANNELS.some((channel) => chunk.includes(channel))) return;
   subscribers.delete(socket);
   declaredSockets.add(socket);
 }

@@ -24,6 +24,7 @@ export type TimerRecord = [
   key: number,
   remainingMs: number,
   location: string,
+  durationMs: number,
 ];
 
 export class TrackedTimer {
@@ -91,7 +92,13 @@ export function snapshotTimers(timers: TrackedTimer[]): TimerRecord[] {
     const remainingMs = tracked.getRemainingMs(now);
     if (tracked.location || tracked.isRepeating) tracked.suspendTimer(remainingMs);
     const location = tracked.isRequired ? tracked.location : "";
-    return [tracked.owner?.connection.key, tracked.key, remainingMs, location];
+    return [
+      tracked.owner?.connection.key,
+      tracked.key,
+      remainingMs,
+      location,
+      tracked.timer._idleTimeout,
+    ];
   });
 }
 
@@ -107,22 +114,24 @@ export function restoreTimers(
   const unmatchedTimers = new Set(timers);
   let unmatchedRecords = records;
   const matchTimers = (
-    getName: (ownerKey: unknown, key: number, isRequired: boolean) => unknown,
+    getName: (ownerKey: unknown, key: number, durationMs: number) => unknown,
   ) => {
     if (unmatchedRecords.length === 0) return;
     const candidates = new Map<unknown, TrackedTimer[]>();
     for (const timer of [...unmatchedTimers].reverse()) {
-      const name = getName(timer.owner?.connection.key, timer.key, timer.isRequired);
+      const name = getName(timer.owner?.connection.key, timer.key, timer.timer._idleTimeout);
       if (!candidates.get(name)?.push(timer)) candidates.set(name, [timer]);
     }
     candidates.delete(undefined);
-    unmatchedRecords = unmatchedRecords.filter(([ownerKey, key, remainingMs, location]) => {
-      const timer = candidates.get(getName(ownerKey, key, location !== ""))?.pop();
+    unmatchedRecords = unmatchedRecords.filter(([ownerKey, key, remainingMs, , durationMs]) => {
+      const timer = candidates.get(getName(ownerKey, key, durationMs))?.pop();
       timer?.suspendTimer(remainingMs);
       return !(timer && unmatchedTimers.delete(timer));
     });
   };
-  matchTimers((ownerKey, key) => `${ownerKey} ${key}`);
+  // Several timers may have one text, as all those that resolve a promise do.
+  matchTimers((ownerKey, key, durationMs) => `${ownerKey} ${key} ${durationMs}`);
+  matchTimers((ownerKey, key) => (key === NATIVE_KEY ? undefined : `${ownerKey} ${key}`));
   // A room's timer belongs to whichever connection came first, or to the restore hook.
   matchTimers((_, key) => (key === NATIVE_KEY ? undefined : key));
   for (const timer of unmatchedTimers) {
