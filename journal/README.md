@@ -22,7 +22,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The gateway's core](gateway-core.md)
 - [The gateway's event loop](gateway-event-loop.md)
 - [Sharing a gateway's capacity](gateway-admission.md)
+- [Reconnect waves](reconnect-waves.md)
 - [Upgrading a gateway with its connections](gateway-upgrade.md)
+- [Closing a drained gateway's clients](paced-drain.md)
 - [Choosing a service's gateways](gateway-affinity.md)
 - [Authoritative DNS](dns.md)
 - [Cheaper handshakes after a gateway crash](client-handshakes.md)
@@ -31,6 +33,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A TLS record layer whose state can be exported](tls-record-layer.md)
 - [One matcher for listen URLs](listen-matcher.md)
 - [Routing each HTTP request](http-request-routing.md)
+- [Failures of an HTTP exchange](http-failures.md)
 - [Fencing a change of a URL's owner](route-fence.md)
 - [New clients while a holder has no link](new-clients-without-a-link.md)
 - [A gateway that loses its links and its map at once](cut-without-a-map.md)
@@ -47,6 +50,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [io_uring for small messages, and epoll for everything else](io-uring.md)
 - [The cost of the TLS path](tls-path-cost.md)
 - [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
+- [One latency budget, and why capacity did not rise](latency-budget.md)
 
 ## QUIC
 
@@ -79,6 +83,8 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Takeover and restore: what counts as evidence](takeover.md)
 - [One policy for deciding that a holder is lost](loss-policy.md)
 - [Finishing a move whose source is lost](lost-source.md)
+- [The data path of replicas](replica-data-path.md)
+- [Choosing between a holder and its replica](replica-control.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)
 - [Adopting live holders after a restore](restore-adoption.md)
@@ -89,9 +95,11 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## Operations and security
 
 - [Revisions, trials and rollouts](revisions.md)
+- [Judging a build by its clients](judging-revisions.md)
 - [Applying thousands of definitions](apply.md)
 - [Reloading, and rotating the certificate authority](reload.md)
 - [One list of problems, and the stall that gateways measure](truthful-status.md)
+- [Alerts](alerts.md)
 - [Logs across moves](service-logs.md)
 - [Instances that outlive their agent](agent-supervision.md)
 - [Keeping instances apart on a host](instance-confinement.md)
@@ -110,9 +118,11 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [A sidecar instead of language bindings](sidecar.md)
 - [Backpressure through the sidecar](sidecar-backpressure.md)
 - [The lifetime of the sidecar's child](sidecar-child.md)
+- [The sidecar's CPU time for each message](sidecar-cpu-time.md)
 - [Asynchronous code in the Python and TypeScript libraries](async-libraries.md)
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)
 - [Exact moves under the Node adapters](node-exactness.md)
+- [Exact adapters: the sidecar, ASGI and Go](adapter-parity.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
 
