@@ -46,7 +46,7 @@ Each is the range and median of the longest gap that a client saw in ten moves, 
 | FastAPI | 250 to 490, 342 | 285 to 455, 336 | 296 to 963, 406; 358 to 491, 418 |
 | FastAPI with `restarts_ahead` | 17 to 52, 33 | 21 to 78, 31 | 15 to 58, 43; 16 to 85, 34 |
 
-The target of 25 ms was not met on this machine. The first column ran at normal priority and the others at
+The target of 25 ms was not met on the test machine. The first column ran at normal priority and the others at
 raised priority, so the columns do not isolate the changes. Timing the steps inside the process does:
 
 - Requests and handshakes are parts, and the target builds their sockets ahead. That was so from the start.

@@ -30,7 +30,7 @@ it to epoll. Restoring its interest makes epoll report the present state, so no 
 
 ## Result
 
-**Wrong guess:** that the prototype's 15% would carry over. On this machine the entry into the kernel is only
+**Wrong guess:** that the prototype's 15% would carry over. On the test machine the entry into the kernel is only
 0.17 µs a message, and the ring's own bookkeeping costs as much. [The measurements](tls-path-cost.md) do not
 separate the two drivers. Neither did unbatched sends, or removing the sockets from epoll. Registered files
 were not tried: the descriptor lookup is 0.2 to 0.35 µs, of which part is a cache miss that would remain.

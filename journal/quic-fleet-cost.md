@@ -94,7 +94,7 @@ global allocator in every process, so it is removed. Commit 757f57e still has it
 [delaying them](quic-cost.md) makes a lost message wait too long.
 
 **Compact keys** and a first allocation of one substream instead of four more than pay for the memory that other features added. Bulk transfers gave 2.55, 2.61 and
-2.00 Gbit/s with compact keys, and 2.06, 2.95 and 2.98 without, which this machine cannot tell apart.
+2.00 Gbit/s with compact keys, and 2.06, 2.95 and 2.98 without, which the test machine cannot tell apart.
 
 ## Not built
 
