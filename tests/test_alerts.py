@@ -93,7 +93,7 @@ def connect_clients(ip: str, port: int) -> Iterator[None]:
 
 
 def test_rules_pass_their_unit_tests() -> None:
-    command = ["promtool", "test", "rules", REPOSITORY_ROOT / "tests/prometheus_rules.yml"]
+    command = ["promtool", "test", "rules", f"{REPOSITORY_ROOT}/tests/prometheus_rules.yml"]
     subprocess.run(command, check=True)
 
 
