@@ -45,7 +45,13 @@ impl Source {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result<Self> {
-        let keys = read_service_state(|| Ok(service.list_parts()))?;
+        let skips_snapshot = context.blockers.skips_snapshot;
+        let keys = if skips_snapshot {
+            tracing::warn!(%epoch, "the forced move resets all clients and discards the state");
+            Vec::new()
+        } else {
+            read_service_state(|| Ok(service.list_parts()))?
+        };
         let uncopied_ids = context.start_table_copy();
         let duration = if context.is_move_urgent {
             Duration::ZERO
@@ -55,11 +61,13 @@ impl Source {
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
         context.record_writer.push(Kind::SizeHint, uncopied_ids.len() as u64, &[]);
         context.part_copier = Some(PartCopier::new(keys, duration, uncopied_ids.len()));
-        context.resumption = Some(Resumption::Abort(epoch));
-        service.handle_prepare(context);
+        if !skips_snapshot {
+            context.resumption = Some(Resumption::Abort(epoch));
+            service.handle_prepare(context);
+        }
         Ok(Self {
             epoch,
-            is_service_prepared: false,
+            is_service_prepared: skips_snapshot,
             base: None,
             uncopied_ids,
             backlog_round_count: 0,
@@ -147,7 +155,9 @@ impl Source {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result {
-        if service.poll_freeze(context).map_err(TransferError::Snapshot)?.is_pending() {
+        if !context.blockers.skips_snapshot
+            && service.poll_freeze(context).map_err(TransferError::Snapshot)?.is_pending()
+        {
             return Ok(());
         }
         let tunnels = context.freeze_holder(self.epoch)?;
@@ -166,7 +176,7 @@ impl Source {
                 }
             }
         }
-        if context.options.move_refusal.is_some() {
+        if context.blockers.skips_snapshot {
             writer.push(Kind::NoSnapshot, 0, &[]);
         } else {
             let snapshot = read_service_state(|| service.snapshot())?;
@@ -207,7 +217,7 @@ impl Source {
         } else if !copier.start_warm_up(&mut context.record_writer) {
             tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
             context.holder.start_pause(self.epoch, read_clock());
-            if context.options.move_refusal.is_some() {
+            if context.blockers.skips_snapshot {
                 context.abort_all(AbortReason::Takeover);
                 context.dispatch_notifications(service);
             }
