@@ -23,8 +23,13 @@ never refuses a move by it: a copy that is two seconds old would refuse moves th
 comes and goes would fill the log. The price is one needless target for each policy round.
 
 A forced move interrupts a slow client before the endpoint that waits for it. Otherwise the sender of a
-broadcast would be closed for another client's fault. A failing snapshot still fails a forced move, because
-the alternative destroys state that nothing can recompute.
+broadcast would be closed for another client's fault.
+
+A failing snapshot at first failed a forced move too, which left a host that could not be evacuated. The third attempt
+of one move with `--force` now resets the clients and starts the target empty, as for an unmodified server. The first would have
+destroyed state for a transient error. SIGTERM, a failed restore and the freeze timeout never count, since the state is intact
+then. Two causes have a smaller remedy, which comes first: a connection whose own state cannot be pickled, and the readers of
+a Redis server that denies the marker's channel, get status 1012.
 
 ## Backpressure and Pongs
 
@@ -41,7 +46,27 @@ The adapter cannot see which local variables matter. It can compare: endpoints n
 and the target refuses if one ends, waits at another `receive`, or lacks a task that the source had. Guessing on
 the source, from the position of the first `receive`, would have refused programs that keep their login in
 `websocket.state`. The comparison counts against the freeze timeout, so it gets 300 ms, and later faults close
-their connection. A counter in a local variable still resets unnoticed, except in the test kit.
+their connection.
+
+Three programs were still wrong with no error: a counter in a local variable, a loop that sleeps between a change and its
+output, and a send-only endpoint that relays a feed.
+
+| option | verdict |
+|---|---|
+| Compare every local variable | Refuses nearly every chat: the last message, and a UUID that is only a key, differ after a restart. |
+| Write the variables into the restarted frame | Needs `ctypes` before Python 3.13, and a send loop has sent its first value by then. |
+| Require `context.call` | A note in the manual does not stop a wrong result. |
+| **Liveness analysis of the bytecode, cached for each await** | Chosen. It runs on Python 3.11 to 3.14. |
+
+For an endpoint that reads, the target compares the live variables that the loop assigns, that are random, or that hold an object
+which the function created. A UUID or timestamp counts only if the loop formats it or computes with it. A send loop cannot be
+compared, so its source holds the move while a live variable has left its initial constant, while it waits in a client library, or while it
+sleeps with a change behind it and an await ahead. A loop that has held a move starts no further step in the pause, or the steps of many
+connections would always overlap. The first version refused any variable that an `async with` block assigns, because the block might
+suppress an exception.
+
+These are heuristics. They miss variables of modules, a UUID that only a helper function formats, objects that a send loop
+creates or that nest other objects, and a feed that arrives through a callback.
 
 A task factory wraps the application's own coroutines, so that they take no step while the process lacks the current
 state. Libraries' tasks are not wrapped, because a restore or a shutdown may need a connection pool's worker.
@@ -85,4 +110,6 @@ After that, at load 74, the medians were 81 and 83 ms against 66 and 60.
 - The scope announced ASGI 2.4 for HTTP, and uvicorn announces 2.3. Starlette then never noticed that the client of an
   idle event stream had left, so its blocker stayed for good.
 - A worker that slept between `Queue.get` and its output counted as idle, and a move lost its queue.
+- anyio wraps each task's coroutine, so the tasks of its task groups counted as a library's, and were neither gated nor awaited.
+- A forced move cancelled a blocking task and left its client connected. It cancelled a lifespan's task for good, even if it was then aborted.
 - A hold lasted for a whole queue of events, so a busy stream looked like one endless handler.

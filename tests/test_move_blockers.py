@@ -10,10 +10,12 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import redis
 from websockets import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
 from cluster import Cluster, wait_until
+from differential.driver import run_redis
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
 TIMEOUT_S = 60
@@ -28,8 +30,8 @@ class BlockingService:
         self.address = (cluster.gateways[0].public_ip, port)
         self.stack = stack
 
-    def connect_client(self) -> ClientConnection:
-        url = "ws://{}:{}/".format(*self.address)
+    def connect_client(self, path: str = "/") -> ClientConnection:
+        url = "ws://{}:{}{}".format(*self.address, path)
         client = connect(url, proxy=None, max_queue=1, ping_interval=None, close_timeout=0.1)
         return self.stack.enter_context(client)
 
@@ -85,6 +87,53 @@ def test_forced_move_closes_a_slow_client_and_not_its_sender(service: BlockingSe
     service.cluster.run_command("move", service.name, "--force")
     sender.recv(TIMEOUT_S)
     assert query_state(sender)["departure_count"] == 1
+
+
+def test_forced_move_closes_the_connections_that_cannot_restart(service: BlockingService) -> None:
+    idle, counter, locked = (service.connect_client() for _ in range(3))
+    counter.send("count")
+    counter.recv(TIMEOUT_S)
+    service.assert_move_refused("loses its variable `message_count`")
+    feed = service.connect_client("/feed")
+    service.assert_move_refused("waits for input from outside that cannot move")
+    ticks = service.connect_client("/ticks")
+    assert ticks.recv(TIMEOUT_S) == "1"
+    locked.send("lock connection")
+    locked.recv(TIMEOUT_S)
+    source_pid = query_state(idle)["pid"]
+    service.cluster.run_command("move", service.name, "--force")
+    for client in (counter, locked, feed, ticks):
+        with pytest.raises(ConnectionClosed, match="received 1012"):
+            client.recv(TIMEOUT_S)
+    assert query_state(idle)["pid"] != source_pid
+
+
+def test_only_the_third_forced_attempt_discards_the_state(service: BlockingService) -> None:
+    client = service.connect_client()
+    client.send("lock service")
+    source_pid = json.loads(client.recv(TIMEOUT_S))["pid"]
+    for options in ([], ["--force", "--max-attempts=2"], ["--force", "--max-attempts=1"]):
+        result = service.cluster.run_command("move", service.name, *options, check=False)
+        assert (result.returncode != 0, "cannot pickle" in result.stderr) == (True, True)
+        assert query_state(client)["pid"] == source_pid
+    service.cluster.run_command("move", service.name, "--force")
+    with pytest.raises(ConnectionClosed):
+        client.recv(TIMEOUT_S)
+    assert query_state(service.connect_client())["pid"] != source_pid
+    service.cluster.run_command("move", service.name)
+
+
+def test_forced_move_abandons_a_subscription_without_a_marker(service: BlockingService) -> None:
+    with run_redis() as url, redis.from_url(url) as broker:
+        broker.execute_command("ACL", "SETUSER", "default", "resetchannels", "&news")
+        idle, reader = service.connect_client(), service.connect_client(f"/news?url={url}")
+        assert reader.recv(TIMEOUT_S) == "subscribe"
+        assert service.cluster.run_command("move", service.name, check=False).returncode != 0
+        source_pid = query_state(idle)["pid"]
+        service.cluster.run_command("move", service.name, "--force")
+        with pytest.raises(ConnectionClosed, match="received 1012"):
+            reader.recv(TIMEOUT_S)
+        assert query_state(idle)["pid"] != source_pid
 
 
 def test_overlapping_slow_handlers_do_not_abort_a_move(service: BlockingService) -> None:

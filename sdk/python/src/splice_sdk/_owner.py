@@ -29,6 +29,9 @@ class Owner:
         # By task: the holds that end when it waits for a message of its client.
         self.input_holds: dict[asyncio.Task[Any] | None, Hold] = {}
 
+    def interrupt_client(self) -> None:
+        """Close its connection, if it has one, because a forced move abandons its work."""
+
     def start_task(self, coroutine: Coroutine[Any, Any, T]) -> asyncio.Task[T]:
         """The task never starts eagerly, and bypasses the loop's task factory."""
         variables = contextvars.copy_context()

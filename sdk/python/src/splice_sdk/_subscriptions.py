@@ -70,6 +70,8 @@ class Subscriber(ABC):
         self.has_reconnected = False
         # Set from a failure of the connection until the next one is established.
         self.is_disconnected = False
+        # The marker of the last move was denied, or has not arrived.
+        self.has_failed_cut = False
         self.subscriptions: dict[Topic, asyncio.Future[None]] = {}
 
     @abstractmethod
@@ -134,6 +136,7 @@ class Cut:
         self.message_count = 0
         self.confirmed_topics: set[Topic] = set()
         subscriber.handle_marker, subscriber.has_reconnected = self._handle_marker, False
+        subscriber.has_failed_cut = False
 
     async def wait_for_marker(self) -> None:
         async with asyncio.timeout(MARKER_TIMEOUT_S):
@@ -158,7 +161,8 @@ class Subscriptions:
         self.state = state
         # Functions that return why some input cannot be handed over now, if it cannot.
         self.blocker_checks: list[Callable[[], str | None]] = []
-        # Gets the owner of each moved subscription that the target has not repeated.
+        # Gets the owner of each moved subscription that the target has not repeated, and of
+        # each one that a forced move abandons.
         self.handle_loss: Callable[[int], None] = lambda _: None
         self._subscribers: dict[tuple[type[Subscriber], Hashable], Subscriber] = {}
         self._cuts: dict[Subscriber, Cut] = {}
@@ -204,7 +208,8 @@ class Subscriptions:
 
     def start_move(self) -> None:
         for subscriber in self._subscribers.values():
-            is_abandoned = self.state.is_move_forced and subscriber.is_disconnected
+            cannot_cut = subscriber.is_disconnected or subscriber.has_failed_cut
+            is_abandoned = self.state.is_move_forced and cannot_cut
             if subscriber.inboxes and subscriber not in self._cuts and not is_abandoned:
                 name = MARKER_PREFIX + secrets.token_hex(16).encode()
                 self._cuts[subscriber] = Cut(subscriber, name)
@@ -213,17 +218,25 @@ class Subscriptions:
 
     def end_move(self) -> None:
         for subscriber, cut in self._cuts.items():
+            reply = subscriber.subscriptions[cut.marker]
+            subscriber.has_failed_cut |= reply.done() and reply.exception() is not None
             subscriber.remove_topics(cut.inbox)
         self._cuts, self._is_cut = {}, False
 
     async def cut_input(self) -> None:
         """On the source, while input is withheld."""
         for subscriber, cut in list(self._cuts.items()):
+            subscriber.has_failed_cut = True
             await cut.is_subscribed
             await subscriber.publish_marker(cut.marker)
             await cut.wait_for_marker()
+            subscriber.has_failed_cut = False
         self._is_cut = True
         self.start_move()
+        for subscriber in self._subscribers.values() - self._cuts.keys():
+            for inbox in subscriber.list_inboxes():
+                for owner in set(inbox.owners.values()):
+                    self.handle_loss(owner)
 
     def encode_part(self) -> bytes:
         entries = []

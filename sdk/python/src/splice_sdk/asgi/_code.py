@@ -2,12 +2,13 @@
 
 import dis
 import functools
+import gc
 import os
 import sys
 import sysconfig
 import zlib
-from types import CodeType, FrameType
-from typing import NamedTuple
+from types import AsyncGeneratorType, CodeType, FrameType
+from typing import Any, NamedTuple
 
 PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
 STANDARD_DIRECTORY = sysconfig.get_path("stdlib") + os.sep
@@ -38,13 +39,40 @@ def is_application_file(path: str) -> bool:
     return not path.startswith(STANDARD_DIRECTORY)
 
 
-def list_frames(coroutine: object) -> list[FrameType]:
+def has_application_class(value: object) -> bool:
+    path = getattr(sys.modules.get(type(value).__module__), "__file__", None)
+    return bool(path and is_application_file(path))
+
+
+def find_application_code(coroutine: Any) -> CodeType | None:
+    """Return the application's function that a new task runs, also inside anyio or Starlette."""
+    code: CodeType | None = getattr(coroutine, "cr_code", None)
+    if code and code.co_qualname == "TaskHandle._run_coro":
+        return find_application_code(getattr(coroutine.cr_frame.f_locals["self"], "_coro", None))
+    if code and code.co_qualname == "run_until_first_complete.<locals>.run":
+        code = getattr(coroutine.cr_frame.f_locals["func"].func, "__code__", None)
+    return code if code and is_application_file(code.co_filename) else None
+
+
+def list_frames(awaitable: Any) -> list[FrameType]:
     """Return the frames of a suspended coroutine, innermost last."""
-    frames = []
-    while frame := getattr(coroutine, "cr_frame", None):
+    frames: list[FrameType] = []
+    while True:
+        if frame := getattr(awaitable, "cr_frame", None):
+            awaitable = awaitable.cr_await
+        elif frame := getattr(awaitable, "gi_frame", None):
+            # `Tasks.drive_coroutine` steps its coroutine, and does not delegate to it.
+            is_driver = frame.f_code.co_qualname == "Tasks.drive_coroutine"
+            awaitable = frame.f_locals["coroutine"] if is_driver else awaitable.gi_yieldfrom
+        # These two have no attribute for what they wrap.
+        elif type(awaitable).__name__ == "coroutine_wrapper":
+            return frames + list_frames(gc.get_referents(awaitable)[0])
+        elif type(awaitable).__name__ == "async_generator_asend":
+            generator: AsyncGeneratorType[Any, Any] = gc.get_referents(awaitable)[0]
+            frame, awaitable = generator.ag_frame, generator.ag_await
+        if not frame:
+            return frames
         frames.append(frame)
-        coroutine = coroutine.cr_await  # type: ignore[attr-defined]
-    return frames
 
 
 def find_position(coroutine: object) -> Position | None:

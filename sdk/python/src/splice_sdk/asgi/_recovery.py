@@ -11,6 +11,7 @@ from .._state import MoveRefusedError, logger
 from ._code import Position
 from ._host import Host
 from ._tasks import get_name
+from ._variables import Checksums, find_difference
 from ._websocket import WebSocket
 
 # Until the release, a failed check refuses the move. That time counts against the freeze timeout,
@@ -25,10 +26,12 @@ class Recovery:
         self,
         host: Host,
         positions: dict[int, Position],
+        variables: dict[int, Checksums],
         pending_work: list[tuple[str, int]],
     ) -> None:
         self._host = host
         self._positions = positions
+        self._variables = variables
         self._pending_work = pending_work
         self._unchecked = [it for it in host.websockets.values() if not it.is_closed]
 
@@ -53,7 +56,7 @@ class Recovery:
                 for name, stream in self._pending_work
                 if stream not in idle_streams and (stream or not has_activate_hook)
             ]
-            faults = self._find_missing_work(work)
+            faults = self._find_lost_variables() + self._find_missing_work(work)
         if faults:
             raise MoveRefusedError(faults[0][1])
 
@@ -65,7 +68,8 @@ class Recovery:
         await self._host.wait_until_settled(TIMEOUT_S)
 
     def close_faulty_connections(self) -> None:
-        faults = self._find_endpoint_faults() + self._find_missing_work(self._pending_work)
+        faults = self._find_endpoint_faults() + self._find_lost_variables()
+        faults += self._find_missing_work(self._pending_work)
         faults += (
             (
                 it.stream,
@@ -99,6 +103,21 @@ class Recovery:
                 )
                 faults.append((stream, cause))
         return faults
+
+    def _find_lost_variables(self) -> list[tuple[int, str]]:
+        """Call it once every endpoint has restarted, since several may share one object."""
+        variables, self._variables = self._variables, {}
+        return [
+            (
+                stream,
+                f"the endpoint of {websocket.describe()} loses its variable `{name}` if it "
+                "restarts; keep that in its state",
+            )
+            for stream, expected in variables.items()
+            if (websocket := self._host.websockets.get(stream))
+            and not websocket.is_closed
+            and (name := find_difference(expected, websocket.list_frames()))
+        ]
 
     def _find_missing_work(self, expected: list[tuple[str, int]]) -> list[tuple[int, str]]:
         """A task that connections share may have another owner here, so names are counted."""

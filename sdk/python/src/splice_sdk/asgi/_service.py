@@ -10,6 +10,7 @@ from .._blockers import DRAIN_TIMEOUT_S, list_holds, wait_for_current_holds
 from .._encoding import encode_payload
 from .._owner import OWNER
 from .._service import Service
+from .._state import logger
 from .._types import (
     CloseReason,
     Completion,
@@ -28,6 +29,7 @@ from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
 from ._lifespan import Lifespan
 from ._recovery import TIMEOUT_S, Recovery, suspend_garbage_collection
 from ._request import Request
+from ._variables import compute_checksums
 from ._websocket import WebSocket
 
 # Version 1 lacks the keys after "inputs".
@@ -106,6 +108,8 @@ class AsgiService(Service):
         return run_as(self._timer_owner, self._host.timers.run_call, key)
 
     def list_parts(self) -> Iterable[int]:
+        if self._restarts_ahead and self.context.is_move_forced:
+            self._interrupt_unpicklable()
         return [*self._websockets, *map(encode_part_key, self._hooks.list_parts())]
 
     def snapshot_part(self, key: int) -> Payload | Awaitable[Payload | None] | None:
@@ -113,7 +117,7 @@ class AsgiService(Service):
             key ^= APPLICATION_PART_BIT
             return run_as(self._transfer_owner, self._hooks.snapshot_part, key)
         websocket = self._websockets.get(key)
-        if not websocket or not websocket.is_accepted:
+        if not websocket or not websocket.is_accepted or websocket.is_interrupted:
             return None
         websocket.find_position()  # Fills its cache ahead of the pause.
         early_state = websocket.get_own_state() if self._restarts_ahead else {}
@@ -159,6 +163,7 @@ class AsgiService(Service):
         for websocket in self._websockets.values():
             websocket.window.wake_senders()
         if self.context.is_move_forced:
+            self._interrupt_unpicklable()
             await _engine_io.close_sessions()
             for websocket in list(self._websockets.values()):
                 if _engine_io.is_session_path(websocket.request["path"]):
@@ -192,6 +197,11 @@ class AsgiService(Service):
                 for it in websockets
                 if not self._restarts_ahead and (position := it.find_position())
             },
+            "variables": {
+                it.stream: checksums
+                for it in websockets
+                if it.is_reader and (checksums := compute_checksums(it.list_frames()))
+            },
             "pending_work": [it for it in host.tasks.list_pending_work() if it[1] not in ended],
             "task_names": {record.name for record in host.tasks.records.values()},
             "is_forced": self.context.is_move_forced,
@@ -215,7 +225,9 @@ class AsgiService(Service):
         if "application" in restored:
             await run_as(self._transfer_owner, self._hooks.restore, restored["application"])
         positions: dict[int, Position] = restored.get("positions", {})
-        self._recovery = Recovery(host, positions, restored.get("pending_work", []))
+        self._recovery = Recovery(
+            host, positions, restored.get("variables", {}), restored.get("pending_work", [])
+        )
         has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
         # The endpoints' output follows the activation.
         with host.instance.allow_deferred_commands():
@@ -257,6 +269,15 @@ class AsgiService(Service):
         if websocket := self._websockets.get(stream):
             websocket.interrupt_endpoint()
 
+    def _interrupt_unpicklable(self) -> None:
+        """One connection's state must not fail the snapshot of a forced move."""
+        for websocket in list(self._websockets.values()):
+            try:
+                pickle.dumps(websocket.get_own_state())
+            except Exception as error:
+                logger.warning("a forced move interrupts %s: %r", websocket.describe(), error)
+                websocket.interrupt_endpoint()
+
     def _remove_staged_websocket(self, stream: int) -> None:
         if not (websocket := self._websockets.pop(stream, None)) or not websocket.task:
             return
@@ -283,6 +304,7 @@ class AsgiService(Service):
     def _resume_application(self) -> None:
         self._holds_requests = False
         self._host.instance.set_input_withheld(False)
+        self._host.tasks.end_pause()
         self._host.tasks.set_running(True)
         for websocket in self._websockets.values():
             websocket.wake_endpoint()

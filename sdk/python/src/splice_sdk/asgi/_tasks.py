@@ -5,9 +5,8 @@ the target's code must start one of the same name. See journal/adapter-parity.md
 import asyncio
 import contextvars
 import functools
-import os
 import types
-from collections.abc import Coroutine, Generator
+from collections.abc import Callable, Coroutine, Generator
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any
@@ -15,16 +14,11 @@ from typing import Any
 from .._blockers import DRAIN_TIMEOUT_S
 from .._owner import OWNER, Owner
 from .._state import Hold, InstanceState
-from ._code import PACKAGE_DIRECTORY, is_application_file, is_inside_for_loop, list_frames
+from ._code import find_application_code, is_application_file, list_frames
+from ._waits import can_send, find_unfinished_work, is_sleeping, is_waiting_for_input
 
 # A move waits for a task until this age, which is below that of a blocker.
 MAX_AWAITED_AGE_S = DRAIN_TIMEOUT_S - 0.5
-ASYNCIO_DIRECTORY = os.path.dirname(asyncio.__file__) + os.sep
-INTERNAL_WAIT_PATHS = (
-    *(ASYNCIO_DIRECTORY + name for name in ("tasks", "queues", "locks", "taskgroups")),
-    PACKAGE_DIRECTORY,
-)
-INPUT_WAIT_NAMES = {"Queue.get", "WebSocket._receive_event", "Reader.read_response"}
 
 
 @dataclass(eq=False)
@@ -32,6 +26,12 @@ class TaskRecord:
     name: str
     owner: Owner
     parent: "asyncio.Task[Any] | None"
+    hold: Hold
+    description: str = ""
+    # False while an endpoint's own task may call `receive`, where the endpoint's hold applies.
+    is_tracked: bool = True
+    # For an endpoint: whether it has state that moves, in which a loop could keep its progress.
+    has_state: Callable[[], bool] = bool
     # Until then, a move waits for the task to end.
     deadline: float = 0
     expiry_timer: asyncio.TimerHandle | None = None
@@ -39,11 +39,16 @@ class TaskRecord:
     uses_call: bool = False
     # It has waited in `Queue.get`. Wherever else it waits, it has an item that cannot move.
     is_consumer: bool = False
+    # One of its iterations has held the move. Those of many such tasks would always overlap, so it
+    # starts no further one in the pause.
+    has_long_steps: bool = False
+    is_between_steps: bool = False
 
 
 class Tasks:
     def __init__(self, instance: InstanceState) -> None:
         self.records: dict[asyncio.Task[Any], TaskRecord] = {}
+        self.endpoint_records: dict[asyncio.Task[Any], TaskRecord] = {}
         # The tasks whose output needs no `record_sender`.
         self.known_senders: set[asyncio.Task[Any] | None] = {None}
         # Tasks with these names are expected to restart on a target, unless one has returned.
@@ -53,15 +58,22 @@ class Tasks:
         # The application's tasks take no step while this process does not have the current state.
         self.is_running = True
         self._resumed = asyncio.Event()
+        self._pause_ended = asyncio.Event()
         install_task_factory()
 
     def set_running(self, is_running: bool) -> None:
         self.is_running = is_running
         (self._resumed.set if is_running else self._resumed.clear)()
 
+    def end_pause(self) -> None:
+        self._pause_ended.set()
+        self._pause_ended.clear()
+
     async def prepare_call(self) -> None:
         """`Context.call` makes a task responsible for its own holds."""
-        if (task := asyncio.current_task()) and (record := self.records.get(task)):
+        if (task := asyncio.current_task()) and (
+            record := self.records.get(task) or self.endpoint_records.get(task)
+        ):
             record.uses_call = True
         owner = OWNER.get()
         while not (self.is_running or (owner and owner.stream) or self._instance.has_stopped):
@@ -71,7 +83,9 @@ class Tasks:
         self.known_senders.add(task)
         task.add_done_callback(self.known_senders.discard)
         if task not in self.records and (owner := OWNER.get()) and owner.stream:
-            self.records[task] = TaskRecord(get_name(task.get_coro()), owner, None)
+            self.records[task] = TaskRecord(
+                get_name(task.get_coro()), owner, None, Hold(self._instance)
+            )
             task.add_done_callback(self.records.pop)
         if record := self.records.get(task):
             record.has_sent = True
@@ -104,17 +118,19 @@ class Tasks:
     def create_task(
         self, owner: Owner, coroutine: Coroutine[Any, Any, Any], **options: Any
     ) -> "asyncio.Task[Any]":
-        code = getattr(coroutine, "cr_code", None)
-        if not code or not is_application_file(code.co_filename):
+        if not (code := find_application_code(coroutine)):
             return asyncio.Task(coroutine, **options)
-        record = TaskRecord(code.co_qualname, owner, asyncio.current_task(options["loop"]))
+        description = f"the task {code.co_qualname}"
+        hold = Hold(self._instance, description, lambda: interrupt_task())
+        parent = asyncio.current_task(options["loop"])
+        record = TaskRecord(code.co_qualname, owner, parent, hold, description)
         if owner.is_starting:
             self.persistent_names.add(record.name)
         if record.name in self._finite_names or record.name not in self.persistent_names:
             record.deadline = monotonic() + MAX_AWAITED_AGE_S
 
         async def run_task() -> Any:
-            result = await self._drive_coroutine(coroutine, record, hold)
+            result = await self.drive_coroutine(coroutine, record)
             if owner.stream == 0 or not owner.is_closed:
                 self._finite_names.add(record.name)
             return result
@@ -126,7 +142,11 @@ class Tasks:
             if record.expiry_timer:
                 record.expiry_timer.cancel()
 
-        hold = Hold(self._instance, f"the task {record.name}", lambda: task.cancel())
+        def interrupt_task() -> None:
+            """The lifespan's tasks must still run if the forced move is aborted."""
+            owner.interrupt_client()
+            hold.release() if is_lifespan(owner) else task.cancel()
+
         options.pop("eager_start", None)
         task: asyncio.Task[Any] = asyncio.Task(run_task(), **options)
         self.records[task] = record
@@ -134,21 +154,22 @@ class Tasks:
         return task
 
     @types.coroutine
-    def _drive_coroutine(
-        self, coroutine: Coroutine[Any, Any, Any], record: TaskRecord, hold: Hold
+    def drive_coroutine(
+        self, coroutine: Coroutine[Any, Any, Any], record: TaskRecord
     ) -> Generator[Any, Any, Any]:
         error: BaseException | None = None
         while True:
-            while not self._may_run(record, error):
+            while record.is_tracked and (event := self._find_gate(record, error)):
                 try:
-                    yield from self._resumed.wait().__await__()
+                    yield from event.wait().__await__()
                 except asyncio.CancelledError as cancellation:
                     error = cancellation
             try:
                 future = coroutine.throw(error) if error else coroutine.send(None)
             except StopIteration as end:
                 return end.value
-            self._update_hold(coroutine, record, hold)
+            if record.is_tracked:
+                self.update_hold(coroutine, record)
             error = None
             try:
                 yield future
@@ -156,6 +177,17 @@ class Tasks:
                 raise
             except BaseException as thrown:
                 error = thrown
+
+    def _find_gate(self, record: TaskRecord, error: BaseException | None) -> asyncio.Event | None:
+        """Return the event that the task must wait for before its next step, if there is one."""
+        task = asyncio.current_task()
+        if task not in self.endpoint_records and not self._may_run(record, error):
+            return self._resumed
+        is_pausing = self._instance.withholds_input and not self._instance.has_stopped
+        if is_pausing and record.is_between_steps and record.has_long_steps and not error:
+            has_input = record.owner.input_holds.get(task) in self._instance.holds
+            return None if has_input else self._pause_ended
+        return None
 
     def _may_run(self, record: TaskRecord, error: BaseException | None) -> bool:
         """A restarted endpoint may need its tasks to reach `receive`, and a shutdown cancels."""
@@ -165,22 +197,25 @@ class Tasks:
             record.owner.stream != 0 and record.owner.is_starting and record.owner.is_recovered
         )
 
-    def _update_hold(self, coroutine: object, record: TaskRecord, hold: Hold) -> None:
-        frames = list_frames(coroutine)
-        code = frames[-1].f_code
+    def update_hold(self, coroutine: object, record: TaskRecord) -> None:
+        frames, hold = list_frames(coroutine), record.hold
         remaining_s = record.deadline - monotonic()
-        record.is_consumer |= code is asyncio.Queue.get.__code__
-        if record.uses_call or any(it.f_code.co_qualname in INPUT_WAIT_NAMES for it in frames):
+        record.is_consumer |= frames[-1].f_code is asyncio.Queue.get.__code__
+        work = None
+        if record.has_sent or can_send(frames):
+            work = find_unfinished_work(frames, record.uses_call, record.has_state())
+        hold.cause = f"{record.description}, which {work}," if work else record.description
+        if work:
+            is_held = record.has_long_steps = True
+        elif record.uses_call or is_waiting_for_input(frames):
             is_held = False
-        elif record.is_consumer or (record.has_sent and is_inside_for_loop(frames)):
+        elif record.is_consumer:
             is_held = True
-        elif code is asyncio.sleep.__code__:
+        elif is_sleeping(frames):
             is_held = frames[-1].f_locals["delay"] < remaining_s
         else:
-            # What a sender awaits from outside is unfinished work, or input that cannot move.
-            path = code.co_filename
-            is_external = not (path.startswith(INTERNAL_WAIT_PATHS) or is_application_file(path))
-            is_held = remaining_s > 0 or (record.has_sent and is_external)
+            is_held = remaining_s > 0
+        record.is_between_steps = not is_held and is_sleeping(frames)
         if not is_held:
             hold.release()
             return
@@ -190,7 +225,7 @@ class Tasks:
             def end_wait() -> None:
                 record.deadline = 0
                 self.persistent_names.add(record.name)
-                self._update_hold(coroutine, record, hold)
+                self.update_hold(coroutine, record)
 
             record.expiry_timer = asyncio.get_running_loop().call_later(remaining_s, end_wait)
 

@@ -5,13 +5,14 @@ from asyncio import current_task
 from collections import deque
 from collections.abc import Awaitable, Callable
 from time import monotonic
+from types import FrameType
 from typing import Any
 
 from .._awaiting import SERVICE_ERRORS, raise_if_cancelled
 from .._blockers import CLEANUP_WAIT_S
 from .._state import Hold, logger
 from .._types import HttpRequest, Message
-from ._code import Position, find_position, is_inside_for_loop, list_frames
+from ._code import Position, find_position, list_frames
 from ._host import Host, HostedOwner
 from ._response import Response
 from ._scope import (
@@ -21,6 +22,8 @@ from ._scope import (
     ClientDisconnectedError,
     build_scope,
 )
+from ._tasks import TaskRecord
+from ._waits import is_in_loop
 from ._window import REQUEST_BYTES, SendWindow
 
 # Reading is paused while the inbox is above this size. Each message counts as a little more.
@@ -57,6 +60,10 @@ class WebSocket(HostedOwner):
         self._hold = Hold(
             host.instance, f"the endpoint of {self.describe()}", self.interrupt_endpoint
         )
+        # Tracks the endpoint's own task if that only sends.
+        hold = Hold(host.instance, self._hold.cause, self.interrupt_endpoint)
+        self._record = TaskRecord("", self, None, hold, hold.cause, is_tracked=False, has_sent=True)
+        self._record.has_state = lambda: bool(self.get_own_state())
         self.scope = build_scope("websocket", request, self.state)
         self.scope[RECOVERED_KEY] = is_recovered
         self._inbox: deque[InboxItem] = deque()
@@ -109,16 +116,30 @@ class WebSocket(HostedOwner):
         self._position = self._position or find_position(self._coroutine)
         return self._position
 
+    def list_frames(self) -> list[FrameType]:
+        """Return the frames of the endpoint, and of its task that waits for a message."""
+        frames = list_frames(self._coroutine)
+        if self._record.is_tracked and is_in_loop(frames):
+            frames = []  # A restart runs that loop's first step, so the source checks it.
+        if self._waiter and self._receiver and self._receiver is not self.task:
+            frames += list_frames(self._receiver.get_coro())
+        return frames
+
+    def interrupt_client(self) -> None:
+        self.interrupt_endpoint()
+
     def _create_task(self) -> None:
         self._coroutine = coroutine = self._run_endpoint()
         self.task = self.start_task(coroutine)
         self.host.tasks.known_senders.add(self.task)
+        self.host.tasks.endpoint_records[self.task] = self._record
 
     def interrupt_endpoint(self) -> None:
         """Close the connection for a forced move. The endpoint gets a moment for its cleanup."""
         if self.is_interrupted:
             return
         self.is_interrupted = True
+        self._set_tracked(False)
         self._context.interrupt(self.stream)
         self._inbox.clear()
         self.handle_close(SERVICE_RESTART_CODE, "")
@@ -182,9 +203,12 @@ class WebSocket(HostedOwner):
         self.is_closed = True
         self.window.handle_close()
 
+    async def _run_application(self) -> None:
+        await self.host.app(self.scope, self._receive_event, self._send_event)
+
     async def _run_endpoint(self) -> None:
         try:
-            await self.host.app(self.scope, self._receive_event, self._send_event)
+            await self.host.tasks.drive_coroutine(self._run_application(), self._record)
             self.close_stream(1000)
         except SERVICE_ERRORS as error:
             raise_if_cancelled()
@@ -195,8 +219,10 @@ class WebSocket(HostedOwner):
             if self.host.websockets.get(self.stream) is self:
                 del self.host.websockets[self.stream]
             self.host.tasks.known_senders.discard(self.task)
+            self.host.tasks.endpoint_records.pop(self.task, None)  # type: ignore[arg-type]
             self._mark_dirty()
             self._end_start()
+            self._set_tracked(False)
             self._hold.release()
 
     def _mark_dirty(self) -> None:
@@ -208,15 +234,25 @@ class WebSocket(HostedOwner):
         self.host.mark_settled(self)
 
     def _stop_holding_unless_reader(self) -> None:
-        """An endpoint that only sends is restarted, unless that would repeat a loop's output."""
-        if self.is_reader or self.task is None or self.task.done():
+        """An endpoint that only sends holds the move as a task does."""
+        if self.is_reader or self.is_interrupted or self.task is None or self.task.done():
             return
         self._end_start()
-        if not self.get_own_state() and is_inside_for_loop(list_frames(self.task.get_coro())):
-            loop = asyncio.get_running_loop()
-            loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding_unless_reader)
+        self._set_tracked(True)
+        self._hold.release()
+
+    def _set_tracked(self, is_tracked: bool) -> None:
+        self._record.is_tracked = is_tracked
+        if is_tracked:
+            self.host.tasks.update_hold(self._coroutine, self._record)
         else:
-            self._hold.release()
+            self._record.hold.release()
+
+    def _set_receiver(self, receiver: "asyncio.Task[Any] | None") -> None:
+        """If a task of the application reads, the endpoint's own task may be a send loop."""
+        self._receiver = receiver
+        is_running = self.task and not self.task.done() and not self.is_interrupted
+        self._set_tracked(bool(is_running and receiver in self.host.tasks.records))
 
     async def _receive_event(self) -> AsgiEvent:
         if not self._is_connect_delivered:
@@ -232,7 +268,9 @@ class WebSocket(HostedOwner):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
             self._waiter = asyncio.get_running_loop().create_future()
-            self._receiver, self._position = current_task(), None
+            self._position = None
+            if (receiver := current_task()) is not self._receiver:
+                self._set_receiver(receiver)
             if self.input_holds and (hold := self.input_holds.get(self._receiver)):
                 hold.release()
             self._hold.release()

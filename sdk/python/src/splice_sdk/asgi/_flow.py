@@ -1,0 +1,232 @@
+"""Finds in a function's bytecode what a restart at one of its awaits would lose.
+
+Results are cached for each await. See journal/adapter-parity.md.
+"""
+
+import dis
+import functools
+from collections import defaultdict
+from collections.abc import Callable, Iterable
+from types import CodeType
+from typing import NamedTuple
+
+JUMP_OPCODES = {*dis.hasjrel, *dis.hasjabs}
+TERMINATOR_PREFIXES = ("RETURN_V", "RETURN_C", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
+LOAD_PREFIXES = ("LOAD_FAST", "LOAD_DEREF", "LOAD_CLOSURE")
+STORE_PREFIXES = ("STORE_FAST", "STORE_DEREF")
+STATE_OPNAMES = ("STORE_ATTR", "STORE_SUBSCR", "STORE_GLOBAL")
+LITERAL_PREFIXES = ("BUILD_LIST", "BUILD_MAP", "BUILD_SET", "BUILD_CONST_KEY_MAP", "LIST_EXTEND")
+COMPUTATION_PREFIXES = ("FORMAT_", "CONVERT_VALUE", "BINARY_OP", *LITERAL_PREFIXES)
+CONTAINER_NAMES = {"list", "dict", "set", "deque", "defaultdict", "Counter", "bytearray"}
+# A variable that is assigned from one of these has another value after a restart.
+UNREPEATABLE_NAMES = {
+    *("random", "randint", "randrange", "randbelow", "choice", "choices", "sample", "uniform"),
+    *("receive", "receive_text", "receive_bytes", "receive_json"),
+}
+# So does one of these, which is harmless while the value is only a key or a deadline.
+IDENTIFIER_NAMES = {"uuid1", "uuid4", "uuid7", "token_hex", "token_urlsafe", "id", "next"}
+CLOCK_NAMES = {"time", "time_ns", "monotonic", "perf_counter", "now", "utcnow"}
+LOGGING_NAMES = {"print", "debug", "info", "warning", "error", "exception", "log"}
+REMOVAL_NAMES = {"pop", "popleft", "popitem", "get_nowait", "heappop"}
+
+
+class Await(NamedTuple):
+    """Each collection has only variables that the code after the await reads."""
+
+    is_in_loop: bool
+    loop_stores_state: bool
+    # A restart here would skip the output of a change, or repeat the first half of an iteration.
+    splits_step: bool
+    # The attributes and globals that the await's own statement names.
+    statement_names: frozenset[str]
+    # Variables that the loop assigns, or whose initial value differs in each process.
+    changing_names: tuple[str, ...]
+    # Variables with an object that this function may have created, and whether from a literal.
+    object_names: dict[str, bool]
+    # The constants to which a restart resets a variable. `()` stands for an empty container.
+    initial_values: dict[str, list[object]]
+
+
+class Graph:
+    """The control flow of one function. Nodes are indexes of instructions."""
+
+    def __init__(self, code: CodeType) -> None:
+        bytecode = dis.Bytecode(code)
+        self.instructions = list(bytecode)
+        indexes = {it.offset: index for index, it in enumerate(self.instructions)}
+        self.successors: list[list[int]] = []
+        self.handlers: list[list[int]] = []
+        self.line_names: dict[int | None, set[str]] = defaultdict(set)
+        entries = bytecode.exception_entries  # type: ignore[attr-defined]
+        for index, it in enumerate(self.instructions):
+            has_next = not it.opname.startswith(TERMINATOR_PREFIXES) and index + 1 < len(indexes)
+            jumps = [indexes[it.argval]] if it.opcode in JUMP_OPCODES else []
+            self.successors.append([index + 1] * has_next + jumps)
+            self.handlers.append(
+                [indexes[e.target] for e in entries if e.start <= it.offset < e.end]
+            )
+            if it.opcode in dis.hasname:
+                self.line_names[it.positions and it.positions.lineno].add(it.argval)
+
+    def get_line_names(self, index: int) -> set[str]:
+        positions = self.instructions[index].positions
+        return self.line_names[positions and positions.lineno]
+
+    def list_variables(self, index: int, prefixes: tuple[str, ...]) -> list[str]:
+        """From Python 3.13, one instruction can name two variables."""
+        it = self.instructions[index]
+        if it.opname == "STORE_FAST_LOAD_FAST":
+            return [it.argval[prefixes is LOAD_PREFIXES]]
+        if not it.opname.startswith(prefixes) or it.opname == "LOAD_FAST_AND_CLEAR":
+            return []
+        return list(it.argval) if isinstance(it.argval, tuple) else [it.argval]
+
+    def find_reachable(self, start: int, get_edges: Callable[[int], Iterable[int]]) -> set[int]:
+        reached: set[int] = set()
+        pending = list(get_edges(start))
+        while pending:
+            if (index := pending.pop()) not in reached:
+                reached.add(index)
+                pending += get_edges(index)
+        return reached
+
+    def list_edges(self, index: int) -> list[int]:
+        return self.successors[index] + self.handlers[index]
+
+    def list_forward_edges(self, index: int) -> list[int]:
+        """An await is itself a small loop, which must be followed to get past it."""
+        is_await = self.instructions[index].opname == "JUMP_BACKWARD_NO_INTERRUPT"
+        return [it for it in self.successors[index] if it > index or is_await]
+
+    def is_live(self, name: str, start: int) -> bool:
+        def list_edges(index: int) -> list[int]:
+            is_assigned = name in self.list_variables(index, STORE_PREFIXES)
+            # A `with` block is taken to suppress no exception, which would skip its assignments.
+            is_exit = self.instructions[index].opname == "WITH_EXCEPT_START"
+            return (
+                [] if is_assigned else self.handlers[index] if is_exit else self.list_edges(index)
+            )
+
+        reached = self.find_reachable(start, list_edges)
+        return any(name in self.list_variables(it, LOAD_PREFIXES) for it in reached)
+
+    def is_computed_with(self, load: int, name: str) -> bool:
+        """Return whether the value of `load` becomes part of a string, a literal or a sum."""
+        depth = self.list_variables(load, LOAD_PREFIXES)[::-1].index(name)
+        for it in self.instructions[load + 1 :]:
+            depth += dis.stack_effect(it.opcode, it.arg, jump=False)
+            if depth <= 0:
+                return it.opname.startswith(COMPUTATION_PREFIXES) and it.argrepr != "[]"
+        return False
+
+    def find_constant(self, store: int) -> list[object]:
+        """Return the constant that `store` assigns, if it is one."""
+        source = self.instructions[store - 1]
+        if self.instructions[store].is_jump_target:
+            return []
+        if source.opname in ("LOAD_CONST", "LOAD_SMALL_INT"):
+            return [source.argval]
+        names = self.get_line_names(store)
+        is_empty = source.arg == 0 and (
+            source.opname.startswith(LITERAL_PREFIXES) or (names and names <= CONTAINER_NAMES)
+        )
+        return [()] if is_empty else []
+
+    def is_state_change(self, index: int) -> bool:
+        it = self.instructions[index]
+        if it.opname == "POP_TOP" and self.instructions[index - 1].opname.startswith("CALL"):
+            return not self.get_line_names(index) & LOGGING_NAMES
+        is_removal = it.opcode in dis.hasname and it.argval in REMOVAL_NAMES
+        return is_removal or it.opname in STATE_OPNAMES
+
+    def splits_step(self, position: int, loop: set[int]) -> bool:
+        heads = [
+            target
+            for index in loop
+            for target in self.successors[index]
+            if target <= position < index and "NO_INTERRUPT" not in self.instructions[index].opname
+        ]
+        awaits = {index for index, it in enumerate(self.instructions) if it.opname == "YIELD_VALUE"}
+        later = self.find_reachable(position, self.list_forward_edges) & awaits - {position}
+        later = later & loop if heads else later
+        earlier = [
+            index
+            for index in range(max(heads, default=0), position)
+            if (index in awaits or self.is_state_change(index))
+            and position in self.find_reachable(index, self.list_forward_edges)
+        ]
+        if not later or not earlier:
+            return False
+        return earlier[-1] not in awaits or any("sleep" in self.get_line_names(it) for it in later)
+
+
+build_graph = functools.cache(Graph)
+
+
+@functools.cache
+def analyze_await(code: CodeType, offset: int) -> Await:
+    graph = build_graph(code)
+    position = max(
+        index
+        for index, it in enumerate(graph.instructions)
+        if it.offset <= offset and (it.opname == "YIELD_VALUE" or index == 0)
+    )
+    later = graph.find_reachable(position, graph.list_edges)
+    predecessors = defaultdict(list)
+    for index in later:
+        for successor in graph.list_edges(index):
+            predecessors[successor].append(index)
+    loop = graph.find_reachable(position, predecessors.__getitem__)
+    stores: dict[str, list[int]] = defaultdict(list)
+    for index in range(len(graph.instructions)):
+        for name in graph.list_variables(index, STORE_PREFIXES):
+            stores[name].append(index)
+    computed_names = {
+        name
+        for index in loop
+        for name in graph.list_variables(index, LOAD_PREFIXES)
+        if graph.is_computed_with(index, name)
+    }
+    nonlocal_names = list_nonlocal_names(code)
+    changing_names, object_names, initial_values = [], {}, {}
+    for name, indexes in stores.items():
+        if name not in nonlocal_names and not graph.is_live(name, position):
+            continue
+        sources = set().union(*map(graph.get_line_names, indexes))
+        constants = [graph.find_constant(it) for it in indexes if it not in later]
+        is_reassigned = name in nonlocal_names or any(it in loop for it in indexes)
+        if is_reassigned and sources & CLOCK_NAMES:
+            continue
+        is_unique = sources & (IDENTIFIER_NAMES | CLOCK_NAMES) and name in computed_names
+        if is_reassigned or is_unique or sources & UNREPEATABLE_NAMES:
+            changing_names.append(name)
+        else:
+            opnames = [graph.instructions[it - 1].opname for it in indexes]
+            if (is_literal := any(it.startswith(LITERAL_PREFIXES) for it in opnames)) or any(
+                it.startswith("CALL") for it in opnames
+            ):
+                object_names[name] = is_literal
+        if constants and all(constants):
+            initial_values[name] = [it[0] for it in constants]
+    return Await(
+        is_in_loop=any(
+            graph.instructions[it].opname in ("GET_AWAITABLE", "GET_ANEXT") for it in loop
+        ),
+        loop_stores_state=any(graph.instructions[it].opname in STATE_OPNAMES for it in loop),
+        splits_step=graph.splits_step(position, loop),
+        statement_names=frozenset(graph.get_line_names(position)),
+        changing_names=tuple(changing_names),
+        object_names=object_names,
+        initial_values=initial_values,
+    )
+
+
+def list_nonlocal_names(code: CodeType) -> set[str]:
+    """Return the variables of `code` that its nested functions assign."""
+    return {
+        it.argval
+        for nested in code.co_consts
+        if isinstance(nested, CodeType)
+        for it in dis.get_instructions(nested)
+        if it.opname == "STORE_DEREF" and it.argval in nested.co_freevars
+    }

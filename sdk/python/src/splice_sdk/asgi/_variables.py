@@ -1,0 +1,118 @@
+"""Local variables do not move. These checks find those whose loss a client could notice."""
+
+import enum
+import re
+import uuid
+import zlib
+from collections import deque
+from collections.abc import Iterable, Sized
+from types import FrameType
+
+from ._code import has_application_class, is_application_file
+from ._flow import analyze_await
+
+MAX_DEPTH = 6
+SCALAR_TYPES = (int, float, str, bytes, bytearray, type(None), enum.Enum, uuid.UUID)
+IDENTIFIER_PATTERN = re.compile(r"[0-9a-f-]{8,}")
+# A larger attribute is an address or a timestamp.
+MAX_COUNTER = 1 << 30
+
+# By the name of a function: the checksum of its code, and of each of its variables.
+Checksums = dict[str, tuple[int, dict[str, int]]]
+
+
+class OpaqueValueError(Exception):
+    """The value has a resource of this process, such as a connection."""
+
+
+def find_reset_variable(frames: Iterable[FrameType]) -> str | None:
+    """Return a variable that has left the constant to which a restart would reset it."""
+    for frame in frames:
+        if not is_application_file(frame.f_code.co_filename):
+            continue
+        for name, constants in analyze_await(frame.f_code, frame.f_lasti).initial_values.items():
+            value = frame.f_locals.get(name, constants[0])
+            is_empty = () in constants and isinstance(value, Sized) and len(value) == 0
+            text = None if is_empty else encode_plain_value(value)
+            if text and text not in map(encode_plain_value, constants):
+                return name
+    return None
+
+
+def compute_checksums(frames: Iterable[FrameType]) -> Checksums:
+    checksums: Checksums = {}
+    for frame in frames:
+        if values := collect_values(frame):
+            texts = {name: encode_plain_value(value) for name, value in values.items()}
+            checksums[frame.f_code.co_qualname] = (
+                zlib.crc32(frame.f_code.co_code),
+                {name: zlib.crc32(text.encode()) for name, text in texts.items() if text},
+            )
+    return checksums
+
+
+def find_difference(expected: Checksums, frames: list[FrameType]) -> str | None:
+    """Return a variable that differs. A revision that changes a function may drop its variables."""
+    actual = compute_checksums(frames)
+    for code in (frame.f_code for frame in frames if frame.f_code.co_qualname in expected):
+        code_checksum, checksums = expected[code.co_qualname]
+        actual_checksums = actual.get(code.co_qualname, (0, {}))[1]
+        is_same_code = code_checksum == zlib.crc32(code.co_code)
+        for name, checksum in checksums.items():
+            if actual_checksums.get(name, None if is_same_code else checksum) != checksum:
+                return name
+    return None
+
+
+def collect_values(frame: FrameType) -> dict[str, object]:
+    code = frame.f_code
+    if code.co_qualname == "WebSocketEndpoint.dispatch":
+        return collect_attributes("self", frame.f_locals["self"])
+    if not is_application_file(code.co_filename):
+        return {}
+    analysis = analyze_await(code, frame.f_lasti)
+    if not analysis.changing_names and not analysis.object_names:
+        return {}
+    variables = frame.f_locals
+    values = {name: variables[name] for name in analysis.changing_names if name in variables}
+    for name, is_literal in analysis.object_names.items():
+        value = variables.get(name)
+        is_created_here = is_literal or type(value).__name__ in code.co_names
+        if is_created_here and not isinstance(value, SCALAR_TYPES):
+            values |= collect_attributes(name, value)
+    return values
+
+
+def collect_attributes(name: str, value: object) -> dict[str, object]:
+    """Identifiers and timestamps are left out, since each restart generates its own."""
+    if type(value) is dict:
+        items = {f"{name}[{key!r}]": it for key, it in value.items() if type(key) in (str, int)}
+    elif has_application_class(value):
+        items = {f"{name}.{key}": it for key, it in getattr(value, "__dict__", {}).items()}
+    else:
+        return {name: value}
+    return {key: it for key, it in items.items() if not is_generated(it)}
+
+
+def is_generated(value: object) -> bool:
+    if isinstance(value, str):
+        return bool(IDENTIFIER_PATTERN.fullmatch(value))
+    return isinstance(value, float | uuid.UUID) or (type(value) is int and value > MAX_COUNTER)
+
+
+def encode_plain_value(value: object) -> str | None:
+    try:
+        return encode_value(value, MAX_DEPTH)
+    except OpaqueValueError:
+        return None
+
+
+def encode_value(value: object, depth: int) -> str:
+    if isinstance(value, SCALAR_TYPES):
+        return f"{value:x}" if type(value) is int else ascii(value)
+    if depth == 0 or not isinstance(value, dict | list | tuple | deque | set | frozenset):
+        raise OpaqueValueError
+    items = [
+        encode_value(it, depth - 1) for it in (value.items() if isinstance(value, dict) else value)
+    ]
+    return f"[{','.join(sorted(items) if isinstance(value, set | frozenset) else items)}]"
