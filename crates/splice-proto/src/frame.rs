@@ -1,5 +1,5 @@
 //! The wire format of a link: a 16-bit little-endian length, a postcard-encoded [`Message`], and
-//! the payload. Variant order is part of the format. See `docs/protocol.md`.
+//! the payload. Variant order is part of the format. See `docs/contributing/protocol.md`.
 
 use std::net::SocketAddr;
 

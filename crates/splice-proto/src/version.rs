@@ -1,7 +1,7 @@
 //! Versions of the link protocol and of the checkpoint.
 //!
 //! Both formats are positional, so variants are only appended, and fields are never reordered or
-//! removed. See `docs/protocol.md`.
+//! removed. See `docs/contributing/protocol.md`.
 
 use crate::tunnel::CheckpointError;
 

@@ -1,4 +1,4 @@
-//! The records of the source-to-target channel. `docs/checkpoint.md` specifies the format.
+//! The records of the source-to-target channel. `docs/contributing/checkpoint.md` specifies the format.
 
 use std::{collections::VecDeque, mem};
 

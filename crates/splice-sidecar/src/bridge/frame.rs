@@ -1,4 +1,4 @@
-//! The frames of the sidecar protocol. `docs/sidecar-protocol.md` is the specification.
+//! The frames of the sidecar protocol. `docs/contributing/sidecar-protocol.md` is the specification.
 
 use anyhow::{Result, ensure};
 use bytes::{Buf, BufMut};

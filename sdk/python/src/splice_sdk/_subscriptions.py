@@ -1,5 +1,5 @@
 """Hands ordered subscriptions over with no gap or repeat. See "Ordered subscriptions" in
-docs/sidecar-protocol.md.
+docs/contributing/sidecar-protocol.md.
 
 The messages before the marker that the source has not handled travel in the part, so a slow reader
 does not lengthen the pause.

@@ -1,4 +1,4 @@
-//! The figures that the traffic of one run yields. docs/workloads.md defines them.
+//! The figures that the traffic of one run yields. docs/contributing/workloads.md defines them.
 
 use std::collections::BTreeMap;
 

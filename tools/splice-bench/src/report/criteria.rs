@@ -1,4 +1,4 @@
-//! The gates, the validity rules and the goal, as docs/benchmarks.md defines them.
+//! The gates, the validity rules and the goal, as docs/contributing/benchmarks.md defines them.
 
 use std::collections::BTreeMap;
 

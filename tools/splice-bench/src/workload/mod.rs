@@ -1,4 +1,4 @@
-//! The workload file format. docs/workloads.md defines each field.
+//! The workload file format. docs/contributing/workloads.md defines each field.
 
 mod profile;
 mod size;
