@@ -64,8 +64,8 @@ struct ServiceHistory {
     window_ids: Vec<usize>,
     /// The activation time and the latest input of each instance.
     tenures: BTreeMap<Micros, Micros>,
-    /// The activation times of the instances that were the target of a move.
-    move_activations: BTreeSet<Micros>,
+    /// The activation times of the instances that were promoted replicas.
+    promotions: BTreeSet<Micros>,
 }
 
 impl Aggregate {
@@ -134,6 +134,9 @@ impl Aggregate {
         for (id, stalls) in report.stalls {
             stalls.into_iter().for_each(|(label, stall)| self.record_stall(id, label, stall));
         }
+        // A replica restores state as a target does, but without a pause of the source.
+        let is_promotion = report.counters[Counter::StateTransfers] > 0
+            && report.events.iter().all(|events| events.pauses.is_empty());
         for events in report.events {
             self.resets.extend(events.resets);
             self.diagnostics.extend(events.diagnostics);
@@ -142,9 +145,7 @@ impl Aggregate {
             let tenure = events.tenure.map(|tenure| (tenure.start, tenure.end));
             let history = &mut self.services[usize::from(service)];
             history.tenures.extend(tenure);
-            let activation = tenure.map(|(start, _)| start);
-            let is_moved = |start: &Micros| events.pauses.iter().any(|pause| pause.end <= *start);
-            history.move_activations.extend(activation.filter(is_moved));
+            history.promotions.extend(tenure.map(|(start, _)| start).filter(|_| is_promotion));
             for pause in events.pauses {
                 if let Some(window) = self.list_windows(service, pause).last() {
                     let duration = pause.end.saturating_sub(pause.start);
@@ -274,9 +275,7 @@ impl Aggregate {
                 })
             };
             // A holder that a replica has deposed may handle input, whose output reaches nobody.
-            let group = &self.spec.size.groups[self.plan.services[usize::from(service)].group];
-            let is_failover =
-                |time| group.replicas > 0 && !history.move_activations.contains(&time);
+            let is_failover = |time| history.promotions.contains(&time);
             let successions = history.tenures.values().zip(history.tenures.keys().skip(1));
             for (&last_input, &activation) in successions {
                 if last_input > activation + TENURE_TOLERANCE
