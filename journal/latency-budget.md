@@ -57,6 +57,10 @@ With 6 ms it had 87 and 95 against 87 and 99 in two uncontended runs, and the ot
 A worker now also reads 384 QUIC packets a turn instead of 128, which a turn of 6 ms reaches. Workers with a CPU each are pinned, because
 a trace had shown two on one CPU in its worst stall. **Neither was measured by itself,** and a gateway with one core is pinned in any case.
 
+The first version pinned every worker at its start, and restored the CPUs of that time. But the pacer measures the wait for a CPU only above 330 events a second,
+and never with `max_batching_delay_us = 0`, so such a worker stayed behind any competitor. A worker is now pinned only while that wait is measured and short. It takes its
+CPUs from the main thread each time, so it follows `taskset` and a container's changing cpuset. The figures above are from the first version.
+
 ## The result
 
 The host was contended in nearly all of these runs, so they establish no change in the stall. The new build has this release's other changes too.

@@ -51,7 +51,7 @@ pub struct Config {
     pub proxy_protocol_sources: Vec<ipnet::IpNet>,
     /// Event loops. Default: one per available core.
     pub worker_count: Option<NonZeroUsize>,
-    /// Pins each worker while nothing competes for its CPU, if the process has one CPU for each.
+    /// Pins each busy worker while nothing competes for its CPU, if the process has one CPU for each.
     #[serde(default = "get_default_pin_workers")]
     pub pin_workers: bool,
     /// How the workers read and write TCP sockets.

@@ -189,7 +189,7 @@ impl DataPath {
         worker.run_loop(
             poller,
             Pacer::new(Duration::from_micros(config.max_batching_delay_us.into())),
-            Pinning::new(index, self.mailboxes.get_worker_count()).filter(|_| config.pin_workers),
+            config.pin_workers.then(|| Pinning::new(index, self.mailboxes.get_worker_count())),
         )
     }
 }

@@ -105,7 +105,7 @@ impl Worker {
             pacer.request_interval(self.core.record_busy_time(load));
             if now >= publish_time {
                 publish_time = now + MIN_PUBLISH_INTERVAL;
-                pinning.iter_mut().for_each(|it| it.update_affinity(pacer.is_contended(), now));
+                pinning.iter_mut().for_each(|it| it.update_affinity(pacer.has_free_cpu(), now));
                 let metrics = &self.recorder.metrics;
                 metrics.worker_busy_seconds.inc_by(mem::take(&mut busy_time).as_secs_f64());
                 self.links.publish_statistics(metrics);

@@ -39,6 +39,7 @@ pub struct Pacer {
     estimator: IntervalEstimator,
     /// What the wait for a CPU calls for.
     interval: Duration,
+    has_free_cpu: Option<bool>,
     suspension_end: Instant,
 }
 
@@ -69,6 +70,7 @@ impl Pacer {
             requested_interval: Duration::ZERO,
             estimator: IntervalEstimator { max_interval, mean_wait_ns: 0.0 },
             interval: Duration::ZERO,
+            has_free_cpu: None,
             suspension_end: Instant::now(),
         }
     }
@@ -92,6 +94,12 @@ impl Pacer {
     /// Returns whether the thread has recently had to wait for a CPU.
     pub fn is_contended(&self) -> bool {
         !self.interval.is_zero()
+    }
+
+    /// Returns whether the thread gets a CPU at once, or `None` if the last sample did not measure
+    /// that: the loop had too few events, pacing is off, or the kernel has no statistics.
+    pub fn has_free_cpu(&self) -> Option<bool> {
+        self.has_free_cpu
     }
 
     /// Ends pacing for one interval, in which a peer's answer is expected.
@@ -126,6 +134,7 @@ impl Pacer {
         self.wakeups_per_s =
             events_per_s + std::mem::take(&mut self.timer_turn_count) as f64 / elapsed_s;
         (self.sample_start, self.event_count, self.interval) = (now, 0, Duration::ZERO);
+        self.has_free_cpu = None;
         if can_fill_interval(events_per_s, self.estimator.max_interval)
             && let Some(statistics) = self.statistics_file.as_ref().and_then(read_statistics)
         {
@@ -134,6 +143,7 @@ impl Pacer {
                 .max(statistics.run_ns.saturating_sub(last.run_ns) / MAX_TIMESLICE_NS);
             let wait_ns = statistics.wait_ns.saturating_sub(last.wait_ns) / timeslice_count.max(1);
             self.interval = self.estimator.update_interval(wait_ns as f64, events_per_s);
+            self.has_free_cpu = Some(self.estimator.mean_wait_ns <= MIN_WAIT_NS);
         }
     }
 }
@@ -217,6 +227,17 @@ mod tests {
             (0..turn_count).for_each(|_| pacer.record_turn(start_time, 0));
             pacer.record_turn(start_time + SAMPLE_INTERVAL, 0);
             assert_eq!(pacer.get_interval(), expected);
+        }
+    }
+
+    #[test]
+    fn free_cpu_is_unknown_without_events_or_statistics() {
+        for (max_interval, event_count, is_known) in
+            [(MAX_INTERVAL, 1000, true), (MAX_INTERVAL, 1, false), (Duration::ZERO, 1000, false)]
+        {
+            let mut pacer = Pacer::new(max_interval);
+            pacer.record_turn(pacer.sample_start + SAMPLE_INTERVAL, event_count);
+            assert_eq!(pacer.has_free_cpu().is_some(), is_known);
         }
     }
 
