@@ -260,6 +260,14 @@ BUGS = [
         "P[29]",
         ("--replicas",),
     ),
+    Bug(
+        "drop the replica of a dead holder at an admission",
+        "splice-map/src/service/replica.rs",
+        ".as_mut().filter(|it| it.state == ReplicaState::InSync)",
+        ".as_mut().filter(|it| it.state == ReplicaState::InSync && !IS_ENABLED)",
+        "P9",
+        ("--replicas",),
+    ),
     # 7: fences cover the replica.
     Bug(
         "leave a replica out of fences",

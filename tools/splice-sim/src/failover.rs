@@ -2,7 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use splice_api::{ReplicaState, Service};
+use splice_api::{MoveMode, MoveRequest, ReplicaState, Service};
+use splice_map::Command;
 use splice_proto::id::{InstanceId, ServiceId};
 
 use crate::{
@@ -17,9 +18,12 @@ pub const MAX_STEP_MS: usize = 12;
 const PROTECTION_TIMEOUT_MS: u64 = 30_000;
 /// After this long with the same instances, no earlier fault still has an effect.
 const SETTLE_TIME_MS: u64 = 300;
-/// Every service runs outside a failed host within this time after control is available. Earlier
-/// faults may have raised the instances' timeouts to 3 s.
-const FAILOVER_TIMEOUT_MS: u64 = 4_300;
+/// Every service runs outside a failed host within this time after control is available, plus
+/// what earlier delays have added to the instances' timeouts.
+const FAILOVER_TIMEOUT_MS: u64 = 1_500;
+/// The same for a host that can only send. Unlike TCP, the simulated network delivers its heartbeats
+/// without acknowledgements, so the holder's idle timeout and control's query may have to expire.
+const SEND_ONLY_FAILOVER_TIMEOUT_MS: u64 = 4_300;
 /// A holder without acknowledgements handles events for at most this long.
 const MAX_UNACKNOWLEDGED_MS: u64 = 350;
 
@@ -112,9 +116,14 @@ impl World {
         }
         // A short pause or cut may end before any timeout. A killed host stays away for longer.
         let kind = environment.draw_index(5);
+        let extension = instances.values().map(|it| it.get_timeout_extension()).max();
+        let timeout_ms = match kind {
+            4 => SEND_ONLY_FAILOVER_TIMEOUT_MS,
+            _ => FAILOVER_TIMEOUT_MS + extension.unwrap_or_default().as_millis() as u64,
+        };
         let max_extra_ms = [2_000, 5_500][usize::from(kind != 0 && environment.draw_bool(0.6))];
         let extra_ms = environment.draw_index(max_extra_ms) as u64;
-        let until_ms = available_ms + extra_ms + if kind == 0 { FAILOVER_TIMEOUT_MS } else { 0 };
+        let until_ms = available_ms + extra_ms + if kind == 0 { timeout_ms } else { 0 };
         let cut = |open_direction| Health {
             control_cut_until_ms: until_ms,
             data_cut_until_ms: until_ms,
@@ -134,7 +143,17 @@ impl World {
         for instance in instances.values_mut().filter(|it| it.launch.host == host) {
             (instance.health, instance.has_exited) = (health, instance.has_exited || kind == 0);
         }
-        let deadline_ms = available_ms + FAILOVER_TIMEOUT_MS;
+        // Control may admit a move before anything has noticed the loss of its source.
+        for service in services {
+            let is_lost = service.holder.as_ref().is_some_and(|holder| holder.host == host);
+            if is_lost && environment.draw_bool(0.3) {
+                let mode = [MoveMode::Move, MoveMode::Readdress][environment.draw_index(2)];
+                let (service, max_attempts) = (service.name.clone(), Some(1));
+                let request = MoveRequest { service, mode, max_attempts, ..MoveRequest::default() };
+                let _ = environment.commit_command(Command::RequestMove(request));
+            }
+        }
+        let deadline_ms = available_ms + timeout_ms;
         self.run_until(deadline_ms.min(until_ms));
         for service in services.iter().filter(|_| deadline_ms <= until_ms) {
             let holder = self.get_service(service.service_id).holder;

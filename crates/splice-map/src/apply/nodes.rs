@@ -253,12 +253,12 @@ impl RouteMap {
         }
     }
 
-    /// Drops the replicas on `host`. The scheduler rebuilds them elsewhere.
-    pub(super) fn drop_host_replicas(&mut self, host: &str) {
+    /// Releases the replicas on `host`. The scheduler rebuilds them elsewhere.
+    pub(super) fn release_host_replicas(&mut self, host: &str) {
         let replicas =
             self.iter_host_instances(host).filter(|(service, it)| service.is_replica(it.id()));
         for service_id in replicas.map(|(service, _)| service.id()).collect::<Vec<_>>() {
-            self.update_service(service_id, |service, _| service.drop_replica());
+            self.update_service(service_id, |service, cluster| service.release_replica(cluster));
         }
     }
 

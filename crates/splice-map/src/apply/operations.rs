@@ -88,7 +88,7 @@ impl RouteMap {
         let is_cordoned = self.cluster.get_host(&host)?.is_cordoned;
         self.cordon_host(&host, is_cordoned || !dry_run)?;
         if !dry_run {
-            self.drop_host_replicas(&host);
+            self.release_host_replicas(&host);
         }
         options.evacuated_host = Some(host.clone());
         let selection = Selection { host: Some(host), ..Selection::default() };

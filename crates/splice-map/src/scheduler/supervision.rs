@@ -65,6 +65,11 @@ impl Observation<'_> {
     fn check_move(&self, service: &ServiceRecord, record: &MoveRecord) -> Option<Decision> {
         let (status, epoch) = (&record.status, record.target()?.epoch);
         let reason = match status.phase {
+            MovePhase::Starting if service.replication.is_in_sync() => {
+                let timeout_ms = self.config.grant_timeout_ms;
+                self.has_elapsed(status.admitted_at_ms?, timeout_ms)
+                    .then(|| format!("the source did not answer within {timeout_ms} ms"))?
+            }
             MovePhase::Starting => {
                 let host = &status.target.as_ref()?.host;
                 self.find_start_failure(service, host, status.admitted_at_ms?)?

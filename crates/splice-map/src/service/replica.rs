@@ -54,8 +54,8 @@ pub(crate) struct ReplicaRecord {
     pub query: Option<ReplicaQuery>,
 }
 
-/// An open question to the holder and its replica, because one does not hear the other, or a move
-/// needs the replica dropped. An answer proves that control reaches the instance in both directions.
+/// An open question to the holder and its replica, because one does not hear the other, or the replica
+/// is being released. An answer proves that control reaches the instance in both directions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReplicaQuery {
     pub version: MapVersion,
@@ -78,7 +78,7 @@ impl ReplicaQuery {
     }
 
     /// Returns whether neither instance has reported the other as lost.
-    fn is_for_move(&self) -> bool {
+    fn is_for_release(&self) -> bool {
         self.drop_reason.is_none() && !self.is_promotion_requested
     }
 }
@@ -254,14 +254,14 @@ impl ServiceRecord {
         let replica = self.replication.find_replica(epoch)?;
         (replica.state == ReplicaState::InSync).then(|| {
             // An answer from before the report of a loss proves nothing.
-            replica.query.take_if(|query| query.is_for_move());
+            replica.query.take_if(|query| query.is_for_release());
             replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster))
         })
     }
 
-    /// Drops the replica for a move. One that is in sync stays until the holder has answered a
-    /// query, because the holder may have died unnoticed.
-    pub(super) fn release_replica(&mut self, cluster: &Cluster) {
+    /// Drops the replica for a move or an evacuation. One that is in sync stays until the holder has
+    /// answered a query, because the holder may have died unnoticed.
+    pub fn release_replica(&mut self, cluster: &Cluster) {
         match self.replication.replica.as_mut().filter(|it| it.state == ReplicaState::InSync) {
             Some(replica) => _ = replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster)),
             None => self.drop_replica(),
@@ -286,8 +286,8 @@ impl ServiceRecord {
         let query = self.replication.replica.as_mut()?.query.as_mut();
         let query = query.filter(|query| query.version == version)?;
         // Otherwise the query would expire, and depose a holder that is only slow.
-        query.has_replica_answered |= is_replica && !query.is_for_move();
-        if is_holder && query.is_for_move() {
+        query.has_replica_answered |= is_replica && !query.is_for_release();
+        if is_holder && query.is_for_release() {
             self.drop_replica();
         } else if is_holder {
             let reason = query.drop_reason.take();

@@ -257,6 +257,27 @@ fn eviction_keeps_the_replica_of_a_dead_holder() {
 }
 
 #[test]
+fn evacuation_keeps_the_replica_of_a_dead_holder() {
+    let mut fleet = create_fleet();
+    let ((_, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
+    fleet.silence_nodes(&["h0"]);
+    fleet.start_operation(Command::Evacuate { host, request: Default::default() });
+    promote_replica(&mut fleet, replica);
+    assert_eq!(fleet.get_holder("s0").instance_id, replica.instance_id);
+}
+
+#[test]
+fn attempt_whose_holder_never_answers_ends_with_that_reason_and_keeps_the_replica() {
+    let mut fleet = create_fleet();
+    let pair = get_pair(&fleet, "s0");
+    prepare_move(&mut fleet, MoveRequest { max_attempts: Some(1), ..build_move("s0") });
+    let move_id = fleet.get_status().moves[0].move_id;
+    fleet.tick_for(SchedulerConfig::default().grant_timeout_ms + 100);
+    assert_contains(fleet.get_move(move_id).reason, "the source did not answer");
+    assert_eq!(get_pair(&fleet, "s0"), pair);
+}
+
+#[test]
 fn second_exit_within_a_minute_is_a_takeover_but_a_lost_host_is_not() {
     let mut fleet = create_fleet();
     for (delay_ms, expected_takeover_count) in [(0, 0), (60_000, 0), (50_000, 1)] {

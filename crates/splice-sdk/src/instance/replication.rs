@@ -51,6 +51,13 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.links.is_gated()
     }
 
+    /// Returns how much earlier delays have added to the timeout between holder and replica.
+    pub fn get_timeout_extension(&self) -> Duration {
+        let now = self.context.now;
+        let inherited = self.replica.as_ref().map(|replica| replica.get_inherited_delay(now));
+        inherited.unwrap_or(self.context.peak_delay).get_extension(now)
+    }
+
     /// Returns until when the driver may sleep at no cost in latency: output waits for the next
     /// checkpoint, and so would that of any input.
     pub fn get_batch_end_time(&self) -> Option<Instant> {

@@ -38,6 +38,10 @@ impl PeakDelay {
         (self.get_delay(now) * DELAY_MULTIPLE).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
+    pub(crate) fn get_extension(&self, now: Instant) -> Duration {
+        self.get_timeout(now) - MIN_TIMEOUT
+    }
+
     /// Returns the payload of a `Commit` or `Committed` record: the delay in milliseconds.
     pub(super) fn encode_delay(&self, now: Instant) -> [u8; 4] {
         (self.get_delay(now).as_millis() as u32).to_le_bytes()

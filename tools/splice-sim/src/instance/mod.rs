@@ -77,6 +77,10 @@ impl Instance {
         !self.has_exited && self.core.service.is_active
     }
 
+    pub fn get_timeout_extension(&self) -> std::time::Duration {
+        self.core.get_timeout_extension()
+    }
+
     pub fn is_gated(&self) -> bool {
         self.is_active() && self.core.is_gated()
     }
