@@ -43,7 +43,7 @@ A review found more work that vanished:
 
 | work | options | choice |
 |---|---|---|
-| A promise older than 5 s, and I/O with only a callback | A collection before the pause would separate dead promises from live ones, but a race with a long-lived promise stays reachable. A stack trace for each promise costs too much. Neither was built. | The I/O itself counts: `fetch`, `http`, child processes, files, DNS and key derivation. A query on a pooled connection has no resource of its own, and remains invisible. |
+| A promise older than 5 s, and I/O with only a callback | A collection before the pause would separate dead promises from live ones, but a race with a long-lived promise stays reachable. A stack trace for each promise costs too much. Neither was built. | The I/O itself counts: `fetch`, `http`, child processes, files, DNS and key derivation. A query on a pooled connection has no resource of its own, so a promise counts if its owner wrote to a socket within 100 ms of it, and that socket has been silent since. One with only a callback looks like a one-way write, and remains invisible. |
 | A timer with `unref` | It was the way to declare a timer dispensable. On a listening server it fires like any other. | It counts, unless it only resolves a promise. |
 | A plain Redis subscription | Its messages look like a database's answers. | The `SUBSCRIBE` command is recognized as any client writes it, and a connection without a marker channel refuses the move. |
 | A module's `setTimeout` | Clearing one that has fired on the source would skip a process's own initialization. | It waits for the activation and keeps its deadline. One that has fired runs again. |

@@ -6,7 +6,7 @@ import { pbkdf2, pbkdf2Sync } from "node:crypto";
 import { EventEmitter, on, once } from "node:events";
 import { mkdir, mkdtemp, rm, writeFile } from "node:fs/promises";
 import { createServer, get, type Server, type ServerResponse } from "node:http";
-import type { AddressInfo } from "node:net";
+import { type AddressInfo, connect } from "node:net";
 import { tmpdir } from "node:os";
 import { dirname, join } from "node:path";
 import { type TestContext, test } from "node:test";
@@ -346,6 +346,30 @@ test("an unreturned fetch refuses moves for as long as it runs", async (context)
   responses.emit("release");
   await once(responses, "sent");
   await tester.moveService();
+  assert.deepEqual([client.takeMessages(), tester.refusals.length], [["answer"], 2]);
+});
+
+test("an unreturned query refuses moves until its answer, and a one-way write does not", async (context) => {
+  const responses = new EventEmitter();
+  const url = await startBackend(context, (response) =>
+    responses.on("release", () => response.end()),
+  );
+  const database = connect(Number(new URL(url).port), "127.0.0.1");
+  context.after(() => database.destroy());
+  await once(database, "connect");
+  const tester = await listenWith((socket) =>
+    socket.on("message", (data) => {
+      if (`${data}` === "log") return void database.write("\r\n");
+      once(database, "data").then(() => socket.send("answer"));
+      database.write("GET / HTTP/1.1\r\nHost: database\r\n\r\n");
+    }),
+  );
+  const client = await sendMessages(tester, "query");
+  await tester.moveService();
+  assert.match(tester.refusals[1], /a query on the WebSocket/);
+  responses.emit("release");
+  await once(database, "data");
+  await tester.sendMessage(client, "log");
   assert.deepEqual([client.takeMessages(), tester.refusals.length], [["answer"], 2]);
 });
 

@@ -9,6 +9,7 @@ import { NATIVE_KEY } from "./function-key.js";
 import { listPendingIo } from "./io.js";
 import type { Listener } from "./listeners.js";
 import { OWNER, Owner } from "./owner.js";
+import { createQueryMatcher } from "./queries.js";
 import { listPendingTimers, observeResources, pendingPromises } from "./resources.js";
 import { getLoopTime, SERVICE_KEY, type TrackedTimer } from "./timers.js";
 
@@ -123,19 +124,21 @@ export class PendingWork {
   /** Returns the operations that a move now would lose. */
   listOperations(): Operation[] {
     const abandonmentTime = performance.now() - ABANDONED_CALLBACK_MS;
-    return [...this.#operations, ...listPendingIo(this)].filter((operation) => {
-      const { owner, kind, startTime } = operation;
-      // The target's connection listener starts the same loop.
-      const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
-      // A listener of a closed connection may await a message that never comes.
-      const isAbandoned = (kind === "callback" || owner.isClosed) && startTime < abandonmentTime;
-      if (isAbandoned || (isLoop && owner.isClosed)) {
-        this.#operations.delete(operation);
-        owner.connectionOperations?.delete(operation);
-        return false;
-      }
-      return !isLoop && !owner.isRestartable;
-    });
+    return [...this.#operations, ...listPendingIo(this), ...this.#listQueries()].filter(
+      (operation) => {
+        const { owner, kind, startTime } = operation;
+        // The target's connection listener starts the same loop.
+        const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
+        // A listener of a closed connection may await a message that never comes.
+        const isAbandoned = (kind === "callback" || owner.isClosed) && startTime < abandonmentTime;
+        if (isAbandoned || (isLoop && owner.isClosed)) {
+          this.#operations.delete(operation);
+          owner.connectionOperations?.delete(operation);
+          return false;
+        }
+        return !isLoop && !owner.isRestartable;
+      },
+    );
   }
 
   /** Closes the connections of `operations`, and forgets them. */
@@ -185,16 +188,17 @@ export class PendingWork {
 
   /**
    * Returns the owners of the promises from before `time` that no listener has returned. A promise
-   * may never settle, so one that is older than `BLOCKING_AGE_MS` is forgotten.
+   * may never settle, so one that is older than `BLOCKING_AGE_MS` is forgotten, unless it awaits a query.
    */
   listPromiseOwners(time = Infinity): Set<Owner> {
     const staleTime = performance.now() - BLOCKING_AGE_MS;
     const owners = new Set<Owner>();
+    const isQuery = createQueryMatcher();
     for (const [id, { owner, startTime }] of pendingPromises) {
       if (startTime > time) break;
       if (owner.work !== this || (owner.inputPromiseId === id && !owner.isClosed)) continue;
       const isAwaited = !owner.inputPromiseId && !owner.isRestartable;
-      if (startTime < staleTime) {
+      if (startTime < staleTime && !isQuery(owner, startTime)) {
         pendingPromises.delete(id);
         this.#hasStalePromises ||= isAwaited && !owner.hasIterator;
       } else if (isAwaited) owners.add(owner);
@@ -213,6 +217,18 @@ export class PendingWork {
       kind: "task",
       startTime: 0,
     }));
+  }
+
+  #listQueries(): Operation[] {
+    const isQuery = createQueryMatcher();
+    const operations: Operation[] = [];
+    for (const [id, { owner, startTime }] of pendingPromises) {
+      // A loop that forwards its input one way always has a promise.
+      if (owner.work !== this || owner.hasIterator || !isQuery(owner, startTime)) continue;
+      const failOperation = () => void pendingPromises.delete(id);
+      operations.push({ owner, description: "a query", kind: "task", startTime, failOperation });
+    }
+    return operations;
   }
 
   #createOwner(key: string): Owner {

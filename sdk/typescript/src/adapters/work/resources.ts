@@ -6,7 +6,8 @@ import { fileURLToPath } from "node:url";
 import { getFunctionKey } from "./function-key.js";
 import { finishIo, trackIo } from "./io.js";
 import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
-import { observeSubscribers } from "./subscribers.js";
+import { observeWrites, trackWrite } from "./queries.js";
+import { inspectCommand } from "./subscribers.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
 
 const LIBRARY_URL = new URL("../..", import.meta.url).href;
@@ -23,6 +24,7 @@ const MIN_PURGE_COUNT = 1024;
 export const pendingPromises = new Map<number, { owner: Owner; startTime: number }>();
 const timers = new Map<InternalTimeout, TrackedTimer>();
 let nextPurgeCount = MIN_PURGE_COUNT;
+let isObserving = false;
 
 const hook = createHook({
   init: handleResource,
@@ -31,13 +33,16 @@ const hook = createHook({
 });
 
 export function observeResources(): void {
+  if (isObserving) return;
+  isObserving = true;
   hook.enable();
+  observeWrites(trackWrite);
 }
 
 // A module that imports an adapter starts its own intervals before it calls the adapter.
 if (process.env.SPLICE_SIDECAR_SOCKET) {
   observeResources();
-  observeSubscribers();
+  observeWrites(inspectCommand);
 }
 
 /** Returns the timers that have not fired or been cleared. */

@@ -1,6 +1,6 @@
 /** Finds the Redis subscriptions that have no cut, from the commands that any client writes. */
 
-import { Socket } from "node:net";
+import type { Socket } from "node:net";
 
 import { MARKER_CHANNEL_PREFIX } from "../../subscription.js";
 
@@ -17,15 +17,6 @@ const ARRAY_TAG = "*".charCodeAt(0);
 const subscribers = new Set<Socket>();
 const declaredSockets = new WeakSet<Socket>();
 
-export function observeSubscribers(): void {
-  const { write } = Socket.prototype;
-  Socket.prototype.write = function (this: Socket, ...values: unknown[]) {
-    const [chunk] = values;
-    if (typeof chunk === "string" || Buffer.isBuffer(chunk)) inspectCommand(this, chunk);
-    return Reflect.apply(write, this, values);
-  };
-}
-
 /** Describes one. A `Subscription` counts too until a move has subscribed to its marker channel. */
 export function findUndeclaredSubscriber(): string | undefined {
   const [socket] = subscribers;
@@ -33,7 +24,8 @@ export function findUndeclaredSubscriber(): string | undefined {
   return `the Redis subscription to ${socket.remoteAddress}:${socket.remotePort} without createRedisSubscription`;
 }
 
-function inspectCommand(socket: Socket, chunk: string | Buffer): void {
+export function inspectCommand(socket: Socket, chunk: unknown): void {
+  if (typeof chunk !== "string" && !Buffer.isBuffer(chunk)) return;
   if (!subscribers.has(socket)) {
     const firstByte = typeof chunk === "string" ? chunk.charCodeAt(0) : chunk[0];
     if (firstByte !== ARRAY_TAG && chunk.length > COMMAND_NAME_BYTES) return;
