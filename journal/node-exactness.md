@@ -32,14 +32,14 @@ test kit's second instance matters.
 | Patch the global `setTimeout` | It misses `timers/promises`, and cannot tell a module's game loop from a client's timer after an `await`. |
 | **One async hook that passes an owner to each timer and promise** | Chosen. The rates below include its cost. |
 
-- A promise may never settle, as the loser of a race. So an unreturned one is awaited for 5 s, and then ignored.
+- A promise may never settle, as the loser of a race. So an unreturned one without I/O is awaited for 5 s, and then ignored.
   Once a program has had such a promise, young ones no longer abort a move either. Both are limits, not proofs.
 - A timer from `node_modules` is mostly a pool's idle timeout, and would refuse every move of a busy server. It is
   matched if possible, and otherwise dropped. The exception is a caller named `debounce` or `throttle`, which delays the application's own call.
 - A `for await` loop always has a pending promise. By age alone, each move would pause for 500 ms. The call site of
   the promise tells the iterator's `next` from the loop's body, and is captured only on sockets with such a loop.
 
-A review found more work that vanished:
+More work was later found to vanish:
 
 | work | options | choice |
 |---|---|---|
@@ -48,6 +48,9 @@ A review found more work that vanished:
 | A plain Redis subscription | Its messages look like a database's answers. | The `SUBSCRIBE` command is recognized as any client writes it, and a connection without a marker channel refuses the move. |
 | A module's `setTimeout` | Clearing one that has fired on the source would skip a process's own initialization. | It waits for the activation and keeps its deadline. One that has fired runs again. |
 | State that cannot move, in a forced move | Refusing kept the host from being evacuated. | That property, part or hook value is omitted, and all clients get status 1012. |
+
+The hook that ends such I/O runs before each continuation. In a contended loop of `await`, one took 334, 412 and 372 ns with it,
+and 194, 349 and 163 ns without. The rates below precede it.
 
 ## Acknowledgements
 
