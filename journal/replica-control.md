@@ -52,11 +52,23 @@ A dead host counts as live for 3 s, which is the whole time allowed for a rebuil
 Requiring another failure domain would leave a cluster on one machine without replicas. Falling back whenever the other domains are full would
 hide a loss of protection. So the requirement is waived only if no registered host has another domain.
 
-An admission drops the replica, so a queued move could destroy the only copy while the request for its promotion waited for a leader. Such a move now needs
-a heartbeat from the holder's host within the last second, and no open query. A host that dies in the 300 ms before an admission still loses its state.
+## Releasing a replica for a move
+
+A replica must not coexist with a granted move. But if the holder has died unnoticed, dropping the replica destroys the only copy.
+
+| option | result |
+|---|---|
+| Drop it in the admission's commit, if the holder's agent was heard in the last second | The first version. A move of a holder that had just been paused lost the state on a real cluster, two times of two. |
+| Drop it at the grant | Not built. The target's readiness says nothing about the source, so the window only shifts. |
+| Ask the holder before the admission | Not built. The queries would need budgets of their own, or a reshuffle would drop every replica at once. |
+| The admission opens a query, the holder's answer drops the replica, and the grant waits for that | Chosen. The round trip overlaps the target's start. A promotion requeues the move. |
+
+The replica's answer to such a query counts for nothing, or a slow holder would be deposed. A report of a loss replaces the query with a new one.
+An eviction for capacity and an evacuation of the replica's host ask in the same way.
 
 ## Mistakes
 
 - A restore removed the backup's replica from the record after adopting the gateways' later route. If that replica had been promoted meanwhile, the service restarted empty.
   The fault matrix found it, and the map's own restore test had not, because it had no failover after its backup.
 - The replica's timers were at first missing from the correction for clock steps.
+- A restore took `replicas` from the backup alone, so a service that was created or updated later came back unprotected, and nothing showed it. The holder's answer now has the request.

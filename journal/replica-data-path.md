@@ -86,7 +86,8 @@ network, where round trips rose to seconds, they gave over 24,000 drops and 1,18
 | The first checkpoint gets 1 s more, and an idle pair 3 s more. | 3,448 of the drops came while syncing. |
 | Control waits 1 s, not 100 ms, for a holder that its replica still hears. | 515 failovers came from a late answer. A holder that receives nothing stops sending over TCP, so its replica asks anyway. |
 
-Repeated real failures of one service look like false alarms, so its third within a minute stalls for about 0.7 s. Withdrawing a request
+Repeated real failures of one service look like false alarms, so its third within a minute stalls for about 0.7 s. With a failure or a
+pause every 3 s on a busy machine, stalls grew to over 2 s within 20 s. Withdrawing a request
 when the peer answers before the commit was not built: it covers only one round trip to control. The simulator stalls a
 pair twelve times for up to 1 s, and allows five replacements. These changes have not run on the congested fleet.
 

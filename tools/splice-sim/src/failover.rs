@@ -21,8 +21,8 @@ const SETTLE_TIME_MS: u64 = 300;
 /// Every service runs outside a failed host within this time after control is available, plus
 /// what earlier delays have added to the instances' timeouts.
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
-/// The same for a host that can only send. Unlike TCP, the simulated network delivers its heartbeats
-/// without acknowledgements, so the holder's idle timeout and control's query may have to expire.
+/// The same for a host that can only send. An idle holder's next checkpoint looks like a delay to its
+/// replica, and raises the timeout after the failure has begun.
 const SEND_ONLY_FAILOVER_TIMEOUT_MS: u64 = 4_300;
 /// A holder without acknowledgements handles events for at most this long.
 const MAX_UNACKNOWLEDGED_MS: u64 = 350;
