@@ -5,6 +5,7 @@ import contextlib
 import json
 import shutil
 import tarfile
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -72,6 +73,16 @@ def read_format_version(cluster: Cluster) -> int:
     return (cluster.directory / "backup").read_bytes()[len("SPLICEMAP")]
 
 
+def check_restore_needs_force(cluster: Cluster, old_node: Node) -> None:
+    """In format 2 every restore applies as a forced one, so a new node refuses a harmful one."""
+    config = Path(cluster.operator_config).with_name("new-nodes.toml")
+    new_ip = next(node.ip for node in cluster.control_nodes if node is not old_node)
+    config.write_text(Path(cluster.operator_config).read_text().replace(old_node.ip, new_ip))
+    cluster.run_command("service", "update", "rust", "--label=changed=yes")
+    restore = [f"--config={config}", "restore", str(cluster.directory / "backup")]
+    assert "use force" in run_splice(*restore, check=False).stderr
+
+
 def upgrade_control_and_agents(cluster: Cluster) -> None:
     leader = cluster.get_leader()
     for follower in (node for node in cluster.control_nodes if node is not leader):
@@ -84,6 +95,7 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     assert read_format_version(cluster) == 2
     result = cluster.run_command("service", "update", "rust", "--replicas=1", check=False)
     assert result.returncode != 0
+    check_restore_needs_force(cluster, leader)
 
     upgrade_node(cluster, leader)
     wait_until(lambda: read_format_version(cluster) == 3, "the upgrade of the format")
@@ -93,30 +105,41 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     move_services(cluster)
 
 
-def upgrade_cluster(cluster: Cluster, program: Path, stack: contextlib.ExitStack) -> None:
-    upgrade_control_and_agents(cluster)
-    for gateway in cluster.gateways:
-        gateway.command[0] = SPLICE_BINARY
-        stack.enter_context(create_upgrader(gateway)).upgrade_gateway()
-        move_services(cluster)
+def upgrade_gateway(cluster: Cluster, gateway: Node, stack: contextlib.ExitStack) -> None:
+    """The old process keeps its QUIC clients."""
+    gateway.command[0] = SPLICE_BINARY
+    stack.enter_context(create_upgrader(gateway)).upgrade_gateway()
+    move_services(cluster)
+
+
+def upgrade_program(cluster: Cluster, program: Path) -> None:
     program.unlink()
     program.symlink_to(SPLICE_BINARY)
-    # From old instances to new ones, and on. The old gateway processes still have the QUIC clients.
+    # From old instances to new ones, and on.
     for _ in range(2):
         move_services(cluster)
 
 
-async def upgrade_under_load(cluster: Cluster, ledgers: list[Ledger], program: Path) -> None:
+async def upgrade_under_load(
+    cluster: Cluster, ledgers: list[Ledger], program: Path, old_gateway_count: int
+) -> None:
+    """`old_gateway_count` gateways are upgraded only after the services' program."""
     first, second = cluster.gateways
     with contextlib.ExitStack() as stack:
+        steps = [partial(upgrade_gateway, cluster, gateway, stack) for gateway in (first, second)]
+        steps.insert(len(steps) - old_gateway_count, partial(upgrade_program, cluster, program))
         async with run_clients(ledgers, first), run_clients(ledgers, second):
-            await asyncio.to_thread(upgrade_cluster, cluster, program, stack)
-        async with run_clients(ledgers, first), run_clients(ledgers, second):
-            pass
+            for step in [partial(upgrade_control_and_agents, cluster), *steps]:
+                await asyncio.to_thread(step)
+                async with run_clients(ledgers, first), run_clients(ledgers, second):
+                    pass
 
 
 @pytest.mark.upgrade
-def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(tmp_path: Path) -> None:
+@pytest.mark.parametrize("old_gateway_count", [0, 2])
+def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
+    tmp_path: Path, old_gateway_count: int
+) -> None:
     previous_binary = PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice"
     program = tmp_path / "bin/splice"
     program.parent.mkdir()
@@ -136,7 +159,7 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(tmp_pa
             Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
             for name, (schemes, command) in commands.items()
         ]
-        asyncio.run(upgrade_under_load(cluster, ledgers, program))
+        asyncio.run(upgrade_under_load(cluster, ledgers, program, old_gateway_count))
         for ledger in ledgers:
             assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))
             executable = Path(f"/proc/{cluster.get_holder(ledger.name)['pid']}/exe")
