@@ -45,7 +45,7 @@ whole batch next. But then one `kill -9` or OOM kill reversed a healthy rollout 
 | healthy case | what happened | rule now |
 |---|---|---|
 | A client sends `Transfer-Encoding: gzip, chunked` | The library's own 501 counted, and halted a canary on a live cluster. | Requests that never reach the service do not count, nor do 501, 505, or 503 with `Retry-After`. |
-| Three malformed messages make a handler raise | Enough to reverse a finished rollout. | Once a build has passed a trial with clients, errors must span 20 s, or leave a service without its clients. |
+| Three malformed messages make a handler raise | Enough to reverse a finished rollout. | Once a build has passed a trial with clients, errors must span 20 s and two services with clients (if there are two), or leave a service without its clients. |
 | A scan hits every service while the policy runs | Each recently moved service counted as lost, and three halt the policy. | Not if a quarter of the unmoved services have new errors too. |
 
 A handler's errors still halt an open trial, whoever caused them: a canary has no other evidence, and the cost is a retry. Comparing

@@ -22,7 +22,7 @@ const BUCKET_MS: u64 = 1_000;
 /// A forced move resets clients by design, and gateways report that within this time.
 const FORCED_RESET_MS: u64 = 3_000;
 /// Clients cause bursts of errors too, so those of a build that has served clients must last this
-/// time, unless they leave a service without its clients.
+/// time and hit a second service, unless they leave a service without its clients.
 const MIN_LASTING_MS: u64 = 20_000;
 /// If this share of the services that have not moved has new errors too, a move is not their cause.
 const MIN_BYSTANDER_SHARE: f64 = 0.25;
@@ -147,8 +147,8 @@ impl ErrorLog {
         }
     }
 
-    /// Returns whether the errors of `services` are brief, and have spared each one that is still on
-    /// trial and a client of each of `served_ids`.
+    /// Returns whether the errors of `services` are brief or local, and have spared each one that is
+    /// still on trial and a client of each of `served_ids`.
     fn is_burst(
         &self,
         Observation { loads, now_ms, .. }: Observation,
@@ -156,7 +156,7 @@ impl ErrorLog {
         served_ids: &BTreeSet<ServiceId>,
         kind: ErrorKind,
     ) -> bool {
-        let (mut first_ms, mut last_ms) = (u64::MAX, 0);
+        let (mut first_ms, mut last_ms, mut affected_ids) = (u64::MAX, 0, BTreeSet::new());
         for service in services {
             let Some(buckets) = self.buckets.get(&(service.id(), kind)) else { continue };
             let started_at_ms = service.trial.as_ref().map_or(0, |trial| trial.started_at_ms);
@@ -170,9 +170,11 @@ impl ErrorLog {
                     return false;
                 }
                 (first_ms, last_ms) = (first_ms.min(at_ms), last_ms.max(at_ms));
+                affected_ids.insert(service.id());
             }
         }
         last_ms.saturating_sub(first_ms) < MIN_LASTING_MS
+            || affected_ids.len() < served_ids.len().min(2)
     }
 
     /// Returns whether many services with clients have new errors, although they have not moved.

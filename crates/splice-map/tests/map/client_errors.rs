@@ -132,8 +132,8 @@ fn policy_halts_when_its_moves_of_a_tried_build_reset_clients() {
 
 #[test]
 fn build_that_has_served_clients_is_reversed_only_by_lasting_resets_or_lost_clients() {
-    for (reset_s, connection_count, expected) in
-        [(15, 4, "bad"), (25, 4, "server"), (1, 0, "server")]
+    for (reset_s, name_prefix, connection_count, expected) in
+        [(15, "s", 4, "bad"), (50, "s3", 4, "bad"), (25, "s", 4, "server"), (1, "s", 0, "server")]
     {
         let mut fleet = Fleet::with_programs(6, None);
         fleet.run_with_clients(2, |_| (4, 0));
@@ -141,7 +141,9 @@ fn build_that_has_served_clients_is_reversed_only_by_lasting_resets_or_lost_clie
         fleet.start_operation(build_rollout());
         fleet.run_with_clients(90, |_| (4, 0));
         assert!(fleet.get_last_operation(OperationKind::Rollout).has_succeeded());
-        fleet.run_with_clients(reset_s, |_| (4, 4));
+        fleet.run_with_clients(reset_s, |it| {
+            (4, 4 * u64::from(it.service_name.starts_with(name_prefix)))
+        });
         fleet.run_with_clients(70, |_| (connection_count, 0));
         assert_eq!(fleet.count_holders(expected), 6, "after {reset_s} s of resets");
     }
