@@ -3,8 +3,9 @@
 import sys
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
+from http.client import HTTPConnection
 from pathlib import Path
 from unittest import mock
 
@@ -15,12 +16,13 @@ from websockets.sync.client import connect
 import scripted_service
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from gateway_upgrade import create_upgrader
-from quic_client import QuicClient
+from quic_client import QuicClient, WebTransportClient
 from scripted_client import ScriptedEndpoint, check_echo, read_exactly, read_until_reset
 from scripted_service import generate_seeded_payload
-from sidecar_commands import wrap_in_sidecar
+from sidecar_commands import build_python_command, wrap_in_sidecar
 
 GATEWAY_ERROR_CODE = 0x5350
+H3_INTERNAL_ERROR = 0x102
 # More than the socket buffers and the stream's window hold, so the instance has a backlog.
 OUTPUT_LEN = 3 << 20
 
@@ -37,10 +39,11 @@ def start_drain(cluster: Cluster, seconds: int) -> None:
     cluster.run_command("gateway", "drain", name, f"--close-over={seconds}", "--no-wait")
 
 
-def connect_quic_client(cluster: Cluster) -> QuicClient:
+def connect_quic_client(cluster: Cluster, scheme: str = "quic") -> QuicClient:
     command = wrap_in_sidecar([sys.executable, scripted_service.__file__])
-    port = cluster.create_service("scripted", "quic", command=command)["quic"]
-    return QuicClient(cluster, (cluster.gateways[0].public_ip, port))
+    port = cluster.create_service("scripted", scheme, command=command)[scheme]
+    client_type = QuicClient if scheme == "quic" else WebTransportClient
+    return client_type(cluster, (cluster.gateways[0].public_ip, port))
 
 
 def test_streams_get_their_output_and_an_error_across_a_move(cluster: Cluster) -> None:
@@ -105,8 +108,13 @@ def test_quic_client_of_an_old_process_gets_its_output_and_an_error(cluster: Clu
     assert client.close_event.error_code == GATEWAY_ERROR_CODE
 
 
-def test_quic_client_gets_its_output_after_a_network_outage(cluster: Cluster) -> None:
-    gateway, client, output_len = cluster.gateways[0], connect_quic_client(cluster), 5000
+@pytest.mark.parametrize(
+    ("scheme", "error_code"), [("quic", GATEWAY_ERROR_CODE), ("webtransport", H3_INTERNAL_ERROR)]
+)
+def test_quic_client_gets_its_output_after_a_network_outage(
+    cluster: Cluster, scheme: str, error_code: int
+) -> None:
+    gateway, client, output_len = cluster.gateways[0], connect_quic_client(cluster, scheme), 5000
     stream_id = client.open_stream()
     client.quic.send_stream_data(stream_id, b"echo\na")
     client.run_until(lambda: client.streams[stream_id].data)
@@ -122,4 +130,16 @@ def test_quic_client_gets_its_output_after_a_network_outage(cluster: Cluster) ->
     client.run_until(lambda: client.close_event)
     assert client.streams[stream_id].data == b"a" + payload
     assert client.close_event
-    assert client.close_event.error_code == GATEWAY_ERROR_CODE
+    assert client.close_event.error_code == error_code
+
+
+def test_streamed_http_response_ends_with_an_error(cluster: Cluster) -> None:
+    command = wrap_in_sidecar(build_python_command(Path(__file__).with_name("http_service.py")))
+    port = cluster.create_service("http", "ws", command=command)["ws"]
+    with closing(HTTPConnection(cluster.gateways[0].public_ip, port, 30)) as connection:
+        connection.request("GET", "/events")
+        with connection.getresponse() as response:
+            start_drain(cluster, 0)
+            assert response.read1() == b"first "
+            with pytest.raises(ConnectionResetError):
+                response.read()
