@@ -185,6 +185,16 @@ def test_move_does_not_split_a_step(runner: str) -> None:
         assert client.messages[:3] == ["1", "2", "3"]
 
 
+def test_feed_that_races_a_message_refuses_the_move() -> None:
+    async def relay_lines(websocket: WebSocket) -> None:
+        await websocket.accept()
+        reads = (websocket.receive(), asyncio.StreamReader().readline())
+        await asyncio.wait(map(asyncio.create_task, reads), return_when=asyncio.FIRST_COMPLETED)
+
+    with serve_endpoint(relay_lines) as tester, pytest.raises(MoveError, match="from outside"):
+        tester.connect_websocket()
+
+
 async def send_output(*_: object) -> None:
     pass
 
@@ -216,6 +226,20 @@ async def relay_feed(state: Any) -> None:
     finally:
         writer.close()
         far_end.close()
+
+
+async def relay_feed_with_timeout(state: Any) -> None:
+    reader = asyncio.StreamReader()
+    while True:
+        await send_output(await asyncio.wait_for(reader.readline(), LONG_DELAY_S))
+
+
+async def collect_samples(state: Any) -> None:
+    samples: list[int] = []
+    while True:
+        samples += state["items"]
+        await send_output(samples)
+        await asyncio.sleep(LONG_DELAY_S)
 
 
 async def delay_output(state: Any) -> None:
@@ -261,8 +285,9 @@ async def check_heartbeat(state: Any) -> None:
 
 async def read_queue(state: Any) -> None:
     queue: asyncio.Queue[str] = asyncio.Queue()
-    while True:
-        await send_output(await queue.get())
+    errors: list[str] = []
+    while not errors:
+        await send_output(await asyncio.wait_for(queue.get(), LONG_DELAY_S))
 
 
 @pytest.mark.parametrize(
@@ -271,6 +296,8 @@ async def read_queue(state: Any) -> None:
         (count_ticks, "keeps its progress in the local variable `tick`"),
         (iterate_generator, "is inside a `for` loop"),
         (relay_feed, "waits for input from outside that cannot move"),
+        (relay_feed_with_timeout, "waits for input from outside that cannot move"),
+        (collect_samples, "keeps its progress in the local variable `samples`"),
         (delay_output, "sleeps in the middle of a loop's step"),
         (sleep_first, None),
         (keep_fixed_rate, None),

@@ -10,7 +10,7 @@ from .._blockers import DRAIN_TIMEOUT_S, list_holds, wait_for_current_holds
 from .._encoding import encode_payload
 from .._owner import OWNER
 from .._service import Service
-from .._state import logger
+from .._state import MoveRefusedError, logger
 from .._types import (
     CloseReason,
     Completion,
@@ -30,6 +30,7 @@ from ._lifespan import Lifespan
 from ._recovery import TIMEOUT_S, Recovery, suspend_garbage_collection
 from ._request import Request
 from ._variables import compute_checksums
+from ._waits import FEED_CAUSE
 from ._websocket import WebSocket
 
 # Version 1 lacks the keys after "inputs".
@@ -162,6 +163,11 @@ class AsgiService(Service):
         self._holds_requests = True
         for websocket in self._websockets.values():
             websocket.window.wake_senders()
+            if not websocket.is_racing_feed():
+                continue
+            if not self.context.is_move_forced:
+                raise MoveRefusedError(f"the endpoint of {websocket.describe()} {FEED_CAUSE}")
+            websocket.interrupt_endpoint()
         if self.context.is_move_forced:
             self._interrupt_unpicklable()
             await _engine_io.close_sessions()

@@ -1,11 +1,12 @@
 """Local variables do not move. These checks find those whose loss a client could notice."""
 
 import enum
+import itertools
 import re
 import uuid
 import zlib
 from collections import deque
-from collections.abc import Iterable, Sized
+from collections.abc import Collection, Iterable
 from types import FrameType
 
 from ._code import has_application_class, is_application_file
@@ -32,8 +33,11 @@ def find_reset_variable(frames: Iterable[FrameType]) -> str | None:
             continue
         for name, constants in analyze_await(frame.f_code, frame.f_lasti).initial_values.items():
             value = frame.f_locals.get(name, constants[0])
-            is_empty = () in constants and isinstance(value, Sized) and len(value) == 0
-            text = None if is_empty else encode_plain_value(value)
+            if () in constants and isinstance(value, Collection):
+                # This runs at each step, so the first item stands for all.
+                items = value.items() if isinstance(value, dict) else value
+                value = list(itertools.islice(items, 1))
+            text = encode_plain_value(value)
             if text and text not in map(encode_plain_value, constants):
                 return name
     return None

@@ -5,7 +5,7 @@ import functools
 import itertools
 from types import CodeType, FrameType
 
-from ._code import is_application_file, is_inside_for_loop
+from ._code import is_application_file, is_inside_for_loop, list_frames
 from ._flow import Await, analyze_await
 from ._variables import find_reset_variable
 
@@ -14,6 +14,7 @@ INTERNAL_MODULES = {f"asyncio.{name}" for name in ("tasks", "queues", "locks", "
 LOCAL_PACKAGES = {"splice_sdk", "anyio", "starlette", "fastapi", "broadcaster"}
 THREAD_WAIT_NAME = "run_sync_in_worker_thread"
 MOVING_INPUT_NAMES = {"WebSocket._receive_event", "Reader.read_response"}
+FEED_CAUSE = "waits for input from outside that cannot move"
 SEND_NAMES = {"send_text", "send_bytes", "send_json", "broadcast", "put", "put_nowait"}
 
 
@@ -62,7 +63,7 @@ def find_unfinished_work(frames: list[FrameType], uses_call: bool, has_state: bo
     if not awaits or (keeps_progress and "xread" in awaits[-1].statement_names):
         return None
     if is_waiting_for_other_process(frames):
-        return "waits for input from outside that cannot move"
+        return FEED_CAUSE
     if frames[-1].f_code is asyncio.Queue.get.__code__:
         return None
     if not keeps_progress and is_inside_for_loop(frames):
@@ -73,8 +74,23 @@ def find_unfinished_work(frames: list[FrameType], uses_call: bool, has_state: bo
     return None
 
 
+def list_awaited_tasks(frame: FrameType) -> list[asyncio.Task[object]]:
+    """Return the tasks of `asyncio.wait`, or the one that `wait_for` has in Python 3.11."""
+    name = frame.f_code.co_name
+    if name not in ("wait_for", "_wait") or frame.f_globals["__name__"] != "asyncio.tasks":
+        return []
+    futures = frame.f_locals.get("fs") or [frame.f_locals.get("fut")]
+    return [it for it in futures if isinstance(it, asyncio.Task)]
+
+
 def is_waiting_for_other_process(frames: list[FrameType]) -> bool:
     """A client library may wait in a queue of asyncio, so its frames count too."""
+    if has_moving_input(frames) or any("PubSub." in it.f_code.co_qualname for it in frames):
+        return False
+    children = (list_frames(task.get_coro()) for task in list_awaited_tasks(frames[-1]))
+    # The application's own tasks are checked by themselves.
+    if any(it and not list_awaits(it) and is_waiting_for_other_process(it) for it in children):
+        return True
     for frame in reversed(frames):
         if is_application_file(frame.f_code.co_filename):
             break

@@ -23,7 +23,7 @@ from ._scope import (
     build_scope,
 )
 from ._tasks import TaskRecord
-from ._waits import is_in_loop
+from ._waits import is_in_loop, is_waiting_for_other_process, list_awaited_tasks
 from ._window import REQUEST_BYTES, SendWindow
 
 # Reading is paused while the inbox is above this size. Each message counts as a little more.
@@ -124,6 +124,15 @@ class WebSocket(HostedOwner):
         if self._waiter and self._receiver and self._receiver is not self.task:
             frames += list_frames(self._receiver.get_coro())
         return frames
+
+    def is_racing_feed(self) -> bool:
+        """Return whether `asyncio.wait` awaits both a message and input that cannot move."""
+        if not self._waiter or self._receiver is self.task or self._record.is_tracked:
+            return False
+        frames = list_frames(self._coroutine)
+        return bool(frames and list_awaited_tasks(frames[-1])) and is_waiting_for_other_process(
+            frames
+        )
 
     def interrupt_client(self) -> None:
         self.interrupt_endpoint()
