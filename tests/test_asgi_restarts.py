@@ -106,12 +106,18 @@ class CountingEndpoint(WebSocketEndpoint):
         (show_identifier, "client_id"),
         (guess_number, "secret"),
         (count_in_task, "count"),
-        (log_in_with_timeout, "name"),
         (CountingEndpoint, "self.count"),
     ],
 )
 def test_lost_variable_refuses_the_move(endpoint: Endpoint, name: str) -> None:
     with serve_endpoint(endpoint) as tester, pytest.raises(MoveError, match=f"variable `{name}`"):
+        tester.send_message(tester.connect_websocket(), "1")
+
+
+def test_login_behind_wait_for_refuses_the_move() -> None:
+    # The cause is the variable or the position, because only Python 3.11's `wait_for` has a task.
+    expected = "RESTORE failed: the endpoint of WebSocket 1 .* state"
+    with serve_endpoint(log_in_with_timeout) as tester, pytest.raises(MoveError, match=expected):
         tester.send_message(tester.connect_websocket(), "1")
 
 
