@@ -25,11 +25,11 @@ comes and goes would fill the log. The price is one needless target for each pol
 A forced move interrupts a slow client before the endpoint that waits for it. Otherwise the sender of a
 broadcast would be closed for another client's fault.
 
-A failing snapshot at first failed a forced move too, which left a host that could not be evacuated. The third attempt
-of one move with `--force` now resets the clients and starts the target empty, as for an unmodified server. The first would have
-destroyed state for a transient error. SIGTERM, a failed restore and the freeze timeout never count, since the state is intact
-then. Two causes have a smaller remedy, which comes first: a connection whose own state cannot be pickled, and the readers of
-a Redis server that denies the marker's channel, get status 1012.
+A failing snapshot fails a forced move too, with its cause, and blocks an evacuation until `service restart`. One version
+started the target empty in the third forced attempt. It was removed: the source cannot tell an evacuation from a rollout,
+and control recorded a completed move, so only a log line showed the loss. Two causes have a smaller remedy under `--force`:
+a connection whose own state cannot be pickled, and the readers of a Redis server that denies the marker's channel, get
+status 1012.
 
 ## Backpressure and Pongs
 

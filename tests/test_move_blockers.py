@@ -108,15 +108,15 @@ def test_forced_move_closes_the_connections_that_cannot_restart(service: Blockin
     assert query_state(idle)["pid"] != source_pid
 
 
-def test_only_the_third_forced_attempt_discards_the_state(service: BlockingService) -> None:
+def test_failing_snapshot_keeps_the_state_until_a_restart(service: BlockingService) -> None:
     client = service.connect_client()
     client.send("lock service")
     source_pid = json.loads(client.recv(TIMEOUT_S))["pid"]
-    for options in ([], ["--force", "--max-attempts=2"], ["--force", "--max-attempts=1"]):
+    for options in ([], ["--force", "--max-attempts=4"]):
         result = service.cluster.run_command("move", service.name, *options, check=False)
         assert (result.returncode != 0, "cannot pickle" in result.stderr) == (True, True)
         assert query_state(client)["pid"] == source_pid
-    service.cluster.run_command("move", service.name, "--force")
+    service.cluster.run_command("service", "restart", service.name)
     with pytest.raises(ConnectionClosed):
         client.recv(TIMEOUT_S)
     assert query_state(service.connect_client())["pid"] != source_pid

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splice_proto::{frame::AbortReason, id::MoveId, route::Grant};
+use splice_proto::frame::AbortReason;
 
 use super::{Context, table::Framing};
 use crate::StreamId;
@@ -19,8 +19,6 @@ pub struct MoveRefusal(pub String);
 const MAX_CAUSE_BYTES: usize = 512;
 /// The source cannot tell when the cause of a target's refusal has ended.
 const TARGET_REFUSAL_LISTING_DURATION: Duration = Duration::from_secs(30);
-/// One failure may be transient, and the next attempt of a forced move would discard the state.
-const MAX_SNAPSHOT_FAILURE_COUNT: u32 = 2;
 const CLOSE_SERVICE_RESTART: u16 = 1012;
 
 /// Returns the cause that the control thread's heartbeats carry, which is empty if there is none.
@@ -38,24 +36,6 @@ pub(crate) struct Blockers {
     pub(crate) is_move_forced: bool,
     /// The service has called `extend_prepare` since the source last checked its progress.
     pub(crate) is_prepare_extended: bool,
-    /// The latest move if it has `--force`, and how many of its attempts the service has failed.
-    snapshot_failures: Option<(MoveId, u32)>,
-    /// The current attempt resets every stream, and starts its target without state.
-    pub(crate) skips_snapshot: bool,
-}
-
-impl Blockers {
-    pub(crate) fn start_attempt(&mut self, grant: &Grant, can_snapshot: bool) {
-        let failures = self.snapshot_failures.filter(|(move_id, _)| *move_id == grant.move_id);
-        self.snapshot_failures = grant.force.then(|| failures.unwrap_or((grant.move_id, 0)));
-        self.skips_snapshot = !can_snapshot
-            || self.snapshot_failures.is_some_and(|(_, count)| count >= MAX_SNAPSHOT_FAILURE_COUNT);
-    }
-
-    /// Returns whether the move has `--force`, and so needs a retry even after a refusal.
-    pub(crate) fn record_snapshot_failure(&mut self) -> bool {
-        self.snapshot_failures.as_mut().map(|(_, count)| *count += 1).is_some()
-    }
 }
 
 impl Context {

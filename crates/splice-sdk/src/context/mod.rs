@@ -202,9 +202,7 @@ impl Context {
     /// Reports that a [part](crate::Service::list_parts) was changed, added or removed.
     #[inline]
     pub fn mark_dirty(&mut self, part_key: u64) {
-        if let Some(copier) = &mut self.part_copier
-            && !self.blockers.skips_snapshot
-        {
+        if let Some(copier) = &mut self.part_copier {
             copier.mark_dirty(part_key);
             self.has_service_changes = true;
         }
@@ -215,9 +213,7 @@ impl Context {
     ///
     /// It replaces `list_parts` and `snapshot_part` for state that lives outside the event loop.
     pub fn copy_part(&mut self, key: u64, part: Option<&[u8]>) {
-        if let Some(copier) = &mut self.part_copier
-            && !self.blockers.skips_snapshot
-        {
+        if let Some(copier) = &mut self.part_copier {
             copier.external_rounds.record_part();
             push_part(&mut self.record_writer, key, part);
             self.has_service_changes = true;

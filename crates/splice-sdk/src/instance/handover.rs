@@ -42,7 +42,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let Some(reason) = self.context.options.move_refusal.clone().filter(|_| !grant.force) {
             return self.context.holder.abort_move(epoch, MoveFailure::Refused(reason));
         }
-        self.context.blockers.start_attempt(grant, self.context.options.move_refusal.is_none());
         self.context.blockers.is_move_forced =
             grant.force || self.lifecycle.termination_deadline.is_some();
         let result = driver.connect_target(&grant.target).map_err(TransferError::from);
@@ -51,7 +50,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.channel = Some(Channel::new(socket));
             Ok(())
         });
-        result.unwrap_or_else(|error| self.abort_source(epoch, error));
+        result.unwrap_or_else(|error| self.fail_move(epoch, error));
     }
 
     pub(super) fn read_channel(&mut self) {
@@ -108,7 +107,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     pub(super) fn handle_aborted(&mut self, epoch: Epoch, failure: &MoveFailure) -> InstanceReport {
         tracing::warn!(%epoch, %failure, "aborted the handover");
-        self.context.blockers.skips_snapshot = false;
         self.context.dispatch_resumption(&mut self.service);
         if !self.has_replica() {
             self.end_transfer();
@@ -149,23 +147,18 @@ impl<S: Service, K: Socket> Instance<S, K> {
     fn check_transfer(&mut self, result: Result<(), TransferError>) {
         let Err(error) = result else { return };
         self.channel = None;
-        if let Some(source) = &self.source {
-            self.abort_source(source.epoch, error);
-        }
-    }
-
-    fn abort_source(&mut self, epoch: Epoch, error: TransferError) {
-        let needs_retry = matches!(error, TransferError::Snapshot(_))
-            && self.context.blockers.record_snapshot_failure();
+        let Some(source) = &self.source else { return };
         match error {
-            TransferError::Snapshot(error) if error.is::<MoveRefusal>() && !needs_retry => {
-                self.context.holder.abort_move(epoch, MoveFailure::Refused(error.to_string()));
+            TransferError::Snapshot(error) if error.is::<MoveRefusal>() => {
+                self.context
+                    .holder
+                    .abort_move(source.epoch, MoveFailure::Refused(error.to_string()));
             }
             TransferError::Refused(cause) => {
                 self.context.record_target_refusal(&cause);
-                self.context.holder.abort_move(epoch, MoveFailure::Refused(cause));
+                self.context.holder.abort_move(source.epoch, MoveFailure::Refused(cause));
             }
-            error => self.fail_move(epoch, error),
+            error => self.fail_move(source.epoch, error),
         }
     }
 

@@ -45,13 +45,7 @@ impl Source {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result<Self> {
-        let skips_snapshot = context.blockers.skips_snapshot;
-        let keys = if skips_snapshot {
-            tracing::warn!(%epoch, "the forced move resets all clients and discards the state");
-            Vec::new()
-        } else {
-            read_service_state(|| Ok(service.list_parts()))?
-        };
+        let keys = read_service_state(|| Ok(service.list_parts()))?;
         let uncopied_ids = context.start_table_copy();
         let duration = if context.is_move_urgent {
             Duration::ZERO
@@ -61,13 +55,11 @@ impl Source {
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &epoch.0.to_le_bytes());
         context.record_writer.push(Kind::SizeHint, uncopied_ids.len() as u64, &[]);
         context.part_copier = Some(PartCopier::new(keys, duration, uncopied_ids.len()));
-        if !skips_snapshot {
-            context.resumption = Some(Resumption::Abort(epoch));
-            service.handle_prepare(context);
-        }
+        context.resumption = Some(Resumption::Abort(epoch));
+        service.handle_prepare(context);
         Ok(Self {
             epoch,
-            is_service_prepared: skips_snapshot,
+            is_service_prepared: false,
             base: None,
             uncopied_ids,
             backlog_round_count: 0,
@@ -155,9 +147,7 @@ impl Source {
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result {
-        if !context.blockers.skips_snapshot
-            && service.poll_freeze(context).map_err(TransferError::Snapshot)?.is_pending()
-        {
+        if service.poll_freeze(context).map_err(TransferError::Snapshot)?.is_pending() {
             return Ok(());
         }
         let tunnels = context.freeze_holder(self.epoch)?;
@@ -176,7 +166,7 @@ impl Source {
                 }
             }
         }
-        if context.blockers.skips_snapshot {
+        if context.options.move_refusal.is_some() {
             writer.push(Kind::NoSnapshot, 0, &[]);
         } else {
             let snapshot = read_service_state(|| service.snapshot())?;
@@ -217,7 +207,7 @@ impl Source {
         } else if !copier.start_warm_up(&mut context.record_writer) {
             tracing::debug!(epoch = %self.epoch, "pausing for the checkpoint");
             context.holder.start_pause(self.epoch, read_clock());
-            if context.blockers.skips_snapshot {
+            if context.options.move_refusal.is_some() {
                 context.abort_all(AbortReason::Takeover);
                 context.dispatch_notifications(service);
             }
