@@ -110,6 +110,18 @@ def test_host_faults_excuse_only_their_services_and_give_a_recovery_time() -> No
     assert report["recovery_p99_ms"] < 60_000, "a client that is never served counts as infinite"
 
 
+def test_clients_give_up_on_a_silent_gateway_after_their_reply_timeout(tmp_path: Path) -> None:
+    workload = ECHO_WORKLOAD.replace("[small]", "reply_timeout_s = 1\nreconnect_ms = 10\n[small]")
+    workload = workload.replace("gateways = 1", "gateways = 2").partition("moves =")[0]
+    workload += 'faults = [{ kind = "gateway_pause", at_s = 0.5, for_s = 3 }]'
+    (tmp_path / "pause.toml").write_text(workload)
+
+    result = run_splice("bench", "run", str(tmp_path / "pause.toml"), "--quick", "--json")
+
+    traffic = json.loads(result.stdout)["runs"][0]["traffic"]
+    assert traffic["resets"]["excused"] == traffic["recovery_from_retry"]["sample_count"] == 4
+
+
 def test_separate_roles_merge_into_one_report_despite_a_missing_file(tmp_path: Path) -> None:
     prepared, output_directory = f"--prepared={tmp_path}/prepared", tmp_path / "results"
     addresses = ["--driver=127.7.0.9", "--control=127.7.0.1", "--gateways=127.7.0.2-127.7.0.3"]

@@ -73,8 +73,12 @@ impl Client<'_> {
         } else if self.session.is_complete() && transport.may_close(self.session.is_initiator()) {
             return Err(Closure::Complete);
         }
+        let reply_deadline = self.session.get_reply_deadline(self.script);
+        if now >= reply_deadline {
+            return Err(Closure::Reset(ResetCause::Failure("reply_timeout_s passed".to_owned())));
+        }
         let deadline = self.session.get_deadline().min(self.limiter.get_deadline(self.script));
-        Ok(deadline.min(transport_deadline))
+        Ok(deadline.min(transport_deadline).min(reply_deadline))
     }
 
     /// Records the outcome of the dial. `served_at` is `NEVER` if it failed.

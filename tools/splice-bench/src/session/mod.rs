@@ -25,7 +25,7 @@ use transmitter::Transmitter;
 use crate::{
     random::{Domain, Random},
     telemetry::{Recorder, Reset, ResetCause},
-    time::{Interval, Micros},
+    time::{Interval, Micros, NEVER, from_seconds},
     workload::{Ending, Protocol},
 };
 
@@ -102,6 +102,12 @@ impl Session {
     /// Returns whether this side ends its output first.
     pub fn is_initiator(&self) -> bool {
         (self.client.ending == Ending::ServerHalf) == (self.side == Side::Service)
+    }
+
+    /// Returns when a client takes its connection for dead, unless a message arrives first.
+    pub fn get_reply_deadline(&self, script: &Script) -> Micros {
+        let timeout_s = script.profile.reply_timeout_s.filter(|_| self.client.is_timed);
+        self.unanswered_since.zip(timeout_s).map_or(NEVER, |(due, it)| due + from_seconds(it))
     }
 
     /// Describes an early close after `silence`.

@@ -32,6 +32,9 @@ pub struct Profile {
     pub reconnect_ms: Distribution,
     /// 0 disables the timeout.
     pub idle_timeout_s: f64,
+    /// A timed client gives up on a connection that stays silent this long after an echo request.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reply_timeout_s: Option<f64>,
     pub send_queue_bytes: usize,
     pub client_rcvbuf_bytes: Option<u32>,
     pub state: StateSize,
@@ -58,6 +61,7 @@ impl Default for Profile {
             rebind_mean_s: 0.0,
             reconnect_ms: Distribution::Uniform { min: 1_000.0, max: 5_000.0 },
             idle_timeout_s: 90.0,
+            reply_timeout_s: None,
             send_queue_bytes: 4 << 20,
             client_rcvbuf_bytes: None,
             state: StateSize::default(),

@@ -46,6 +46,7 @@ fn validate_profile(profile: &Profile) -> Result<()> {
         ("session_mean_s", profile.session_mean_s),
         ("rebind_mean_s", profile.rebind_mean_s),
         ("idle_timeout_s", profile.idle_timeout_s),
+        ("reply_timeout_s", profile.reply_timeout_s.unwrap_or_default()),
         ("state.dirty_share_per_s", profile.state.dirty_share_per_s),
     ])?;
     for (name, distribution, limit) in [
