@@ -46,3 +46,48 @@ The build was `6140698`, in which io_uring was the default. The later epoll defa
   Adding client machines did not help. The tunnels' packet rate is the likely limit, but it was not profiled.
 - The fence command was a stand-in script. The lost host's services were fenced about 9 s after its loss. The time until they
   served again was not recorded.
+
+## Replicas and destroyed machines, for release 0.3.0
+
+There were 40 gateway machines with 4 vCPUs, 30 host machines with 8, 30 client machines with 4, and 5 control nodes, on three
+separate sets of machines. Production traffic ran at 120,000 connections, which keeps gateways under 40,000 packets a second. The
+busiest host machine still reached 41,000 to 55,000. Every run used affinity and ran once. None had a wrong byte.
+
+| set | build | run | stall p99 of chats and games, ms | bystanders | outcome |
+|---|---|---|---|---|---|
+| 1 | Fixed timeouts | Replicated; 3 of 60 agents killed or paused | 140, 150 | 208 | Every gate. Recovery p99 428 ms; 17 failovers, all real. |
+| 1 | | 10 gateway processes killed in the storm | 222, 371 | 243 | Every gate. |
+| 2 | `86ebe6f` | Clean storm | 199, 109 | 193 | Every gate. 40.8 and 32.4 µs, 0.94 link packets. |
+| 2 | 0.2.0 | Clean storm | 151, 198 | 141 | Every gate. 41.2 and 34.0 µs, 0.98 link packets. |
+| 2 | `86ebe6f` | Replicated; 3 host machines destroyed 10 s apart | 103, 93 | 94 | Every gate, no reset. Recovery p99 485 ms, max 557; 42 failovers. |
+| 2 | `86ebe6f` | The leader and 4 gateway machines destroyed in the storm | 85, 235 | 73 | Every gate, moves in 6.3 s. **No client of those gateways ever retried.** |
+| 3 | `c4a647b` | That, with `reply_timeout_s = 5` | 104, 98 | 99 | Every gate, moves in 5.6 s. Served 94 ms after the first retry at p99. |
+
+**A machine that vanishes sends no reset.** The benchmark's clients had no timeout of their own, so the sixth run measured nothing about
+their return. With one, the median recovery from the fault is 13.9 s, all of it detection: a client must first send an echo, at 0.05 to 0.2 a
+second, then wait 5 s, then its `reconnect_ms`. 8% had not noticed after 60 s. Only a client's own heartbeat shortens that.
+
+The clean storms were slower than the ones with failures, so the ratio between them says nothing on this network.
+
+### Two million connections
+
+| build | run | outcome |
+|---|---|---|
+| Fixed timeouts | `fleet-host-loss`, 4,000 replicated services, 3 of 600 agents fail | **Failed four gates.** Over 24,000 drops and 1,187 failovers for about 20 real losses. 6 services were unprotected when their host died. |
+| `f57f4e4`, adaptive timeouts | That, with the leader, 4 gateway machines and 3 host machines destroyed | **Failed three gates**, with 13,606 unexcused resets. 2,874 drops on the surviving hosts, about 400 failovers before any fault, and no takeover. |
+| `86ebe6f` | `fleet-busy` | **Failed**, with 121,103 resets. |
+| 0.2.0, same machines but three | `fleet-busy` | **Failed**, with 87,495 resets. |
+
+- All four were invalid, by clock error or scheduling lag.
+- In the first, gate 1 failed on the checker's own fault: it counted the uncommitted input of deposed holders. It now exempts promotions.
+- With replicas, host machines forward 60,000 packets a second. Idle heartbeats of 270 instances alone are 19,000. One lost TCP segment costs
+  200 ms, which was the whole timeout, and each needless rebuild added traffic. That led to the [adaptive timeouts](replica-data-path.md), which
+  cut the drops about eightfold. They did not end them: 629 services were unprotected near the end of the ramp.
+- In the second, the services that I traced among the resets all had their holder on one machine. It forwarded half as many packets as its
+  neighbour, its links timed out for a minute, and 49 of the quarantines name its agents. Neither a move nor a replica could leave it. Whether
+  replication overloaded it is not known.
+- The faults of the second came 30 s late: the gateways and the leader died beside the first host, and not in the storm.
+- In `fleet-busy`, 82% and 83% of the resets are QUIC handshakes that the gateway timed out. The report does not tell which of the others were
+  established, and at least 359 were. So "no established connection is reset" does not hold, and the new build is no better. Gateways and clients
+  were at 100,000 packets a second, where the network drops before any queue of ours can prefer established traffic.
+- `fleet.toml` without replicas was not run with these failures.

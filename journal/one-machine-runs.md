@@ -104,3 +104,20 @@ The two scripts ran at the same time, on 16 cores each. The target is a p99 with
 | Connections | 3.26, 3.43, 10.15 | **Missed**: 8.6x | 6.7, 5.7, 6.4 |
 
 `splice bench matches` and `scripts/measure_adapters.py` were not part of these runs.
+
+## Release 0.3.0 beside 0.2.0
+
+`production.toml --quick --steering affinity` with one generator, alternately, on an otherwise idle machine. Every run passed every gate.
+A star marks a run whose vCPUs waited for their host for over a tenth of its duration.
+
+| set | stall p99 of 0.2.0, ms | of the new build |
+|---|---|---|
+| `e337788` | 54.8*, 25.1, 25.5 | 112.1* (invalid), 94.7, 20.7* |
+| `c4a647b` | 569* (invalid), 136* (invalid), 20.2, 22.0, 22.5 | 741* (invalid), 38.1, 33.5, 23.9, 25.5 |
+
+In the first set, the wait of the new build's runs also covers two other benchmarks, so it says little about the storm itself.
+
+Every uncontended run of the new build in the second set is above the range of 0.2.0, at the same CPU time for each message, and with
+the same bystanders in three of four. So the loss is probably in the move. There are three suspects, and none was isolated: each launch now
+starts an output relay too, the agent hashes more files for a program's digest, and the latency budget changed when a busy instance batches.
+The budget's 12% of CPU time on a dedicated core does not show on shared ones.
