@@ -4,7 +4,9 @@ No takeover is allowed, so every session must complete with exact replies from o
 """
 
 import contextlib
+import os
 import random
+import signal
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -14,10 +16,11 @@ from typing import Any
 import pytest
 
 from cluster import wait_until
+from faults.checks import check_replies
 from faults.handover import Handover
 from faults.io_paths import IO_PATH_OPTIONS, wait_for_io_path
-from faults.load import Load, run_checked_load
-from faults.matrix import NETWORK_FAULTS, PROCESS_FAULTS, Cell, Injector
+from faults.load import Load, run_checked_load, run_load
+from faults.matrix import DURATIONS_S, NETWORK_FAULTS, PROCESS_FAULTS, Cell, Injector
 from faults.scenario import LAB_OPTIONS, check_nodes_running, restore_new_cluster
 from faults.service import LedgerService
 from gateway_upgrade import Upgrader, create_upgrader
@@ -182,3 +185,22 @@ def test_replicated_service_survives_overlapping_faults(
             names = generator.sample([generator.choice(group) for group in groups], len(groups))
             scenario.run_faults(*names, delays_s=tuple(generator.uniform(0, 0.4) for _ in names))
             scenario.lab.run_command(generator.choice(["move", "readdress"]), "ledger")
+
+
+@pytest.mark.full_matrix
+def test_blocked_holder_is_heard_on_new_links(tmp_path: Path) -> None:
+    """P7: a holder that cannot ask control to drop its replica keeps its state until it can."""
+    with run_lab(tmp_path, *LAB_OPTIONS) as lab:
+        service = LedgerService(lab, "ledger")
+        lab.run_command("service", "update", "ledger", "--replicas=1")
+        wait_until(lambda: not service.read_route()["unprotected_reason"], "a replica in sync")
+        route = service.read_route()
+        lab.add_partition(f"--from={route['holder']['host']}", "--to=control")
+        os.kill(route["replicas"][0]["pid"], signal.SIGKILL)
+        time.sleep(CONTROL_OUTAGE_S)
+        with run_load(service) as load:
+            time.sleep(2 * DURATIONS_S["long"])
+            lab.heal_partitions()
+            load.wait_for_progress()
+        assert service.read_route()["generation"] == route["generation"]
+        check_replies(service.history)

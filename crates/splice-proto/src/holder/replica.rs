@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Instant};
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use super::{GatewayLink, Holder, Owner, Phase, checkpoint::Header};
+use super::{Holder, Owner, Phase, checkpoint::Header};
 use crate::{
     budget::Budget,
     frame::append_encoded,
@@ -66,11 +66,12 @@ impl<T> Holder<T> {
     }
 
     /// Restarts the timeouts of all links, for a driver that reads none while it waits for its
-    /// replica. Returns the links that carry a tunnel.
+    /// replica. Returns the links that need a keepalive. Those include links whose `Attach` is still
+    /// unread, because their gateways would otherwise report the holder as silent.
     pub fn extend_link_timeouts(&mut self) -> Vec<LinkId> {
         self.last_expiry_check = self.now;
         self.links.iter_mut().for_each(|(_, link)| link.link.record_input(self.now));
-        self.select_links(|link| GatewayLink::attached_tunnel_id(link).is_some())
+        self.select_links(|link| !link.is_finished)
     }
 }
 
