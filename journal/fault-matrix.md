@@ -181,3 +181,33 @@ another of the three I/O paths than at 34b4798. `restore-isolated_gateways` fail
 
 The simulator of the fix passed 30,000 seeds of its default scenario, and 70,000 with `--change-routes`. Those include all ten
 ranges of 5,000 seeds that had failed. It caught all 13 seeded bugs. Before the fix, 125,000 default seeds had passed.
+
+## Fourth independent check: P1 to P9
+
+Each row is one run with the dev profile on 32 shared cores, spread over the four I/O settings. The cells with
+replicas and overlapping faults ran first.
+
+| commit | labs | minutes | passed |
+|---|---|---|---|
+| 05b7560 | 10 | 19.5 | 1,047 of 1,047. The other 79 were not started in the time available. |
+| c4a647b | 24 | 12 | 1,126 of 1,126 |
+
+**The matrix missed a violation of P7, which the simulator found.** A holder that waits for control to drop its replica
+reads no link, and sent keepalives only on attached ones. A gateway with a new link reported it as silent, and control
+replaced it and lost the state. One fault sufficed: a cut from control while the replica was syncing, followed by the
+admission of a move. The matrix's clients always have links before a fault. Keepalives now use every unfinished link.
+`test_blocked_holder_is_heard_on_new_links` fails at c4a647b and passes with the fix. The matrix was not repeated after it.
+Such a holder still stalls until control hears it.
+
+The simulator ran fresh seeds at both commits, and `--replicas` also with the fix. The default mode had no failure.
+
+| mode | seeds | failure | cause |
+|---|---|---|---|
+| `--replicas` | 83005942, 84000732 | The holder was heard within its timeout | The violation above. Fixed. |
+| `--replicas` | 83001132, 84005538 (both only at 05b7560), 84006873, 96001052, 97001194 | No holder outside the failed host | Open. The host can only send. The timeout has grown to 3 s and starts late, and control then waits 1 s, which passes the bound of 4.3 s. |
+| `--replicas` | 83001379 | Replicas flap under delays | Open, and not traced. |
+| `--operations` | 85001261, 85016618, 85031525, 95015120 | No recovery | Open. Every client is served, but an instance keeps 256 to 560 bytes of its budget for about 60 s, the tunnel timeout. The check waits 25 s. |
+
+The matrix has no check of these: the memory bound under faults, a handler's panic, a clock step, a duplicate identity,
+a power loss, the failover's stall, replicas of sidecar services, adapters, WebTransport, HTTP responses, overload and
+the paced drain. It checks P9 from the clients' record alone.
