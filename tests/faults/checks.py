@@ -4,7 +4,15 @@ import itertools
 import zlib
 from collections import defaultdict
 
-from faults.history import Event, History, Session, TimedMessage
+from faults.history import (
+    SERVICE_RESTART_ERROR,
+    WEBSOCKET_KINDS,
+    Event,
+    History,
+    Outage,
+    Session,
+    TimedMessage,
+)
 
 MAX_STALL_S = 2
 
@@ -130,6 +138,18 @@ def check_stall(history: History) -> None:
     latencies = sorted(history.list_latencies())
     p99_s = latencies[len(latencies) * 99 // 100]
     assert p99_s < MAX_STALL_S, f"{history.service_name} has a p99 latency of {p99_s:.2f} s"
+
+
+def check_paced_drain(history: History, drain: Outage) -> None:
+    """A drained session gets the output from before `drain`, and a WebSocket then status 1012."""
+    outputs = group_events(history, "output")
+    for session in history.sessions:
+        is_established = session.received and session.received[0].time < drain.start_time
+        if session.gateway == drain.gateway and is_established and session.end != "completed":
+            output_count = sum(event.time < drain.start_time for event in outputs[session.name])
+            assert len(session.received) >= output_count, f"{session.name} lost pending output"
+            if session.kind in WEBSOCKET_KINDS:
+                assert SERVICE_RESTART_ERROR in session.error, f"{session.name}: {session.error}"
 
 
 CLIENT_CHECKS = (

@@ -4,6 +4,8 @@ from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
 QUIC_KINDS = ("quic", "datagram")
+WEBSOCKET_KINDS = ("ws", "wss")
+SERVICE_RESTART_ERROR = "WebSocket status 1012"
 
 
 class TimedMessage(NamedTuple):

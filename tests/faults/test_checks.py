@@ -101,6 +101,18 @@ def test_gateway_crash_permits_only_resets_of_its_own_open_sessions() -> None:
         checks.check_session_ends(history)
 
 
+def test_drain_must_deliver_earlier_output_and_status_1012() -> None:
+    history = build_history()
+    session = history.sessions[0]
+    session.end, session.received = "reset", [FIRST_REPLY]
+    checks.check_paced_drain(history, Outage("gateway-1", 5, 9))
+    with pytest.raises(AssertionError, match="lost pending output"):
+        checks.check_paced_drain(history, Outage("gateway-1", 7, 9))
+    session.kind, session.error = "ws", "ConnectionResetError"
+    with pytest.raises(AssertionError, match="ConnectionResetError"):
+        checks.check_paced_drain(history, Outage("gateway-1", 5, 9))
+
+
 def test_long_stall_is_rejected() -> None:
     history = build_history()
     with pytest.raises(AssertionError):

@@ -11,8 +11,10 @@ from aioquic.asyncio.client import connect as connect_quic
 from aioquic.asyncio.protocol import QuicConnectionProtocol
 from aioquic.quic import events
 from aioquic.quic.configuration import QuicConfiguration
+from aioquic.quic.exceptions import StreamStateError
 from websockets.exceptions import ConnectionClosed, InvalidMessage, InvalidStatus
 
+from faults.history import SERVICE_RESTART_ERROR
 from ledger_clients import QUIC_ALPN, Ledger, open_stream
 
 WEBSOCKET_PATH = "/match"
@@ -49,7 +51,9 @@ class QuicLines(QuicConnectionProtocol):
 
     async def send_line(self, message: bytes) -> None:
         if not self.reader.exception():
-            self._quic.send_stream_data(0, message + b"\n")
+            # A paced drain sends STOP_SENDING before the last output and the connection error.
+            with contextlib.suppress(StreamStateError):
+                self._quic.send_stream_data(0, message + b"\n")
             self.transmit()
 
     async def send_datagram(self, message: bytes) -> None:
@@ -96,6 +100,8 @@ async def open_websocket_transport(ledger: Ledger, ip: str, kind: str) -> AsyncI
             raise ConnectionResetError(str(error)) from error
         raise
     except (ConnectionClosed, InvalidMessage) as error:
+        if isinstance(error, ConnectionClosed) and error.rcvd and error.rcvd.code == 1012:
+            raise ConnectionAbortedError(SERVICE_RESTART_ERROR) from error
         raise (socket_errors[0] if socket_errors else EOFError(str(error))) from error
 
 
