@@ -105,6 +105,9 @@ impl Client<'_> {
                 recorder.record_violation(violation, format_args!("{label:?} at {now} us"));
                 ResetCause::Failure("the client detected a violation".to_owned())
             }
+            Closure::Reset(ResetCause::Failure(message)) if self.session.is_joining() => {
+                ResetCause::FailedDial(message)
+            }
             // If the service has not received everything, it reports that itself.
             Closure::Reset(cause) if !self.session.is_complete() => cause,
             _ => return,

@@ -1,6 +1,6 @@
 //! Decides which resets the script or an injected fault explains.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +15,8 @@ use crate::{
 pub struct ResetCounts {
     /// No fault explains them. Sessions that did not finish within the drain count too.
     pub unexcused: u64,
+    /// Those of `unexcused` whose client had not yet received a byte from its service.
+    pub failed_dials: u64,
     /// Caused by `destination_crash` or `backend_cut`.
     pub handover_failed: u64,
     /// On a crashed or paused gateway or source.
@@ -44,8 +46,14 @@ pub fn classify_resets<'a>(
         *verdict = classify_reset(reset, faults).max(*verdict);
     }
     let count = |verdict| verdicts.values().filter(|&&other| other == verdict).count() as u64;
+    let failed_dials: BTreeSet<_> = (resets.iter())
+        .filter(|reset| matches!(reset.cause, ResetCause::FailedDial(_)))
+        .map(|reset| reset.label.id)
+        .filter(|id| verdicts[id] == Verdict::Unexcused)
+        .collect();
     let counts = ResetCounts {
         unexcused: count(Verdict::Unexcused),
+        failed_dials: failed_dials.len() as u64,
         handover_failed: count(Verdict::HandoverFailed),
         excused: count(Verdict::Excused),
         planned: count(Verdict::Planned),

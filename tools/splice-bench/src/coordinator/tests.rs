@@ -158,10 +158,14 @@ fn resets_need_an_explanation_and_are_otherwise_infinitely_late() {
     record_reset(&mut scenario.service, 2, 20, failure.clone());
     record_reset(&mut scenario.client, 3, 20, failure.clone());
     record_reset(&mut scenario.service, 3, 20, ResetCause::Planned);
+    for (id, last_input_s) in [(4, 10), (5, 20)] {
+        record_reset(&mut scenario.client, id, last_input_s, ResetCause::FailedDial(String::new()));
+        record_reset(&mut scenario.service, id, last_input_s, failure.clone());
+    }
     let report = scenario.build_report();
     assert_eq!(
         report.resets,
-        ResetCounts { unexcused: 1, handover_failed: 0, excused: 1, planned: 1 }
+        ResetCounts { unexcused: 2, failed_dials: 1, handover_failed: 0, excused: 2, planned: 1 }
     );
     assert_eq!(report.entries[0].stall.sample_count, 0);
 

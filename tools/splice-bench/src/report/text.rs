@@ -79,11 +79,12 @@ pub fn write_totals(output: &mut impl Write, run: &RunReport) -> Result<()> {
         HumanCount(traffic.wrong_bytes),
     )?;
     if traffic.resets != ResetCounts::default() {
-        let ResetCounts { unexcused, handover_failed, excused, planned } = traffic.resets;
+        let ResetCounts { unexcused, failed_dials, handover_failed, excused, planned } =
+            traffic.resets;
         writeln!(
             output,
-            "Resets: {unexcused} unexcused, {handover_failed} by a failed handover, \
-             {excused} excused by a fault, {planned} planned"
+            "Resets: {unexcused} unexcused ({failed_dials} of them failed dials), \
+             {handover_failed} by a failed handover, {excused} excused by a fault, {planned} planned"
         )?;
     }
     let budget_bytes = run.nodes.values().map(|usage| usage.peaks.budget_bytes).max();

@@ -103,6 +103,9 @@ pub enum ResetCause {
     ClientOverflow,
     #[error("{0}")]
     Failure(String),
+    /// The client had not yet received a byte from its service.
+    #[error("in the dial, {0}")]
+    FailedDial(String),
 }
 
 /// Observations that are sent to the coordinator unchanged.
