@@ -8,7 +8,8 @@
 //! exchanges self-verifying messages on an open-loop schedule, and streams its measurements back.
 //!
 //! `peers` compares the gateway's cost with that of other proxies, and `baseline` compares its
-//! stall with conventional ways to move a service.
+//! stall with conventional ways to move a service. The clients of all benchmarks run on one
+//! `generator`.
 
 pub mod command;
 
@@ -21,6 +22,7 @@ mod demo;
 mod driver;
 mod fault;
 mod fleet;
+mod generator;
 mod linearizability;
 mod local_run;
 mod machine;

@@ -2,18 +2,21 @@
 
 use super::{impairment::ReadLimiter, population::Dial};
 use crate::{
+    generator::Connection,
     random::Random,
     session::{ClientLabel, Environment, OwnStreamInput, Script, Session, Side},
     telemetry::{self, Counter, INFINITE, Reset, ResetCause},
     time::{Interval, Micros, NEVER},
-    transport::{AnyTransport, Closure, Deadlines, Input, Network, Transport},
+    transport::{AnyTransport, Closure, Input, Network, Transport},
     workload::{Ending, Protocol},
 };
 
 /// The transport-independent part of a connection.
-struct Client<'a> {
+pub struct Client<'a> {
+    /// The index of its slot in the population.
+    pub slot: usize,
     session: Session,
-    script: &'a Script,
+    pub script: &'a Script,
     random: Random,
     limiter: ReadLimiter,
     dial_due: Micros,
@@ -22,7 +25,45 @@ struct Client<'a> {
     next_rebind: Micros,
 }
 
-impl Client<'_> {
+impl<'a> Client<'a> {
+    /// Starts connecting. It fails only if this machine lacks a resource.
+    pub fn open_connection(
+        dial: Dial<'a>,
+        key: usize,
+        network: &mut Network,
+    ) -> anyhow::Result<Connection<Self>> {
+        let Dial { slot, due, options, script, client, limiter, mut random } = dial;
+        let session = Session::new(Side::Client, client, script);
+        let is_quic = options.protocol == Protocol::Quic;
+        let next_rebind = if is_quic { draw_next_rebind(script, due, &mut random) } else { NEVER };
+        let mut transport = AnyTransport::connect(options, key, network, &mut random)?;
+        session.send_hellos(script, transport.get_mut());
+        let client = Self {
+            slot,
+            session,
+            script,
+            random,
+            limiter,
+            dial_due: due,
+            last_input: due,
+            next_rebind,
+        };
+        Ok(Connection::new(client, Some(transport)))
+    }
+
+    pub fn get_label(&self) -> ClientLabel {
+        self.session.client.label
+    }
+
+    /// Has the next [`Self::advance`] change the source port. Returns false on TCP.
+    pub fn request_rebind(&mut self) -> bool {
+        let is_quic = self.get_label().protocol == Protocol::Quic;
+        if is_quic {
+            self.next_rebind = 0;
+        }
+        is_quic
+    }
+
     /// Passes bytes of a long-lived stream to the session. The first ones start its flows.
     fn handle_stream_data(
         &mut self,
@@ -44,7 +85,8 @@ impl Client<'_> {
         Ok(self.session.handle_stream_data(index, data, environment)?)
     }
 
-    fn advance(
+    /// Does all work that is possible now, and returns the time of the next.
+    pub fn advance(
         &mut self,
         transport: &mut dyn Transport,
         environment: &mut Environment,
@@ -91,7 +133,7 @@ impl Client<'_> {
         }
     }
 
-    fn record_closure(&self, closure: Closure, environment: &mut Environment) {
+    pub fn record_closure(&self, closure: Closure, environment: &mut Environment) {
         let label = self.session.client.label;
         self.session.record_datagram_totals(environment);
         if self.session.is_joining() {
@@ -166,73 +208,4 @@ impl Input for SessionInput<'_, '_> {
 fn draw_next_rebind(script: &Script, now: Micros, random: &mut Random) -> Micros {
     let mean_s = script.profile.rebind_mean_s;
     if mean_s > 0.0 { now + random.draw_exponential(mean_s) } else { NEVER }
-}
-
-/// A client and its transport.
-pub struct Connection<'a> {
-    /// The index of its slot in the population.
-    pub slot: usize,
-    pub deadlines: Deadlines,
-    client: Client<'a>,
-    pub transport: AnyTransport,
-}
-
-impl<'a> Connection<'a> {
-    /// Starts connecting. It fails only if this machine lacks a resource.
-    pub fn open(dial: Dial<'a>, key: usize, network: &mut Network) -> anyhow::Result<Self> {
-        let Dial { slot, due, options, script, client, limiter, mut random } = dial;
-        let session = Session::new(Side::Client, client, script);
-        let is_quic = options.protocol == Protocol::Quic;
-        let next_rebind = if is_quic { draw_next_rebind(script, due, &mut random) } else { NEVER };
-        let mut transport = AnyTransport::connect(options, key, network, &mut random)?;
-        session.send_hellos(script, transport.get_mut());
-        let client = Client {
-            session,
-            script,
-            random,
-            limiter,
-            dial_due: due,
-            last_input: due,
-            next_rebind,
-        };
-        Ok(Self { slot, deadlines: Deadlines::default(), client, transport })
-    }
-
-    pub fn get_label(&self) -> ClientLabel {
-        self.client.session.client.label
-    }
-
-    pub fn get_script(&self) -> &'a Script {
-        self.client.script
-    }
-
-    /// Has the next [`Self::advance`] change the source port. Returns false on TCP.
-    pub fn request_rebind(&mut self) -> bool {
-        let is_quic = self.get_label().protocol == Protocol::Quic;
-        if is_quic {
-            self.client.next_rebind = 0;
-        }
-        is_quic
-    }
-
-    /// Does all work that is possible now, and returns the time of the next.
-    pub fn advance(
-        &mut self,
-        environment: &mut Environment,
-        network: &mut Network,
-    ) -> Result<Micros, Closure> {
-        self.transport.update(|transport| self.client.advance(transport, environment, network))
-    }
-
-    /// Returns the socket of a TCP client that vanishes, which must stay open to stay silent.
-    pub fn close(
-        self,
-        closure: Closure,
-        environment: &mut Environment,
-        network: &mut Network,
-    ) -> Option<splice_io::Stream> {
-        let silent_socket = self.transport.close(&closure, network);
-        self.client.record_closure(closure, environment);
-        silent_socket
-    }
 }

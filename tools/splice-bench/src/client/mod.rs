@@ -1,24 +1,20 @@
-//! A client process: one event loop that runs its share of the population.
+//! A client process: the traffic of its share of the population.
 
 mod connection;
 mod impairment;
 mod population;
 mod quic_config;
 
-use std::{
-    collections::VecDeque,
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::{collections::VecDeque, net::SocketAddr, time::Duration};
 
 use anyhow::Result;
-use connection::Connection;
+use connection::Client;
 use population::{Dial, Population};
 pub use quic_config::build_transport_config;
-use slab::Slab;
 use splice_io::Pacer;
 
 use crate::{
+    generator::{Connection, Generator, Traffic},
     plan::QUIC_ALPN,
     random::{Domain, Random},
     session::{Environment, Script},
@@ -27,7 +23,7 @@ use crate::{
         wire::{Directive, PeerMessage, Role},
     },
     time::{MILLISECOND, Micros, NEVER, Phases, SECOND, from_seconds},
-    transport::{BATCH_LEN, Closure, ConnectionTimers, Network},
+    transport::{BATCH_LEN, Closure, Network},
     workload::FaultKind,
 };
 
@@ -49,23 +45,28 @@ pub fn run_client(coordinator: SocketAddr, min_turn_interval: Duration) -> Resul
     let link = CoordinatorLink::connect(coordinator, Role::Client, CONNECT_TIMEOUT)?;
     let scripts: Vec<_> =
         link.spec.size.groups.iter().map(|it| Script::new(&link.spec, it)).collect();
-    let mut generator = Generator::new(&link, &scripts)?;
-    generator.run(min_turn_interval)?;
-    link.send_message(&PeerMessage::MeasuredMessageCount(generator.measured_message_count))?;
-    let mut recorder = std::mem::take(&mut generator.environment.recorder);
-    drop(generator);
+    let server_ip = link.spec.gateway_ips[0];
+    let network =
+        Network::new(&link.spec.ca_pem, server_ip, Some(QUIC_ALPN), build_transport_config)?;
+    let (mut generator, mut traffic) =
+        (Generator::new(network, []), WorkloadTraffic::new(&link, &scripts));
+    generator.connections.reserve(traffic.population.get_slot_count() * 5 / 4);
+    let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
+    pacer.request_interval(min_turn_interval);
+    generator.run_traffic(&mut traffic, Some(pacer))?;
+    link.send_message(&PeerMessage::MeasuredMessageCount(traffic.measured_message_count))?;
+    let mut recorder = std::mem::take(&mut traffic.environment.recorder);
+    drop((generator, traffic));
     link.close(&mut recorder)
 }
 
-struct Generator<'a> {
+type WorkloadGenerator<'a> = Generator<Client<'a>>;
+
+struct WorkloadTraffic<'a> {
     link: &'a CoordinatorLink,
     phases: Phases,
     environment: Environment,
-    network: Network,
     population: Population<'a>,
-    /// The key of a TCP connection is also its token.
-    connections: Slab<Connection<'a>>,
-    timers: ConnectionTimers,
     /// The sockets of vanished clients, with the times at which to close them.
     silent_sockets: VecDeque<(Micros, splice_io::Stream)>,
     last_submission: Micros,
@@ -73,124 +74,84 @@ struct Generator<'a> {
     measured_message_count: u64,
 }
 
-impl<'a> Generator<'a> {
-    fn new(link: &'a CoordinatorLink, scripts: &'a [Script]) -> Result<Self> {
-        let population = Population::new(&link.spec, &link.plan, scripts, link.process_index);
-        Ok(Self {
+impl<'a> Traffic for WorkloadTraffic<'a> {
+    type Client = Client<'a>;
+
+    fn read_clock(&self) -> Micros {
+        self.link.get_time()
+    }
+
+    fn start_turn(&mut self, generator: &mut WorkloadGenerator<'a>) -> Result<Option<Micros>> {
+        let now = self.update_time();
+        for _ in 0..BATCH_LEN / 8 {
+            let Some(dial) = self.population.pop_dial(now) else { break };
+            self.open_connection(dial, generator);
+        }
+        self.silent_sockets.pop_front_if(|(deadline, _)| *deadline <= now);
+        self.fail_overdue_sessions(generator);
+        self.exchange_telemetry(generator)?;
+        let deadline = match now {
+            // The run time is 0 until the run starts.
+            0 => MILLISECOND,
+            _ => self.population.get_deadline().min(now + MAX_POLL_TIMEOUT),
+        };
+        let is_finished = now >= self.phases.drain_start && generator.connections.is_empty();
+        Ok((!is_finished).then_some(deadline))
+    }
+
+    fn advance_client(&mut self, key: usize, generator: &mut WorkloadGenerator<'a>) -> Result<()> {
+        self.advance_connection(key, generator);
+        Ok(())
+    }
+}
+
+impl<'a> WorkloadTraffic<'a> {
+    fn new(link: &'a CoordinatorLink, scripts: &'a [Script]) -> Self {
+        Self {
             link,
             phases: Phases::new(&link.spec.size),
             environment: Environment::default(),
-            network: Network::new(
-                &link.spec.ca_pem,
-                link.spec.gateway_ips[0],
-                Some(QUIC_ALPN),
-                build_transport_config,
-            )?,
-            connections: Slab::with_capacity(population.get_slot_count() * 5 / 4),
-            population,
-            timers: ConnectionTimers::default(),
+            population: Population::new(&link.spec, &link.plan, scripts, link.process_index),
             silent_sockets: VecDeque::new(),
             last_submission: 0,
             measured_message_count: 0,
-        })
-    }
-
-    fn run(&mut self, min_turn_interval: Duration) -> Result<()> {
-        let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
-        pacer.request_interval(min_turn_interval);
-        while !self.is_finished() {
-            let timeout = self.get_poll_timeout();
-            let event_count = self.network.poll_events(timeout)?;
-            let (turn_start, now) = (Instant::now(), self.update_time());
-            self.handle_arrivals();
-            self.handle_timers();
-            self.fail_overdue_sessions();
-            self.exchange_telemetry()?;
-            pacer.record_turn(turn_start, event_count);
-            if event_count < BATCH_LEN
-                && !self.network.has_queued_packets()
-                && self.get_deadline() > now
-            {
-                pacer.wait_for_next_turn(turn_start);
-            }
         }
-        Ok(())
-    }
-
-    fn is_finished(&self) -> bool {
-        self.environment.now >= self.phases.drain_start && self.connections.is_empty()
     }
 
     /// Resets the sessions that outlast the drain. The time that their own path cost is deducted.
-    fn fail_overdue_sessions(&mut self) {
+    fn fail_overdue_sessions(&mut self, generator: &mut WorkloadGenerator) {
         let now = self.environment.now;
         if now < self.phases.drain_end {
             return;
         }
         let Phases { drain_end, .. } = self.phases;
         let latest_end = self.phases.get_extended_drain_end();
-        let overdue_keys: Vec<_> = (self.connections.iter_mut())
+        let overdue_keys: Vec<_> = (generator.connections.iter_mut())
             .filter_map(|(key, connection)| {
-                let close_delay = connection.transport.get_mut().get_close_delay(now);
+                let close_delay = connection.transport.as_mut()?.get_mut().get_close_delay(now);
                 (now >= latest_end.min(drain_end + close_delay)).then_some(key)
             })
             .collect();
         for key in overdue_keys {
             let cause =
                 ResetCause::Failure("the session did not finish within the drain".to_owned());
-            self.close_connection(key, Closure::Reset(cause));
+            self.close_connection(key, Closure::Reset(cause), generator);
         }
     }
 
     fn update_time(&mut self) -> Micros {
-        self.environment.now = self.link.get_time();
+        self.environment.now = self.read_clock();
         self.environment.now
     }
 
-    fn get_deadline(&self) -> Micros {
-        self.timers.get_next_deadline().min(self.population.get_deadline())
-    }
-
-    fn get_poll_timeout(&mut self) -> Duration {
-        let deadline = self.get_deadline();
-        Duration::from_micros(match self.update_time() {
-            0 => MILLISECOND,
-            now => deadline.saturating_sub(now).min(MAX_POLL_TIMEOUT),
-        })
-    }
-
-    fn handle_arrivals(&mut self) {
-        let mut arrivals = self.network.take_arrivals().into_iter().peekable();
-        while let Some((key, arrival)) = arrivals.next() {
-            let Some(connection) = self.connections.get_mut(key) else { continue };
-            connection.transport.update(|it| it.handle_arrival(arrival, self.environment.now));
-            if arrivals.peek().is_none_or(|(next_key, _)| *next_key != key) {
-                self.advance_connection(key);
-            }
-        }
-    }
-
-    fn handle_timers(&mut self) {
-        let now = self.update_time();
-        for _ in 0..BATCH_LEN {
-            let Some(key) = self.timers.find_expired(now) else { break };
-            self.advance_connection(key);
-        }
-        for _ in 0..BATCH_LEN / 8 {
-            let Some(dial) = self.population.pop_dial(now) else { break };
-            self.open_connection(dial);
-        }
-        self.silent_sockets.pop_front_if(|(deadline, _)| *deadline <= now);
-    }
-
-    fn open_connection(&mut self, dial: Dial<'a>) {
+    fn open_connection(&mut self, dial: Dial<'a>, generator: &mut WorkloadGenerator<'a>) {
         let (key, label, now) =
-            (self.connections.vacant_key(), dial.client.label, self.update_time());
+            (generator.connections.vacant_key(), dial.client.label, self.update_time());
         let (slot, dial_due) = (dial.slot, dial.due);
-        match Connection::open(dial, key, &mut self.network) {
+        match Client::open_connection(dial, key, &mut generator.network) {
             Ok(connection) => {
-                self.connections.insert(connection);
-                self.advance_connection(key);
+                generator.connections.insert(connection);
+                self.advance_connection(key, generator);
             }
             Err(error) => {
                 let next_dial = self.population.schedule_redial(slot, label.id, now);
@@ -206,30 +167,35 @@ impl<'a> Generator<'a> {
         }
     }
 
-    fn advance_connection(&mut self, key: usize) {
+    fn advance_connection(&mut self, key: usize, generator: &mut WorkloadGenerator) {
         let now = self.update_time();
-        let connection = &mut self.connections[key];
-        match connection.advance(&mut self.environment, &mut self.network) {
-            Ok(deadline) => {
-                self.timers.schedule_timer(key, &mut connection.deadlines, deadline, now)
-            }
-            Err(closure) => self.close_connection(key, closure),
+        let result = generator.update_transport(key, |client, transport, network| {
+            client.advance(transport, &mut self.environment, network)
+        });
+        match result {
+            Ok(deadline) => generator.schedule_timer(key, deadline, now),
+            Err(closure) => self.close_connection(key, closure, generator),
         }
     }
 
-    fn close_connection(&mut self, key: usize, closure: Closure) {
+    fn close_connection(
+        &mut self,
+        key: usize,
+        closure: Closure,
+        generator: &mut WorkloadGenerator,
+    ) {
         let now = self.environment.now;
-        let mut connection = self.connections.remove(key);
-        self.timers.cancel_timer(key, &mut connection.deadlines);
+        let silent_socket = generator.close_transport(key, &closure);
+        let client = generator.remove_client(key);
         if matches!(closure, Closure::Reset(_) | Closure::Violation(_)) {
-            self.population.schedule_redial(connection.slot, connection.get_label().id, now);
+            self.population.schedule_redial(client.slot, client.get_label().id, now);
         }
-        let silence = from_seconds(connection.get_script().profile.idle_timeout_s) + VANISH_MARGIN;
-        let silent_socket = connection.close(closure, &mut self.environment, &mut self.network);
+        let silence = from_seconds(client.script.profile.idle_timeout_s) + VANISH_MARGIN;
+        client.record_closure(closure, &mut self.environment);
         self.silent_sockets.extend(silent_socket.map(|socket| (now + silence, socket)));
     }
 
-    fn exchange_telemetry(&mut self) -> Result<()> {
+    fn exchange_telemetry(&mut self, generator: &mut WorkloadGenerator) -> Result<()> {
         let Environment { now, recorder, .. } = &mut self.environment;
         let measured_interval = self.phases.ramp_end..self.phases.drain_start;
         let was_measured = measured_interval.contains(&self.last_submission);
@@ -245,7 +211,7 @@ impl<'a> Generator<'a> {
         }
         while let Some(directive) = self.link.poll_directive()? {
             match directive {
-                Directive::Fault(fault) => self.handle_fault(&fault),
+                Directive::Fault(fault) => self.handle_fault(&fault, generator),
                 Directive::Endpoints { service, gateways } => {
                     self.population.set_endpoints(service, gateways)
                 }
@@ -255,19 +221,21 @@ impl<'a> Generator<'a> {
         Ok(())
     }
 
-    fn handle_fault(&mut self, fault: &FaultRecord) {
+    fn handle_fault(&mut self, fault: &FaultRecord, generator: &mut WorkloadGenerator) {
         match fault.scope.kind {
             FaultKind::GatewayCrash | FaultKind::GatewayPause => {
                 self.population.handle_outage(fault)
             }
             FaultKind::Rebind if fault.interval.end == NEVER => {
-                for (key, connection) in &mut self.connections {
-                    let labels = [connection.get_label().id, fault.id as u64];
+                let mut keys = Vec::new();
+                for (key, Connection { client, .. }) in &mut generator.connections {
+                    let labels = [client.get_label().id, fault.id as u64];
                     let mut random = Random::new(self.link.spec.seed, Domain::Client, &labels);
-                    if random.draw_bool(fault.scope.share) && connection.request_rebind() {
-                        self.timers.schedule_timer(key, &mut connection.deadlines, 0, 0);
+                    if random.draw_bool(fault.scope.share) && client.request_rebind() {
+                        keys.push(key);
                     }
                 }
+                keys.into_iter().for_each(|key| generator.schedule_timer(key, 0, 0));
             }
             _ => {}
         }

@@ -12,10 +12,10 @@ use super::{
     backend::run_service,
     case::Case,
     cores::{Cores, run_on_cores},
-    generator::{Endpoint, Generator},
     measure::{Measurement, Sample},
     report::{CaseReport, Report, Runs, Subject},
     testbed::{NetworkKind, PeerProcess, RunningProxy, SpliceCluster, Testbed, TestbedNetwork},
+    traffic::{Endpoint, Shards},
     usage::UsageReader,
 };
 use crate::{binaries::Binaries, proxy::run_relay, workload::Protocol};
@@ -200,7 +200,7 @@ impl Trial<'_> {
             UsageReader::open(proxy, network.get_namespace(|path| &path.proxy), &cores.proxy)?;
         run_in_namespace(network.get_namespace(|path| &path.clients), || {
             let mut measurement = Measurement {
-                generator: Generator::new(endpoint, population, cores, self.seed)?,
+                shards: Shards::new(endpoint, population, cores, self.seed)?,
                 usage,
                 core_count: cores.proxy.len(),
                 step_duration: Duration::from_millis(self.arguments.step_ms),

@@ -8,7 +8,7 @@ use serde::Serialize;
 use crate::{
     peers::{
         case::Case,
-        generator::{Generator, Load, Statistics},
+        traffic::{Load, Shards, Statistics},
         usage::UsageReader,
     },
     telemetry::Percentiles,
@@ -62,7 +62,7 @@ pub struct StepFigures {
 
 /// The clients of one proxy process.
 pub struct Measurement {
-    pub generator: Generator,
+    pub shards: Shards,
     pub usage: UsageReader,
     pub core_count: usize,
     pub step_duration: Duration,
@@ -107,7 +107,7 @@ impl Measurement {
     /// Returns the number of clients.
     fn verify_clients(&mut self) -> Result<u64> {
         Ok(self
-            .generator
+            .shards
             .run_step(Load::Verify, Duration::ZERO)?
             .latency
             .get_percentiles()
@@ -115,7 +115,7 @@ impl Measurement {
     }
 
     fn measure_loop(&mut self, load: Load, get_total: fn(&Statistics) -> f64) -> Result<Sample> {
-        self.generator.run_step(load, self.step_duration / 2)?;
+        self.shards.run_step(load, self.step_duration / 2)?;
         let duration = 2 * self.step_duration;
         let (statistics, StepFigures { cpu_share, .. }) = self.measure_step(load, duration)?;
         let value = get_total(&statistics) / duration.as_secs_f64() / self.core_count as f64;
@@ -128,7 +128,7 @@ impl Measurement {
         let reference_rate =
             if case.has_fleet_shape() { FLEET_REFERENCE_RATE } else { REFERENCE_RATE };
         let reference_load = create_load(self.fixed_rate.unwrap_or(reference_rate) * core_count);
-        self.generator.run_step(reference_load, duration / 2)?;
+        self.shards.run_step(reference_load, duration / 2)?;
         let reference = Some(self.measure_step(reference_load, duration)?.1);
         let mut sample = Sample { reference, ..Sample::default() };
         if let Some(value) = self.fixed_rate {
@@ -158,7 +158,7 @@ impl Measurement {
     ) -> Result<(Statistics, StepFigures)> {
         let (initial_packet_count, start) =
             (self.usage.count_link_packets()?, self.usage.read_cpu_times()?);
-        let statistics = self.generator.run_step(load, duration)?;
+        let statistics = self.shards.run_step(load, duration)?;
         let (end, packet_count) = (self.usage.read_cpu_times()?, self.usage.count_link_packets()?);
         let message_count = statistics.message_count.max(1) as f64;
         let get_per_message =

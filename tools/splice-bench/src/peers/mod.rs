@@ -8,13 +8,13 @@ mod backend;
 mod case;
 pub mod command;
 pub mod cores;
-mod generator;
 mod measure;
 mod message;
 mod population;
 mod report;
 mod room_schedule;
 mod testbed;
+mod traffic;
 mod usage;
 
 pub use usage::sum_cpu_time;

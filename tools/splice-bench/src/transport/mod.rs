@@ -1,7 +1,7 @@
-//! The client side of TCP, TLS, WebSocket and QUIC, for the generators of every benchmark.
+//! The client side of TCP, TLS, WebSocket and QUIC.
 //!
-//! An event loop takes each [`Arrival`] from its [`Network`] and passes it to the connection's
-//! [`AnyTransport`]. It then calls [`Transport::receive`], writes its output, calls
+//! The generator takes each [`Arrival`] from its [`Network`] and passes it to the connection's
+//! [`AnyTransport`]. The client calls [`Transport::receive`], writes its output, calls
 //! [`Transport::transmit`], and repeats those three at the deadline that `transmit` returns.
 
 mod endpoint;
@@ -9,7 +9,6 @@ mod network;
 mod path;
 mod quic;
 mod tcp;
-mod timers;
 pub mod tls;
 pub mod websocket;
 
@@ -20,13 +19,12 @@ pub use path::NetworkPath;
 use quic::QuicTransport;
 use splice_io::prefetch::prefetch_unless_repeated;
 use tcp::TcpTransport;
-pub use timers::{ConnectionTimers, Deadlines};
 
 use crate::{
     random::Random,
     session::{Output, OwnStreamInput, Violation},
     telemetry::ResetCause,
-    time::Micros,
+    time::{Micros, NEVER},
     workload::Protocol,
 };
 
@@ -42,6 +40,22 @@ pub struct ConnectOptions<'a> {
     pub path: Option<NetworkPath>,
     /// When the session starts to close. See [`Transport::get_close_delay`].
     pub close_start: Micros,
+}
+
+impl<'a> ConnectOptions<'a> {
+    /// Returns the options of a connection with one stream, default windows and no modelled path.
+    pub fn new(address: SocketAddr, server_name: &'a str, protocol: Protocol) -> Self {
+        Self {
+            address,
+            server_name,
+            protocol,
+            receive_window: None,
+            quic_stream_count: 1,
+            has_own_streams: false,
+            path: None,
+            close_start: NEVER,
+        }
+    }
 }
 
 /// A connection of any protocol.

@@ -4,8 +4,8 @@
 //! the second, a wave of clients arrives and retries until each has had one echo. Established TLS
 //! and QUIC clients exchange messages throughout, unless there is no wave.
 
-mod generator;
 mod report;
+mod traffic;
 
 use std::{
     net::SocketAddr,
@@ -34,8 +34,8 @@ use splice_lab::{
 use splice_sdk::StreamId;
 
 use self::{
-    generator::{Behavior, Load, Outcome, read_clock, run_load},
     report::{HandshakeRate, Report, Wave},
+    traffic::{Behavior, Load, Outcome, read_clock, run_load},
 };
 use crate::{
     binaries::Binaries,

@@ -10,7 +10,7 @@ use rustls::{
 };
 use serde::Serialize;
 
-use super::generator::{Load, Outcome};
+use super::traffic::{Load, Outcome};
 use crate::{
     telemetry::Percentiles,
     time::{Micros, SECOND},

@@ -83,7 +83,7 @@ pub struct Statistics {
 }
 
 /// All clients, in one shard for each client core.
-pub struct Generator {
+pub struct Shards {
     shards: Vec<(usize, Shard)>,
     population: Population,
     /// The room of each client, in ascending order.
@@ -105,7 +105,7 @@ struct Step {
     has_failed: AtomicBool,
 }
 
-impl Generator {
+impl Shards {
     pub fn new(
         endpoint: Endpoint,
         population: Population,
@@ -226,7 +226,7 @@ mod tests {
             zipf: 0.0,
             gateway_count: 1,
         };
-        let mut generator = Generator::new(endpoint, population, &cores, 1).unwrap();
+        let mut shards = Shards::new(endpoint, population, &cores, 1).unwrap();
         let (rate, duration) = (20_000.0, Duration::from_millis(50));
         for load in [
             Load::Verify,
@@ -239,12 +239,12 @@ mod tests {
             Load::Reconnect,
         ] {
             let Statistics { message_count, is_overloaded, .. } =
-                generator.run_step(load, duration).unwrap();
+                shards.run_step(load, duration).unwrap();
             if !is_overloaded && !matches!(load, Load::Verify | Load::Bulk | Load::Reconnect) {
                 assert!((800..1200).contains(&message_count), "{message_count} in {load:?}");
             }
         }
         drop(backends);
-        assert!(generator.run_step(Load::Verify, duration).is_err());
+        assert!(shards.run_step(Load::Verify, duration).is_err());
     }
 }

@@ -1,8 +1,8 @@
-//! An event loop of clients that connect, verify an echo, and retry after a failure.
+//! The traffic of clients that connect, verify an echo, and retry after a failure.
 
 use std::{
     net::{Ipv4Addr, SocketAddr},
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use anyhow::{Result, ensure};
@@ -10,10 +10,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     client::build_transport_config,
+    generator::{Connection, Generator, Traffic},
     random::{Domain, Random},
     telemetry::Histogram,
-    time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue},
-    transport::{AnyTransport, BATCH_LEN, Closure, ConnectOptions, Input, Network, NetworkPath},
+    time::{Interval, MILLISECOND, Micros, NEVER},
+    transport::{Closure, ConnectOptions, Input, Network, NetworkPath},
     workload::Protocol,
 };
 
@@ -59,10 +60,8 @@ pub struct Outcome {
 }
 
 struct Client {
-    transport: Option<AnyTransport>,
     /// When the next attempt or echo starts, or the current one times out.
     due_time: Micros,
-    timer: Micros,
     echo: Echo,
     was_served: bool,
 }
@@ -74,11 +73,10 @@ struct Echo {
     received: Vec<u8>,
 }
 
-struct Generator<'a> {
+struct WaveTraffic<'a> {
     load: &'a Load,
-    network: Network,
+    should_stop: &'a dyn Fn() -> bool,
     random: Random,
-    timers: TimerQueue<usize>,
     remaining_count: usize,
     outcome: Outcome,
 }
@@ -98,92 +96,108 @@ pub fn run_load(load: &Load, should_stop: impl Fn() -> bool) -> Result<Outcome> 
     if load.is_resuming {
         network.enable_resumption(load.client_count, ALPN)?;
     }
-    let (timers, outcome, remaining_count) = (TimerQueue::default(), Outcome::default(), 0);
-    let mut generator = Generator { load, network, random, timers, remaining_count, outcome };
-    let mut clients: Vec<_> = (0..load.client_count).map(|key| generator.add_client(key)).collect();
-    while generator.remaining_count > 0 && read_clock() < load.window.end && !should_stop() {
-        let timeout = generator.timers.get_next_deadline().saturating_sub(read_clock());
-        generator.network.poll_events(Duration::from_micros(timeout.min(MAX_POLL_TIME)))?;
-        for (key, arrival) in generator.network.take_arrivals() {
-            if let Some(transport) = &mut clients[key].transport {
-                transport.get_mut().handle_arrival(arrival, read_clock());
-                generator.advance_client(key, &mut clients[key])?;
-            }
-        }
-        for _ in 0..BATCH_LEN {
-            let Some((_, key)) = generator.timers.pop_expired(read_clock()) else { break };
-            clients[key].timer = NEVER;
-            generator.advance_client(key, &mut clients[key])?;
-        }
+    let create_client = |_| Client {
+        due_time: random.draw_time(load.arrivals),
+        echo: Echo::default(),
+        was_served: false,
+    };
+    let mut generator = Generator::new(network, (0..load.client_count).map(create_client));
+    for key in 0..load.client_count {
+        let due_time = generator.get_client(key).due_time;
+        generator.schedule_timer(key, due_time, 0);
     }
-    clients.iter_mut().for_each(|client| generator.close_client(client));
-    Ok(generator.outcome)
+    let (should_stop, remaining_count, outcome) =
+        (&should_stop, load.client_count, Outcome::default());
+    let mut traffic = WaveTraffic { load, should_stop, random, remaining_count, outcome };
+    generator.run_traffic(&mut traffic, None)?;
+    (0..load.client_count).for_each(|key| _ = generator.close_transport(key, &Closure::Abort));
+    Ok(traffic.outcome)
 }
 
-impl Generator<'_> {
-    fn add_client(&mut self, key: usize) -> Client {
-        let due_time = self.random.draw_time(self.load.arrivals);
-        let mut client = Client {
-            transport: None,
-            due_time,
-            timer: NEVER,
-            echo: Echo::default(),
-            was_served: false,
-        };
-        self.timers.set_deadline(key, &mut client.timer, due_time);
-        self.remaining_count += 1;
-        client
+impl Traffic for WaveTraffic<'_> {
+    type Client = Client;
+
+    fn read_clock(&self) -> Micros {
+        read_clock()
     }
 
-    fn advance_client(&mut self, key: usize, client: &mut Client) -> Result<()> {
+    fn start_turn(&mut self, _: &mut Generator<Client>) -> Result<Option<Micros>> {
         let now = read_clock();
+        let is_running = self.remaining_count > 0 && now < self.load.window.end;
+        Ok((is_running && !(self.should_stop)()).then_some(now + MAX_POLL_TIME))
+    }
+
+    fn advance_client(&mut self, key: usize, generator: &mut Generator<Client>) -> Result<()> {
+        let (now, client) = (read_clock(), generator.get_client(key));
         if client.echo.start_time.is_none() && client.due_time <= now {
-            self.start_echo(key, client, now)?;
+            self.start_echo(key, now, generator)?;
         }
-        let Some(transport) = &mut client.transport else { return Ok(()) };
-        let result = transport.update(|transport| {
+        let deadline = match generator.is_connected(key) {
+            true => self.exchange_bytes(key, now, generator)?,
+            false => NEVER,
+        };
+        let deadline = deadline.min(generator.get_client(key).due_time);
+        generator.schedule_timer(key, deadline, now);
+        Ok(())
+    }
+}
+
+impl WaveTraffic<'_> {
+    /// Returns the time at which the transport next has work.
+    fn exchange_bytes(
+        &mut self,
+        key: usize,
+        now: Micros,
+        generator: &mut Generator<Client>,
+    ) -> Result<Micros> {
+        let result = generator.update_transport(key, |client, transport, network| {
             transport.receive(&mut client.echo, now)?;
-            transport.transmit(&mut self.network, now)
+            transport.transmit(network, now)
         });
-        let mut deadline = *result.as_ref().unwrap_or(&NEVER);
-        if let Some(start_time) = client.echo.take_if_complete()? {
+        let client = generator.get_client(key);
+        let should_close = if let Some(start_time) = client.echo.take_if_complete()? {
             self.finish_echo(client, start_time, now);
+            self.load.behavior != Behavior::Stay
         } else if result.is_err() || client.due_time <= now {
-            // A client that stays is established only after its first echo.
-            self.outcome.failure_count +=
-                u64::from(client.was_served || self.load.behavior != Behavior::Stay);
-            self.close_client(client);
-            client.due_time =
-                now + self.load.backoff / 2 + self.random.draw_below(self.load.backoff);
+            self.fail_echo(client, now);
+            true
+        } else {
+            false
+        };
+        if should_close {
+            generator.close_transport(key, &Closure::Abort);
         }
-        deadline = client.transport.as_ref().map_or(NEVER, |_| deadline).min(client.due_time);
-        self.timers.set_deadline(key, &mut client.timer, deadline);
+        Ok(result.ok().filter(|_| !should_close).unwrap_or(NEVER))
+    }
+
+    fn start_echo(
+        &mut self,
+        key: usize,
+        now: Micros,
+        generator: &mut Generator<Client>,
+    ) -> Result<()> {
+        let Load { address, protocol, round_trip, attempt_timeout, .. } = *self.load;
+        if !generator.is_connected(key) {
+            // rustls keeps a client's ticket under this name.
+            let server_name = format!("client-{key}.localhost");
+            let path = (round_trip > 0).then(|| NetworkPath::from_round_trip(round_trip));
+            let options =
+                ConnectOptions { path, ..ConnectOptions::new(address, &server_name, protocol) };
+            generator.open_transport(key, options, &mut self.random)?;
+        }
+        let Connection { client, transport, .. } = &mut generator.connections[key];
+        let transport = transport.as_mut().expect("the client is connected");
+        transport.get_mut().write_stream(0, &now.to_be_bytes());
+        (client.echo.start_time, client.due_time) = (Some(now), now + attempt_timeout);
         Ok(())
     }
 
-    fn start_echo(&mut self, key: usize, client: &mut Client, now: Micros) -> Result<()> {
-        let Load { address, protocol, round_trip, attempt_timeout, .. } = *self.load;
-        let mut transport = match client.transport.take() {
-            Some(transport) => transport,
-            None => {
-                let options = ConnectOptions {
-                    address,
-                    // rustls keeps a client's ticket under this name.
-                    server_name: &format!("client-{key}.localhost"),
-                    protocol,
-                    receive_window: None,
-                    quic_stream_count: 1,
-                    has_own_streams: false,
-                    path: (round_trip > 0).then(|| NetworkPath::from_round_trip(round_trip)),
-                    close_start: NEVER,
-                };
-                AnyTransport::connect(options, key, &mut self.network, &mut self.random)?
-            }
-        };
-        transport.get_mut().write_stream(0, &now.to_be_bytes());
-        (client.transport, client.echo.start_time) = (Some(transport), Some(now));
-        client.due_time = now + attempt_timeout;
-        Ok(())
+    fn fail_echo(&mut self, client: &mut Client, now: Micros) {
+        // A client that stays is established only after its first echo.
+        self.outcome.failure_count +=
+            u64::from(client.was_served || self.load.behavior != Behavior::Stay);
+        client.echo = Echo::default();
+        client.due_time = now + self.load.backoff / 2 + self.random.draw_below(self.load.backoff);
     }
 
     fn finish_echo(&mut self, client: &mut Client, start_time: Micros, now: Micros) {
@@ -192,22 +206,12 @@ impl Generator<'_> {
             self.outcome.completion_times.push(now);
             self.outcome.latencies.record(now - start_time);
         }
-        if self.load.behavior != Behavior::Stay {
-            self.close_client(client);
-        }
         self.remaining_count -= usize::from(self.load.behavior == Behavior::Leave);
         client.due_time = match self.load.behavior {
             Behavior::Leave => NEVER,
             Behavior::Reconnect => now,
             Behavior::Stay => now + self.random.draw_below(2 * ECHO_INTERVAL),
         };
-    }
-
-    fn close_client(&mut self, client: &mut Client) {
-        client.echo = Echo::default();
-        if let Some(transport) = client.transport.take() {
-            transport.close(&Closure::Abort, &mut self.network);
-        }
     }
 }
 
