@@ -27,6 +27,11 @@ pub fn from_milliseconds(milliseconds: f64) -> Micros {
     from_seconds(milliseconds / 1e3)
 }
 
+/// Returns the end of a profile's timeout that starts at `start`. A `timeout_s` of 0 disables it.
+pub fn add_timeout(start: Micros, timeout_s: f64) -> Micros {
+    if timeout_s == 0.0 { NEVER } else { start + from_seconds(timeout_s) }
+}
+
 /// A closed interval of run time. `end` is [`NEVER`] while it is not known.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Interval {

@@ -19,7 +19,7 @@ use crate::{
         Script, Session, Side, Violation,
     },
     telemetry::{Counter, ResetCause},
-    time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, from_seconds},
+    time::{Interval, MILLISECOND, Micros, NEVER, TimerQueue, add_timeout},
     workload::Ending,
 };
 
@@ -349,10 +349,7 @@ impl Server {
     }
 
     fn get_idle_deadline(&self, key: usize) -> Micros {
-        match from_seconds(self.script.profile.idle_timeout_s) {
-            0 => NEVER,
-            timeout => self.members[key].last_input + timeout,
-        }
+        add_timeout(self.members[key].last_input, self.script.profile.idle_timeout_s)
     }
 
     /// Makes the member's timer expire no later than its next event. Most input only postpones

@@ -25,7 +25,7 @@ use transmitter::Transmitter;
 use crate::{
     random::{Domain, Random},
     telemetry::{Recorder, Reset, ResetCause},
-    time::{Interval, Micros, NEVER, from_seconds},
+    time::{Interval, Micros, NEVER, add_timeout},
     workload::{Ending, Protocol},
 };
 
@@ -107,7 +107,7 @@ impl Session {
     /// Returns when a client takes its connection for dead, unless a message arrives first.
     pub fn get_reply_deadline(&self, script: &Script) -> Micros {
         let timeout_s = script.profile.reply_timeout_s.filter(|_| self.client.is_timed);
-        self.unanswered_since.zip(timeout_s).map_or(NEVER, |(due, it)| due + from_seconds(it))
+        self.unanswered_since.zip(timeout_s).map_or(NEVER, |(due, it)| add_timeout(due, it))
     }
 
     /// Describes an early close after `silence`.

@@ -261,3 +261,17 @@ proptest! {
         prop_assert!(client.receive(Write::Stream(0, bytes.into())).is_err());
     }
 }
+
+#[test]
+fn reply_timeout_of_zero_is_disabled() {
+    let get_deadline = |field: &str| {
+        let client = create_client(Protocol::Tcp, Ending::Clean);
+        let profile = format!("protocols = {{ tcp = 1 }}\n{field}");
+        let Endpoint { mut session, script, .. } = Endpoint::new(Side::Client, client, &profile);
+        session.unanswered_since = Some(SECOND);
+        session.get_reply_deadline(&script)
+    };
+    assert_eq!(get_deadline("reply_timeout_s = 2"), 3 * SECOND);
+    assert_eq!(get_deadline("reply_timeout_s = 0"), NEVER);
+    assert_eq!(get_deadline(""), NEVER);
+}

@@ -33,6 +33,7 @@ pub struct Profile {
     /// 0 disables the timeout.
     pub idle_timeout_s: f64,
     /// A timed client gives up on a connection that stays silent this long after an echo request.
+    /// 0 disables the timeout.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub reply_timeout_s: Option<f64>,
     pub send_queue_bytes: usize,
