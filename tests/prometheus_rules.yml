@@ -31,8 +31,24 @@ tests:
       - { series: 'splice_gateway_worker_busy_seconds_total{instance="drain"}', values: "9+1x11 0+1x8" }
       - { series: 'splice_gateway_worker_busy_seconds_total{instance="upgrade"}', values: "9+1x11 0+1x8" }
     promql_expr_test:
-      - expr: count by (alertname, instance) (ALERTS)
-        eval_time: 3m30s
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 4m15s
+        exp_samples: [{ labels: '{alertname="SpliceGatewayLostClients",instance="crash"}', value: 1 }]
+
+  - name: gateways vanish between two scrapes, after a crash and after a whole drain
+    interval: 15s
+    input_series:
+      - { series: splice_control_has_quorum, values: "1x20" }
+      - { series: 'splice_control_gateway_drained{name="b"}', values: "_x10 1x10" }
+      - { series: 'splice_node_info{instance="crash",name="a"}', values: "1x8 stale" }
+      - { series: 'splice_node_info{instance="drain",name="b"}', values: "1x8 stale" }
+      - { series: 'splice_gateway_connections{instance="crash"}', values: "5000x8 stale" }
+      - { series: 'splice_gateway_connections{instance="drain"}', values: "5000x8 stale" }
+      - { series: 'up{instance="crash"}', values: "1x8 0x11" }
+      - { series: 'up{instance="drain"}', values: "1x8 0x11" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS{alertstate="firing"}[5m]))
+        eval_time: 5m
         exp_samples: [{ labels: '{alertname="SpliceGatewayLostClients",instance="crash"}', value: 1 }]
 
   - name: lasting conditions fire, and a rebuild after a move does not

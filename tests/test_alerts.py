@@ -108,6 +108,9 @@ def test_moves_and_a_drain_raise_no_alert_and_fill_the_dashboard(prometheus: Pro
     wait_until(lambda: prometheus.run_query("sum(splice_gateway_connections) == 0"), "no client")
     os.kill(gateway.pid, signal.SIGTERM)
     wait_until(lambda: not is_process_running(gateway.pid), "the gateway's exit")
+    drained = "last_over_time(splice_node_info[5m]) and on (name) splice_control_gateway_drained"
+    stopped = f"max_over_time(up[5s]) == 0 and on (instance) ({drained})"
+    wait_until(lambda: prometheus.run_query(stopped), "control's record of the drain")
     cluster.restart_node(gateway)
     cluster.run_command("gateway", "uncordon", gateway.name)
     wait_until(gateway.is_ready, "the gateway")

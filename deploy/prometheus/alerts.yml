@@ -17,16 +17,23 @@ groups:
           summary: The cluster reset over 100 clients in 5 minutes.
           description: The gateways' logs name each client and the reason.
       # A gateway that crashes cannot count its resets. The second case is one that restarts between two scrapes.
+      # Control knows of a drain that ended after the gateway's last scrape.
       - alert: SpliceGatewayLostClients
         expr: |
-          (last_over_time(splice_gateway_connections[5m]) > 100 and on (instance) up == 0)
-          or (
-            splice_gateway_connections offset 2m > 100
-            and min_over_time(splice_gateway_connections[2m]) < splice_gateway_connections offset 2m / 2
-            and resets(splice_gateway_worker_busy_seconds_total[2m]) > 0
-            and max_over_time(splice_gateway_predecessors[2m]) == 0
-            and sum_over_time(splice_gateway_draining[2m]) <= 1
+          (
+            (last_over_time(splice_gateway_connections[5m]) > 100 and on (instance) up == 0)
+            or (
+              splice_gateway_connections offset 2m > 100
+              and min_over_time(splice_gateway_connections[2m]) < splice_gateway_connections offset 2m / 2
+              and resets(splice_gateway_worker_busy_seconds_total[2m]) > 0
+              and max_over_time(splice_gateway_predecessors[2m]) == 0
+              and sum_over_time(splice_gateway_draining[2m]) <= 1
+            )
+          ) unless on (instance) (
+            last_over_time(splice_node_info[5m]) and on (name) last_over_time(splice_control_gateway_drained[2m])
           )
+        # The leader may be scraped after the gateway.
+        for: 1m
         labels: { severity: critical }
         annotations:
           summary: Gateway {{ $labels.instance }} failed while it had clients.

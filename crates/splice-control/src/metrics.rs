@@ -67,6 +67,7 @@ pub(crate) struct Metrics {
     pub moves: MoveMetrics,
     status_gauges: Vec<(Gauge, ReadFigure)>,
     node_counts: Family<Labels<2>, Gauge>,
+    drained_gateways: Family<Labels<1>, Gauge>,
     failovers: Counter,
     takeovers: Counter,
     pub is_leader: Gauge,
@@ -118,6 +119,13 @@ impl Metrics {
                 .get_or_create(&[("role", role.to_owned()), ("release", release)])
                 .inc();
         }
+        self.drained_gateways.clear();
+        for gateway in status.into_iter().flat_map(|status| &status.gateways) {
+            let is_empty = gateway.load.as_ref().is_some_and(|load| load.connection_count == 0);
+            if gateway.is_draining && is_empty {
+                self.drained_gateways.get_or_create(&[("name", gateway.name.clone())]).set(1);
+            }
+        }
     }
 
     pub fn register(registry: &mut Registry) -> Self {
@@ -134,6 +142,11 @@ impl Metrics {
                 .map(|(name, help, read)| (add_metric(registry, name, help), read))
                 .into(),
             node_counts: add_metric(registry, "nodes", "Nodes by role and release"),
+            drained_gateways: add_metric(
+                registry,
+                "gateway_drained",
+                "1 for a draining gateway whose last heartbeat had no connection",
+            ),
             failovers: add_metric(registry, "failovers", "Promotions of a replica"),
             takeovers: add_metric(registry, "takeovers", "Holders that were lost with their state"),
             is_leader: add_metric(registry, "is_leader", "1 on the Raft leader"),

@@ -103,6 +103,10 @@ pub fn spawn_monitoring_task(
     );
     let build_info = Info::new([("release", env!("CARGO_PKG_VERSION"))]);
     common_registry.register("splice_build", "The release of this process", build_info);
+    if let Some(name) = credentials.identity().name() {
+        let node_info = Info::new([("name", name.to_owned())]);
+        common_registry.register("splice_node", "The name of this node", node_info);
+    }
     let registries = Arc::new([common_registry, registry]);
     let router = Router::new()
         .route("/health", get(async || "ok\n"))
