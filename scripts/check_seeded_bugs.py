@@ -208,8 +208,8 @@ BUGS = [
     Bug(
         "report a replica in sync before its first checkpoint",
         "splice-sdk/src/instance/replication.rs",
-        "driver.start_heartbeats(&replica)?;",
-        """driver.start_heartbeats(&replica)?;
+        "driver.connect_target(&replica)?));",
+        """driver.connect_target(&replica)?));
         if IS_ENABLED {
             driver.queue_report(InstanceReport::ReplicaInSync { epoch: replica.epoch });
         }""",
@@ -281,18 +281,26 @@ BUGS = [
     ),
     # 8: a slow handler is not a failure.
     Bug(
-        "ignore heartbeats",
+        "ignore the holder's answers to probes",
         "splice-sdk/src/transfer/replica.rs",
-        "if channel.has_progressed {",
-        "if channel.has_progressed && !(IS_ENABLED && self.checkpoint_index != Some(index)) {",
+        "&& self.idle_probe_time.is_none()",
+        "&& self.idle_probe_time.is_none() && !IS_ENABLED",
+        "P9",
+        ("--replicas",),
+    ),
+    Bug(
+        "drop a replica for a lost segment",
+        "splice-sdk/src/transfer/monitor.rs",
+        "if !self.detector.delay().is_zero()",
+        "if !IS_ENABLED && !self.detector.delay().is_zero()",
         "P9",
         ("--replicas",),
     ),
     Bug(
         "keep fixed timeouts under delay spikes",
         "splice-sdk/src/transfer/delay.rs",
-        "if delay > MIN_TIMEOUT / DELAY_MULTIPLE",
-        "if !IS_ENABLED && delay > MIN_TIMEOUT / DELAY_MULTIPLE",
+        "if !delay.is_zero()",
+        "if !IS_ENABLED && !delay.is_zero()",
         "P9",
         ("--replicas",),
     ),

@@ -21,9 +21,8 @@ const SETTLE_TIME_MS: u64 = 300;
 /// Every service runs outside a failed host within this time after control is available, plus
 /// what earlier delays have added to the instances' timeouts.
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
-/// The same for a host that can only send. An idle holder's next checkpoint looks like a delay to its
-/// replica, and raises the timeout after the failure has begun.
-const SEND_ONLY_FAILOVER_TIMEOUT_MS: u64 = 4_300;
+/// A replica that answers only probes is dropped within this time after a checkpoint.
+const STALL_TIMEOUT_MS: u64 = 2_800;
 /// A holder without acknowledgements handles events for at most this long.
 const MAX_UNACKNOWLEDGED_MS: u64 = 350;
 
@@ -37,12 +36,14 @@ impl World {
             self.run_moves_and_gateway_faults();
             let services = self.wait_for_protection();
             let service = &services[self.environment.draw_index(services.len())];
-            match self.environment.draw_index(12) {
+            match self.environment.draw_index(14) {
                 0 => self.block_event_loop(service),
                 1 => self.lose_replica_without_quorum(service),
                 2 => self.crash_holder_twice(service.service_id),
                 3 => self.cut_off_all_hosts(),
                 4 => self.inject_delay_spikes(service.service_id),
+                5 => self.lose_segments(),
+                6 => self.stall_checkpoints(service),
                 _ => self.fail_host(&services),
             }
         }
@@ -117,10 +118,7 @@ impl World {
         // A short pause or cut may end before any timeout. A killed host stays away for longer.
         let kind = environment.draw_index(5);
         let extension = instances.values().map(|it| it.get_timeout_extension()).max();
-        let timeout_ms = match kind {
-            4 => SEND_ONLY_FAILOVER_TIMEOUT_MS,
-            _ => FAILOVER_TIMEOUT_MS + extension.unwrap_or_default().as_millis() as u64,
-        };
+        let timeout_ms = FAILOVER_TIMEOUT_MS + extension.unwrap_or_default().as_millis() as u64;
         let max_extra_ms = [2_000, 5_500][usize::from(kind != 0 && environment.draw_bool(0.6))];
         let extra_ms = environment.draw_index(max_extra_ms) as u64;
         let until_ms = available_ms + extra_ms + if kind == 0 { timeout_ms } else { 0 };
@@ -247,6 +245,43 @@ impl World {
         let replacement_count = instance_ids.len().saturating_sub(2);
         assert!(replacement_count <= MAX_SPIKE_REPLACEMENT_COUNT, "P9: replicas flap under delays");
         self.environment.count_event("series of delay spikes");
+    }
+
+    /// Delays checkpoints or acknowledgements by one or two retransmissions, again and again.
+    fn lose_segments(&mut self) {
+        let instance_ids = self.list_protected_instances();
+        for _ in 0..SPIKE_COUNT / 3 {
+            let until_ms = self.environment.now_ms + [200, 600][self.environment.draw_index(2)];
+            for instance in self.instances.values_mut().filter(|_| self.environment.draw_bool(0.5))
+            {
+                instance.health.retransmission_time_ms = until_ms;
+            }
+            self.run_until(until_ms + 100);
+        }
+        assert_eq!(
+            self.list_protected_instances(),
+            instance_ids,
+            "P9: a lost segment had an effect"
+        );
+        self.environment.count_event("series of lost segments");
+    }
+
+    /// Hangs the event loop of a replica, which still answers probes.
+    fn stall_checkpoints(&mut self, service: &Service) {
+        let (replica_id, start_ms) = (service.replicas[0].instance_id, self.environment.now_ms);
+        self.instances.get_mut(&replica_id).expect("the replica runs").health.busy_until_ms =
+            u64::MAX;
+        let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
+        while !self.instances[&holder_id].is_awaiting_replica() {
+            if self.environment.now_ms > start_ms + FAILOVER_TIMEOUT_MS {
+                return self.heal_faults();
+            }
+            self.run_step(MAX_STEP_MS);
+        }
+        let extension_ms = self.instances[&holder_id].get_timeout_extension().as_millis() as u64;
+        self.run_until(self.environment.now_ms + STALL_TIMEOUT_MS + 2 * extension_ms);
+        assert!(!self.instances.contains_key(&replica_id), "P9: a hung replica is not dropped");
+        self.environment.count_event("hung replicas");
     }
 
     /// Stands for input that crashes every instance that handles it.

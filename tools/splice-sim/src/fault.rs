@@ -12,6 +12,8 @@ pub struct Health {
     pub should_break_links: bool,
     /// An instance's event loop is in a slow handler, while its other threads run.
     pub busy_until_ms: u64,
+    /// An instance's connection to the other instance waits for a retransmission.
+    pub retransmission_time_ms: u64,
     /// The direction that an instance's cuts leave open.
     pub open_direction: Option<Direction>,
 }
@@ -20,6 +22,12 @@ pub struct Health {
 pub enum Direction {
     Inbound,
     Outbound,
+}
+
+impl Health {
+    pub fn is_data_cut(&self, direction: Direction, now_ms: u64) -> bool {
+        now_ms < self.data_cut_until_ms && self.open_direction != Some(direction)
+    }
 }
 
 impl World {

@@ -125,6 +125,8 @@ mod tests {
             "host failures in sync",
             "failovers that undo steps",
             "slow handlers",
+            "series of lost segments",
+            "hung replicas",
             "blocked holders",
             "repeated crashes",
             "releases",

@@ -13,6 +13,8 @@ pub struct Listener {
     pub instance_id: InstanceId,
     /// Sockets with the dialling gateway's name, or `None` for a source instance.
     pub accept_queue: Vec<(Option<String>, Socket)>,
+    /// The key of each datagram between a holder and its replica, and whether it is an answer.
+    pub probe_queue: Vec<([u8; 32], bool)>,
 }
 
 impl Listener {

@@ -1,12 +1,17 @@
 //! What an [`Instance`](super::Instance) needs from the outside. No call blocks.
 
-use std::{io, time::Duration};
+use std::{
+    io,
+    time::{Duration, Instant},
+};
 
 use splice_api::InstanceReport;
 use splice_proto::{
     id::{Incarnation, TunnelId},
     route::Placement,
 };
+
+use super::ProbePath;
 
 /// Opens sockets for an instance, and carries its reports to control.
 pub trait Driver {
@@ -20,12 +25,16 @@ pub trait Driver {
     /// Returns a socket that carries bytes only once it has authenticated `target`.
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
 
-    /// Connects to `replica` as [`Self::connect_target`] does, and writes
-    /// [`encode_heartbeat`](super::encode_heartbeat) to it each
-    /// [`HEARTBEAT_INTERVAL`](super::HEARTBEAT_INTERVAL), even while a turn blocks.
-    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()>;
+    /// Answers the probes that arrive on `path`, even while a turn blocks.
+    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()>;
 
-    fn stop_heartbeats(&mut self);
+    fn stop_probes(&mut self);
+
+    /// Sends one probe, which may be lost.
+    fn send_probe(&mut self);
+
+    /// Returns when the latest answer to a probe arrived, if one has since the last call.
+    fn take_probe_answer(&mut self) -> Option<Instant>;
 
     /// Tells control the least time between two checkpoints for the replica.
     fn report_checkpoint_interval(&mut self, _interval: Duration) {}

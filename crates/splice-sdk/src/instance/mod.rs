@@ -24,7 +24,7 @@ use splice_proto::{
 };
 use tokio::sync::mpsc;
 
-pub use crate::transfer::replica::{HEARTBEAT_INTERVAL, encode_heartbeat};
+pub use crate::transfer::detector::ProbePath;
 use crate::{
     Context, Options, Service, StopReason,
     mailbox::Task,
@@ -47,9 +47,9 @@ pub struct Instance<S, K: Socket> {
     /// Set from the start of a move's target until its activation.
     target: Option<Target>,
     /// Set from the start of a replica until its promotion.
-    replica: Option<Replica<K>>,
+    replica: Option<Replica>,
     replication: Replication,
-    /// The connection to the other instance of `source`, `target` or `replication`.
+    /// The connection to the other instance of `source`, `target`, `replica` or `replication`.
     channel: Option<Channel<K>>,
     lifecycle: Lifecycle,
     finish: FinishProgress,
@@ -94,10 +94,12 @@ impl<S: Service, K: Socket> Instance<S, K> {
         link
     }
 
-    /// Takes the connection of a move's authenticated source, if this instance waits for one.
+    /// Takes the connection of the service's authenticated holder, if this instance waits for one.
     pub fn accept_source(&mut self, socket: K) -> Option<&mut K> {
-        let is_expected =
-            self.target.is_some() && self.channel.is_none() && !self.context.holder.is_promoted();
+        let is_expected = (self.target.is_some()
+            || self.replica.as_ref().is_some_and(Replica::is_empty))
+            && self.channel.is_none()
+            && !self.context.holder.is_promoted();
         is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
     }
 
@@ -172,7 +174,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             local_deadline,
             self.next_transfer_deadline(),
             self.next_replication_deadline(),
-            self.replica.as_ref().and_then(|replica| replica.next_deadline(self.context.now)),
+            self.next_replica_deadline(),
             self.lifecycle.termination_deadline,
             self.get_finish_deadline(),
         ]

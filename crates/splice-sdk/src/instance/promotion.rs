@@ -1,11 +1,13 @@
 //! Takes a replica from its start to its activation. After its promotion it is a move's target.
 
+use std::time::Instant;
+
 use splice_api::InstanceReport;
 
 use super::{Driver, Instance, Socket};
 use crate::{
     Service,
-    transfer::{Result, target::Target},
+    transfer::{Result, TransferError, target::Target},
 };
 
 impl<S: Service, K: Socket> Instance<S, K> {
@@ -14,19 +16,16 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.replica.is_some()
     }
 
-    /// Takes a connection of a replica's authenticated holder, and returns its index.
-    pub fn accept_holder(&mut self, socket: K) -> Option<usize> {
-        self.replica.as_mut()?.accept_holder(socket)
-    }
-
-    pub fn holder_socket_mut(&mut self, index: usize) -> Option<&mut K> {
-        self.replica.as_mut()?.socket_mut(index)
+    pub(super) fn next_replica_deadline(&self) -> Option<Instant> {
+        let (replica, now) = (self.replica.as_ref()?, self.context.now);
+        let has_input = self.channel.as_ref().is_some_and(|channel| channel.socket.is_readable());
+        if has_input { Some(now) } else { replica.next_deadline(now) }
     }
 
     /// Stores checkpoints, or restores the last one after the promotion.
     pub(super) fn advance_replica(&mut self, driver: &mut impl Driver) {
         let result = match self.context.holder.is_promoted() {
-            true => self.restore_replica(),
+            true => self.restore_replica(driver),
             false => self.store_checkpoints(driver),
         };
         if let Err(error) = result {
@@ -38,18 +37,30 @@ impl<S: Service, K: Socket> Instance<S, K> {
     fn store_checkpoints(&mut self, driver: &mut impl Driver) -> Result {
         let Some(replica) = &mut self.replica else { return Ok(()) };
         let (epoch, now) = (self.context.holder.placement().epoch, self.context.now);
-        replica.advance(&mut self.read_buffer, epoch, now)?;
-        if replica.poll_promotion_request(now) {
+        if let Some(channel) = &mut self.channel {
+            match replica.advance(channel, &mut self.read_buffer, epoch, now) {
+                // Only silence starts a promotion. If the holder lives, its request to drop comes first.
+                Err(TransferError::Connection(_)) => self.channel = None,
+                result => result?,
+            }
+        }
+        if let Some(path) = replica.take_probe_path() {
+            driver.start_probes(&path)?;
+        }
+        if replica.poll_promotion_request(driver, now) {
             tracing::warn!(%epoch, "the holder is silent; asking control for the promotion");
             driver.queue_report(InstanceReport::HolderLost { epoch });
         }
         Ok(())
     }
 
-    fn restore_replica(&mut self) -> Result {
+    fn restore_replica(&mut self, driver: &mut impl Driver) -> Result {
         if let Some(replica) = self.replica.take() {
             let epoch = self.context.holder.placement().epoch;
             tracing::info!(%epoch, "promoted");
+            // No checkpoint is acknowledged after the one that is restored.
+            self.channel = None;
+            driver.stop_probes();
             self.context.peak_delay = replica.get_inherited_delay(self.context.now);
             let records = replica.into_store().into_records(epoch, self.context.now)?;
             self.target = Some(Target::from_records(records));

@@ -14,7 +14,9 @@ use splice_proto::{
 use super::{Driver, Instance, Socket};
 use crate::{
     Service,
-    transfer::{Channel, Result, TransferError, replicator::Replicator, silence::REQUEST_INTERVAL},
+    transfer::{
+        Channel, Result, TransferError, detector::REQUEST_INTERVAL, replicator::Replicator,
+    },
 };
 
 /// While it reads no link, a holder shows its gateways this often that it is alive.
@@ -129,9 +131,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
         match replicator.read_answers(channel, read_buffer, context) {
             Ok(None) => {}
             Ok(Some(sequence)) => {
-                if !std::mem::replace(&mut replication.is_in_sync, true) {
-                    driver.queue_report(InstanceReport::ReplicaInSync { epoch: replication.epoch });
-                }
                 self.links.release_output(sequence);
                 self.write_links();
             }
@@ -141,19 +140,20 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Starts replication, takes a checkpoint if one is due, and reports a lost replica.
     pub(super) fn advance_replication(&mut self, driver: &mut impl Driver<Socket = K>) {
-        let result = self.start_replicator(driver).and_then(|()| self.advance_replicator(driver));
+        let result = self
+            .start_replicator(driver)
+            .and_then(|()| self.advance_replicator(driver))
+            .and_then(|()| self.probe_replica(driver));
         result.unwrap_or_else(|error| self.fail_replication(error, driver));
 
         let (now, is_gated) = (self.context.now, self.is_gated());
         let Replication { replicator, failure, next_request_time, epoch, .. } =
             &mut self.replication;
-        let silence =
-            replicator.as_mut().and_then(|replicator| replicator.poll_silence(&self.context));
+        let silence = replicator.as_ref().and_then(|it| it.monitor.describe_failure(&self.context));
         if failure.is_none() && silence.is_none() {
             *next_request_time = None;
         } else if *next_request_time <= Some(now) {
             *next_request_time = Some(now + REQUEST_INTERVAL);
-            let silence = silence.map(|timeout| format!("the replica was silent for {timeout:?}"));
             let reason = failure.clone().or(silence).unwrap_or_default();
             tracing::warn!(%epoch, reason, is_gated, "asking control to drop the replica");
             driver.queue_report(InstanceReport::ReplicaLost { epoch: *epoch, reason });
@@ -191,9 +191,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         };
         (self.replication.epoch, self.replication.is_in_sync) = (replica.epoch, false);
         self.channel = Some(Channel::new(driver.connect_target(&replica)?));
-        driver.start_heartbeats(&replica)?;
         self.replication.replicator =
-            Some(Replicator::start(replica, &mut self.service, &mut self.context)?);
+            Some(Replicator::start(replica, &mut self.service, &mut self.context, driver)?);
         Ok(())
     }
 
@@ -227,11 +226,24 @@ impl<S: Service, K: Socket> Instance<S, K> {
         Ok(())
     }
 
+    fn probe_replica(&mut self, driver: &mut impl Driver) -> Result {
+        let Replication { replicator: Some(replicator), is_in_sync, epoch, .. } =
+            &mut self.replication
+        else {
+            return Ok(());
+        };
+        replicator.monitor.exchange_probes(&mut self.context, driver)?;
+        if replicator.monitor.is_in_sync() && !std::mem::replace(is_in_sync, true) {
+            driver.queue_report(InstanceReport::ReplicaInSync { epoch: *epoch });
+        }
+        Ok(())
+    }
+
     /// Leaves the gate as it is: only control's view opens it.
     fn fail_replication(&mut self, error: TransferError, driver: &mut impl Driver) {
         self.replication.failure = Some(error.to_string());
         self.channel = None;
-        driver.stop_heartbeats();
+        driver.stop_probes();
         self.replication.replicator = None;
         Replicator::stop(&mut self.service, &mut self.context);
     }

@@ -16,13 +16,13 @@ use super::{
     RunError, Runtime,
     acceptor::{Acceptor, bind_listener},
     control::{Control, ControlEvent},
-    heartbeats::Heartbeats,
+    probes::Probes,
     socket::TlsSocket,
     token::EventSource,
 };
 use crate::{
     Service, StopReason,
-    instance::{Driver, Instance},
+    instance::{Driver, Instance, ProbePath},
 };
 
 const EVENT_CAPACITY: usize = 256;
@@ -33,7 +33,7 @@ struct EventLoop {
     control: Control,
     acceptor: Acceptor,
     finish_file: Option<PathBuf>,
-    heartbeats: Option<Heartbeats>,
+    probes: Option<Probes>,
 }
 
 pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Result<(), RunError> {
@@ -57,12 +57,12 @@ pub(super) fn run_instance<S: Service>(runtime: Runtime<S>, service: S) -> Resul
     instance.context.registry = Some(poll.registry().try_clone()?);
 
     let mut event_loop =
-        EventLoop { poll, control, acceptor, finish_file: startup.finish_file, heartbeats: None };
+        EventLoop { poll, control, acceptor, finish_file: startup.finish_file, probes: None };
     let outcome = match startup.is_terminated {
         true => Ok(StopReason::Terminated),
         false => event_loop.run_until_exit(&mut instance),
     };
-    event_loop.stop_heartbeats();
+    event_loop.stop_probes();
     let EventLoop { mut control, acceptor, .. } = event_loop;
     instance.shut_down(*outcome.as_ref().unwrap_or(&StopReason::Terminated), || {
         control.fetch_view().is_some_and(|view| view.is_service_deleted)
@@ -146,7 +146,6 @@ impl EventLoop {
         let socket = match event.token().into() {
             EventSource::Link(link) => instance.link_socket_mut(link),
             EventSource::Channel => instance.channel_socket_mut(),
-            EventSource::Holder(index) => instance.holder_socket_mut(index),
             EventSource::Service(key) => return instance.handle_service_io(key),
             EventSource::Handshake(key) => return self.acceptor.handle_event(key, event),
             EventSource::Listener => {
@@ -172,12 +171,6 @@ impl EventLoop {
                 instance.link_socket_mut(link).zip(Some(EventSource::Link(link)))
             }
             // The handshake has checked the service, and the server name from the source's grant.
-            Identity::Instance { .. } if instance.is_replica() => {
-                let index = instance.accept_holder(socket);
-                index
-                    .and_then(|it| instance.holder_socket_mut(it))
-                    .zip(index.map(EventSource::Holder))
-            }
             Identity::Instance { .. } => {
                 instance.accept_source(socket).zip(Some(EventSource::Channel))
             }
@@ -214,13 +207,21 @@ impl Driver for EventLoop {
         Ok(TlsSocket { stream, is_established: false })
     }
 
-    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()> {
-        self.heartbeats = Some(Heartbeats::start(replica, &self.control.credentials)?);
+    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()> {
+        self.probes = Some(Probes::start(path)?);
         Ok(())
     }
 
-    fn stop_heartbeats(&mut self) {
-        self.heartbeats = None;
+    fn stop_probes(&mut self) {
+        self.probes = None;
+    }
+
+    fn send_probe(&mut self) {
+        self.probes.iter_mut().for_each(Probes::send_probe);
+    }
+
+    fn take_probe_answer(&mut self) -> Option<Instant> {
+        self.probes.as_ref()?.take_answer_time()
     }
 
     fn report_checkpoint_interval(&mut self, interval: Duration) {

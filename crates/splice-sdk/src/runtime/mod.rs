@@ -4,8 +4,8 @@ mod acceptor;
 mod control;
 mod event_loop;
 mod health;
-mod heartbeats;
 mod launch;
+mod probes;
 mod socket;
 pub(crate) mod token;
 

@@ -9,8 +9,6 @@ const KIND_BITS: u32 = 3;
 pub(crate) enum EventSource {
     Link(LinkId),
     Channel,
-    /// A connection of a replica to its holder, by index.
-    Holder(usize),
     Service(u32),
     Handshake(u64),
     Listener,
@@ -25,8 +23,7 @@ impl From<EventSource> for Token {
             EventSource::Service(key) => (2, key.into()),
             EventSource::Handshake(key) => (3, key),
             EventSource::Listener => (4, 0),
-            EventSource::Holder(index) => (5, index as u64),
-            EventSource::Waker => (6, 0),
+            EventSource::Waker => (5, 0),
         };
         Self((number as usize) << KIND_BITS | kind)
     }
@@ -41,7 +38,6 @@ impl From<Token> for EventSource {
             2 => Self::Service(number as u32),
             3 => Self::Handshake(number),
             4 => Self::Listener,
-            5 => Self::Holder(number as usize),
             _ => Self::Waker,
         }
     }

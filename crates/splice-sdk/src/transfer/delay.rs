@@ -8,8 +8,12 @@ const MIN_TIMEOUT: Duration = Duration::from_millis(200);
 /// Below the timeouts of links and of a takeover.
 const MAX_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout is this many times the peak delay.
-const DELAY_MULTIPLE: u32 = 4;
-const HALF_LIFE: Duration = Duration::from_secs(60);
+const DELAY_MULTIPLE: f64 = 1.6;
+/// Each expiry multiplies the peak delay by this.
+const EXPIRY_MULTIPLE: u32 = 3;
+/// The peak delay that gives `MIN_TIMEOUT`.
+const MIN_DELAY: Duration = Duration::from_millis(125);
+const HALF_LIFE: Duration = Duration::from_secs(20);
 
 /// The longest recent delay, which decays with [`HALF_LIFE`].
 #[derive(Default, Clone, Copy)]
@@ -17,17 +21,15 @@ pub(crate) struct PeakDelay(Option<(Duration, Instant)>);
 
 impl PeakDelay {
     pub(super) fn record_delay(&mut self, delay: Duration, now: Instant) {
-        if delay > MIN_TIMEOUT / DELAY_MULTIPLE && delay > self.get_delay(now) {
+        if !delay.is_zero() && delay > self.get_delay(now) {
             self.0 = Some((delay.min(MAX_TIMEOUT), now));
         }
     }
 
     /// Records that the timeout has expired, by an unknown margin. Once is usually a real failure,
-    /// so only a repeated expiry raises the timeout steeply.
+    /// so only a repeated expiry raises the timeout.
     pub(crate) fn record_expiry(&mut self, now: Instant) {
-        let timeout = self.get_timeout(now);
-        let next_timeout = if timeout == MIN_TIMEOUT { timeout * 3 / 2 } else { timeout * 2 };
-        self.record_delay(next_timeout / DELAY_MULTIPLE, now);
+        self.record_delay((self.get_delay(now) * EXPIRY_MULTIPLE).max(MIN_DELAY), now);
     }
 
     pub(super) fn merge_delay(&mut self, other: &Self, now: Instant) {
@@ -35,7 +37,7 @@ impl PeakDelay {
     }
 
     pub(super) fn get_timeout(&self, now: Instant) -> Duration {
-        (self.get_delay(now) * DELAY_MULTIPLE).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
+        self.get_delay(now).mul_f64(DELAY_MULTIPLE).clamp(MIN_TIMEOUT, MAX_TIMEOUT)
     }
 
     pub(crate) fn get_extension(&self, now: Instant) -> Duration {
@@ -63,12 +65,12 @@ impl PeakDelay {
 fn timeout_follows_delays_and_expiries_and_then_returns_to_the_minimum() {
     let (mut peak, now) = (PeakDelay::default(), Instant::now());
     peak.record_delay(Duration::from_millis(40), now);
-    for expected_ms in [200, 300, 600, 1200, 2400, 3000] {
+    for expected_ms in [200, 200, 600, 1800, 3000] {
         assert_eq!(peak.get_timeout(now), Duration::from_millis(expected_ms));
         peak.record_expiry(now);
     }
     let now = now + 6 * HALF_LIFE;
     assert_eq!(peak.get_timeout(now), MIN_TIMEOUT);
-    peak.record_delay(Duration::from_millis(250), now);
+    peak.record_delay(Duration::from_millis(625), now);
     assert_eq!(peak.get_timeout(now), Duration::from_secs(1));
 }

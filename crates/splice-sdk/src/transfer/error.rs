@@ -43,6 +43,8 @@ pub(crate) enum TransferError {
     Refused(String),
     #[error("a MoveHold deferred a checkpoint for more than the freeze timeout of {0:?}")]
     HoldTimeout(Duration),
+    #[error("the replica answered no probe; allow UDP between the private addresses of hosts")]
+    NoProbeAnswer,
     #[error("no checkpoint was complete at the promotion")]
     NoCheckpoint,
 }

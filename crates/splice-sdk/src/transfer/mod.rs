@@ -3,16 +3,17 @@
 
 mod channel;
 pub(crate) mod delay;
+pub(crate) mod detector;
 mod difference;
 mod error;
 mod heap;
+mod monitor;
 pub(crate) mod parts;
 mod queue_probe;
 pub(crate) mod record;
 pub(crate) mod replica;
 pub(crate) mod replicator;
 mod rounds;
-pub(crate) mod silence;
 pub(crate) mod source;
 pub(crate) mod target;
 

@@ -47,7 +47,7 @@ pub(crate) enum Kind {
     SizeHint,
     /// Entries of the stream table, ahead of the pause.
     SteadyStreams,
-    /// Ignored. It opens the TCP windows for the checkpoint, or is a heartbeat to a replica.
+    /// Ignored. It opens the TCP windows for the checkpoint.
     Padding,
     /// Output that waits for slow clients, ahead of the pause.
     Backlogs,
@@ -59,6 +59,8 @@ pub(crate) enum Kind {
     Commit,
     /// The replica has the checkpoint whose sequence number is the key, or none if that is 0.
     Committed,
+    /// For a replica: its `ProbePath`.
+    ProbePath,
 }
 
 /// The kind, key and payload of a record.

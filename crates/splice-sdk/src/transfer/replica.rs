@@ -14,37 +14,28 @@ use splice_proto::{
 use super::{
     Channel, Result, TransferError,
     delay::PeakDelay,
+    detector::{FailureDetector, ProbePath, REQUEST_INTERVAL},
     record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
-    silence::{REQUEST_INTERVAL, SilenceTimer},
 };
-use crate::{context::StreamCopies, instance::Socket};
+use crate::{
+    context::StreamCopies,
+    instance::{Driver, Socket},
+};
 
-/// A holder sends a heartbeat this often, on a second connection and from outside its event loop.
-pub const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
+/// The replica probes a holder that has sent nothing for this long. It exceeds the interval of
+/// checkpoints without output, so a service that changes its state needs no probes.
+const IDLE_PROBE_DELAY: Duration = Duration::from_millis(125);
 /// The replica waits this much longer than the holder, so a holder that can reach control wins.
 const PROMOTION_MARGIN: Duration = Duration::from_millis(100);
 /// The replica answers this often while a large checkpoint arrives.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
-/// The replica answers heartbeats this often, so that an idle holder notices its loss.
-const IDLE_ANSWER_INTERVAL: Duration = Duration::from_millis(500);
-/// One for checkpoints and one for heartbeats, in either order.
-const CONNECTION_COUNT: usize = 2;
 
-/// Returns the bytes of one heartbeat.
-pub fn encode_heartbeat() -> Vec<u8> {
-    let mut writer = RecordWriter::default();
-    writer.push(Kind::Padding, 0, &[]);
-    writer.peek_output().to_vec()
-}
-
-pub(crate) struct Replica<K> {
-    /// `None` once closed.
-    channels: Vec<Option<Channel<K>>>,
-    /// The index of the channel that carries checkpoints.
-    checkpoint_index: Option<usize>,
+pub(crate) struct Replica {
     store: CheckpointStore,
     answer_time: Instant,
-    silence_timer: SilenceTimer,
+    /// When the first probe is due. `None` from then until the holder is heard.
+    idle_probe_time: Option<Instant>,
+    detector: FailureDetector,
     next_request_time: Option<Instant>,
 }
 
@@ -60,99 +51,85 @@ pub(crate) struct CheckpointStore {
     parts: BTreeMap<u64, Vec<u8>>,
     snapshot: Vec<u8>,
     answers: RecordWriter,
-    /// The gaps in the holder's input.
+    probe_path: Option<ProbePath>,
+    /// How late the holder has answered probes.
     own_delay: PeakDelay,
     holder_delay: PeakDelay,
 }
 
-impl<K: Socket> Replica<K> {
+impl Replica {
     pub(crate) fn new(now: Instant) -> Self {
         Self {
-            channels: Vec::new(),
-            checkpoint_index: None,
             store: CheckpointStore::default(),
             answer_time: now,
-            silence_timer: SilenceTimer::new(now),
+            idle_probe_time: None,
+            detector: FailureDetector::new(now),
             next_request_time: None,
         }
     }
 
-    /// Adds a connection of the holder, and returns its index.
-    pub(crate) fn accept_holder(&mut self, socket: K) -> Option<usize> {
-        let index = Some(self.channels.len()).filter(|&index| index < CONNECTION_COUNT)?;
-        self.channels.push(Some(Channel::new(socket)));
-        Some(index)
+    /// Returns whether no holder has sent a record yet.
+    pub(crate) fn is_empty(&self) -> bool {
+        !self.store.has_hello
     }
 
-    pub(crate) fn socket_mut(&mut self, index: usize) -> Option<&mut K> {
-        Some(&mut self.channels.get_mut(index)?.as_mut()?.socket)
+    pub(crate) fn take_probe_path(&mut self) -> Option<ProbePath> {
+        self.store.probe_path.take()
     }
 
     pub(crate) fn next_deadline(&self, now: Instant) -> Option<Instant> {
-        if self.channels.iter().flatten().any(|channel| channel.socket.is_readable()) {
-            return Some(now);
-        }
-        self.store.sequence.map(|_| self.silence_timer.next_deadline(self.get_timeout(now)))
+        self.store.sequence?;
+        let deadline = self.detector.next_deadline(self.get_timeout(now));
+        Some(self.idle_probe_time.map_or(deadline, |time| time.min(deadline)))
     }
 
-    /// Reads each connection once, and answers. After an error the store is unusable.
-    pub(crate) fn advance(&mut self, buffer: &mut K::Buffer, epoch: Epoch, now: Instant) -> Result {
-        let (mut answer_interval, timeout) = (Duration::MAX, self.get_timeout(now));
-        for (index, slot) in self.channels.iter_mut().enumerate() {
-            let Some(channel) = slot.as_mut().filter(|it| it.socket.is_readable()) else {
-                continue;
-            };
-            channel.has_progressed = false;
-            let was_in_sync = self.store.sequence.is_some();
-            let result = channel.read_records(buffer, |record| {
-                if record.kind == Kind::Hello {
-                    self.checkpoint_index = Some(index);
-                }
-                self.store.handle_record(record, epoch, now)
-            });
-            if channel.has_progressed {
-                if was_in_sync {
-                    self.silence_timer.update(now, timeout);
-                    let delay = self.silence_timer.silence().saturating_sub(HEARTBEAT_INTERVAL);
-                    self.store.own_delay.record_delay(delay, now);
-                }
-                (self.silence_timer, self.next_request_time) = (SilenceTimer::new(now), None);
-                let is_checkpoint = self.checkpoint_index == Some(index);
-                let interval = if is_checkpoint { PROGRESS_INTERVAL } else { IDLE_ANSWER_INTERVAL };
-                answer_interval = answer_interval.min(interval);
-            }
-            // Only silence starts a promotion. If the holder lives, its request to drop comes first.
-            match result {
-                Err(TransferError::Connection(_)) => *slot = None,
-                result => result?,
+    /// Reads `channel` once, and answers. After an error other than that of the connection, the
+    /// store is unusable.
+    pub(crate) fn advance<K: Socket>(
+        &mut self,
+        channel: &mut Channel<K>,
+        buffer: &mut K::Buffer,
+        epoch: Epoch,
+        now: Instant,
+    ) -> Result {
+        channel.has_progressed = false;
+        if channel.socket.is_readable() {
+            channel.read_records(buffer, |record| self.store.handle_record(record, epoch, now))?;
+        }
+        if channel.has_progressed {
+            self.restart_timeout(now);
+            if self.store.answers.backlog_bytes() == 0
+                && now - self.answer_time >= PROGRESS_INTERVAL
+            {
+                self.store.queue_acknowledgement(now);
             }
         }
-        let answers = &mut self.store.answers;
-        if answers.backlog_bytes() == 0 && now - self.answer_time >= answer_interval {
-            answers.push(
-                Kind::Committed,
-                self.store.sequence.unwrap_or(0),
-                &self.store.own_delay.encode_delay(now),
-            );
+        if self.store.answers.backlog_bytes() > 0 {
+            self.answer_time = now;
         }
-        if let Some(slot) = self.checkpoint_index.map(|index| &mut self.channels[index])
-            && let Some(channel) = slot
+        channel.write_records(&mut self.store.answers)
+    }
+
+    /// Probes a silent holder, and returns whether to ask control for the promotion now.
+    pub(crate) fn poll_promotion_request(
+        &mut self,
+        driver: &mut impl Driver,
+        now: Instant,
+    ) -> bool {
+        if self.store.sequence.is_none() {
+            return false;
+        }
+        if let Some(answer_time) = driver.take_probe_answer()
+            && self.idle_probe_time.is_none()
         {
-            if answers.backlog_bytes() > 0 {
-                self.answer_time = now;
-            }
-            if channel.write_records(answers).is_err() {
-                *slot = None;
-            }
+            self.store.own_delay.record_delay(self.detector.delay(), now);
+            self.restart_timeout(answer_time);
         }
-        Ok(())
-    }
-
-    /// Returns whether to ask control for the promotion now.
-    pub(crate) fn poll_promotion_request(&mut self, now: Instant) -> bool {
-        let is_due = self.store.sequence.is_some()
-            && self.silence_timer.update(now, self.get_timeout(now))
-            && self.next_request_time <= Some(now);
+        let is_idle = self.idle_probe_time.take_if(|time| *time <= now).is_some();
+        if self.detector.poll_probe(now, self.get_timeout(now)) || is_idle {
+            driver.send_probe();
+        }
+        let is_due = self.detector.is_expired() && self.next_request_time <= Some(now);
         if is_due {
             self.next_request_time = Some(now + REQUEST_INTERVAL);
         }
@@ -170,14 +147,19 @@ impl<K: Socket> Replica<K> {
         delay
     }
 
-    /// Closes the connections, so that no checkpoint is acknowledged after the one returned.
     pub(crate) fn into_store(self) -> CheckpointStore {
         self.store
     }
 
+    fn restart_timeout(&mut self, input_time: Instant) {
+        self.idle_probe_time = Some(input_time + IDLE_PROBE_DELAY);
+        self.detector = FailureDetector::new(input_time + PROMOTION_MARGIN);
+        self.next_request_time = None;
+    }
+
     fn get_timeout(&self, now: Instant) -> Duration {
         let CheckpointStore { own_delay, holder_delay, .. } = &self.store;
-        own_delay.get_timeout(now).max(holder_delay.get_timeout(now)) + PROMOTION_MARGIN
+        own_delay.get_timeout(now).max(holder_delay.get_timeout(now))
     }
 }
 
@@ -185,20 +167,20 @@ impl CheckpointStore {
     pub(crate) fn handle_record(&mut self, record: Record, epoch: Epoch, now: Instant) -> Result {
         let Record { kind, key, payload } = record;
         match (kind, self.has_hello) {
-            (Kind::Padding, _) => {}
             (Kind::Hello, false) if payload == epoch.0.to_le_bytes() => {
                 check_checkpoint_version(key)?;
                 self.has_hello = true;
             }
             (Kind::Hello, false) => return Err(CheckpointError::WrongTarget.into()),
             (Kind::Sync, true) => self.answers.push(Kind::Synced, 0, &[]),
+            (Kind::ProbePath, true) => self.probe_path = Some(postcard::from_bytes(payload)?),
             (Kind::Commit, true) => {
                 for record in mem::take(&mut self.uncommitted_records) {
                     self.apply_record(record, now)?;
                 }
                 self.sequence = Some(key);
                 self.holder_delay.record_encoded_delay(payload, now);
-                self.answers.push(Kind::Committed, key, &self.own_delay.encode_delay(now));
+                self.queue_acknowledgement(now);
             }
             // Before the first checkpoint there is nothing to keep consistent.
             (_, true) if self.sequence.is_none() => {
@@ -222,6 +204,11 @@ impl CheckpointStore {
             (Kind::Snapshot, 0, self.snapshot),
         ]);
         Ok(records)
+    }
+
+    fn queue_acknowledgement(&mut self, now: Instant) {
+        let sequence = self.sequence.unwrap_or(0);
+        self.answers.push(Kind::Committed, sequence, &self.own_delay.encode_delay(now));
     }
 
     fn apply_record(&mut self, (kind, key, payload): OwnedRecord, now: Instant) -> Result {

@@ -4,7 +4,7 @@
 
 use std::{
     collections::VecDeque,
-    mem,
+    io, mem,
     time::{Duration, Instant},
 };
 
@@ -12,12 +12,16 @@ use splice_proto::route::Placement;
 
 use super::{
     Channel, Result, TransferError,
+    detector::ProbePath,
+    monitor::ReplicaMonitor,
     parts::{PartCopier, SLICE_BYTES},
     record::{FORMAT_VERSION, Kind, RecordWriter},
-    silence::SilenceTimer,
     source::read_service_state,
 };
-use crate::{Context, Service, instance::Socket};
+use crate::{
+    Context, Service,
+    instance::{Driver, Socket},
+};
 
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
 /// The interval is at least this many times the duration of a snapshot.
@@ -28,10 +32,6 @@ const SNAPSHOT_BYTES_PER_SECOND: f64 = 25e6;
 const LAZY_INTERVAL: Duration = Duration::from_millis(100);
 /// The holder delivers no events once it has waited this long for an acknowledgement.
 const BLOCK_DELAY: Duration = Duration::from_millis(50);
-/// Added to the timeout while no checkpoint is unacknowledged, so that no client waits.
-const IDLE_MARGIN: Duration = Duration::from_secs(3);
-/// Added to the timeout of the first checkpoint, which queues behind the parts.
-const FIRST_CHECKPOINT_MARGIN: Duration = Duration::from_secs(1);
 
 /// An error from any method means that the replica must be dropped.
 pub(crate) struct Replicator {
@@ -40,8 +40,7 @@ pub(crate) struct Replicator {
     /// The sequence number and send time of each unacknowledged checkpoint.
     unacknowledged: VecDeque<(u64, Instant)>,
     acknowledgement_time: Instant,
-    is_in_sync: bool,
-    silence_timer: SilenceTimer,
+    pub(crate) monitor: ReplicaMonitor,
     /// `None` until the first checkpoint.
     checkpoint_time: Option<Instant>,
     interval: Duration,
@@ -67,17 +66,18 @@ impl Replicator {
         replica: Placement,
         service: &mut impl Service,
         context: &mut Context,
+        driver: &mut impl Driver,
     ) -> Result<Self> {
         let keys = read_service_state(|| Ok(service.list_parts()))?;
         context.record_writer.push(Kind::Hello, FORMAT_VERSION, &replica.epoch.0.to_le_bytes());
+        start_probes(&replica, context, driver)?;
         context.part_copier = Some(PartCopier::new(keys, context.options.copy_ahead_duration, 0));
         let replicator = Self {
             replica,
             step: Step::AwaitingService,
             unacknowledged: VecDeque::new(),
             acknowledgement_time: context.now,
-            is_in_sync: false,
-            silence_timer: SilenceTimer::new(context.now),
+            monitor: ReplicaMonitor::new(context.now),
             checkpoint_time: None,
             interval: MIN_INTERVAL,
             snapshot_durations: [Duration::ZERO; 4],
@@ -130,8 +130,8 @@ impl Replicator {
             }
             _ => self.get_due_time(context),
         };
-        let silence_deadline = self.silence_timer.next_deadline(self.get_timeout(context));
-        step_deadline.map_or(silence_deadline, |deadline| deadline.min(silence_deadline))
+        let probe_deadline = self.monitor.next_deadline(context);
+        step_deadline.map_or(probe_deadline, |deadline| deadline.min(probe_deadline))
     }
 
     /// Reads the replica's answers, and returns the newest checkpoint that they acknowledge.
@@ -143,10 +143,6 @@ impl Replicator {
     ) -> Result<Option<u64>> {
         let (now, mut committed_sequence) = (context.now, None);
         channel.read_records(buffer, |record| {
-            if self.is_in_sync && !self.unacknowledged.is_empty() {
-                context.peak_delay.record_delay(self.silence_timer.silence(), now);
-            }
-            self.silence_timer = SilenceTimer::new(now);
             match (record.kind, &mut context.part_copier) {
                 (Kind::Committed, _) => {
                     context.peak_delay.record_encoded_delay(record.payload, now);
@@ -159,16 +155,12 @@ impl Replicator {
                 (Kind::Synced, Some(copier)) => copier.handle_synced(now),
                 (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
             }
+            let (has_committed, is_waiting) =
+                (committed_sequence.is_some(), !self.unacknowledged.is_empty());
+            self.monitor.handle_record(has_committed, is_waiting, &mut context.peak_delay, now);
             Ok(())
         })?;
-        self.is_in_sync |= committed_sequence.is_some();
         Ok(committed_sequence)
-    }
-
-    /// Returns the timeout if the replica has been silent for it. It may still recover.
-    pub(crate) fn poll_silence(&mut self, context: &Context) -> Option<Duration> {
-        let timeout = self.get_timeout(context);
-        self.silence_timer.update(context.now, timeout).then_some(timeout)
     }
 
     /// Writes waiting records and copies one slice ahead. Returns whether a checkpoint is due.
@@ -261,9 +253,7 @@ impl Replicator {
             .max(MIN_INTERVAL);
         self.checkpoint_time = Some(start_time);
         let now = context.read_clock();
-        if self.unacknowledged.is_empty() {
-            self.silence_timer = SilenceTimer::new(now);
-        }
+        self.monitor.handle_checkpoint(now);
         self.unacknowledged.push_back((sequence, now));
         Ok(true)
     }
@@ -277,15 +267,17 @@ impl Replicator {
             service.handle_replication(context, false);
         }
     }
+}
 
-    fn get_timeout(&self, context: &Context) -> Duration {
-        let margin = match (self.unacknowledged.is_empty(), self.is_in_sync) {
-            (true, _) => IDLE_MARGIN,
-            (false, false) => FIRST_CHECKPOINT_MARGIN,
-            (false, true) => Duration::ZERO,
-        };
-        context.peak_delay.get_timeout(context.now) + margin
-    }
+/// Opens the holder's end of the probes' path, and sends the other end to `replica`.
+fn start_probes(replica: &Placement, context: &mut Context, driver: &mut impl Driver) -> Result {
+    let (holder_address, mut key) = (context.holder.placement().private_address, [0; 32]);
+    aws_lc_rs::rand::fill(&mut key).map_err(io::Error::other)?;
+    let build_path = |local_address, peer_address| ProbePath { local_address, peer_address, key };
+    driver.start_probes(&build_path(holder_address, replica.private_address))?;
+    let path = postcard::to_vec(&build_path(replica.private_address, holder_address))?;
+    context.record_writer.push(Kind::ProbePath, 0, &path);
+    Ok(())
 }
 
 /// Writes the changes of the tunnels and of the stream table, and returns the size of the latter.

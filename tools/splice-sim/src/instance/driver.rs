@@ -1,15 +1,15 @@
 //! Gives the SDK's core the simulated network and control plane.
 
-use std::io;
+use std::{io, time::Instant};
 
 use splice_api::{InstanceReport, Launch};
 use splice_proto::{
     id::{Incarnation, TunnelId},
     route::Placement,
 };
-use splice_sdk::instance::{self, Driver};
+use splice_sdk::instance::{self, Driver, ProbePath};
 
-use super::Outbox;
+use super::{Outbox, probes::Probes};
 use crate::{
     environment::Environment,
     fault::{Direction, Health},
@@ -30,7 +30,11 @@ impl Driver for InstanceDriver<'_> {
         if self.environment.reclaimed_instances.contains(&placement.instance_id) {
             return Ok(());
         }
-        let listener = Listener { instance_id: placement.instance_id, accept_queue: Vec::new() };
+        let listener = Listener {
+            instance_id: placement.instance_id,
+            accept_queue: Vec::new(),
+            probe_queue: Vec::new(),
+        };
         let previous = self.environment.network.insert(placement.private_address, listener);
         assert!(previous.is_none(), "control assigned an address that is still bound");
         Ok(())
@@ -49,13 +53,21 @@ impl Driver for InstanceDriver<'_> {
         Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
     }
 
-    fn start_heartbeats(&mut self, replica: &Placement) -> io::Result<()> {
-        self.outbox.heartbeat_socket = Some(self.connect_target(replica)?);
+    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()> {
+        self.outbox.probes = Some(Probes::new(*path));
         Ok(())
     }
 
-    fn stop_heartbeats(&mut self) {
-        self.outbox.heartbeat_socket = None;
+    fn stop_probes(&mut self) {
+        self.outbox.probes = None;
+    }
+
+    fn send_probe(&mut self) {
+        self.outbox.probes.iter_mut().for_each(|probes| probes.is_probe_due = true);
+    }
+
+    fn take_probe_answer(&mut self) -> Option<Instant> {
+        self.outbox.probes.as_mut()?.answer_time.take()
     }
 
     fn record_protocol_failure(&mut self, tunnel: TunnelId, _: usize) {
@@ -97,16 +109,8 @@ pub(super) struct InstanceSocket {
 }
 
 impl InstanceSocket {
-    /// Writes all of `data`, or none if the buffer is full.
-    pub fn write_whole(&mut self, data: &[u8]) {
-        self.socket.write_if_ready(|output, _| output.extend_from_slice(data));
-    }
-
     pub fn poll_network(&mut self, health: &Health, environment: &mut Environment) {
-        let is_cut = |direction| {
-            environment.now_ms < health.data_cut_until_ms
-                && health.open_direction != Some(direction)
-        };
+        let is_cut = |direction| health.is_data_cut(direction, environment.now_ms);
         self.is_cut_off = is_cut(Direction::Outbound);
         if self.is_open && !is_cut(Direction::Inbound) {
             self.is_open = self.socket.receive_bytes(environment) && !health.should_break_links;

@@ -1,26 +1,22 @@
 //! An instance process: the SDK's production core on simulated sockets.
 
 mod driver;
+mod probes;
 mod service;
 
 use driver::{InstanceDriver, InstanceSocket};
+use probes::Probes;
 use service::RandomService;
 use splice_api::{InstanceHeartbeat, InstanceReport, InstanceView, Launch};
 use splice_map::Command;
 use splice_proto::{budget::Budget, holder::HandoverStep, id::LinkId};
-use splice_sdk::{
-    Options,
-    instance::{Driver, HEARTBEAT_INTERVAL, Socket, encode_heartbeat},
-};
+use splice_sdk::{Options, instance::Driver};
 
 use crate::{
     control::Watch,
     environment::Environment,
     fault::{Direction, Health},
 };
-
-/// TCP sends no new data once it has had no acknowledgement for this long.
-const RETRANSMISSION_TIMEOUT_MS: u64 = 200;
 
 pub struct Instance {
     pub health: Health,
@@ -38,10 +34,7 @@ pub struct Instance {
 struct Outbox {
     reports: Vec<InstanceReport>,
     heartbeat: InstanceHeartbeat,
-    /// Carries heartbeats to the replica.
-    heartbeat_socket: Option<InstanceSocket>,
-    next_heartbeat_ms: u64,
-    tcp_timeout_ms: u64,
+    probes: Option<Probes>,
 }
 
 impl Instance {
@@ -81,6 +74,10 @@ impl Instance {
         self.core.get_timeout_extension()
     }
 
+    pub fn is_awaiting_replica(&self) -> bool {
+        self.core.is_awaiting_replica()
+    }
+
     pub fn is_gated(&self) -> bool {
         self.is_active() && self.core.is_gated()
     }
@@ -93,7 +90,7 @@ impl Instance {
     }
 
     pub fn run_step(&mut self, environment: &mut Environment) {
-        self.send_replica_heartbeat(environment);
+        self.exchange_probes(environment);
         if environment.now_ms < self.health.busy_until_ms {
             return;
         }
@@ -122,29 +119,16 @@ impl Instance {
             outbox: &mut self.outbox,
             environment,
         });
+        self.exchange_probes(environment);
         if let Some(error) = self.core.take_failure() {
             panic!("P9: {error}");
         }
         self.core.service.check_calls(&self.launch, environment);
     }
 
-    fn send_replica_heartbeat(&mut self, environment: &mut Environment) {
-        let Outbox { heartbeat_socket: Some(socket), next_heartbeat_ms, tcp_timeout_ms, .. } =
-            &mut self.outbox
-        else {
-            return;
-        };
-        socket.poll_network(&self.health, environment);
-        let is_deaf = self.health.open_direction == Some(Direction::Outbound)
-            && environment.now_ms < self.health.data_cut_until_ms;
-        if !is_deaf {
-            *tcp_timeout_ms = environment.now_ms + RETRANSMISSION_TIMEOUT_MS;
-        }
-        if (*next_heartbeat_ms..*tcp_timeout_ms).contains(&environment.now_ms)
-            && socket.is_writable()
-        {
-            *next_heartbeat_ms = environment.now_ms + HEARTBEAT_INTERVAL.as_millis() as u64;
-            socket.write_whole(&encode_heartbeat());
+    fn exchange_probes(&mut self, environment: &mut Environment) {
+        if let Some(probes) = &mut self.outbox.probes {
+            probes.exchange_datagrams(&self.health, environment);
         }
     }
 
@@ -186,7 +170,6 @@ impl Instance {
             for (gateway_name, socket) in listeners.flat_map(|it| it.accept_queue.drain(..)) {
                 match gateway_name {
                     Some(name) => self.links.push(self.core.accept_link(name, socket.into())),
-                    None if self.core.is_replica() => _ = self.core.accept_holder(socket.into()),
                     None => _ = self.core.accept_source(socket.into()),
                 }
             }
@@ -195,12 +178,9 @@ impl Instance {
             let socket = self.core.link_socket_mut(link);
             socket.map(|socket| socket.poll_network(&health, environment)).is_some()
         });
-        for index in 0..2 {
-            if let Some(socket) = self.core.holder_socket_mut(index) {
-                socket.poll_network(&health, environment);
-            }
-        }
-        if let Some(socket) = self.core.channel_socket_mut() {
+        if let Some(socket) = self.core.channel_socket_mut()
+            && health.retransmission_time_ms <= environment.now_ms
+        {
             socket.poll_network(&health, environment);
         }
     }

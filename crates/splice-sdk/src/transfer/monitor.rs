@@ -1,0 +1,144 @@
+//! Decides when a holder gives up on its replica.
+
+use std::time::{Duration, Instant};
+
+use super::{Result, TransferError, delay::PeakDelay, detector::FailureDetector};
+use crate::{Context, instance::Driver};
+
+/// Added to the timeout while no checkpoint is unacknowledged, so that no client waits.
+const IDLE_MARGIN: Duration = Duration::from_secs(3);
+/// Added to the timeout of the first checkpoint, which queues behind the parts.
+const FIRST_CHECKPOINT_MARGIN: Duration = Duration::from_secs(1);
+/// Added to the timeout while the replica answers probes. It allows three retransmissions of one
+/// segment at an RTO of 200 ms.
+const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(1_500);
+/// The pause after each probe of an unverified path grows by this much.
+const VERIFICATION_BACKOFF: Duration = Duration::from_millis(10);
+/// These take 3 s.
+const MAX_VERIFICATION_PROBES: u32 = 24;
+
+pub(crate) struct ReplicaMonitor {
+    detector: FailureDetector,
+    path_state: PathState,
+    /// The replica has acknowledged a checkpoint.
+    has_committed: bool,
+    /// A checkpoint is unacknowledged.
+    is_waiting: bool,
+    /// How long the replica has answered probes while its connection or event loop made no progress.
+    stall_duration: Duration,
+}
+
+/// A replica that probes cannot reach would depose an idle holder, so it must not be in sync.
+#[derive(PartialEq, Eq)]
+enum PathState {
+    /// The replica may not have its `ProbePath` yet.
+    Unopened,
+    Verifying {
+        probe_count: u32,
+        next_probe_time: Instant,
+    },
+    Verified,
+}
+
+impl ReplicaMonitor {
+    pub(super) fn new(now: Instant) -> Self {
+        Self {
+            detector: FailureDetector::new(now + IDLE_MARGIN),
+            path_state: PathState::Unopened,
+            has_committed: false,
+            is_waiting: false,
+            stall_duration: Duration::ZERO,
+        }
+    }
+
+    pub(crate) fn is_in_sync(&self) -> bool {
+        self.has_committed && self.path_state == PathState::Verified
+    }
+
+    /// Returns why the replica must be dropped, if it must. It may still recover.
+    pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
+        if self.detector.is_expired() {
+            return Some(format!("the replica was silent for {:.0?}", self.detector.delay()));
+        }
+        let (duration, timeout) =
+            (self.stall_duration, context.peak_delay.get_timeout(context.now));
+        (duration >= timeout + RETRANSMISSION_MARGIN)
+            .then(|| format!("the replica answered only probes for {duration:.1?}"))
+    }
+
+    pub(super) fn next_deadline(&self, context: &Context) -> Instant {
+        let deadline = self.detector.next_deadline(context.peak_delay.get_timeout(context.now));
+        match self.path_state {
+            PathState::Verifying { next_probe_time, .. } => deadline.min(next_probe_time),
+            _ => deadline,
+        }
+    }
+
+    pub(super) fn handle_checkpoint(&mut self, now: Instant) {
+        if !std::mem::replace(&mut self.is_waiting, true) {
+            self.record_progress(now);
+        }
+    }
+
+    /// Handles a record from the replica. `is_waiting` is set if it leaves a checkpoint unacknowledged.
+    pub(super) fn handle_record(
+        &mut self,
+        has_committed: bool,
+        is_waiting: bool,
+        peak_delay: &mut PeakDelay,
+        now: Instant,
+    ) {
+        peak_delay.record_delay(self.detector.delay(), now);
+        (self.has_committed, self.is_waiting) = (self.has_committed || has_committed, is_waiting);
+        self.record_progress(now);
+        if self.path_state == PathState::Unopened {
+            self.path_state = PathState::Verifying { probe_count: 0, next_probe_time: now };
+        }
+    }
+
+    /// Handles the answer to a probe, and sends the probe that is due.
+    pub(crate) fn exchange_probes(
+        &mut self,
+        context: &mut Context,
+        driver: &mut impl Driver,
+    ) -> Result {
+        let (now, timeout) = (context.now, context.peak_delay.get_timeout(context.now));
+        if let Some(answer_time) = driver.take_probe_answer() {
+            self.path_state = PathState::Verified;
+            if !self.detector.delay().is_zero() {
+                context.peak_delay.record_delay(self.detector.delay(), now);
+                if self.is_waiting || context.record_writer.backlog_bytes() > 0 {
+                    self.stall_duration += self.get_margin() + self.detector.delay();
+                }
+                self.detector = FailureDetector::new(answer_time + self.get_margin());
+            }
+        }
+        if self.detector.poll_probe(now, timeout) {
+            driver.send_probe();
+        }
+        if let PathState::Verifying { probe_count, next_probe_time } = &mut self.path_state
+            && *next_probe_time <= now
+        {
+            if *probe_count == MAX_VERIFICATION_PROBES {
+                return Err(TransferError::NoProbeAnswer);
+            }
+            *probe_count += 1;
+            *next_probe_time = now + *probe_count * VERIFICATION_BACKOFF;
+            driver.send_probe();
+        }
+        Ok(())
+    }
+
+    fn record_progress(&mut self, now: Instant) {
+        self.detector = FailureDetector::new(now + self.get_margin());
+        self.stall_duration = Duration::ZERO;
+    }
+
+    fn get_margin(&self) -> Duration {
+        match (self.is_waiting, self.has_committed) {
+            (false, _) => IDLE_MARGIN,
+            (true, false) => FIRST_CHECKPOINT_MARGIN,
+            (true, true) => Duration::ZERO,
+        }
+    }
+}
