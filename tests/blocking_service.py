@@ -3,6 +3,7 @@
 import asyncio
 import os
 import threading
+import time
 from asyncio.subprocess import PIPE
 from collections.abc import AsyncIterator
 from typing import Any
@@ -78,6 +79,8 @@ async def run_commands(websocket: WebSocket) -> None:
                 websocket.state.lock = threading.Lock()
             elif text == "lock service":
                 state["lock"] = threading.Lock()
+            elif text == "delay snapshot":
+                state["snapshot_delay_s"] = 7
             elif text == "flood":
                 # The newest member does not read.
                 for _ in range(1000):
@@ -90,5 +93,11 @@ async def run_commands(websocket: WebSocket) -> None:
         state["departure_count"] += 1
 
 
+class SlowHooks(asgi.Hooks):
+    def snapshot(self) -> bytes:
+        time.sleep(state.get("snapshot_delay_s", 0))
+        return b""
+
+
 if __name__ == "__main__":
-    asgi.run(app, state=state)
+    asgi.run(app, state=state, hooks=SlowHooks())

@@ -123,6 +123,37 @@ def test_failing_snapshot_keeps_the_state_until_a_restart(service: BlockingServi
     service.cluster.run_command("move", service.name)
 
 
+def test_forced_move_waits_for_a_slow_snapshot(service: BlockingService) -> None:
+    client = service.connect_client()
+    client.send("delay snapshot")
+    source_pid = json.loads(client.recv(TIMEOUT_S))["pid"]
+    service.cluster.run_command("move", service.name, "--force")
+    assert query_state(client)["pid"] != source_pid
+
+
+def test_evacuation_discards_state_only_on_request(isolated_cluster: Cluster) -> None:
+    cluster = isolated_cluster
+    with contextlib.ExitStack() as stack:
+        failing, healthy = BlockingService(cluster, stack), BlockingService(cluster, stack)
+        host = cluster.get_holder(failing.name)["host"]
+        cluster.run_command("move", healthy.name, "--to", host)
+        failing_client, healthy_client = failing.connect_client(), healthy.connect_client()
+        failing_client.send("lock service")
+        source_pid = json.loads(failing_client.recv(TIMEOUT_S))["pid"]
+
+        result = cluster.run_command("host", "evacuate", host, "--force", check=False)
+        assert result.returncode != 0
+        assert f"{failing.name} keeps running; --discard-state" in result.stderr
+        assert query_state(failing_client)["pid"] == source_pid
+
+        operation = cluster.run_json("host", "evacuate", host, "--force", "--discard-state")
+        assert operation["restarted_services"] == [failing.name]
+        assert host not in [cluster.get_holder(it.name)["host"] for it in (failing, healthy)]
+        with pytest.raises(ConnectionClosed):
+            failing_client.recv(TIMEOUT_S)
+        assert query_state(healthy_client)["departure_count"] == 0
+
+
 def test_forced_move_abandons_a_subscription_without_a_marker(service: BlockingService) -> None:
     with run_redis() as url, redis.from_url(url) as broker:
         broker.execute_command("ACL", "SETUSER", "default", "resetchannels", "&news")

@@ -8,8 +8,9 @@ use splice_api::{
 };
 
 use super::{
+    evacuation::finish_forced_evacuation,
     moves::RequestOptions,
-    operation::{OperationOptions, start_operation},
+    operation::{OperationOptions, start_operation, start_operation_with, wait_for_operation},
     output::{format_node_state, format_optional, format_reported, format_table},
     parse::parse_name,
     session::Session,
@@ -27,6 +28,10 @@ pub enum HostCommand {
         options: OperationOptions,
         #[command(flatten)]
         request_options: RequestOptions,
+        /// Restart a service empty on another host if it is hung, or if its snapshot or restore
+        /// fails even in a forced move. Its state and connections are lost.
+        #[arg(long, requires = "force", conflicts_with = "no_wait")]
+        discard_state: bool,
     },
     /// Start no new instances on a host.
     Cordon(HostName),
@@ -53,7 +58,7 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
     let Session { client, output, .. } = session;
     match command {
         HostCommand::List => output.print_response(client.get(path::HOSTS), format_hosts).await,
-        HostCommand::Evacuate { host, options, request_options } => {
+        HostCommand::Evacuate { host, options, request_options, discard_state } => {
             let body = EvacuateRequest {
                 address: request_options.address,
                 force: options.force,
@@ -61,7 +66,14 @@ pub async fn run_command(session: &Session, command: HostCommand) -> Result<()> 
                 dry_run: options.dry_run,
             };
             let request = client.post(fill_parameter(path::HOST_EVACUATE, host.name)).json(&body);
-            start_operation(session, request, request_options.no_wait).await
+            if !options.force {
+                return start_operation(session, request, request_options.no_wait).await;
+            }
+            start_operation_with(session, request, request_options.no_wait, async |id| {
+                let operation = wait_for_operation(session, id).await?;
+                finish_forced_evacuation(session, operation, discard_state).await
+            })
+            .await
         }
         HostCommand::Cordon(HostName { name }) => {
             let request = client.put(fill_parameter(path::HOST_CORDON, &name));

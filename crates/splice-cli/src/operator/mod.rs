@@ -4,6 +4,7 @@ mod apply;
 mod cluster;
 mod dashboard;
 mod endpoints;
+mod evacuation;
 mod gateway;
 mod host;
 mod key;

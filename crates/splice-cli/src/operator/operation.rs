@@ -60,6 +60,17 @@ pub async fn run_command(session: &Session, command: OperationCommand) -> Result
 
 /// Sends a request that answers an [`OperationPlan`], and follows the operation to its end.
 pub async fn start_operation(session: &Session, request: Request<'_>, no_wait: bool) -> Result<()> {
+    start_operation_with(session, request, no_wait, async |id| follow_operation(session, id).await)
+        .await
+}
+
+/// Like [`start_operation`], but `follow` waits for the operation and prints its result.
+pub async fn start_operation_with(
+    session: &Session,
+    request: Request<'_>,
+    no_wait: bool,
+    follow: impl AsyncFnOnce(OperationId) -> Result<()>,
+) -> Result<()> {
     let plan: OperationPlan = request.send().await?;
     match plan.operation_id {
         None => session.output.print(&plan, format_dry_run),
@@ -68,7 +79,7 @@ pub async fn start_operation(session: &Session, request: Request<'_>, no_wait: b
             .print(&plan, |plan| format!("started operation {id} with {} moves", plan.moves.len())),
         Some(id) => {
             let cancel_path = fill_parameter(path::OPERATION_CANCEL, id);
-            session.cancel_on_interrupt(cancel_path, follow_operation(session, id)).await
+            session.cancel_on_interrupt(cancel_path, follow(id)).await
         }
     }
 }
@@ -114,7 +125,7 @@ async fn follow_operation(session: &Session, id: OperationId) -> Result<()> {
     session.output.print(&operation, format_operation)
 }
 
-async fn wait_for_operation(session: &Session, id: OperationId) -> Result<Operation> {
+pub async fn wait_for_operation(session: &Session, id: OperationId) -> Result<Operation> {
     let request = session.client.get(fill_parameter(path::OPERATION, id)).wait(LONG_POLL_WAIT);
     let mut progress = ProgressReporter::new();
     let poll = async || {

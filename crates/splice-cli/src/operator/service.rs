@@ -158,9 +158,7 @@ pub async fn run_command(session: &Session, command: ServiceCommand) -> Result<(
         }
         ServiceCommand::Update(arguments) => update_service(session, arguments).await,
         ServiceCommand::Restart(ServiceName { name }) => {
-            client.post(fill_parameter(path::SERVICE_RESTART, &name)).send::<Service>().await?;
-            let service = wait_for_start(session, &name).await?;
-            check_started(&service)?;
+            let service = restart_service(session, &name).await?;
             print_when_served(session, &service, path::GATEWAYS).await
         }
         ServiceCommand::Delete { service: ServiceName { name }, expected_version } => {
@@ -247,6 +245,14 @@ async fn finish_creation(
     check_started(&service)?;
     let service = wait_for_replica(session, service, DEFAULT_START_TIMEOUT).await?;
     print_when_served(session, &service, gateways_path).await
+}
+
+/// Replaces the holder of service `name` with an empty instance, and waits for its start.
+pub async fn restart_service(session: &Session, name: &str) -> Result<Service> {
+    session.client.post(fill_parameter(path::SERVICE_RESTART, name)).send::<Service>().await?;
+    let service = wait_for_start(session, name).await?;
+    check_started(&service)?;
+    Ok(service)
 }
 
 async fn update_service(session: &Session, arguments: UpdateArguments) -> Result<()> {

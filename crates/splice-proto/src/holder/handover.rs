@@ -14,12 +14,16 @@ use crate::{
 /// A gateway whose link broke dials again within this time. It may be cut off from control, and then
 /// has only the redirect to follow.
 const REDIAL_PERIOD: Duration = Duration::from_millis(500);
+/// The least freeze timeout of a forced move once an attempt has timed out. The first attempt keeps
+/// the configured one, so that a lost target stalls clients no longer than in any other move.
+pub const FORCED_RETRY_FREEZE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// A granted move or readdress that the source has neither released nor aborted.
 #[derive(Debug)]
 pub(super) struct Handover {
     pub grant: Grant,
     pub step: HandoverStep,
+    pub freeze_timeout: Duration,
     pub sent_buffers: SentBuffers,
     /// Links that have not answered `Prepare`.
     pub unanswered: Vec<LinkId>,
@@ -218,7 +222,7 @@ impl<T> Holder<T> {
         match handover.step {
             HandoverStep::Binding | HandoverStep::Prepared => None,
             HandoverStep::Quiescing { pause_time } | HandoverStep::Frozen { pause_time } => {
-                Some(pause_time + self.settings.freeze_timeout)
+                Some(pause_time + handover.freeze_timeout)
             }
             HandoverStep::Preparing { start_time } => {
                 // A live gateway answers within its dial timeout. A silent one gets no such time.
@@ -264,8 +268,13 @@ impl<T> Holder<T> {
             return;
         }
         self.last_grant_epoch = grant.target.epoch;
+        let mut freeze_timeout = self.settings.freeze_timeout;
+        if grant.force && self.timed_out_move == Some(grant.move_id) {
+            freeze_timeout = freeze_timeout.max(FORCED_RETRY_FREEZE_TIMEOUT);
+        }
         self.phase = Phase::Holding(Some(Handover {
             grant,
+            freeze_timeout,
             step: HandoverStep::Binding,
             sent_buffers: SentBuffers::default(),
             unanswered: Vec::new(),

@@ -17,14 +17,14 @@ use std::{
 
 pub use action::{Action, ExitReason, MoveFailure};
 use handover::Handover;
-pub use handover::HandoverStep;
+pub use handover::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep};
 pub use replica::TunnelCopies;
 use replica::{HeaderVersion, Promotion};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     frame::{AbortReason, GatewayProcess, Hello, LinkMessage},
-    id::{Epoch, Generation, Incarnation, LinkId, ServiceId, TunnelId},
+    id::{Epoch, Generation, Incarnation, LinkId, MoveId, ServiceId, TunnelId},
     interval_request::RequestedInterval,
     link::{CloseReason, Link},
     listen::Refusals,
@@ -49,6 +49,8 @@ pub struct Holder<T> {
     phase: Phase,
     /// Grants up to this epoch have been handled, and are never started again.
     last_grant_epoch: Epoch,
+    /// The latest move of which an attempt has reached its freeze timeout.
+    timed_out_move: Option<MoveId>,
     /// Placements that were released and still redirect gateways.
     old_placements: Vec<OldPlacement>,
     roster: GatewayRoster,
@@ -161,6 +163,7 @@ impl<T> Holder<T> {
             generation,
             placement,
             phase: if is_move_target { Phase::Empty } else { Phase::Staged },
+            timed_out_move: None,
             last_grant_epoch: placement.epoch,
             old_placements: Vec::new(),
             roster: GatewayRoster::default(),

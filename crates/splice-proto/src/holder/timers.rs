@@ -23,8 +23,10 @@ impl<T> Holder<T> {
         if self.handover_deadline().is_some_and(|deadline| deadline <= now)
             && let Some(handover) = self.handover()
         {
-            let failure = MoveFailure::FreezeTimeout(self.settings.freeze_timeout);
-            self.abort_move(handover.grant.target.epoch, failure);
+            let failure = MoveFailure::FreezeTimeout(handover.freeze_timeout);
+            let grant = handover.grant;
+            self.timed_out_move = Some(grant.move_id);
+            self.abort_move(grant.target.epoch, failure);
         }
         self.end_redirects(|old| old.deadline.is_some_and(|deadline| deadline <= now));
         if self.next_tunnel_timeout().is_some_and(|timeout| timeout <= now) {

@@ -46,7 +46,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
             grant.force || self.lifecycle.termination_deadline.is_some();
         let result = driver.connect_target(&grant.target).map_err(TransferError::from);
         let result = result.and_then(|socket| {
-            self.source = Some(Source::start(epoch, &mut self.service, &mut self.context)?);
+            self.source =
+                Some(Source::start(epoch, grant.force, &mut self.service, &mut self.context)?);
             self.channel = Some(Channel::new(socket));
             Ok(())
         });

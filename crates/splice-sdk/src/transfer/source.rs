@@ -5,7 +5,11 @@ use std::{
     time::{Duration, Instant},
 };
 
-use splice_proto::{frame::AbortReason, holder::HandoverStep, id::Epoch};
+use splice_proto::{
+    frame::AbortReason,
+    holder::{FORCED_RETRY_FREEZE_TIMEOUT, HandoverStep},
+    id::Epoch,
+};
 
 use super::{
     Channel, Result, TransferError,
@@ -42,6 +46,7 @@ pub(crate) struct Source {
 impl Source {
     pub(crate) fn start(
         epoch: Epoch,
+        is_forced: bool,
         service: &mut impl Service,
         context: &mut Context,
     ) -> Result<Self> {
@@ -57,13 +62,15 @@ impl Source {
         context.part_copier = Some(PartCopier::new(keys, duration, uncopied_ids.len()));
         context.resumption = Some(Resumption::Abort(epoch));
         service.handle_prepare(context);
+        let min_idle_timeout =
+            if is_forced { FORCED_RETRY_FREEZE_TIMEOUT } else { MIN_IDLE_TIMEOUT };
         Ok(Self {
             epoch,
             is_service_prepared: false,
             base: None,
             uncopied_ids,
             backlog_round_count: 0,
-            idle_timeout: MIN_IDLE_TIMEOUT.max(context.options.freeze_timeout),
+            idle_timeout: min_idle_timeout.max(context.options.freeze_timeout),
             progress_time: context.read_clock(),
         })
     }
