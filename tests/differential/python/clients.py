@@ -144,6 +144,45 @@ async def run_redis_relay() -> None:
     await publisher.aclose()
 
 
+async def run_variables() -> None:
+    paths = ["/chat/ann", "/chat/bob", "/games/a", "/games/a", "/topics", "/topics", "/games/b"]
+    members = [Member(await open_websocket(path)) for path in paths]
+    for member in members[4:6]:
+        await member.websocket.send("news")
+        print(await members[4].read_line())
+    print(await members[5].read_line())
+    groups = [members[index : index + 2] for index in range(0, len(members), 2)]
+    for index in range(4):
+        for group in filter(None, groups):
+            await group[-index % len(group)].websocket.send("news")
+            print([await member.read_line() for member in group])
+        print(await send_request("POST", f"/items/{index}"))
+        if index == 1:
+            for group in groups:
+                await group.pop(0).websocket.close()
+            print(await groups[0][0].read_line())
+        if index == 2:
+            groups[-1].append(Member(await open_websocket("/games/b")))
+        if index < 3:
+            await run_step()
+
+
+async def run_unmovable() -> None:
+    first, second = [Member(await open_websocket("/")) for _ in range(2)]
+    await first.websocket.close()
+    async with (
+        redis.from_url(os.environ["REDIS_URL"]) as publisher,
+        repeat_action(lambda it: publisher.publish("ticks", it), 0.002),
+    ):
+        for index in range(2):
+            await second.websocket.send("hello")
+            print(await second.read_line())
+            await asyncio.sleep(0.2)
+            if index == 0:
+                await run_step()
+    print("tick steps:", {later - earlier for earlier, later in itertools.pairwise(second.ticks)})
+
+
 async def run_socket_io() -> None:
     websocket = await open_websocket("/socket.io/?EIO=4&transport=websocket")
     await websocket.recv()

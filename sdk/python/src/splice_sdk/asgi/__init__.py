@@ -5,7 +5,7 @@ import importlib.util
 import logging
 import os
 import sys
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Collection, Mapping
 from typing import Any, NoReturn, TypedDict, Unpack
 
 from .._context import Context
@@ -45,6 +45,10 @@ class Options(TypedDict, total=False):
     # both hosts. Turn it on for thousands of clients if that code only registers the connection in
     # memory. See journal/adapters.md.
     restarts_ahead: bool
+    # Names of variables that each process keeps for itself, such as caches.
+    local_variables: Collection[str]
+    # Names of functions or classes whose threads and callbacks may miss or repeat events at a move.
+    ignored_feeds: Collection[str]
 
 
 def run(app: Application, **options: Unpack[Options]) -> NoReturn:
@@ -54,8 +58,13 @@ def run(app: Application, **options: Unpack[Options]) -> NoReturn:
     move, so the cleanup in their `finally` blocks must not run.
     """
 
+    async def create_only_service(context: Context) -> AsgiService:
+        service = await create_service(context, app, **options)
+        service.track_process(options.get("local_variables", ()), options.get("ignored_feeds", ()))
+        return service
+
     async def serve_and_exit() -> NoReturn:
-        await serve(lambda context: create_service(context, app, **options))
+        await serve(create_only_service)
         logging.shutdown()
         sys.stdout.flush()
         os._exit(0)

@@ -30,7 +30,7 @@ class Position(NamedTuple):
 @functools.cache
 def is_application_file(path: str) -> bool:
     """Libraries are the standard one, this one, and installed packages but that of `__main__`."""
-    if path.startswith(PACKAGE_DIRECTORY) or path.startswith("<frozen"):
+    if path.startswith((PACKAGE_DIRECTORY, "<frozen")):
         return False
     for directory in ("site-packages", "dist-packages"):
         if installed_path := path.partition(f"{os.sep}{directory}{os.sep}")[2]:
@@ -39,9 +39,24 @@ def is_application_file(path: str) -> bool:
     return not path.startswith(STANDARD_DIRECTORY)
 
 
-def has_application_class(value: object) -> bool:
-    path = getattr(sys.modules.get(type(value).__module__), "__file__", None)
+def is_application_module(name: str) -> bool:
+    path = getattr(sys.modules.get(name), "__dict__", {}).get("__file__")
     return bool(path and is_application_file(path))
+
+
+def has_application_class(value: object) -> bool:
+    return is_application_module(type(value).__module__)
+
+
+def list_names(code: CodeType) -> list[str]:
+    nested = (name for it in code.co_consts if isinstance(it, CodeType) for name in list_names(it))
+    return [*code.co_names, *code.co_freevars, *nested]
+
+
+@functools.cache
+def list_stored_names(code: CodeType) -> set[str]:
+    opnames = ("STORE_GLOBAL", "STORE_ATTR", "STORE_DEREF")
+    return {it.argval for it in dis.get_instructions(code) if it.opname in opnames}
 
 
 def find_application_code(coroutine: Any) -> CodeType | None:
@@ -75,9 +90,14 @@ def list_frames(awaitable: Any) -> list[FrameType]:
         frames.append(frame)
 
 
-def find_position(coroutine: object) -> Position | None:
-    """Return the innermost place in the application's code at which `coroutine` waits."""
-    for frame in reversed(list_frames(coroutine)):
+def has_application_variables(frame: FrameType) -> bool:
+    code = frame.f_code
+    return is_application_file(code.co_filename) or code.co_qualname == "WebSocketEndpoint.dispatch"
+
+
+def find_position(frames: list[FrameType]) -> Position | None:
+    """Return the innermost position in the application's code."""
+    for frame in reversed(frames):
         if is_application_file(frame.f_code.co_filename):
             return describe_position(frame.f_code, frame.f_lasti, frame.f_lineno)
     return None

@@ -45,6 +45,10 @@ class Await(NamedTuple):
     object_names: dict[str, bool]
     # The constants to which a restart resets a variable. `()` stands for an empty container.
     initial_values: dict[str, list[object]]
+    # Parameters and variables, each after its name with that of the function.
+    live_names: tuple[tuple[str, str], ...]
+    # The attributes and globals that the code after the loop names.
+    cleanup_names: frozenset[str]
 
 
 class Graph:
@@ -218,6 +222,13 @@ def analyze_await(code: CodeType, offset: int) -> Await:
         changing_names=tuple(changing_names),
         object_names=object_names,
         initial_values=initial_values,
+        live_names=tuple(
+            (f"{code.co_name} {name}", name)
+            for name in dict.fromkeys(code.co_varnames + code.co_cellvars)
+            if graph.is_live(name, position)
+            or (name in code.co_cellvars and not loop & {*stores.get(name, ())})
+        ),
+        cleanup_names=frozenset().union(*map(graph.get_line_names, later - loop if loop else ())),
     )
 
 

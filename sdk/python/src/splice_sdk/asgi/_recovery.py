@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import functools
 import gc
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from time import monotonic
 
 from .._state import MoveRefusedError, logger
@@ -28,8 +29,11 @@ class Recovery:
         positions: dict[int, Position],
         variables: dict[int, Checksums],
         pending_work: list[tuple[str, int]],
+        merge_globals: Callable[[], list[tuple[int, str]]],
     ) -> None:
+        """`merge_globals` runs once, when the endpoints that read have restarted."""
         self._host = host
+        self._merge_globals = functools.cache(merge_globals)
         self._positions = positions
         self._variables = variables
         self._pending_work = pending_work
@@ -56,20 +60,28 @@ class Recovery:
                 for name, stream in self._pending_work
                 if stream not in idle_streams and (stream or not has_activate_hook)
             ]
-            faults = self._find_lost_variables() + self._find_missing_work(work)
+            losses = self._merge_globals()
+            faults = self._find_lost_variables() + losses + self._find_missing_work(work)
         if faults:
             raise MoveRefusedError(faults[0][1])
 
     async def restart_rest(self) -> None:
-        with suspend_garbage_collection():
-            await start_endpoints(
-                [it for it in self._host.websockets.values() if not it.is_started]
-            )
-        await self._host.wait_until_settled(TIMEOUT_S)
+        unstarted = [it for it in self._host.websockets.values() if not it.is_started]
+        for is_reader in (True, False):
+            with suspend_garbage_collection():
+                await start_endpoints(
+                    [it for it in unstarted if it.is_reader == is_reader and not it.is_started]
+                )
+            await self._host.wait_until_settled(TIMEOUT_S)
+            self._merge_globals()
 
     def close_faulty_connections(self) -> None:
         faults = self._find_endpoint_faults() + self._find_lost_variables()
         faults += self._find_missing_work(self._pending_work)
+        faults += self._merge_globals()
+        if any(stream == 0 for stream, _ in self._merge_globals()):
+            for connection in list(self._host.websockets.values()):
+                connection.interrupt_endpoint()
         faults += (
             (
                 it.stream,
@@ -108,11 +120,7 @@ class Recovery:
         """Call it once every endpoint has restarted, since several may share one object."""
         variables, self._variables = self._variables, {}
         return [
-            (
-                stream,
-                f"the endpoint of {websocket.describe()} loses its variable `{name}` if it "
-                "restarts; keep that in its state",
-            )
+            (stream, websocket.describe_lost_variable(name))
             for stream, expected in variables.items()
             if (websocket := self._host.websockets.get(stream))
             and not websocket.is_closed
@@ -126,6 +134,8 @@ class Recovery:
         actual = self._host.tasks.list_pending_work()
         counts = Counter(record.name for record in self._host.tasks.records.values())
         counts |= Counter(name for name, _ in actual)
+        if feeds := self._host.tasks.feeds:
+            counts |= Counter(feeds.list_scheduled_functions())
         counts |= Counter(get_name(task.get_coro()) for task in asyncio.all_tasks())
         missing_counts = Counter(name for name, _ in expected) - counts
         return [

@@ -1,8 +1,9 @@
 """The service that runs an ASGI application. Each accepted WebSocket is a part."""
 
 import asyncio
+import io
 import pickle
-from collections.abc import Awaitable, Callable, Iterable, MutableMapping
+from collections.abc import Awaitable, Callable, Collection, Iterable, MutableMapping
 from typing import Any
 
 from .._awaiting import resolve_result
@@ -24,6 +25,8 @@ from .._types import (
 from . import _engine_io
 from ._code import Position
 from ._fastapi import can_route_ahead
+from ._feeds import Feeds
+from ._globals import Globals
 from ._hooks import Hooks
 from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
 from ._lifespan import Lifespan
@@ -54,7 +57,9 @@ class AsgiService(Service):
         self._state = get_state_items(state)
         # An object keeps the attributes that only a newer revision defines.
         self._is_state_mapping = self._state is state
+        self._state_object = state
         self._hooks = hooks
+        self._globals: Globals | None = None
         self._restarts_ahead = restarts_ahead
         self._lifespan = Lifespan(host)
         self._websockets = host.websockets
@@ -72,6 +77,14 @@ class AsgiService(Service):
             subscriptions.handle_loss = self._interrupt_websocket
         await self._lifespan.run_startup()
         _engine_io.track_servers()
+
+    def track_process(
+        self, local_variables: Collection[str], ignored_feeds: Collection[str]
+    ) -> None:
+        """Cover modules and threads too. This must be the only service of its process."""
+        self._globals = Globals(self._host, self._state_object, self._hooks, local_variables)
+        self._host.tasks.feeds = Feeds(ignored_feeds)
+        self._host.tasks.feeds.observe_loop()
 
     def get_settings(self) -> Settings:
         return self._settings
@@ -147,7 +160,8 @@ class AsgiService(Service):
         return None
 
     def find_move_blocker(self) -> str | None:
-        return _engine_io.find_blocker()
+        feeds = self._host.tasks.feeds
+        return _engine_io.find_blocker() or (feeds.find_blocker() if feeds else None)
 
     async def handle_drain(self) -> None:
         """Stop new work, so that overlapping work ends. Messages wait only for slow handlers."""
@@ -161,6 +175,12 @@ class AsgiService(Service):
 
     async def handle_freeze(self) -> None:
         self._holds_requests = True
+        if (feeds := self._host.tasks.feeds) and (cause := await feeds.find_blocker_in_pause()):
+            if not self.context.is_move_forced:
+                raise MoveRefusedError(cause)
+            logger.warning("a forced move interrupts all clients: %s", cause)
+            for websocket in list(self._websockets.values()):
+                websocket.interrupt_endpoint()
         for websocket in self._websockets.values():
             websocket.window.wake_senders()
             if not websocket.is_racing_feed():
@@ -180,9 +200,13 @@ class AsgiService(Service):
         return run_as(self._lifespan, self._hooks.handle_abort)
 
     async def snapshot(self) -> bytes:
-        host = self._host
-        host.tasks.set_running(False)
+        self._host.tasks.set_running(False)
         application = await run_as(self._transfer_owner, self._hooks.snapshot)
+        with suspend_garbage_collection():
+            return self._encode_snapshot(application)
+
+    def _encode_snapshot(self, application: Payload) -> bytes:
+        host = self._host
         websockets = [
             it for it in self._websockets.values() if it.is_accepted and not it.is_interrupted
         ]
@@ -190,6 +214,9 @@ class AsgiService(Service):
             stream: (it.head, it.body) for stream, it in self._requests.items() if it.is_repeatable
         }
         ended = {stream for stream, it in self._websockets.items() if it.is_interrupted}
+        pending_work = [it for it in host.tasks.list_pending_work() if it[1] not in ended]
+        if host.tasks.feeds:
+            pending_work += ((name, 0) for name in host.tasks.feeds.list_scheduled_functions())
         snapshot = {
             "version": SNAPSHOT_VERSION,
             "state": dict(self._state),
@@ -208,16 +235,25 @@ class AsgiService(Service):
                 for it in websockets
                 if it.is_reader and (checksums := compute_checksums(it.list_frames()))
             },
-            "pending_work": [it for it in host.tasks.list_pending_work() if it[1] not in ended],
+            "pending_work": pending_work,
             "task_names": {record.name for record in host.tasks.records.values()},
             "is_forced": self.context.is_move_forced,
+            "has_globals": bool(self._globals),
         }
-        return pickle.dumps(snapshot)
+        output = io.BytesIO()
+        pickler = pickle.Pickler(output)
+        pickler.dump(snapshot)
+        if self._globals:
+            # The second pickle refers to objects of the first. Older releases ignore it.
+            pickler.dump(self._globals.capture_changes(pickler.memo.copy()))
+        return output.getvalue()
 
     async def restore(self, snapshot: bytes) -> None:
         host = self._host
         with suspend_garbage_collection():
-            restored = pickle.loads(snapshot)
+            unpickler = pickle.Unpickler(io.BytesIO(snapshot))
+            restored = unpickler.load()
+            capture = unpickler.load() if restored.get("has_globals") else None
         if restored["version"] not in (1, SNAPSHOT_VERSION):
             raise ValueError(f"unknown snapshot version {restored['version']}")
         for stream in self._websockets.keys() - restored["states"].keys():
@@ -232,7 +268,11 @@ class AsgiService(Service):
             await run_as(self._transfer_owner, self._hooks.restore, restored["application"])
         positions: dict[int, Position] = restored.get("positions", {})
         self._recovery = Recovery(
-            host, positions, restored.get("variables", {}), restored.get("pending_work", [])
+            host,
+            positions,
+            restored.get("variables", {}),
+            restored.get("pending_work", []),
+            lambda: self._globals.apply_changes(capture) if self._globals and capture else [],
         )
         has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
         # The endpoints' output follows the activation.

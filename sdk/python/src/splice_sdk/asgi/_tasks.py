@@ -15,6 +15,7 @@ from .._blockers import DRAIN_TIMEOUT_S
 from .._owner import OWNER, Owner
 from .._state import Hold, InstanceState
 from ._code import find_application_code, is_application_file, list_frames
+from ._feeds import Feeds
 from ._waits import can_send, find_unfinished_work, is_sleeping, is_waiting_for_input
 
 # A move waits for a task until this age, which is below that of a blocker.
@@ -55,6 +56,7 @@ class Tasks:
         self.persistent_names: set[str] = set()
         self._finite_names: set[str] = set()
         self._instance = instance
+        self.feeds: Feeds | None = None
         # The application's tasks take no step while this process does not have the current state.
         self.is_running = True
         self._resumed = asyncio.Event()
@@ -80,6 +82,8 @@ class Tasks:
             await self._resumed.wait()
 
     def record_sender(self, task: "asyncio.Task[Any]") -> None:
+        if self.feeds:
+            self.feeds.check_caller()
         self.known_senders.add(task)
         task.add_done_callback(self.known_senders.discard)
         if task not in self.records and (owner := OWNER.get()) and owner.stream:
@@ -120,6 +124,8 @@ class Tasks:
     ) -> "asyncio.Task[Any]":
         if not (code := find_application_code(coroutine)):
             return asyncio.Task(coroutine, **options)
+        if self.feeds:
+            self.feeds.check_caller(code)
         description = f"the task {code.co_qualname}"
         hold = Hold(self._instance, description, lambda: interrupt_task())
         parent = asyncio.current_task(options["loop"])

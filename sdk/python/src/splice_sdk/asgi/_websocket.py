@@ -12,12 +12,14 @@ from .._awaiting import SERVICE_ERRORS, raise_if_cancelled
 from .._blockers import CLEANUP_WAIT_S
 from .._state import Hold, logger
 from .._types import HttpRequest, Message
-from ._code import Position, find_position, list_frames
+from ._code import Position, find_position, has_application_variables, list_frames
+from ._flow import analyze_await
 from ._host import Host, HostedOwner
 from ._response import Response
 from ._scope import (
     PENDING_WORK_TIMEOUT_S,
     RECOVERED_KEY,
+    STREAM_KEY,
     AsgiEvent,
     ClientDisconnectedError,
     build_scope,
@@ -66,6 +68,7 @@ class WebSocket(HostedOwner):
         self._record.has_state = lambda: bool(self.get_own_state())
         self.scope = build_scope("websocket", request, self.state)
         self.scope[RECOVERED_KEY] = is_recovered
+        self.scope[STREAM_KEY] = stream
         self._inbox: deque[InboxItem] = deque()
         self._inbox_bytes = 0
         self._is_paused = False
@@ -77,7 +80,9 @@ class WebSocket(HostedOwner):
         self._gate: asyncio.Future[None] | None = None
         # The outermost coroutine that can be the application's.
         self._coroutine: object = None
+        # Valid while the endpoint's own task waits for the same message.
         self._position: Position | None = None
+        self._frames: list[FrameType] | None = None
         self._refusal: Response | None = None
         self._sent_status: tuple[int, str] | None = None
         # When a send was first discarded since the endpoint's last message, and how many were.
@@ -86,6 +91,12 @@ class WebSocket(HostedOwner):
 
     def describe(self) -> str:
         return f"WebSocket {self.stream} on {self.request['path'].partition('?')[0]!r:.100}"
+
+    def describe_lost_variable(self, name: str) -> str:
+        return (
+            f"the endpoint of {self.describe()} loses its variable `{name}` if it restarts; "
+            "keep that in its state"
+        )
 
     def start_endpoint(self) -> None:
         if self.is_reader or not self.is_recovered:
@@ -113,17 +124,36 @@ class WebSocket(HostedOwner):
         """Return where the endpoint's own task waits for a message, if it does."""
         if not self._waiter or self._receiver is not self.task:
             return None
-        self._position = self._position or find_position(self._coroutine)
+        self._position = self._position or find_position(self.list_frames())
         return self._position
 
     def list_frames(self) -> list[FrameType]:
         """Return the frames of the endpoint, and of its task that waits for a message."""
-        frames = list_frames(self._coroutine)
+        if self._waiter and self._receiver is self.task:
+            if self._frames is None:
+                self._frames = list(filter(has_application_variables, self.list_all_frames()))
+            return self._frames
+        frames = self.list_all_frames()
         if self._record.is_tracked and is_in_loop(frames):
             frames = []  # A restart runs that loop's first step, so the source checks it.
         if self._waiter and self._receiver and self._receiver is not self.task:
             frames += list_frames(self._receiver.get_coro())
         return frames
+
+    def list_all_frames(self) -> list[FrameType]:
+        return list_frames(self._coroutine)
+
+    def get_live_variables(self) -> dict[str, Any]:
+        """Return the local variables that the endpoint reads after its current await."""
+        variables = {}
+        is_send_loop = self._record.is_tracked
+        for frame in self.list_all_frames() if is_send_loop else self.list_frames():
+            if has_application_variables(frame):
+                analysis, values = analyze_await(frame.f_code, frame.f_lasti), frame.f_locals
+                for key, name in analysis.live_names:
+                    if name in values and not (is_send_loop and name in analysis.changing_names):
+                        variables[key] = values[name]
+        return variables
 
     def is_racing_feed(self) -> bool:
         """Return whether `asyncio.wait` awaits both a message and input that cannot move."""
@@ -277,7 +307,7 @@ class WebSocket(HostedOwner):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
             self._waiter = asyncio.get_running_loop().create_future()
-            self._position = None
+            self._position = self._frames = None
             if (receiver := current_task()) is not self._receiver:
                 self._set_receiver(receiver)
             if self.input_holds and (hold := self.input_holds.get(self._receiver)):

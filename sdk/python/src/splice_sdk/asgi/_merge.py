@@ -1,0 +1,222 @@
+"""Gives the target's objects the content of the source's.
+
+Objects change in place, because restarted endpoints and tasks already refer to them.
+"""
+
+import asyncio
+import pickle
+import uuid
+from collections import defaultdict, deque
+from collections.abc import Iterable
+from typing import Any
+
+from ._nodes import (
+    MISSING,
+    SCALAR_TYPES,
+    Node,
+    find_stream,
+    get_attributes,
+    get_kind,
+    list_items,
+    pickle_data,
+    summarize_state,
+)
+from ._websocket import WebSocket
+
+
+class MergeError(Exception):
+    """The value cannot be rebuilt in this process."""
+
+
+class Merger:
+    def __init__(self, anchors: dict[str, Any], websockets: dict[int, WebSocket]) -> None:
+        # The identifiers that restarted endpoints have generated, by those that they replace.
+        self.identifiers: dict[object, object] = {}
+        self._anchors = anchors
+        self._websockets = websockets
+        # By the id of a node: the object that must get its content, and the one that has got it.
+        self._bound: dict[int, Any] = {}
+        self._results: dict[int, Any] = {}
+        self._claimed_ids = set(map(id, anchors.values()))
+
+    def bind_node(self, node: Node, value: object) -> bool:
+        """Make `value` the counterpart of `node`. Return False if either has another one."""
+        if node.kind in ("shared", "data", "resource", "tuple", "method"):
+            return True
+        if node.anchor in self._anchors:
+            return self._anchors[node.anchor] is value
+        is_free = id(node) not in self._bound and id(value) not in self._claimed_ids
+        if is_free and type(value).__qualname__ == node.type_name:
+            self._bound[id(node)] = value
+            self._claimed_ids.add(id(value))
+        return self._bound.get(id(node), MISSING) is value
+
+    def omit_node(self, node: Node) -> None:
+        self._results[id(node)] = MISSING
+
+    def merge_value(self, node: Any, existing: Any = MISSING) -> Any:
+        """Return the value of `node`, or MISSING if its container must omit it."""
+        if type(node) is tuple:
+            return self._find_connection(node[0], node[1], existing)
+        if type(node) is not Node:
+            return self.identifiers.get(node, node)
+        if id(node) in self._results:
+            return self._results[id(node)]
+        if node.anchor in self._anchors or id(node) in self._bound:
+            existing = self._bound.get(id(node), self._anchors.get(node.anchor or ""))
+        elif id(existing) in self._claimed_ids and node.kind != "resource":
+            existing = MISSING
+        if type(existing).__qualname__ != node.type_name:
+            existing = MISSING
+        self._claimed_ids.add(id(existing))
+        result = self._results[id(node)] = self._merge_node(node, existing)
+        return result
+
+    def _merge_node(self, node: Node, value: Any) -> Any:
+        if node.kind == "shared":
+            return node.payload
+        if node.kind == "data":
+            value = merge_data(node.payload, value)
+            return self.identifiers.get(value, value) if type(value) is uuid.UUID else value
+        if node.kind == "resource":
+            if node.payload != summarize_state(value):
+                raise MergeError(f"the state of its {node.type_name} cannot move")
+            return value
+        if node.kind == "method":
+            owner = self.merge_value(node.items[0], getattr(value, "__self__", MISSING))
+            return owner if owner is MISSING else getattr(owner, node.payload)
+        if node.kind == "tuple":
+            items = self._merge_items(node.items, () if value is MISSING else value)
+            value_type = load_class(node) if value is MISSING else type(value)
+            base: Any = tuple if issubclass(value_type, tuple) else frozenset
+            is_complete = all(it is not MISSING for it in items)
+            return base.__new__(value_type, items) if is_complete else MISSING
+        if value is MISSING:
+            value = create_object(node)
+        self._results[id(node)] = value
+        if node.kind != "reference":
+            self._merge_attributes(node, value)
+            self._merge_content(node, value)
+        return value
+
+    def _merge_attributes(self, node: Node, value: Any) -> None:
+        attributes = get_attributes(value)
+        for name, child in node.attributes.items():
+            if name.endswith("="):
+                continue
+            merged = self.merge_value(child, attributes.get(name, MISSING))
+            if merged is MISSING and name not in attributes:
+                # Pending tasks are compared by name.
+                if getattr(child, "type_name", "") not in ("Task", "TimerHandle"):
+                    raise MergeError(f"`{name}` of its {node.type_name} cannot move")
+                merged = None
+            if merged is MISSING or merged is attributes.get(name, MISSING):
+                continue
+            if node.kind == "function":
+                value.__closure__[value.__code__.co_freevars.index(name)].cell_contents = merged
+            else:
+                object.__setattr__(value, name, merged)
+
+    def _merge_content(self, node: Node, value: Any) -> None:
+        if node.kind == "mapping":
+            keys = self._merge_items(node.items[::2], value)
+            entries = [
+                (key, self.merge_value(child, value.get(key, MISSING)))
+                for key, child in zip(keys, node.items[1::2], strict=True)
+                if key is not MISSING and not self._is_added_later(child)
+            ]
+            value.clear()
+            for key, item in entries:
+                if item is not MISSING:
+                    value[key] = item
+        elif isinstance(value, asyncio.Event):
+            value.set() if node.items[0] else value.clear()
+        elif node.kind in ("list", "set", "queue"):
+            items = self._merge_items(node.items, list_items(value, node.kind))
+            items = [it for it in items if it is not MISSING]
+            if node.kind != "queue":
+                value.clear()
+                (value.extend if node.kind == "list" else value.update)(items)
+                return
+            while not value.empty():
+                value.get_nowait()
+                value.task_done()
+            for item in items:
+                value.put_nowait(item)
+
+    def _merge_items(self, nodes: list[Any], existing: Iterable[Any]) -> list[Any]:
+        """Pair items by their type and connection, and then by their order."""
+        candidates: defaultdict[tuple[str, int], deque[Any]] = defaultdict(deque)
+        for item in existing:
+            if type(item) not in SCALAR_TYPES and id(item) not in self._claimed_ids:
+                name = "" if get_kind(type(item)) == "connection" else type(item).__qualname__
+                candidates[name, find_stream(item)].append(item)
+        items = []
+        for node in nodes:
+            matches = None
+            if type(node) is tuple:
+                matches = candidates.get(("", node[0]))
+            elif type(node) is Node and not (id(node) in self._bound or id(node) in self._results):
+                matches = candidates.get((node.type_name, node.stream))
+            if self._is_added_later(node):
+                items.append(MISSING)
+            else:
+                items.append(self.merge_value(node, matches.popleft() if matches else MISSING))
+        return items
+
+    def _is_added_later(self, node: Any) -> bool:
+        """An endpoint that only sends restarts after the merge, and then registers itself."""
+        websocket = self._websockets.get(node.stream) if type(node) is Node else None
+        return bool(websocket and not websocket.is_started and id(node) not in self._bound)
+
+    def _find_connection(self, stream: int, is_wrapped: bool, existing: Any) -> Any:
+        if not (websocket := self._websockets.get(stream)) or not websocket.is_started:
+            return MISSING
+        if not is_wrapped:
+            return websocket
+        if find_stream(existing, 0) == stream:
+            return existing
+        for frame in reversed(websocket.list_all_frames()):
+            for value in frame.f_locals.values():
+                is_wrapper = value is not websocket and get_kind(type(value)) == "connection"
+                if is_wrapper and find_stream(value) == stream:
+                    return value
+        raise MergeError(f"it refers to {websocket.describe()}, whose object is not found")
+
+
+def load_class(node: Node) -> Any:
+    if node.payload is None:
+        raise MergeError(f"it holds a {node.type_name} that no restart creates again")
+    return pickle.loads(node.payload)
+
+
+def create_object(node: Node) -> Any:
+    """No constructor of the application runs."""
+    value_type = load_class(node)
+    value = value_type.__new__(value_type)
+    if node.kind != "object":
+        packages = ("builtins", "collections", "asyncio", "queue", "weakref", "_weakrefset")
+        base = next(it for it in value_type.__mro__ if it.__module__.split(".")[0] in packages)
+        settings = {name[:-1]: it for name, it in node.attributes.items() if name.endswith("=")}
+        base.__init__(value, **settings)
+    return value
+
+
+def merge_data(payload: bytes, existing: Any) -> Any:
+    if existing is not MISSING and pickle_data(existing) == payload:
+        return existing
+    value = pickle.loads(payload)
+    hash_method: object = type(value).__hash__
+    is_mutable = hash_method in (None, object.__hash__) and not callable(value)
+    if type(existing) is not type(value) or not is_mutable:
+        return value
+    reduction = value.__reduce_ex__(2)
+    if hasattr(existing, "__setstate__") and len(reduction) > 2:
+        existing.__setstate__(reduction[2])
+    elif hasattr(existing, "__dict__"):
+        vars(existing).update(vars(value))
+    elif isinstance(existing, bytearray):
+        existing[:] = value
+    else:
+        return value
+    return existing

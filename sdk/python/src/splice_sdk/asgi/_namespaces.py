@@ -1,0 +1,117 @@
+"""Finds the variables that outlive a connection: in modules, classes, closures and objects."""
+
+import functools
+import sys
+from collections import defaultdict
+from collections.abc import Iterable
+from types import CodeType, FunctionType, ModuleType
+from typing import Any
+
+from ._code import is_application_file, is_application_module, list_names
+from ._nodes import MISSING, get_attributes, get_kind
+
+CACHE_TYPE = type(functools.cache(int))
+CONTAINER_KINDS = ("mapping", "list", "set", "queue", "object")
+
+
+class Namespaces:
+    def __init__(self, roots: dict[str, object], excluded: Iterable[object]) -> None:
+        # By a path that is the same in each process.
+        self.holders: dict[str, Any] = {}
+        self.codes: defaultdict[str, set[CodeType]] = defaultdict(set)
+        self._visited_ids = set(map(id, excluded))
+        for name in sorted(filter(is_application_module, list(sys.modules))):
+            self._add_holder(name, sys.modules[name])
+        for name, root in roots.items():
+            self._add_holder(name, root)
+
+    def expand_names(self, names: Iterable[str]) -> set[str]:
+        """Add the names that the application's functions of these names use, recursively."""
+        pending, result = list(names), set()
+        while pending:
+            if (name := pending.pop()) not in result:
+                result.add(name)
+                pending += (it for code in self.codes.get(name, ()) for it in list_names(code))
+        return result
+
+    def _add_holder(self, path: str, holder: Any) -> None:
+        if id(holder) not in self._visited_ids:
+            self._visited_ids.add(id(holder))
+            self.holders[path] = holder
+            for name, value in read_variables(holder).items():
+                self._visit_value(f"{path}:{name}", value)
+
+    def _visit_value(self, path: str, value: Any) -> None:
+        value_type = type(value)
+        if value_type is FunctionType and is_application_file(value.__code__.co_filename):
+            self.codes[value.__name__].add(value.__code__)
+            self._add_holder(path, value)
+        elif value_type in (CACHE_TYPE, FunctionType, staticmethod, classmethod):
+            if value_type is CACHE_TYPE and is_application_module(value.__module__):
+                self._add_holder(path, value)
+            self._visit_value(f"{path}:__wrapped__", getattr(value, "__wrapped__", None))
+        elif issubclass(value_type, type):
+            if is_application_module(value.__module__):
+                self._add_holder(path, value)
+        elif get_kind(value_type) == "object":
+            self._add_holder(path, value)
+        elif get_kind(value_type) == "method":
+            self._visit_value(f"{path}:__self__", value.__self__)
+        elif any(it.__name__ in ("Starlette", "Router", "Mount") for it in value_type.__mro__):
+            # The endpoints of an application factory are reachable only through its routes.
+            self._visit_value(f"{path}:state", getattr(value, "state", None))
+            for route in getattr(value, "routes", ()):
+                name = f"{path}:{getattr(route, 'path', '')} {getattr(route, 'name', '')}"
+                for attribute in ("endpoint", "app", "original_router"):
+                    if hasattr(route, attribute):
+                        self._visit_value(name, getattr(route, attribute))
+                        break
+
+
+def get_items(holder: Any) -> dict[str, Any] | None:
+    """Return the dict of a holder whose variables are its items."""
+    if type(holder).__module__ == "starlette.datastructures":
+        holder = holder._state
+    return holder if type(holder) is dict else None
+
+
+def read_variables(holder: Any) -> dict[str, Any]:
+    if (items := get_items(holder)) is not None:
+        return dict(items)
+    if isinstance(holder, ModuleType | type):
+        # Dunder and sunder names belong to Python and to base classes.
+        return {name: it for name, it in vars(holder).items() if not name[0] == name[-1] == "_"}
+    if type(holder) is CACHE_TYPE:
+        return {"()": result} if (result := read_singleton(holder)) is not MISSING else {}
+    if type(holder) is FunctionType:
+        defaults = [*(holder.__defaults__ or ()), *(holder.__kwdefaults__ or {}).values()]
+        mutable_defaults = {
+            f"(default {index})": it
+            for index, it in enumerate(defaults)
+            if get_kind(type(it)) in CONTAINER_KINDS
+        }
+        return get_attributes(holder) | vars(holder) | mutable_defaults
+    return get_attributes(holder)
+
+
+def read_singleton(function: Any) -> Any:
+    """Return the cached result of a function without parameters, unless it is configuration."""
+    code = getattr(function.__wrapped__, "__code__", None)
+    if not code or code.co_argcount or code.co_kwonlyargcount or not function.cache_info().currsize:
+        return MISSING
+    result = function()
+    is_settings = any(it.__name__ == "BaseSettings" for it in type(result).__mro__)
+    return result if get_kind(type(result)) in CONTAINER_KINDS and not is_settings else MISSING
+
+
+def write_variable(holder: Any, name: str, value: object) -> None:
+    if (items := get_items(holder)) is not None:
+        items[name] = value
+    elif (
+        type(holder) is FunctionType and holder.__closure__ and name in holder.__code__.co_freevars
+    ):
+        holder.__closure__[holder.__code__.co_freevars.index(name)].cell_contents = value
+    elif isinstance(holder, type):
+        setattr(holder, name, value)
+    else:
+        object.__setattr__(holder, name, value)
