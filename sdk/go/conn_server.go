@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/gob"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -23,11 +24,14 @@ const (
 	recoveryTimeout = 5 * time.Second
 	// Handlers restart one by one for this long, and any further ones together.
 	orderedRecoveryTimeout = time.Second
+	collectionDelay        = 50 * time.Millisecond
 	backlogLimitBytes      = 64 << 20
 	// snapshotPrefix cannot start the gob stream that release 0.2.0 wrote.
 	snapshotPrefix = "\x00splice-conns-2"
 	// connCountPart tells the target how many handlers it will start.
 	connCountPart = 0
+	// variablesPart has the variableChanges. It follows connCountPart, so older releases ignore it.
+	variablesPart = 1
 	// handlerMemoryBytes is about what a handler's stack and read buffer need.
 	handlerMemoryBytes = 16 << 10
 )
@@ -44,6 +48,9 @@ type ConnServer[ConnState any] struct {
 	Split bufio.SplitFunc
 	// State is nil, or a pointer to the state that connections share.
 	State any
+	// LocalVariables names package variables or fields that each process keeps for itself, such as
+	// caches. Any other one that has changed refuses a move, unless the restarts rebuild it.
+	LocalVariables []string
 	// HandleActivate, if set, runs under the service lock once this process holds the service and
 	// has its connections. Start background goroutines there.
 	HandleActivate func(*Context, InstanceInfo) error
@@ -53,11 +60,19 @@ type ConnServer[ConnState any] struct {
 
 // Serve serves until the service has moved away or is stopped. The process should then exit.
 func (s ConnServer[ConnState]) Serve() error {
-	return Serve(s.CreateService)
+	if err := checkStatePointer(s.State); err != nil {
+		return err
+	}
+	check := createVariableCheck(s.State, s.LocalVariables)
+	return Serve(func(context *Context) (Service, error) { return s.createService(context, check) })
 }
 
 // CreateService returns the service that Serve runs, for the test kit.
 func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) {
+	return s.createService(context, variableCheck{})
+}
+
+func (s ConnServer[ConnState]) createService(context *Context, check variableCheck) (Service, error) {
 	if s.Handle == nil || s.Split == nil {
 		return Service{}, errors.New("ConnServer must have Handle and Split")
 	}
@@ -66,7 +81,7 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 			return Service{}, err
 		}
 	}
-	t := &connTable[ConnState]{server: s, context: context, conns: map[StreamID]*Conn[ConnState]{}}
+	t := &connTable[ConnState]{server: s, variables: check, context: context, conns: map[StreamID]*Conn[ConnState]{}}
 	return Service{
 		Settings:     Settings{BacklogLimitBytes: backlogLimitBytes},
 		HandleFreeze: s.HandleFreeze,
@@ -78,12 +93,18 @@ func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) 
 			return nil
 		},
 		Snapshot:  t.encodeSnapshot,
-		Restore:   t.decodeSnapshot,
+		Restore:   t.restoreConns,
 		ListParts: func() []uint64 { return []uint64{connCountPart} },
 		SnapshotPart: func(uint64) ([]byte, bool, error) {
 			return frame.EncodeUint64(uint64(len(t.conns))), true, nil
 		},
-		RestorePart:    t.prefaultHeap,
+		RestorePart: func(key uint64, part []byte) error {
+			if key == variablesPart {
+				t.variables.expected = variableChanges{}
+				return json.Unmarshal(part, &t.variables.expected)
+			}
+			return t.prefaultHeap(part)
+		},
 		HandleActivate: t.handleActivate,
 		HandleOpen:     t.handleOpen,
 		HandleData: func(stream StreamID, data []byte) error {
@@ -104,6 +125,10 @@ type connTable[ConnState any] struct {
 	context       *Context
 	conns         map[StreamID]*Conn[ConnState]
 	hasPrefaulted bool
+	hasRestarted  bool
+	// gcPercent is the setting to restore after the activation.
+	gcPercent int
+	variables variableCheck
 	// After a move, each handler starts once startingConn has called Read.
 	unstartedConns []*Conn[ConnState]
 	startingConn   *Conn[ConnState]
@@ -169,6 +194,13 @@ func (t *connTable[ConnState]) listStates(conns []*Conn[ConnState]) []any {
 }
 
 func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
+	changes, err := t.variables.encodeChanges(t.context.IsMoveForced())
+	if err != nil {
+		return nil, err
+	}
+	if t.variables.set != nil {
+		t.context.instance.output.writeFrame(frame.Part, variablesPart, changes)
+	}
 	conns := t.listConns()
 	records := make([]connRecord, len(conns))
 	for index, conn := range conns {
@@ -179,6 +211,30 @@ func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
 		return nil, err
 	}
 	return value.Encode(snapshot.Bytes(), t.listStates(conns)...)
+}
+
+// restoreConns restarts the handlers before the release if they must rebuild package variables.
+func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
+	expected := t.variables.expected
+	if err := t.decodeSnapshot(snapshot); err != nil || len(expected.Checksums) == 0 || expected.IsForced {
+		return err
+	}
+	i := t.context.instance
+	i.defersCommands, i.isActivating = true, true
+	i.setPhase(active)
+	t.restartHandlers()
+	hasSettled := func() bool { return t.startingConn == nil && len(i.holds) == 0 }
+	if i.waitWithTimeout(earlyRecoveryTimeout, hasSettled); hasSettled() {
+		return t.variables.findLoss()
+	}
+	return nil
+}
+
+func (t *connTable[ConnState]) restartHandlers() {
+	if !t.hasRestarted {
+		t.hasRestarted, t.unstartedConns = true, t.listConns()
+		t.startNextHandler()
+	}
 }
 
 func (t *connTable[ConnState]) decodeSnapshot(snapshot []byte) error {
@@ -219,7 +275,7 @@ func (t *connTable[ConnState]) decodeGobSnapshot(snapshot []byte) error {
 }
 
 // prefaultHeap takes the page faults of the handlers' memory ahead of the pause.
-func (t *connTable[ConnState]) prefaultHeap(_ uint64, connCount []byte) error {
+func (t *connTable[ConnState]) prefaultHeap(connCount []byte) error {
 	if t.hasPrefaulted {
 		return nil
 	}
@@ -229,23 +285,32 @@ func (t *connTable[ConnState]) prefaultHeap(_ uint64, connCount []byte) error {
 		memory[index] = 1
 	}
 	runtime.GC()
+	// The restore and the handlers allocate mostly live memory, so a collection is wasted pause time.
+	t.gcPercent = debug.SetGCPercent(-1)
 	return nil
 }
 
 // handleActivate holds all input back until every handler has registered its connection.
 func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
-	// The handlers allocate only live buffers, so each collection here is wasted pause time.
-	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	i, conns := t.context.instance, t.listConns()
-	t.unstartedConns = conns
-	t.startNextHandler()
+	if t.gcPercent > 0 {
+		// The first collection would delay the input that has waited in the pause.
+		defer time.AfterFunc(collectionDelay, func() { debug.SetGCPercent(t.gcPercent) })
+	}
+	i := t.context.instance
+	t.restartHandlers()
 	i.waitWithTimeout(orderedRecoveryTimeout, func() bool { return t.startingConn == nil })
 	for t.startingConn != nil {
 		t.startNextHandler()
 	}
 	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
-	for _, conn := range conns {
-		if conn.isBusy {
+	loss := t.variables.findLoss()
+	if loss != nil {
+		log.Printf("resetting all streams, because the move is not exact: %v", loss)
+	}
+	for _, conn := range t.conns {
+		if loss != nil {
+			conn.interruptHandler()
+		} else if conn.isBusy {
 			log.Printf("resetting stream %d, whose handler has not called Read", conn.record.Stream)
 			t.context.Reset(conn.record.Stream, 0)
 		}

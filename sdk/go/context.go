@@ -1,6 +1,7 @@
 package splice
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -230,6 +231,10 @@ func (c *Context) sendCommand(command frame.Type, id uint64, pieces ...[]byte) e
 	}
 	if length := frame.CountBytes(pieces); length > frame.MaxPayloadBytes {
 		return fmt.Errorf("payload length %d exceeds %d", length, frame.MaxPayloadBytes)
+	}
+	if i := c.instance; i.defersCommands {
+		i.deferredCommands = append(i.deferredCommands, frame.Frame{Type: command, ID: id, Payload: bytes.Join(pieces, nil)})
+		return nil
 	}
 	c.instance.output.writeFrame(command, id, pieces...)
 	return nil

@@ -86,6 +86,9 @@ type instance struct {
 	currentTask  *task
 	phase        phase
 	isActivating bool
+	// Handlers that restart in a restore have their commands deferred until the activation.
+	defersCommands   bool
+	deferredCommands []frame.Frame
 	// holds has the time at which each began.
 	holds           map[*hold]time.Time
 	reportedBlocker string
@@ -139,6 +142,10 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 	switch event.Type {
 	case frame.Version:
 	case frame.Activate:
+		for _, command := range i.deferredCommands {
+			i.output.writeFrame(command.Type, command.ID, command.Payload)
+		}
+		i.defersCommands, i.deferredCommands = false, nil
 		i.setPhase(active)
 		go i.reportBlockers()
 		return i.blockEventsDuring(func() error { return i.handleActivate(event.Payload) })
