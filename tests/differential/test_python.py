@@ -27,6 +27,7 @@ def build_unmovable_program(function: str, refusal: str) -> Program:
 
 PROGRAMS = [
     build_program("fastapi_variables", "run_variables"),
+    build_program("fastapi_resources", "run_resources"),
     build_unmovable_program("start_thread", "read_sensor"),
     build_unmovable_program("start_library_thread", "handle_message|outside redis.asyncio"),
     build_unmovable_program("start_protocol", "Feed"),

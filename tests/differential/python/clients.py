@@ -167,6 +167,13 @@ async def run_variables() -> None:
             await run_step()
 
 
+async def run_resources() -> None:
+    members = [Member(await open_websocket("/news")) for _ in range(2)]
+    for _ in range(3):
+        await run_step()
+        print(await send_request("POST", "/news"), [await it.read_line() for it in members])
+
+
 async def run_unmovable() -> None:
     first, second = [Member(await open_websocket("/")) for _ in range(2)]
     await first.websocket.close()

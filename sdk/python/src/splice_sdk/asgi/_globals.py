@@ -218,8 +218,13 @@ def is_identifier(value: object) -> bool:
 
 def collect_locals(websocket: WebSocket, opaque_ids: Container[int] = ()) -> dict[str, Any]:
     """Return what the endpoint reads later, with the attributes of objects outside `opaque_ids`."""
-    values = {f".{name}": it for name, it in websocket.state.items() if is_identifier(it)}
-    for name, value in websocket.get_live_variables().items():
+    values = websocket.get_live_variables()
+    for name, value in websocket.state.items():
+        if is_identifier(value):
+            values[f".{name}"] = value
+    for name, value in list(values.items()):
+        if type(value) in SCALAR_TYPES:
+            continue
         kind = get_kind(type(value))
         values[name] = id(value) if kind == "connection" else value
         if kind == "object" and id(value) not in opaque_ids:

@@ -60,7 +60,8 @@ class Recovery:
                 for name, stream in self._pending_work
                 if stream not in idle_streams and (stream or not has_activate_hook)
             ]
-            losses = self._merge_globals()
+            with suspend_garbage_collection():
+                losses = self._merge_globals()
             faults = self._find_lost_variables() + losses + self._find_missing_work(work)
         if faults:
             raise MoveRefusedError(faults[0][1])

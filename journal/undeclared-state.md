@@ -1,0 +1,42 @@
+# Undeclared state and feeds in ASGI and Go, and forced evacuations
+
+## Problem
+
+FastAPI's manual keeps state in module variables. Of six new servers that no move can keep exact, five moved with no
+error: a thread, an `asyncio.Protocol`, a chain of `call_later`, an in-memory SQLite database, and client numbers from a
+global counter. Only a blocking Redis subscription was refused.
+
+## Python's variables
+
+The options other than the last were rejected by reasoning, and not built.
+
+| option | verdict |
+|---|---|
+| Refuse if a variable has changed | Refuses every registry of connections. |
+| Compare after the restarts, and refuse | The manual's chat, and any server with a cache, could no longer move. |
+| Copy before the restarts | `online_count += 1` counts twice, and a check for duplicate names rejects its own client. |
+| **Merge in place after the restarts** | Chosen. Objects are paired through the endpoints' local variables, and then by their connection. A regenerated UUID replaces the old one in the moved data. |
+
+Only variables that differ from their value after the lifespan's startup move, so a rollout keeps its new constants.
+Still undetected: a random constant, a cached function with parameters, the inside of a library object that `pickle` rejects
+or that exceeds 16 MiB, and the per-connection objects of an endpoint that only sends. The test kit runs all instances
+in one process, so it has none of these checks.
+
+## Feeds
+
+Application code that no gated task runs is a feed. Threads and protocols are listed. A library's callback is noticed when it
+first starts a task, sends, fills a queue or sets an event, so a move can still miss its very first event. Refusing
+every callback that a library holds would refuse database pools. Functions behind a library's timers must exist on the target too.
+
+## Go
+
+Go has no reflection over package variables, so they are read through the executable's DWARF. The first version used
+`DW_AT_go_runtime_type` with `reflect`, and found no variable of the test server, probably because the linker drops unused
+types. Variables are compared and not moved, because their locks are unknown. Captured and local variables, goroutines
+and timers are still unchecked.
+
+## Forced moves
+
+A slow snapshot needs time and no loss, so a forced move's attempt after a freeze timeout gets 30 s. Giving that to the
+first attempt would stall clients as long for a lost target. A failing snapshot has nothing to move. The evacuation
+names the service, and `--discard-state` restarts it through the audited restart command, so no move is recorded as completed.
