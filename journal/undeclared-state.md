@@ -40,3 +40,26 @@ and timers are still unchecked.
 A slow snapshot needs time and no loss, so a forced move's attempt after a freeze timeout gets 30 s. Giving that to the
 first attempt would stall clients as long for a lost target. A failing snapshot has nothing to move. The evacuation
 names the service, and `--discard-state` restarts it through the audited restart command, so no move is recorded as completed.
+
+## Cost
+
+The functions of `scripts/measure_adapters.py` and `experiments/sidecar_cost.py` ran on an idle 4-core machine, which also had
+the clients and a cluster of 9b314da. Each pause is the median of ten moves with 2,000 clients, in ms. The versions within a
+series alternated.
+
+| library | first series | second series |
+|---|---|---|
+| Go, 0.2.0 | 33, 31, 24 | 20, 24, 29 |
+| Go, 9b314da | 49, 34, 34 | |
+| Go, no garbage collection from the first part until 50 ms after the activation | 34, 31, 25 | |
+| Go, with the check of variables too | | 37, 25, 28 |
+| FastAPI, 9b314da | 123, 122, 111 | |
+| FastAPI, with moving variables | 165, 165, 161 | |
+| FastAPI, and no garbage collection in the merge | | 160, 176, 136 |
+
+FastAPI's pause has grown by a third, and garbage collection was the wrong guess. It was not profiled. The next suspect is
+reading each endpoint's local variables on both sides.
+
+Go's message rate, with the first of its two changes, was 0.52x, 0.63x and 0.53x of the stock server's in rooms of 1, and 1.9x,
+2.4x and 2.2x in rooms of 10. Against 0.2.0, the sidecar of 9b314da with its Python service needed 0.99x, 0.83x and 0.97x of
+the CPU time for single messages, and 0.83x, 0.79x and 0.86x for uneven rounds. Neither path was changed, and both miss their targets.
