@@ -34,6 +34,9 @@ pub struct Options {
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,
+    /// Also pass new clients through admission and the handshake queue, while one source floods them.
+    #[arg(long = "floods")]
+    pub has_floods: bool,
 }
 
 pub struct Environment {

@@ -146,6 +146,21 @@ mod tests {
     }
 
     #[test]
+    fn flood_from_one_source_excludes_no_other_client() {
+        let options = Options { has_floods: true, ..Options::default() };
+        let coverage = run_seeds(0..300, options).expect("seed failed");
+        for name in [
+            "refused connections",
+            "displaced handshakes",
+            "handshake timeouts",
+            "handshakes beside a flood",
+            "releases",
+        ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
     fn seed_determines_the_run() {
         for seed in 0..20 {
             assert_eq!(

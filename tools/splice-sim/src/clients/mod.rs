@@ -13,7 +13,7 @@ use splice_gateway_core::{
 };
 use splice_proto::{frame::ConnectionInfo, id::ServiceId, listen::RouteStamp};
 
-use crate::{environment::Environment, routes::REQUESTS};
+use crate::{environment::Environment, gateway::AcceptedConnection, routes::REQUESTS};
 
 const MAX_CLIENT_COUNT_PER_URL: usize = 3;
 /// Each service has a `ws` URL here, whose path is its name.
@@ -97,28 +97,26 @@ impl Clients {
             }
         }
         self.peers.retain(|peer| !peer.borrow().is_closed);
-        let is_sparse = environment.has_sparse_clients && !environment.is_draining;
-        if is_accepting && environment.draw_bool(if is_sparse { 0.03 } else { 0.2 }) {
-            routed.extend(self.connect_client(directory, environment));
-        }
         routed
     }
 
     /// Dials the listen URL of a random service. The checker expects the owner in control's map,
     /// unless routes change. Then half of the clients dial one of [`REQUESTS`].
-    fn connect_client(
+    pub fn connect_client(
         &mut self,
+        connection: Option<Rc<AcceptedConnection>>,
         directory: &Directory,
         environment: &mut Environment,
     ) -> Option<RoutedClient> {
         let services = environment.control.map.list_services();
         let owner = &services[environment.draw_index(services.len())];
         let has_route_changes = environment.options.has_route_changes;
-        let request_index =
-            (has_route_changes && !environment.is_draining && environment.draw_bool(0.5))
-                .then(|| environment.draw_index(REQUESTS.len()));
+        let is_quic = connection.as_ref().map(|connection| connection.is_quic);
+        let may_use_http = !environment.is_draining && is_quic != Some(true);
+        let request_index = (has_route_changes && may_use_http && environment.draw_bool(0.5))
+            .then(|| environment.draw_index(REQUESTS.len()));
         let request = request_index.map(|index| &REQUESTS[index]);
-        let is_http = request.is_none() && !environment.is_draining && environment.draw_bool(0.1);
+        let is_http = request.is_none() && may_use_http && environment.draw_bool(0.1);
         let address = match request {
             _ if is_http => HTTP_ADDRESS.parse().expect("valid address"),
             Some(request) => request.get_address(),
@@ -129,8 +127,10 @@ impl Clients {
             return None;
         }
         let scheme = if is_http || request.is_some() { Scheme::Ws } else { Scheme::Tcp };
-        let (mut destination, mut peer) =
-            (Destination::from_address(scheme, address), Peer::new(address, environment));
+        let (mut destination, mut peer) = (
+            Destination::from_address(scheme, address),
+            Peer::new(address, connection, environment),
+        );
         let found = match request {
             _ if is_http => {
                 peer.reader = Some(RequestReader::new(destination.into()));
@@ -141,7 +141,7 @@ impl Clients {
             None => directory.route_destination(&mut destination),
         };
         let service = found.ok()?.service;
-        if request.is_none() && environment.draw_bool(0.3) {
+        if request.is_none() && is_quic.unwrap_or_else(|| environment.draw_bool(0.3)) {
             (destination.scheme, peer.is_multiplexed, peer.has_stream) =
                 (Scheme::Quic, true, environment.draw_bool(0.5));
         }

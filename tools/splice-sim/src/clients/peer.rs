@@ -1,11 +1,11 @@
 //! One client's random behaviour, and what it expects of the end of its connection.
 
-use std::{net::SocketAddr, ops::Range};
+use std::{net::SocketAddr, ops::Range, rc::Rc};
 
 use splice_gateway_core::{CloseReason, http::RequestReader};
 use splice_proto::{frame::AbortReason, id::StreamId, tunnel::Tunnel};
 
-use crate::{checker::Side, environment::Environment};
+use crate::{checker::Side, environment::Environment, gateway::AcceptedConnection};
 
 /// A client with its kernel and its network path.
 pub struct Peer {
@@ -34,6 +34,7 @@ pub struct Peer {
     pub(super) exchange: Option<HttpExchange>,
     /// The gateway's state between two requests.
     pub(super) reader: Option<RequestReader>,
+    _connection: Option<Rc<AcceptedConnection>>,
 }
 
 pub(super) struct HttpExchange {
@@ -46,7 +47,11 @@ pub(super) struct HttpExchange {
 }
 
 impl Peer {
-    pub(super) fn new(address: SocketAddr, environment: &Environment) -> Self {
+    pub(super) fn new(
+        address: SocketAddr,
+        connection: Option<Rc<AcceptedConnection>>,
+        environment: &Environment,
+    ) -> Self {
         Self {
             address,
             connection_index: 0,
@@ -65,6 +70,7 @@ impl Peer {
             has_received_end: false,
             exchange: None,
             reader: None,
+            _connection: connection,
         }
     }
 

@@ -1,5 +1,6 @@
 //! A gateway: the production core on simulated sockets, in one or more processes.
 
+mod acceptor;
 mod leg;
 mod process;
 mod upgrade;
@@ -7,6 +8,8 @@ mod worker;
 
 use std::time::Duration;
 
+pub use acceptor::AcceptedConnection;
+use acceptor::Acceptor;
 use process::Process;
 use splice_api::GatewayRegistration;
 use splice_gateway_core::{
@@ -19,6 +22,7 @@ use upgrade::Upgrade;
 
 use crate::{
     clients::Clients, control::Watch, environment::Environment, fault::Health, network::Socket,
+    world::SERVICE_COUNT,
 };
 
 pub struct Gateway {
@@ -30,6 +34,8 @@ pub struct Gateway {
     processes: Vec<Process>,
     predecessors: ProcessTable,
     upgrade: Option<Upgrade>,
+    /// `None` without `--floods`: each client is then routed when it connects.
+    acceptor: Option<Acceptor>,
     clients: Clients,
     relays: Vec<(RefusalRelay, Socket)>,
     relayed_at_ms: u64,
@@ -45,6 +51,7 @@ impl Gateway {
             name,
             predecessors: ProcessTable::default(),
             upgrade: None,
+            acceptor: environment.options.has_floods.then(|| Acceptor::new(environment)),
             clients: Clients::default(),
             relays: Vec::new(),
             relayed_at_ms: 0,
@@ -59,7 +66,9 @@ impl Gateway {
     /// Returns whether every connection has ended, and all memory is back in the budget.
     pub fn is_drained(&self, service_count: usize) -> bool {
         let [process] = &self.processes[..] else { return false };
-        self.clients.is_drained(service_count) && process.settings.budget.used() == 0
+        self.clients.is_drained(service_count)
+            && self.acceptor.as_ref().is_none_or(Acceptor::is_drained)
+            && process.settings.budget.used() == 0
     }
 
     pub fn describe_clients(&self) -> String {
@@ -75,21 +84,39 @@ impl Gateway {
         if self.health.data_cut_until_ms <= environment.now_ms {
             self.relay_refusals(environment);
         }
-        let process = self.processes.last_mut().expect("a gateway has a process");
-        let is_accepting = process.workers.iter().all(|worker| !worker.is_frozen);
-        for client in self.clients.run_step(
-            is_accepting,
-            &process.directory,
-            &process.http_budget,
-            environment,
-        ) {
-            process.add_client(client, environment);
-        }
+        self.run_clients(environment);
         for process in &mut self.processes {
             process.run_step(&self.health, environment);
         }
         self.health.should_break_links = false;
         self.apply_reports(environment);
+    }
+
+    fn run_clients(&mut self, environment: &mut Environment) {
+        let process = self.processes.last_mut().expect("a gateway has a process");
+        let Process { directory, http_budget, workers, .. } = &*process;
+        let is_accepting = workers.iter().all(|worker| !worker.is_frozen);
+        let mut routed = self.clients.run_step(is_accepting, directory, http_budget, environment);
+        let is_sparse = environment.has_sparse_clients && !environment.is_draining;
+        let has_new_client =
+            is_accepting && environment.draw_bool(if is_sparse { 0.03 } else { 0.2 });
+        if let Some(acceptor) = self.acceptor.as_mut().filter(|_| is_accepting) {
+            // A flood continues into the drain until every service has served a client.
+            if self.clients.is_drained(SERVICE_COUNT) {
+                acceptor.end_flood();
+            }
+            let link_count = workers.iter().map(|worker| worker.links.len()).sum();
+            for connection in acceptor.run_step(has_new_client, link_count, environment) {
+                routed.extend(self.clients.connect_client(
+                    Some(connection),
+                    directory,
+                    environment,
+                ));
+            }
+        } else if has_new_client {
+            routed.extend(self.clients.connect_client(None, directory, environment));
+        }
+        routed.into_iter().for_each(|client| process.add_client(client, environment));
     }
 
     fn exchange_with_control(&mut self, environment: &mut Environment) {
