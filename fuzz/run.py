@@ -30,11 +30,19 @@ WEBSOCKET_FRAMES = bytes.fromhex("018100000000 61 898000000000 808100000000 62 8
 QPACK_REQUEST = (
     b"\0\0\xcf\xd7\x50\x06a.test\x51\x02/a\x27\x02:protocol\x0cwebtransport\x5f\x4b\x01o"
 )
+HELLO_TYPE = 96
+SETTINGS = b'{"message_limit_bytes":1,"backlog_limit_bytes":2,"ping_interval_ms":3}'
 RESPONSE_HEAD = b'{"status":200,"headers":[["Content-Length","2"],["a","b"]]}'
 # The end of a name, type A, class IN, and an OPT record.
 DNS_QUERY_SUFFIX = "00 0001 0001 00 0029 04d0 00000000 0000"
 # Data, a KeyUpdate, data and close_notify.
 TLS_RECORDS = bytes.fromhex("1701 61 1605 1800000101 1701 62 1502 0100")
+# Each follows its EtherType.
+IP_HEADERS = [
+    "0800 4500001d 00004000 40110000 c0000201 c0000202",
+    "86dd 60000000 00091140" + " 20010db8 00000000 00000000 00000001" * 2,
+]
+UDP_DATAGRAM = "0001 0002 0009 0000 61"
 CLOSE_CAPSULE_FRAME = bytes.fromhex("0008 6843 05 00000007 78")
 
 
@@ -57,6 +65,8 @@ def list_seeds() -> dict[str, list[bytes]]:
         "client_packet": [
             bytes.fromhex("060006 01000002 0303 01"),
             bytes.fromhex("0b000161 04040701 0200000000 310162"),
+            bytes.fromhex("c3 00000001 08 0000000000000000 00 00 449e") + bytes(1182),
+            bytes.fromhex("01 00c000020101 00c000020202 00 00 0161"),
             b"PROXY TCP4 192.0.2.1 192.0.2.2 1 2\r\n",
             b"PROXY TCP6 2001:db8::1 2001:db8::2 1 2\r\n",
             b"\r\n\r\n\0\r\nQUIT\n\x21\x11\0\x0c" + bytes(12),
@@ -65,6 +75,7 @@ def list_seeds() -> dict[str, list[bytes]]:
             bytes.fromhex("0001 0100 0001 0000 0000 0001") + name + bytes.fromhex(DNS_QUERY_SUFFIX)
             for name in [b"\1a\4test", b"\6via--g\1x\1b\4test", b"\1c\4test", b"\4test"]
         ],
+        "ethernet_frame": [bytes(12) + bytes.fromhex(it + UDP_DATAGRAM) for it in IP_HEADERS],
         "http_exchange": [
             chunk_len + request + b"\0" + response for request in requests for response in responses
         ],
@@ -78,9 +89,17 @@ def list_seeds() -> dict[str, list[bytes]]:
             b"services:\n- name: a\n  listen: [tcp://0.0.0.0:1]\n  command: [b]\n  env: {A: !c d}",
             b'{"services": [{"name": "a", "listen": [], "command": ["b"]}]}',
         ],
+        "program_imports": [
+            b"\0" + Path("/bin/true").read_bytes(),
+            b"\1from .a import (b as c, d)\nimport e.f",
+            b"\2import a from './a'; require('b')",
+            b"\3exec splice sidecar -- python a.py",
+            b'\4{"main": "a.js"}',
+        ],
         "service_input": [chunk_len + request for request in requests],
         "sidecar": [
             (GOLDEN_DIRECTORY.parent / "0.1.0/sidecar_snapshot.bin").read_bytes(),
+            struct.pack("<IBQQQ", len(SETTINGS) + 16, HELLO_TYPE, 2, 3, 31) + SETTINGS,
             struct.pack("<IBQI", len(RESPONSE_HEAD) + 4, 83, 4, len(RESPONSE_HEAD)) + RESPONSE_HEAD,
             *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
         ],
@@ -88,8 +107,10 @@ def list_seeds() -> dict[str, list[bytes]]:
             b"wss://[::1]:443/a/../%2f?server_name=*.a.test&alpn=http/1.1",
             b"192.0.2.1-192.0.2.9:1000-2000",
             b"splice://gateway/a",
+            b"gateway.limits.a=[1]",
             b"splice://instance/" + b"1" * 32 + b"/" + b"2" * 32,
         ],
+        "ticket": [bytes.fromhex("0400002c") + bytes(8) + b"\x20" + bytes(35)],
         "tls_records": [chunk_len + bytes([flags]) + TLS_RECORDS for flags in range(12)],
         "transfer": [(GOLDEN_DIRECTORY / "transfer.bin").read_bytes()],
         "upgrade": [

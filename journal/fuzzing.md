@@ -82,5 +82,15 @@ Five more targets, and the two that changed, each ran for 600 s at idle priority
 most 255 bytes. `manifest` goes through files, and is slow for that. `upgrade` decodes every layout of a tunnel and continues
 its HTTP exchanges, but does not import the tunnel, whose checkpoint `transfer` covers.
 
-No target covers what a library parses whole: certificates, the API's JSON, configuration files, command lines, Ethernet
-frames for AF_XDP, and the forwarding envelope behind its HMAC. Nor does one cover the packets of the upgrade socket.
+## An audit of the parsers
+
+A search of the source for decoding functions found parsers without a target. `client_packet` now also has the header and the
+decryption of an Initial, a connection ID's gateway and process, and the forwarding envelope. `webtransport` has stream headers,
+`sidecar` the hello, `transfer` a replica's records, and `text` option values. `ethernet_frame`, `ticket` and `program_imports` are new.
+
+Each of these eight ran for 180 s at optimization level 1 on a busy machine, and failed on no input. They ran 435,254 to
+234,667,762 inputs, except `program_imports`, which goes through files and ran 46,343. The replica has no seed of its own.
+
+No target covers what a library parses whole: certificates, the API's JSON and configuration files. Nor does one cover the packets
+of the upgrade socket, the prefix of a WebTransport datagram, the dashboard's token, a few splits of text such as a template's
+ports, or the frame parsers of the Python, TypeScript and Go libraries.

@@ -1,8 +1,13 @@
-//! What a gateway parses of a client's packets itself: QUIC IDs and frames, and the PROXY header.
+//! What a gateway parses of a client's packets itself: QUIC IDs, Initials and frames, the envelope
+//! of a forwarded packet, and the PROXY header.
 #![no_main]
 
 #[path = "../../../crates/splice-gateway/src/quic/connection_id.rs"]
 mod connection_id;
+#[path = "../../../crates/splice-gateway/src/quic/deferred.rs"]
+mod deferred;
+#[path = "../../../crates/splice-gateway/src/quic/forwarding.rs"]
+mod forwarding;
 #[path = "../../../crates/splice-gateway/src/quic/frame_scan.rs"]
 mod frame_scan;
 #[path = "../../../crates/splice-gateway/src/tcp/proxy_header.rs"]
@@ -10,7 +15,15 @@ mod proxy_header;
 #[path = "../../../crates/splice-gateway/src/quic/hello.rs"]
 mod quic_hello;
 
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use aws_lc_rs::hmac;
 use frame_scan::{FrameScan, InputEnd};
+use quinn_proto::crypto::{KeyPair, Keys};
+use rustls::{Side, crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256, quic::Version};
 
 const QUIC_VERSION: u32 = 1;
 
@@ -32,8 +45,36 @@ mod hello {
     }
 }
 
+/// Replaces the socket.
+mod listener {
+    use std::net::SocketAddr;
+
+    pub struct Listener;
+
+    #[derive(Debug, Clone, Copy, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+    pub struct Path {
+        pub client_address: SocketAddr,
+        pub public_address: SocketAddr,
+        pub ecn_bits: u8,
+    }
+}
+
+mod ingress {
+    pub struct Datagram<'a> {
+        pub listener: &'a std::sync::Arc<super::listener::Listener>,
+        pub path: super::listener::Path,
+        pub packet: &'a [u8],
+    }
+}
+
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
-    connection_id::decode_worker_index(input, 3);
+    let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
+    let signed = [hmac::sign(&key, input).as_ref(), input].concat();
+    if let Some(envelope) = forwarding::Envelope::open(&key, &signed) {
+        assert_eq!(forwarding::Envelope::open(&key, &envelope.seal(&key)), Some(envelope));
+    }
+    decode_connection_id(input, key);
+    decode_initial(input);
     check_frame_scan(input.to_vec());
     let _ = quic_hello::HelloAssembler::default().add_frames(input);
     if let Ok(Some(header)) = proxy_header::parse_proxy_header(input) {
@@ -41,6 +82,39 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         assert_eq!(extended.unwrap(), Some(header));
     }
 });
+
+fn decode_connection_id(packet: &[u8], key: hmac::Key) {
+    let ((gateway_id, is_retrying, process_index, worker_index), worker_count) =
+        (Default::default(), 3);
+    let codec = connection_id::IdCodec {
+        key,
+        gateway_id,
+        is_retrying,
+        process_index,
+        worker_index,
+        worker_count,
+    };
+    codec.decode_gateway_id(packet);
+    codec.decode_process_index(packet);
+    connection_id::decode_worker_index(packet, worker_count);
+}
+
+fn decode_initial(packet: &[u8]) {
+    let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap().quic_suite().unwrap();
+    let rustls::quic::Keys { local, remote } = suite.keys(&[0; 8], Side::Server, Version::V1);
+    let keys = Keys {
+        header: KeyPair { local: Box::new(local.header), remote: Box::new(remote.header) },
+        packet: KeyPair { local: Box::new(local.packet), remote: Box::new(remote.packet) },
+    };
+    quic_hello::decrypt_initial(packet, &keys);
+    let (address, now) = (([192, 0, 2, 1], 1).into(), Instant::now());
+    let path = listener::Path { client_address: address, public_address: address, ecn_bits: 0 };
+    let datagram = ingress::Datagram { listener: &Arc::new(listener::Listener), path, packet };
+    let mut attempts = deferred::DeferredAttempts::new(1, Duration::from_secs(1));
+    if attempts.try_insert(&datagram, now) {
+        assert_eq!(attempts.pop_attempt(now).unwrap().build_packet().len(), packet.len());
+    }
+}
 
 /// The rewritten packet must have the same data and end the same streams, without a reset.
 fn check_frame_scan(mut payload: Vec<u8>) {

@@ -1,10 +1,12 @@
-//! The frames and commands that a service sends to its sidecar, and the trailer of a snapshot.
+//! The hello and commands that a service sends to its sidecar, and the trailer of a snapshot.
 #![no_main]
 
 #[path = "../../../crates/splice-sidecar/src/bridge/commands.rs"]
 mod commands;
 #[path = "../../../crates/splice-sidecar/src/bridge/frame.rs"]
 mod frame;
+#[path = "../../../crates/splice-sidecar/src/bridge/hello.rs"]
+mod hello;
 #[path = "../../../crates/splice-sidecar/src/bridge/input_quota.rs"]
 mod input_quota;
 
@@ -48,6 +50,11 @@ impl Service for CommandReplay {
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
+    if let Ok(Some(frame)) = Frame::decode(&mut &*input)
+        && let Ok(hello) = hello::Hello::decode(frame)
+    {
+        hello.apply_settings(&mut Options::default());
+    }
     let _ = PendingAnswers::split_trailer(input);
     let mut checkpoint = input.to_vec();
     if PendingAnswers::default().append_trailer(&mut checkpoint).is_ok() {

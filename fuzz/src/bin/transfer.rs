@@ -1,4 +1,5 @@
-//! The records of a move and the checkpoint in them, followed by a gateway's link input.
+//! The records of a move and the checkpoint in them, followed by a gateway's link input. The same
+//! records also go to a replica, which is then promoted.
 #![no_main]
 
 const SIZE_HINT_KIND: u8 = 14;
@@ -11,6 +12,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     update_checksums(&mut records);
     let link_input = include_bytes!("../../../tools/splice-golden/0.2.0/link_input.bin");
     let _ = splice_sdk::testing::replay_transfer(splice_fuzz::Echo, &records, link_input);
+    let _ = splice_sdk::testing::replay_checkpoints(|| splice_fuzz::Echo, &records);
 });
 
 /// Without valid checksums, no mutation would reach the checkpoint's decoders.

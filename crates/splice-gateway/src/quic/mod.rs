@@ -30,6 +30,7 @@ mod session_event;
 mod session_parser;
 mod settings;
 mod sockets;
+mod stream_header;
 mod substreams;
 mod table;
 mod timers;

@@ -7,11 +7,14 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use quinn_proto::{Dir, StreamId, WriteError};
-use web_transport_proto::{ConnectResponse, Frame, Settings, StreamUni, VarInt, http::StatusCode};
+use web_transport_proto::{ConnectResponse, Settings, VarInt, http::StatusCode};
 
 use super::{
-    connect_request::Request, connection::Connection, session_event::Event,
+    connect_request::Request,
+    connection::Connection,
+    session_event::Event,
     session_parser::SessionParser,
+    stream_header::{StreamKind, classify_stream, get_stream_signal},
 };
 
 // HTTP/3 error codes (RFC 9114 section 8.1).
@@ -203,34 +206,6 @@ fn reject_stream(quic: &mut Connection, id: StreamId) {
     quic.stop_stream(id, H3_REQUEST_REJECTED.into());
     if id.dir() == Dir::Bi {
         let _ = quic.send_stream(id).reset(H3_REQUEST_REJECTED.into());
-    }
-}
-
-enum StreamKind {
-    Payload {
-        session_id: u64,
-    },
-    Control,
-    Request,
-    /// The stream ended inside its header.
-    Truncated,
-}
-
-/// Returns `None` while `header` is incomplete.
-fn classify_stream(direction: Dir, mut header: &[u8]) -> Option<StreamKind> {
-    if VarInt::decode(&mut header).ok()? == get_stream_signal(direction) {
-        Some(StreamKind::Payload { session_id: VarInt::decode(&mut header).ok()?.into_inner() })
-    } else if direction == Dir::Uni {
-        Some(StreamKind::Control)
-    } else {
-        Some(StreamKind::Request)
-    }
-}
-
-fn get_stream_signal(direction: Dir) -> VarInt {
-    match direction {
-        Dir::Bi => Frame::WEBTRANSPORT.0,
-        Dir::Uni => StreamUni::WEBTRANSPORT.0,
     }
 }
 

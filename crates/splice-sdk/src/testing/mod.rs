@@ -266,6 +266,16 @@ pub fn replay_transfer(
     Ok(())
 }
 
+/// Gives a replica that is in sync the encoded `records`, and restores its last checkpoint.
+/// Public for the fuzz targets.
+#[doc(hidden)]
+pub fn replay_checkpoints<S: Service>(create_service: fn() -> S, records: &[u8]) -> crate::Result {
+    let mut harness = start_harness(create_service());
+    let mut replica = harness.start_replica();
+    replica.read_records(records, harness.context.now)?;
+    harness.restore_replica(replica, &mut create_service()).map(drop)
+}
+
 fn start_harness<S: Service>(service: S) -> Harness<S> {
     // The clients of the kit answer no ping.
     Harness::start(

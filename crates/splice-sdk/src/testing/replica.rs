@@ -1,12 +1,12 @@
 //! Gives a harness a replica, and fails over to it.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use splice_proto::route::Placement;
 
 use super::harness::{Harness, create_context, create_placement};
 use crate::{
-    Service,
+    Context, Result, Service,
     transfer::{
         parts::PartCopier,
         record::{FORMAT_VERSION, Kind, RecordReader, RecordWriter},
@@ -19,6 +19,16 @@ use crate::{
 pub(crate) struct TestReplica {
     placement: Placement,
     store: CheckpointStore,
+}
+
+impl TestReplica {
+    pub(super) fn read_records(&mut self, mut input: &[u8], now: Instant) -> Result {
+        let mut reader = RecordReader::default();
+        while let Some(record) = reader.read_record(&mut input)? {
+            self.store.handle_record(record, self.placement.epoch, now)?;
+        }
+        Ok(())
+    }
 }
 
 impl<S: Service> Harness<S> {
@@ -45,22 +55,26 @@ impl<S: Service> Harness<S> {
         write_own_changes(&replica.placement, context).expect("the SDK's state has an encoding");
         context.record_writer.push(Kind::Commit, 1, &[]);
         let writer = std::mem::take(&mut context.record_writer);
-        let (mut reader, mut input) = (RecordReader::default(), writer.peek_output());
-        while let Some(record) = reader.read_record(&mut input).expect("the records are intact") {
-            let result = replica.store.handle_record(record, replica.placement.epoch, context.now);
-            result.expect("the replica refused a record");
-        }
+        replica
+            .read_records(writer.peek_output(), context.now)
+            .expect("the replica refused a record");
         writer.backlog_bytes()
     }
 
     /// Discards the holder, and continues with `service` from the replica's last checkpoint.
     pub(crate) fn fail_over(&mut self, replica: TestReplica, mut service: S) {
+        let placement = replica.placement;
+        let context = self.restore_replica(replica, &mut service).expect("the failover failed");
+        self.activate_instance(service, context, placement);
+    }
+
+    pub(super) fn restore_replica(&self, replica: TestReplica, service: &mut S) -> Result<Context> {
         let (epoch, now) = (replica.placement.epoch, self.context.now);
         let mut context = create_context(epoch.0, self.context.options.clone(), now);
-        service.handle_start(&mut context).expect("handle_start failed");
-        let records = replica.store.into_records(epoch, now).expect("a checkpoint is complete");
-        let result = Target::from_records(records).apply_stored_records(&mut service, &mut context);
-        assert!(result.expect("restore failed"), "poll_restore is pending");
-        self.activate_instance(service, context, replica.placement);
+        service.handle_start(&mut context)?;
+        let records = replica.store.into_records(epoch, now)?;
+        let result = Target::from_records(records).apply_stored_records(service, &mut context);
+        assert!(result?, "poll_restore is pending");
+        Ok(context)
     }
 }
