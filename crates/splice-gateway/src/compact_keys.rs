@@ -1,7 +1,7 @@
-//! QUIC packet keys that are expanded for each short packet.
+//! QUIC keys that are expanded for each short packet.
 //!
-//! A connection has four keys, and each expands to about 600 bytes. With sparse traffic those are
-//! never cached. See `journal/quic-fleet-cost.md`.
+//! A connection has four packet keys and two header keys, and each expands to hundreds of bytes.
+//! With sparse traffic those are never cached. See `journal/quic-fleet-cost.md`.
 
 use std::sync::LazyLock;
 
@@ -29,7 +29,7 @@ pub(crate) static CIPHER_SUITES: LazyLock<Vec<SupportedCipherSuite>> = LazyLock:
 struct CompactAlgorithm(&'static Parameters);
 
 struct Parameters {
-    original: &'static dyn Algorithm,
+    header: &'static aead::quic::Algorithm,
     aead: &'static aead::Algorithm,
     confidentiality_limit: u64,
     integrity_limit: u64,
@@ -43,18 +43,27 @@ struct CompactKey {
     cache: Mutex<KeyCache>,
 }
 
+/// A header protection key that is expanded for each packet.
+struct CompactHeaderKey {
+    algorithm: &'static aead::quic::Algorithm,
+    key: AeadKey,
+}
+
 fn convert_suite(suite: &'static Tls13CipherSuite) -> Option<SupportedCipherSuite> {
     // The limits are those of RFC 9001 section 6.6.
-    let (aead, confidentiality_limit, integrity_limit) = match suite.common.suite {
-        CipherSuite::TLS13_AES_128_GCM_SHA256 => (&aead::AES_128_GCM, 1 << 23, 1 << 52),
-        CipherSuite::TLS13_AES_256_GCM_SHA384 => (&aead::AES_256_GCM, 1 << 23, 1 << 52),
+    let (aead, header, confidentiality_limit, integrity_limit) = match suite.common.suite {
+        CipherSuite::TLS13_AES_128_GCM_SHA256 => {
+            (&aead::AES_128_GCM, &aead::quic::AES_128, 1 << 23, 1 << 52)
+        }
+        CipherSuite::TLS13_AES_256_GCM_SHA384 => {
+            (&aead::AES_256_GCM, &aead::quic::AES_256, 1 << 23, 1 << 52)
+        }
         CipherSuite::TLS13_CHACHA20_POLY1305_SHA256 => {
-            (&aead::CHACHA20_POLY1305, u64::MAX, 1 << 36)
+            (&aead::CHACHA20_POLY1305, &aead::quic::CHACHA20, u64::MAX, 1 << 36)
         }
         _ => return None,
     };
-    let parameters =
-        Parameters { original: suite.quic?, aead, confidentiality_limit, integrity_limit };
+    let parameters = Parameters { header, aead, confidentiality_limit, integrity_limit };
     let algorithm = CompactAlgorithm(Box::leak(parameters.into()));
     let mut suite = Tls13CipherSuite {
         common: CipherSuiteCommon { ..suite.common },
@@ -71,11 +80,60 @@ impl Algorithm for CompactAlgorithm {
     }
 
     fn header_protection_key(&self, key: AeadKey) -> Box<dyn HeaderProtectionKey> {
-        self.0.original.header_protection_key(key)
+        Box::new(CompactHeaderKey { algorithm: self.0.header, key })
     }
 
     fn aead_key_len(&self) -> usize {
         self.0.aead.key_len()
+    }
+}
+
+impl CompactHeaderKey {
+    /// Adds the protection of RFC 9001 section 5.4.1, or removes it if `is_protected`.
+    fn apply_mask(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        packet_number: &mut [u8],
+        is_protected: bool,
+    ) -> Result<(), Error> {
+        let key = aead::quic::HeaderProtectionKey::new(self.algorithm, self.key.as_ref());
+        let (Ok([first_mask, number_mask @ ..]), ..=4) =
+            (key.and_then(|key| key.new_mask(sample)), packet_number.len())
+        else {
+            return Err(Error::General("sample or packet_number has an invalid length".into()));
+        };
+        let is_long_header = *first_byte & 0x80 != 0;
+        let result_byte = *first_byte ^ (first_mask & if is_long_header { 0x0f } else { 0x1f });
+        let plain_byte = if is_protected { result_byte } else { *first_byte };
+        let number_mask = &number_mask[..=usize::from(plain_byte & 0x03)];
+        packet_number.iter_mut().zip(number_mask).for_each(|(byte, mask)| *byte ^= mask);
+        *first_byte = result_byte;
+        Ok(())
+    }
+}
+
+impl HeaderProtectionKey for CompactHeaderKey {
+    fn encrypt_in_place(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        packet_number: &mut [u8],
+    ) -> Result<(), Error> {
+        self.apply_mask(sample, first_byte, packet_number, false)
+    }
+
+    fn decrypt_in_place(
+        &self,
+        sample: &[u8],
+        first_byte: &mut u8,
+        packet_number: &mut [u8],
+    ) -> Result<(), Error> {
+        self.apply_mask(sample, first_byte, packet_number, true)
+    }
+
+    fn sample_len(&self) -> usize {
+        self.algorithm.sample_len()
     }
 }
 
@@ -138,6 +196,34 @@ mod tests {
 
     fn derive_key(suite: &SupportedCipherSuite) -> Option<Box<dyn PacketKey>> {
         Some(suite.tls13()?.quic_suite()?.keys(b"id", Side::Server, Version::V1).local.packet)
+    }
+
+    #[test]
+    fn compact_header_key_equals_the_original_key() {
+        let derive_header_key = |suite: &SupportedCipherSuite| {
+            Some(suite.tls13()?.quic_suite()?.keys(b"id", Side::Server, Version::V1).local.header)
+        };
+        let [compact_keys, original_keys] = [&*CIPHER_SUITES, &PROVIDER.cipher_suites]
+            .map(|suites| suites.iter().filter_map(derive_header_key).collect::<Vec<_>>());
+        assert_eq!(compact_keys.len(), 3);
+        for (compact, original) in compact_keys.iter().zip(&original_keys) {
+            assert_eq!(compact.sample_len(), original.sample_len());
+            for first_byte in 0..=u8::MAX {
+                for (sample_len, number_len) in [(16, 1), (16, 4), (16, 5), (15, 4)] {
+                    let sample = vec![first_byte; sample_len];
+                    let [actual, expected] = [compact, original].map(|key| {
+                        let mut sent = (first_byte, vec![7; number_len]);
+                        let mut received = sent.clone();
+                        let results = [
+                            key.encrypt_in_place(&sample, &mut sent.0, &mut sent.1),
+                            key.decrypt_in_place(&sample, &mut received.0, &mut received.1),
+                        ];
+                        (results.map(|result| result.is_ok()), sent, received)
+                    });
+                    assert_eq!(actual, expected);
+                }
+            }
+        }
     }
 
     #[test]
