@@ -77,3 +77,19 @@ The seeded stale key needs entries to be removed, so an eighth of the seeds have
 connections and an idle timeout of 1 s. With that timeout in every seed, runs failed to drain: a
 gateway dropped an idle tunnel, and the instance kept memory for it until its tunnel timeout of 60 s.
 That is allowed, so the idle timeout now equals the seed's tunnel timeout, as the defaults do.
+
+## The size of the second restructuring
+
+It did not make the source smaller than release 0.2.0's. The count is the lines of each changed Rust file under `src/`, without test
+files and trailing tests, after each commit minus before it.
+
+| change | commits | lines |
+|---|---|---|
+| HTTP, the relay, the view and the upgrade in the core | `b0c084f`, `ebc118e`, `6ee1f55`, `cc2d58b` | +684 |
+| Deleted compatibility with 0.1.0 | `1acb004`, `d94d654`, `0a48e17`, `992b23b` | -190 |
+| Cargo features, in one commit with the AF_XDP fallback | `241c78b` | +216 |
+| One key cache, and entry points for fuzzing | `4e64297`, `83d2362`, `2aa36a4` | +52 |
+| One generator | `cc0db55` | +115 |
+| The simulator | `82dd3bf`, `b5fbfc1`, `f62fbac`, `9ca0f3c` | +1,450 |
+
+That is 762 more lines in `crates/`, and 2,327 with the tools.

@@ -108,3 +108,26 @@ None was kept, so the cost per message is unchanged. In the run with 0.85 cores 
 cheaper too, so that was probably the machine. A fixed turn had slightly less lag, but adds up to 1 ms to
 every measured lateness even on an idle machine. Fewer processes make the run invalid. The first two
 variants are in `experiments/generator-variants.patch`.
+
+## One generator
+
+The workload, `bench peers` and `bench wave` each had an event loop, a table of connections and timers. They now share `Generator`,
+and each supplies a `Traffic`. One message format for all three was not tried, since it would change what `bench peers` measures.
+The merge added 115 lines: the trait and its arguments cost more than the two loops did. A wave's client now advances once for
+consecutive packets, as the others did. `bench matches` keeps its tokio client, which sends one message.
+
+Before and after, alternately, on 32 virtual cores with two cases at a time:
+`splice bench peers --proxies splice --step-ms 400 --connections 2000`, and `splice bench wave --quic`.
+
+| case | before | after |
+|---|---|---|
+| `room_broadcast`, thousand messages/s | 62, 62, 50 | 64, 67, 108 |
+| `hot_echo` | 113, 99, 104 | 104, 91, 226 |
+| `game_ticks` on QUIC | 42, 42, 37 | 46, 50, 67 |
+| `bulk_throughput`, Gbit/s | 4.40, 4.28, 4.38 | 3.87, 3.67, 6.32 |
+| `new_connections`, a second | 2,812, 2,959, 3,159 | 3,258, 3,195, 3,819 |
+| Wave, connections a second | 2,059, 2,167, 2,057 | 2,269, 2,092, 3,272 |
+
+The gateway was still the limit: 98-102% CPU in the closed loops, and a scheduling lag of at most 0.3 ms at each capacity.
+The host was noisy, and in the last run the CPUs waited a quarter as long for it. The other runs differ by up to 19% either way,
+so a smaller change is not excluded. Bulk was 12-14% lower in both, which was not traced.

@@ -28,3 +28,14 @@ seeds, and removing any of eight rules gives the model a counterexample.
 all outside its world: a burst of 15,000 opens, a target outside the address pools, a second worker
 that started from a stale route, a holder without clients that no gateway dialled, and a retry storm of
 4,600 clients. Its gateways have one worker, dial every service, and keep three streams each.
+
+## Admission and the handshake queue
+
+With `--floods`, each new client passes the production `Admission` and, on TCP, `HandshakeQueue`, while one IPv6 prefix floods
+both and may stall after its signature. It is an option so that other seeds keep their random draws. The checks count connections
+themselves. 2,000 seeds passed, and each of six seeded bugs was caught.
+
+One acceptor serves all workers and processes of a simulated gateway. So the drivers in `tcp/handshakes.rs` and `quic/attempts.rs`,
+PROXY sources, idle HTTP connections and permits across an upgrade are not simulated.
+
+`--change-routes --operations --seed 59` fails the recovery bound, also without floods. It was not traced.
