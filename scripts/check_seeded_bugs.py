@@ -332,6 +332,14 @@ BUGS = [
         ("--replicas",),
     ),
     Bug(
+        "take a checkpoint without poll_freeze",
+        "splice-sdk/src/service.rs",
+        "self.poll_freeze(context)",
+        "if IS_ENABLED { Poll::Ready(Ok(())) } else { self.poll_freeze(context) }",
+        "P9",
+        ("--replicas",),
+    ),
+    Bug(
         "omit bytes that were appended to a backlog",
         "splice-proto/src/tunnel/backlog.rs",
         "*self.pushed_bytes.get_mut() += bytes.len();",

@@ -158,6 +158,8 @@ pub trait Service {
     /// progress. Events are queued meanwhile, and travel in the checkpoint; the service may still
     /// send. [`snapshot`](Self::snapshot) follows at once.
     fn poll_freeze(&mut self, context: &mut Context) -> Poll<Result> {
+        // Nothing is stopped here, so a checkpoint has nothing to resume.
+        context.is_frozen_for_checkpoint = false;
         Poll::Ready(Ok(()))
     }
 
@@ -167,16 +169,21 @@ pub trait Service {
         Poll::Ready(Ok(()))
     }
 
-    /// The move that [`handle_prepare`](Self::handle_prepare) announced was aborted.
+    /// The move that [`handle_prepare`](Self::handle_prepare) announced was aborted, or the
+    /// checkpoint for which [`poll_checkpoint`](Self::poll_checkpoint) ran `poll_freeze` has ended.
     fn handle_abort(&mut self, context: &mut Context) {}
 
     /// Replication to a replica starts or ends. In between, [`Context::copy_part`] works, and
     /// [`poll_prepare`](Self::poll_prepare) is polled until the service has copied enough ahead.
     fn handle_replication(&mut self, context: &mut Context, is_on: bool) {}
 
-    /// Like [`poll_freeze`](Self::poll_freeze), before each checkpoint for a replica. The service
-    /// goes on afterwards. An error drops the replica.
+    /// Polled before each checkpoint for a replica, until the service has finished its work in
+    /// progress. An error drops the replica.
+    ///
+    /// If the service implements [`poll_freeze`](Self::poll_freeze), the default runs that, and
+    /// [`handle_abort`](Self::handle_abort) follows the checkpoint.
     fn poll_checkpoint(&mut self, context: &mut Context) -> Poll<Result> {
-        Poll::Ready(Ok(()))
+        context.is_frozen_for_checkpoint = true;
+        self.poll_freeze(context)
     }
 }

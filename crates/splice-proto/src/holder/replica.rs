@@ -6,7 +6,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Holder, Owner, Phase, checkpoint::Header};
 use crate::{
-    budget::Budget,
+    budget::{Budget, Reservation},
     frame::append_encoded,
     id::{LinkId, MapVersion, TunnelId},
     route::Placement,
@@ -63,6 +63,14 @@ impl<T> Holder<T> {
     pub fn stop_tracking(&mut self) {
         self.copied_header_version = None;
         self.tunnels.iter_mut().for_each(|(_, owned)| owned.tunnel.stop_tracking());
+    }
+
+    /// Charges a copy of frames that waits for the replica to the pool of the logs, whose limits
+    /// shrink accordingly.
+    pub fn reserve_held_output(&self, byte_count: usize) -> Reservation {
+        let mut reservation = self.settings.budget.logs.create_reservation();
+        reservation.grow(byte_count);
+        reservation
     }
 
     /// Restarts the timeouts of all links, for a driver that reads none while it waits for its

@@ -67,6 +67,8 @@ pub struct Context {
     pub(crate) is_move_urgent: bool,
     /// The service may have changed its state since its last snapshot for a replica.
     pub(crate) has_service_changes: bool,
+    /// A checkpoint has run the service's own `poll_freeze`, so `handle_abort` must follow.
+    pub(crate) is_frozen_for_checkpoint: bool,
     /// The delays between this instance and its replicas or its former holder.
     pub(crate) peak_delay: PeakDelay,
     /// Records for the other instance of a move, or for the replica.
@@ -299,6 +301,7 @@ impl Context {
             part_copier: None,
             is_move_urgent: false,
             has_service_changes: false,
+            is_frozen_for_checkpoint: false,
             peak_delay: PeakDelay::default(),
             record_writer: RecordWriter::default(),
             failure: None,

@@ -3,6 +3,7 @@
 use std::{collections::VecDeque, io};
 
 use splice_proto::{
+    budget::Reservation,
     frame::{LinkMessage, Message},
     holder::Holder,
     id::LinkId,
@@ -35,7 +36,7 @@ struct LinkSocket<K> {
     blocked_output: Vec<u8>,
     /// Whole messages, each batch with the sequence number of the checkpoint that covers it. The
     /// tunnel's log bounds them, because the gateway acknowledges no frame that is still here.
-    held_output: VecDeque<(u64, Vec<u8>)>,
+    held_output: VecDeque<(u64, Vec<u8>, Reservation)>,
 }
 
 impl<K: Socket> Links<K> {
@@ -114,7 +115,8 @@ impl<K: Socket> Links<K> {
             while holder.has_output(link) {
                 let mut output = Vec::new();
                 holder.write_output(link, &mut output, BATCH_BYTES);
-                socket.held_output.push_back((self.sequence, output));
+                let reservation = holder.reserve_held_output(output.capacity());
+                socket.held_output.push_back((self.sequence, output, reservation));
             }
         }
     }
@@ -190,7 +192,7 @@ impl<K: Socket> LinkSocket<K> {
         while self.stream.is_writable() && self.stream.flush()? {
             buffer.clear();
             buffer.extend(std::mem::take(&mut self.blocked_output));
-            while let Some((_, output)) = self.held_output.pop_front_if(|(sequence, _)| {
+            while let Some((_, output, _)) = self.held_output.pop_front_if(|(sequence, ..)| {
                 *sequence <= released_sequence && buffer.len() < BATCH_BYTES
             }) {
                 buffer.extend(output);

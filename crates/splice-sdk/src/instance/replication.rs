@@ -214,6 +214,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
         if replicator.poll_checkpoint(links.next_sequence(), channel, service, context)? {
             links.hold_output(&mut context.holder);
+            Replicator::resume_service(service, context);
             let (is_slow, now) = (replicator.interval() > SLOW_INTERVAL, context.now);
             if (is_slow || replication.is_interval_slow)
                 && replication.next_interval_report_time <= Some(now)

@@ -258,11 +258,19 @@ impl Replicator {
         Ok(true)
     }
 
+    /// Undoes a `poll_freeze` that ran for a checkpoint. That checkpoint does not cover its output.
+    pub(crate) fn resume_service(service: &mut impl Service, context: &mut Context) {
+        if mem::take(&mut context.is_frozen_for_checkpoint) {
+            service.handle_abort(context);
+        }
+    }
+
     /// Ends the tracking of changes, and tells the service.
     pub(crate) fn stop(service: &mut impl Service, context: &mut Context) {
         context.stop_tracking();
         context.move_holds.is_pause_waiting = false;
         context.record_writer = RecordWriter::default();
+        Self::resume_service(service, context);
         if mem::take(&mut context.part_copier).is_some() {
             service.handle_replication(context, false);
         }

@@ -17,6 +17,7 @@ pub(super) struct RandomService {
     /// The events and actions of this service's lineage that its state covers.
     step_count: usize,
     has_parts: bool,
+    has_replica: bool,
     /// Parts that have changed, and are marked dirty only at the end of the turn.
     unmarked_ids: Vec<u64>,
     /// The pause of a move or a checkpoint, and a restore, wait while this is set.
@@ -45,6 +46,7 @@ enum Call {
     /// Whether a checkpoint waits for the service.
     Quiesce(bool),
     Freeze,
+    Checkpoint,
     Abort,
     Client(Option<Endpoint>, ClientEvent),
 }
@@ -90,6 +92,9 @@ impl RandomService {
                 }
                 Call::Freeze => self.is_active = false,
                 Call::Quiesce(is_quiescing) => self.is_quiescing = is_quiescing,
+                Call::Checkpoint => {
+                    assert!(!self.is_active, "P9: a checkpoint without poll_freeze")
+                }
                 Call::Abort => self.is_active = true,
                 Call::Client(endpoint, event) => {
                     assert!(self.is_active, "P1: an inactive or frozen service got an event");
@@ -199,6 +204,7 @@ impl Endpoint {
 
 impl Service for RandomService {
     fn snapshot(&mut self) -> Result<Vec<u8>> {
+        self.calls.extend(self.has_replica.then_some(Call::Checkpoint));
         Ok(postcard::to_vec(&(self.step_count, (!self.has_parts).then_some(&self.endpoints)))?)
     }
 
@@ -230,6 +236,7 @@ impl Service for RandomService {
     }
 
     fn poll_freeze(&mut self, _: &mut Context) -> Poll<Result> {
+        self.calls.push(Call::Quiesce(self.is_busy && self.has_replica));
         if self.is_busy {
             return Poll::Pending;
         }
@@ -237,16 +244,12 @@ impl Service for RandomService {
         Poll::Ready(Ok(()))
     }
 
-    fn poll_checkpoint(&mut self, _: &mut Context) -> Poll<Result> {
-        self.calls.push(Call::Quiesce(self.is_busy));
-        if self.is_busy { Poll::Pending } else { Poll::Ready(Ok(())) }
-    }
-
     fn poll_restore(&mut self, _: &mut Context) -> Poll<Result> {
         if self.is_busy { Poll::Pending } else { Poll::Ready(Ok(())) }
     }
 
-    fn handle_replication(&mut self, _: &mut Context, _: bool) {
+    fn handle_replication(&mut self, _: &mut Context, is_on: bool) {
+        self.has_replica = is_on;
         self.calls.push(Call::Quiesce(false));
     }
 
