@@ -7,6 +7,7 @@ import contextlib
 import os
 import random
 import signal
+import subprocess
 import time
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -204,3 +205,37 @@ def test_blocked_holder_is_heard_on_new_links(tmp_path: Path) -> None:
             load.wait_for_progress()
         assert service.read_route()["generation"] == route["generation"]
         check_replies(service.history)
+
+
+def drop_host_input(lab: Lab, host: str, condition: str | None) -> None:
+    """Drop the packets to `host` that match the nftables `condition`, and no others."""
+    rule = f"{condition} drop;" if condition else ""
+    chain = f"chain input {{ type filter hook input priority 0; {rule} }}"
+    script = f"flush ruleset\ntable ip test {{\n{chain}\n}}\n"
+    with lab.enter_namespace(host):
+        subprocess.run(["nft", "-f", "-"], input=script, text=True, check=True)
+
+
+@pytest.mark.full_matrix
+def test_lost_segments_replace_no_instance(tmp_path: Path) -> None:
+    with run_replica_scenario(tmp_path, "default") as scenario:
+        route = scenario.wait_for_protection()
+        host = route["replicas"][0]["host"]
+        source = f"ip saddr {route['holder']['private_address'].rpartition(':')[0]}"
+        for _ in range(5):
+            drop_host_input(scenario.lab, host, f"{source} ip protocol tcp")
+            time.sleep(0.4)
+            drop_host_input(scenario.lab, host, None)
+            scenario.load.wait_for_progress()
+        assert scenario.service.read_route()["replicas"] == route["replicas"]
+
+
+@pytest.mark.full_matrix
+def test_replica_is_not_in_sync_if_a_firewall_drops_probes(tmp_path: Path) -> None:
+    with run_lab(tmp_path, *LAB_OPTIONS) as lab:
+        service = LedgerService(lab, "ledger")
+        drop_host_input(lab, service.read_route()["holder"]["host"], "ip protocol udp")
+        with run_checked_load(service):
+            result = lab.run_command("service", "update", "ledger", "--replicas=1", check=False)
+        assert "allow UDP" in result.stderr
+        assert service.read_route()["failover_count"] == 0
