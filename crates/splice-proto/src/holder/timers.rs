@@ -6,6 +6,12 @@ use super::{GatewayLink, Holder, MoveFailure};
 use crate::link::CloseReason;
 
 impl<T> Holder<T> {
+    /// Returns whether a tunnel without a link has state, which it keeps until the tunnel timeout.
+    pub fn has_lingering_tunnel(&self) -> bool {
+        let mut detached = self.tunnels.values().filter(|owned| owned.link_id.is_none());
+        detached.any(|owned| !owned.tunnel.is_idle())
+    }
+
     /// Sets the time and runs the timers that are due. Call it before each turn's input.
     pub fn handle_time(&mut self, now: Instant) {
         let was_paused = now.saturating_duration_since(self.now) > self.settings.link_timeout;

@@ -82,11 +82,15 @@ impl Instance {
         self.is_active() && self.core.is_gated()
     }
 
-    /// Returns whether it runs, has no connections, and has all memory back in its budget.
+    /// Returns whether it runs, has no connections, and uses memory only for a lingering tunnel.
     pub fn is_drained(&self) -> bool {
         (self.core.is_delivering() || self.core.is_replica() || self.is_gated())
             && self.core.service.is_idle()
-            && self.budget.used() == 0
+            && (!self.is_using_memory() || self.core.has_lingering_tunnel())
+    }
+
+    pub fn is_using_memory(&self) -> bool {
+        self.budget.used() > 0
     }
 
     pub fn run_step(&mut self, environment: &mut Environment) {
