@@ -221,9 +221,8 @@ def test_lost_segments_replace_no_instance(tmp_path: Path) -> None:
     with run_replica_scenario(tmp_path, "default") as scenario:
         route = scenario.wait_for_protection()
         host = route["replicas"][0]["host"]
-        source = f"ip saddr {route['holder']['private_address'].rpartition(':')[0]}"
         for _ in range(5):
-            drop_host_input(scenario.lab, host, f"{source} ip protocol tcp")
+            drop_host_input(scenario.lab, host, "ip protocol tcp")
             time.sleep(0.4)
             drop_host_input(scenario.lab, host, None)
             scenario.load.wait_for_progress()
