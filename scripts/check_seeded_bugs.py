@@ -291,8 +291,8 @@ BUGS = [
     Bug(
         "drop a replica for a lost segment",
         "splice-sdk/src/transfer/monitor.rs",
-        "if !self.detector.delay().is_zero()",
-        "if !IS_ENABLED && !self.detector.delay().is_zero()",
+        "if self.is_probing()",
+        "if !IS_ENABLED && self.is_probing()",
         "P9",
         ("--replicas",),
     ),

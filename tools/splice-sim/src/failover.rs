@@ -280,7 +280,13 @@ impl World {
         }
         let extension_ms = self.instances[&holder_id].get_timeout_extension().as_millis() as u64;
         self.run_until(self.environment.now_ms + STALL_TIMEOUT_MS + 2 * extension_ms);
-        assert!(!self.instances.contains_key(&replica_id), "P9: a hung replica is not dropped");
+        // The awaited acknowledgement may have been in flight.
+        let is_idle = self.instances.get(&holder_id).is_some_and(|it| !it.is_awaiting_replica());
+        assert!(
+            is_idle || !self.instances.contains_key(&replica_id),
+            "P9: a hung replica is not dropped"
+        );
+        self.heal_faults();
         self.environment.count_event("hung replicas");
     }
 

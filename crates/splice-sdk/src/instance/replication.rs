@@ -111,9 +111,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
         // Control has no way to promote a replica for which the gate has never closed.
         let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
         if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
-            // Otherwise the replica has answered meanwhile, and its delay is recorded.
-            if self.replication.replicator.is_some() && self.replication.next_request_time.is_some()
-            {
+            // Either instance's timeout may have expired first.
+            if self.replication.replicator.as_ref().is_some_and(|it| it.monitor.is_probing()) {
                 self.context.peak_delay.record_expiry(self.context.now);
             }
             self.stop_replicator(driver);

@@ -55,6 +55,10 @@ impl ReplicaMonitor {
         self.has_committed && self.path_state == PathState::Verified
     }
 
+    pub(crate) fn is_probing(&self) -> bool {
+        !self.detector.delay().is_zero()
+    }
+
     /// Returns why the replica must be dropped, if it must. It may still recover.
     pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
         if self.detector.is_expired() {
@@ -105,7 +109,7 @@ impl ReplicaMonitor {
         let (now, timeout) = (context.now, context.peak_delay.get_timeout(context.now));
         if let Some(answer_time) = driver.take_probe_answer() {
             self.path_state = PathState::Verified;
-            if !self.detector.delay().is_zero() {
+            if self.is_probing() {
                 context.peak_delay.record_delay(self.detector.delay(), now);
                 if self.is_waiting || context.record_writer.backlog_bytes() > 0 {
                     self.stall_duration += self.get_margin() + self.detector.delay();

@@ -33,7 +33,7 @@ const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Replica {
     store: CheckpointStore,
     answer_time: Instant,
-    /// When the first probe is due. `None` from then until the holder is heard.
+    /// When the first probe is due. `None` from then until the holder answers.
     idle_probe_time: Option<Instant>,
     detector: FailureDetector,
     next_request_time: Option<Instant>,
@@ -92,12 +92,16 @@ impl Replica {
         epoch: Epoch,
         now: Instant,
     ) -> Result {
+        // A holder that receives nothing can still send, so only an answer ends the probing.
+        let is_probing = self.store.sequence.is_some() && self.idle_probe_time.is_none();
         channel.has_progressed = false;
         if channel.socket.is_readable() {
             channel.read_records(buffer, |record| self.store.handle_record(record, epoch, now))?;
         }
         if channel.has_progressed {
-            self.restart_timeout(now);
+            if !is_probing {
+                self.restart_timeout(now);
+            }
             if self.store.answers.backlog_bytes() == 0
                 && now - self.answer_time >= PROGRESS_INTERVAL
             {
