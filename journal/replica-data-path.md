@@ -100,3 +100,19 @@ now detaches tunnels before a failure.
 
 Two of about 7,000 seeds cut off every host for 20 s. Control then promoted a replica that was as silent as the holder, which
 loses the state if only the holder returns. It now waits, and the simulator has that outage as a scenario.
+
+## The holder's CPU time
+
+Chat on 8 vCPUs, three alternating runs (two for the last row), in % of a core. The profile is flat but for wake-ups, which take a third.
+No attempt was kept: `experiments/replica-holder-cpu.patch` has them.
+
+| case | quiet, but noisy | beside twelve busy loops | probe p50 there, ms |
+|---|---|---|---|
+| No replica | 11.8 to 17.2 | 4.5 to 5.6 | 2.8 to 3.2 |
+| A replica | 11.0 to 18.9 | 9.5 to 11.7 | 2.7 to 2.8 |
+| Preallocated buffers | 13.8 to 21.8 | 8.9 to 10.0 | 2.8 to 2.9 |
+| Checkpoints 4 ms apart | 9.1 to 13.9 | 7.4 to 8.9 | 3.7 to 3.8 |
+| A sleep of 2 ms before reading the acknowledgement | 10.5, 11.7 | 8.5, 8.8 | 4.7 |
+
+The game without a replica used 37.5, 37.3 and 18.3%, and 0.2.0 26.1, 27.7 and 20.6%. In the first two pairs its probes' p50 was 0.6 and 1.0 ms
+against 1.6 and 1.8, so the loops were probably paced differently. The third pair was invalid.
