@@ -60,7 +60,14 @@ expanded for each packet, [as packet keys are](quic-fleet-cost.md). Three altern
 | Bulk, Gbit/s | 4.01, 4.16, 4.16 | 4.14, 3.56, 4.62 |
 | Bytes per idle connection | 16,517, 16,573, 16,526 | 15,554, 15,534, 15,542 |
 
-**Wrong guess:** it saves no time. It is kept for 6% of the memory.
+Five more pairs of chat gave 22.2, 18.1, 17.6, 17.5 and 19.8 µs before, and 20.9, 20.3, 17.1, 21.3 and 19.1 after. Over all eight the ratio was 0.94 to 1.22, with a median of 1.01.
+
+**Wrong guess:** that it would save time. It is kept for 6% of the memory.
+
+## Fat LTO
+
+With fat LTO and one codegen unit, the new code took 20.5, 17.1, 17.7 and 17.7 µs in the first four of those rounds. That is 0.92 to 1.01 times the old code, and 0.83 to 1.04 times
+the new, which this noise cannot tell from no gain. The build took 9 minutes on a shared machine, against about 2. The release profile is unchanged.
 
 ## Not built
 
