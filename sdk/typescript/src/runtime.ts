@@ -24,6 +24,9 @@ import { warmUpLibrary } from "./warm-up.js";
 const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
 const BLOCKER_REPORT_INTERVAL_MS = 1000;
 
+/** @internal */
+export const sidecarSockets = new WeakSet<Socket>();
+
 /** Serves until the service has moved away or is stopped. The process should then exit. */
 export async function serve(
   createService: (context: Context) => Awaitable<Service>,
@@ -31,6 +34,7 @@ export async function serve(
   const path = process.env[SOCKET_VARIABLE];
   if (!path) throw new Error(`${SOCKET_VARIABLE} is not set; run this with "splice sidecar --"`);
   const socket = new Socket();
+  sidecarSockets.add(socket);
   const state = new InstanceState(new FrameWriter((bytes) => socket.write(bytes)));
   const context = new Context(state);
   const service = await createService(context);

@@ -1,6 +1,7 @@
 /** What the adapters share: the application's state, HTTP requests and the steps of a move. */
 
 import type { Server } from "node:http";
+import { setImmediate } from "node:timers/promises";
 
 import { waitForBlockers } from "../awaiting.js";
 import type { Context } from "../context.js";
@@ -22,6 +23,8 @@ import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
 import { checkValue, deserializeValue, findProblem, serializeValue } from "./serialization.js";
+import { VariableCheck } from "./variables/variable-check.js";
+import { ignoreCurrentInput } from "./work/feed-sockets.js";
 import { MoveGate } from "./work/move-gate.js";
 import type { Owner } from "./work/owner.js";
 import { PendingWork } from "./work/pending-work.js";
@@ -50,6 +53,10 @@ export interface AdapterOptions {
   parts?: Pick<Parts<never>, "markDirty">;
   /** Timers that move. */
   timers?: Pick<Timers<never>, "clear">;
+  /** The names of variables that may start anew in each process, such as caches and metrics. */
+  localVariables?: string[];
+  /** Feeds that may have a gap or repeats at a move, each as a substring of its refusal's cause. */
+  ignoredFeeds?: string[];
   /** How long a move's pause waits for listeners, responses and acknowledgements. */
   callbackTimeoutMs?: number;
   /** Runs when the process starts, before it holds the service. Create subscriptions here. */
@@ -79,6 +86,8 @@ export abstract class AdapterService<Connections> implements Service {
   #requests: HttpRequests;
   #gate: MoveGate;
   #parts?: Parts;
+  /** Undefined in the test kit, whose instances share their modules. */
+  #variableCheck?: VariableCheck;
   #timers: Timers<Record<string, never>>;
   #callbackTimeoutMs: number;
   #initialKeys: string[];
@@ -114,7 +123,7 @@ export abstract class AdapterService<Connections> implements Service {
     this.#callbackTimeoutMs = callbackTimeoutMs;
     this.#initialKeys = Object.keys(state);
     this.output = new Output(context);
-    this.work = new PendingWork(context.state);
+    this.work = new PendingWork(context.state, options.ignoredFeeds);
     this.#gate = new MoveGate(this.work, callbackTimeoutMs, !context.state.isInTestKit);
     this.#requests = new HttpRequests(this.output, this.work, (type, connection) =>
       this.dispatchRequest(type, connection),
@@ -126,7 +135,10 @@ export abstract class AdapterService<Connections> implements Service {
     // A module's timer must not run on the target's initial state.
     const now = getLoopTime();
     for (const timer of this.work.listTimers()) timer.suspendTimer(timer.getRemainingMs(now));
-    context.state.callExternalHandler = (handler) => this.work.serviceOwner.callFunction(handler);
+    context.state.callExternalHandler = (handler) => {
+      ignoreCurrentInput();
+      return this.work.serviceOwner.callFunction(handler);
+    };
     this.#delayFinish();
     // A client of the server's own port could not move.
     httpServer.on("listening", () => httpServer.close());
@@ -148,6 +160,19 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract getWindow(stream: number): SendWindow | undefined;
   abstract handleClose(stream: number, reason: CloseReason): void;
 
+  /** Records the initial values of the application's variables, once its main module has run. */
+  async observeVariables(): Promise<this> {
+    await setImmediate();
+    const { state, snapshot, localVariables = [] } = this.options;
+    const hooks = [snapshot, ...(this.#parts?.listSnapshotHooks() ?? [])];
+    this.#variableCheck = new VariableCheck(state, hooks, localVariables, () =>
+      [...this.listConnectionParts()].flatMap((key) =>
+        this.listConnectionValues(key).map(([owner]) => owner),
+      ),
+    );
+    return this;
+  }
+
   listParts(): number[] {
     return [...this.listConnectionParts(), ...(this.#parts?.listKeys() ?? [])];
   }
@@ -157,7 +182,10 @@ export abstract class AdapterService<Connections> implements Service {
     try {
       if (isApplicationPart) return this.#parts?.snapshotPart(key);
       // Besides the early failure, this has V8 compile the code of the snapshot ahead of the pause.
-      for (const [, value] of this.listConnectionValues(key)) checkValue(value);
+      for (const [owner, value] of this.listConnectionValues(key)) {
+        checkValue(value);
+        this.#variableCheck?.prepareConnection(owner);
+      }
       return this.snapshotConnectionPart(key);
     } catch (error) {
       if (!(error instanceof MoveRefusedError)) throw error;
@@ -175,7 +203,9 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   findMoveBlocker(): string | undefined {
-    const subscriber = this.context.state.subscriptions.size === 0 && findUndeclaredSubscriber();
+    const subscriber =
+      this.context.state.subscriptions.size === 0 &&
+      findUndeclaredSubscriber(this.work.isIgnoredFeed);
     return this.#gate.findBlocker() ?? (subscriber ? `${subscriber} cannot move` : undefined);
   }
 
@@ -185,6 +215,7 @@ export abstract class AdapterService<Connections> implements Service {
       if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
     }
     this.#checkSubscribers();
+    this.work.classifyPackageTimers();
     this.#requests.suspendRequests();
     this.#findUnmovableValues(this.#uncopiedKeys);
     return this.#gate.drainWork(move);
@@ -202,6 +233,7 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   async snapshot(): Promise<Buffer> {
+    this.work.classifyPackageTimers();
     const timers = snapshotTimers(this.work.listTimers());
     const { state = {}, snapshot } = this.options;
     const hookValue: [unknown] | undefined = snapshot && [await snapshot.call(this.options)];
@@ -209,7 +241,8 @@ export abstract class AdapterService<Connections> implements Service {
       version: SNAPSHOT_VERSION,
       ...this.#omitUnmovableValues({ hookValue }),
       state: this.#omitUnmovableValues(state),
-      omissions: this.#omissions,
+      omissions: [...this.#omissions, ...this.work.listAbandonedFeeds()],
+      variables: this.#variableCheck?.snapshotVariables(),
       deletedKeys: this.#initialKeys.filter((key) => !Object.hasOwn(state, key)),
       restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
@@ -234,7 +267,7 @@ export abstract class AdapterService<Connections> implements Service {
     for (const key of snapshot.deletedKeys ?? []) Reflect.deleteProperty(state, key);
     if (movableTimers) this.#timers.restoreTimers(movableTimers, isForced);
     this.#requests.suspendRequests(snapshot.restartedRequests);
-    const recovery = new Recovery(this.work, snapshot);
+    const recovery = new Recovery(this.work, snapshot, this.#variableCheck);
     const callListeners = await this.restoreConnections(snapshot.connections, recovery);
     for (const record of snapshot.windows ?? []) this.getWindow(record[0])?.restoreWindow(record);
     // A source with the option `snapshot` sends no value only if that could not move.
@@ -250,15 +283,23 @@ export abstract class AdapterService<Connections> implements Service {
     this.#parts?.forgetKeys();
     this.#timers.startInitialTimers();
     for (const timer of this.work.listTimers()) timer.resumeTimer();
-    await this.work.backgroundOwner.callFunction(() =>
-      this.options.handleActivate?.(this.context, instance),
-    );
+    const { handleActivate } = this.options;
+    if (handleActivate) {
+      const activate = () =>
+        this.work.backgroundOwner.callFunction(handleActivate, this.options, [
+          this.context,
+          instance,
+        ]);
+      await (this.#variableCheck?.runInitializer(activate) ?? activate());
+    }
     this.work.observeBackgroundIntervals();
     this.#requests.resumeRequests();
   }
 
   handleAbort(): void {
     this.#gate.endPause();
+    this.#variableCheck?.forgetConnections();
+    this.work.resumeFeeds();
     this.#parts?.forgetKeys();
     this.#uncopiedKeys.clear();
     this.#omissions = [];
@@ -321,10 +362,12 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   #checkSubscribers(): void {
-    const description = findUndeclaredSubscriber();
+    const description = findUndeclaredSubscriber(this.work.isIgnoredFeed);
     if (!description) return;
     this.#unmovableValues.push(
-      this.work.startOperation(this.work.serviceOwner, description, "permanent"),
+      this.work.startOperation(this.work.serviceOwner, description, "permanent", () =>
+        this.#omissions.push(description),
+      ),
     );
   }
 

@@ -30,6 +30,11 @@ export class Parts<Value = unknown> {
   }
 
   /** @internal */
+  listSnapshotHooks(): unknown[] {
+    return [this.hooks.list, this.hooks.snapshot];
+  }
+
+  /** @internal */
   listKeys(): number[] {
     return Array.from(this.hooks.list(), (name) => this.#getKey(name));
   }

@@ -1,4 +1,4 @@
-// The smallest program. Its argument "without-state" makes it wrong, which the test must find.
+// The smallest program. Its argument "local-state" makes it wrong, which the test must find.
 
 import { createServer } from "node:http";
 
@@ -14,6 +14,7 @@ sockets.on("connection", (socket) => {
 
 if (process.env.PORT) server.listen(process.env.PORT, "127.0.0.1");
 else {
-  await serveWebSockets(sockets, process.argv[2] === "without-state" ? {} : { state });
+  const options = { "without-state": {}, "local-state": { localVariables: ["state"] } };
+  await serveWebSockets(sockets, options[process.argv[2]] ?? { state });
   process.exit();
 }

@@ -26,7 +26,7 @@ export function serveSocketIo(io: AnyServer, options: AdapterOptions = {}): Prom
   return serve(async (context) => {
     const service = createSocketIoService(context, io, options) as SocketIoService;
     await service.redisRelay?.waitUntilConnected();
-    return service;
+    return service.observeVariables();
   });
 }
 

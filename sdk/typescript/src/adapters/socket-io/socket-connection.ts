@@ -19,7 +19,7 @@ export function getOwner(socket: InternalSocket): Owner {
 class SocketConnection implements Connection, ListenerSet {
   readonly listenerSet = this;
 
-  constructor(private readonly socket: InternalSocket) {}
+  constructor(readonly socket: InternalSocket) {}
 
   get key(): string {
     return this.socket.id;

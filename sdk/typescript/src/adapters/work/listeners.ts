@@ -57,11 +57,11 @@ export function listStringEvents(emitter: EventEmitter): string[] {
 }
 
 export function describeSetup(owner: Owner): SetupRecord {
-  const { setupListeners: setup, setupTimerKeys } = owner;
+  const { setupListeners: setup, setupTimers } = owner;
   const current = listEntries(owner);
   return {
     ...(setup ? { changes: { setup, current } } : { events: current.map(([event]) => event) }),
-    timerKeys: setupTimerKeys && [...setupTimerKeys],
+    timerKeys: setupTimers && [...setupTimers.keys()],
   };
 }
 
@@ -115,11 +115,19 @@ function listEntries({ connection: { listenerSet } }: Owner): ListenerEntry[] {
     );
 }
 
+export function listApplicationListeners({ connection: { listenerSet } }: Owner): unknown[] {
+  if (!listenerSet) return [];
+  const wrappers = listenerSet.listEvents().flatMap((event) => listenerSet.getListeners(event));
+  return wrappers.map((wrapper) => unwrapListener(listenerSet, wrapper));
+}
+
 function describeListener(set: ListenerSet, event: string, wrapper: Listener): ListenerEntry {
-  const onceListener: Listener | undefined = Reflect.get(wrapper, "listener");
-  const listener = onceListener ?? wrapper;
-  const key = getFunctionKey(set.unwrapListener?.(listener) ?? listener);
-  return [event, key, onceListener !== undefined];
+  return [event, getFunctionKey(unwrapListener(set, wrapper)), "listener" in wrapper];
+}
+
+function unwrapListener(set: ListenerSet, wrapper: Listener): unknown {
+  const listener: Listener = Reflect.get(wrapper, "listener") ?? wrapper;
+  return set.unwrapListener?.(listener) ?? listener;
 }
 
 function subtractEntries(entries: ListenerEntry[], others: ListenerEntry[]): ListenerEntry[] {

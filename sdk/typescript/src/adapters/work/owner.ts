@@ -17,6 +17,8 @@ export interface Connection {
   /** Identifies the connection across moves. */
   readonly key: number | string;
   readonly description: string;
+  /** The object by which the application knows it. */
+  readonly socket?: object;
   readonly listenerSet?: ListenerSet;
   /** Closes it after an error in its listener. */
   terminate(): void;
@@ -33,8 +35,8 @@ export class Owner {
   isRestartable = false;
   /** The operations that end with the connection. */
   connectionOperations?: Set<Operation>;
-  /** The keys of the timers that the setup has started. */
-  setupTimerKeys?: Set<number>;
+  /** By key, the first of the timers that the setup has started. */
+  setupTimers?: Map<number, NodeJS.Timeout>;
   /** The listeners of the setup, once they have changed. */
   setupListeners?: ListenerEntry[];
   /** On a target, what the source's setup had left. Release 0.2.0 sends none. */

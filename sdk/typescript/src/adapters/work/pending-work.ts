@@ -5,6 +5,10 @@ import type { EventEmitter } from "node:events";
 import { isPending } from "../../awaiting.js";
 import { BLOCKING_AGE_MS } from "../../holds.js";
 import type { InstanceState } from "../../state.js";
+import { refersToApplicationFunction } from "../variables/delayed-calls.js";
+import { addValue } from "../variables/module-scopes.js";
+import { listListenerFeeds } from "./feed-listeners.js";
+import { ignoreCurrentInput, listSocketFeeds } from "./feed-sockets.js";
 import { NATIVE_KEY } from "./function-key.js";
 import { listPendingIo } from "./io.js";
 import type { Listener } from "./listeners.js";
@@ -50,7 +54,13 @@ export class PendingWork {
   /** Whether some of the application's promises stay pending, as the loser of a race does. */
   #hasStalePromises = false;
 
-  constructor(private readonly state: InstanceState) {
+  /** By description, the owners of the feeds that the current forced move ends. */
+  #abandonedFeeds = new Map<string, Set<Owner>>();
+
+  constructor(
+    private readonly state: InstanceState,
+    private readonly ignoredFeeds: string[] = [],
+  ) {
     observeResources();
   }
 
@@ -108,6 +118,8 @@ export class PendingWork {
       );
     }
     return () => {
+      // A move has waited for this callback, so the input that has led to it is no feed.
+      if (kind === "callback") ignoreCurrentInput();
       this.#operations.delete(operation);
       owner.connectionOperations?.delete(operation);
     };
@@ -124,21 +136,58 @@ export class PendingWork {
   /** Returns the operations that a move now would lose. */
   listOperations(): Operation[] {
     const abandonmentTime = performance.now() - ABANDONED_CALLBACK_MS;
-    return [...this.#operations, ...listPendingIo(this), ...this.#listQueries()].filter(
-      (operation) => {
-        const { owner, kind, startTime } = operation;
-        // The target's connection listener starts the same loop.
-        const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
-        // A listener of a closed connection may await a message that never comes.
-        const isAbandoned = (kind === "callback" || owner.isClosed) && startTime < abandonmentTime;
-        if (isAbandoned || (isLoop && owner.isClosed)) {
-          this.#operations.delete(operation);
-          owner.connectionOperations?.delete(operation);
-          return false;
-        }
-        return !isLoop && !owner.isRestartable;
-      },
+    return [
+      ...this.#operations,
+      ...listPendingIo(this),
+      ...this.#listQueries(),
+      ...this.#listFeeds(),
+    ].filter((operation) => {
+      const { owner, kind, startTime } = operation;
+      // The target's connection listener starts the same loop.
+      const isLoop = kind === "setup" && owner.hasIterator && owner.inputPromiseId !== undefined;
+      // A listener of a closed connection may await a message that never comes.
+      const isAbandoned = (kind === "callback" || owner.isClosed) && startTime < abandonmentTime;
+      if (isAbandoned || (isLoop && owner.isClosed)) {
+        this.#operations.delete(operation);
+        owner.connectionOperations?.delete(operation);
+        return false;
+      }
+      return !isLoop && !owner.isRestartable;
+    });
+  }
+
+  /** Returns whether a move would wait for work of `owner`, such as a streamed answer. */
+  hasTask(owner: Owner): boolean {
+    if (owner === this.backgroundOwner) return false;
+    const isTask = (it: Operation) => it.owner === owner && it.kind !== "permanent";
+    return [...this.#operations].some(isTask) || listPendingIo(this).some(isTask);
+  }
+
+  isIgnoredFeed = (description: string) => this.ignoredFeeds.some((it) => description.includes(it));
+
+  /** Returns the feeds of the whole service that a forced move has ended. */
+  listAbandonedFeeds(): string[] {
+    return [...this.#abandonedFeeds].flatMap(([description, owners]) =>
+      owners.has(this.serviceOwner) ? [description] : [],
     );
+  }
+
+  resumeFeeds(): void {
+    this.#abandonedFeeds.clear();
+  }
+
+  /** Makes the timers of packages that call the application count as its own. */
+  classifyPackageTimers(): void {
+    const results = new Map<string, boolean>();
+    for (const tracked of this.listTimers()) {
+      const { packageLocation, timer } = tracked;
+      if (!packageLocation || tracked.location) continue;
+      const callsApplication =
+        results.get(packageLocation) ??
+        refersToApplicationFunction([timer._onTimeout, timer._timerArgs]);
+      results.set(packageLocation, callsApplication);
+      if (callsApplication) tracked.location = packageLocation;
+    }
   }
 
   /** Closes the connections of `operations`, and forgets them. */
@@ -181,7 +230,7 @@ export class PendingWork {
       if (!tracked.isRequired || tracked.isRepeating) return false;
       const { key, owner, timer } = tracked;
       // Of many long timers from connection listeners, one is always about to fire.
-      const isOfSetup = key !== NATIVE_KEY && owner?.setupTimerKeys?.has(key);
+      const isOfSetup = key !== NATIVE_KEY && owner?.setupTimers?.has(key);
       return (isOfSetup ? timer._idleTimeout : tracked.getRemainingMs(now)) <= delayMs;
     });
   }
@@ -217,6 +266,24 @@ export class PendingWork {
       kind: "task",
       startTime: 0,
     }));
+  }
+
+  #listFeeds(): Operation[] {
+    // The socket of a `Subscription` is known only once a move has subscribed to its marker.
+    const socketFeeds =
+      this.isCopying || this.state.subscriptions.size === 0 ? listSocketFeeds() : [];
+    return [...listListenerFeeds(), ...socketFeeds].flatMap((feed): Operation[] => {
+      const { description, startTime } = feed;
+      // What a listener has opened may end by itself, as a download does.
+      const isOfListener = feed.owner && feed.owner !== this.backgroundOwner;
+      const owner =
+        feed.owner && isOfListener && !feed.owner.isClosed ? feed.owner : this.serviceOwner;
+      const owners = this.#abandonedFeeds.get(description);
+      if (this.isIgnoredFeed(description) || owners?.has(owner)) return [];
+      const failOperation = () => addValue(this.#abandonedFeeds, description, owner);
+      const kind = isOfListener ? "task" : "permanent";
+      return [{ owner, description, kind, startTime, failOperation }];
+    });
   }
 
   #listQueries(): Operation[] {

@@ -5,6 +5,7 @@ import { readFileSync, realpathSync } from "node:fs";
 
 import { waitForBlockers } from "../../awaiting.js";
 import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
+import type { Difference, VariableCheck, VariablesRecord } from "../variables/variable-check.js";
 import { hashText } from "./function-key.js";
 import { findMissingListener, removeEndedListeners, type SetupRecord } from "./listeners.js";
 import type { Connection, Owner } from "./owner.js";
@@ -18,6 +19,7 @@ export interface RecoveryRecord {
   programKey?: number;
   isForced?: boolean;
   timers?: TimerRecord[];
+  variables?: VariablesRecord;
   /** Why a forced move has omitted values of the application's state. */
   omissions?: string[];
 }
@@ -40,10 +42,12 @@ export class Recovery {
   #failures: [connection: Connection | undefined, cause: string, isTransient?: boolean][] = [];
   #isNewRevision: boolean;
   #isVerified = false;
+  #differences: Difference[] = [];
 
   constructor(
     private readonly work: PendingWork,
     private readonly record: RecoveryRecord,
+    private readonly variableCheck?: VariableCheck,
   ) {
     this.#isNewRevision = record.programKey !== PROGRAM_KEY;
   }
@@ -79,7 +83,8 @@ export class Recovery {
       console.warn(`a move ${connection ? "closes a connection" : "loses work"}: ${cause}`);
       connection?.interrupt();
     }
-    const { omissions = [] } = this.record;
+    const lostVariables = this.#differences.flatMap(([owner, cause]) => (owner ? [] : [cause]));
+    const omissions = [...(this.record.omissions ?? []), ...lostVariables];
     if (omissions.length === 0) return;
     console.warn(`a forced move loses state and closes all connections: ${omissions.join("; ")}`);
     for (const { connection } of this.#owners) connection.interrupt();
@@ -87,15 +92,21 @@ export class Recovery {
 
   /** Returns whether all connection listeners have finished within `timeoutMs`. */
   async #waitForListeners(timeoutMs: number): Promise<boolean> {
+    let differences: Difference[] | undefined;
     const findWork = () => {
       // A handler that a router calls has no promise that the adapter could await.
       const isIncomplete = (owner: Owner) => this.#findMissingListener(owner) !== undefined;
-      const isWaiting =
-        this.#listUnfinishedOwners().length > 0 ||
-        [...this.work.listPromiseOwners()].some(isIncomplete);
-      return isWaiting || undefined;
+      if (this.#listUnfinishedOwners().length > 0) return true;
+      const promiseOwners = this.work.listPromiseOwners();
+      if ([...promiseOwners].some(isIncomplete)) return true;
+      // A promise that a listener has not returned may still set a variable.
+      differences = this.#findDifferences();
+      const canChange = ([owner]: Difference) =>
+        owner ? promiseOwners.has(owner) : promiseOwners.size > 0;
+      return differences.some(canChange) || undefined;
     };
     await waitForBlockers(findWork, timeoutMs);
+    this.#differences = differences ?? this.#findDifferences();
     return this.#listUnfinishedOwners().length === 0;
   }
 
@@ -114,6 +125,13 @@ export class Recovery {
       );
     }
     this.#verifyTimers();
+    for (const [owner, cause] of this.#differences) this.#failures.push([owner?.connection, cause]);
+  }
+
+  #findDifferences(): Difference[] {
+    const { variables } = this.record;
+    if (!variables || !this.variableCheck) return [];
+    return this.variableCheck.findDifferences(variables, this.#owners, this.#isNewRevision);
   }
 
   #verifyTimers(): void {

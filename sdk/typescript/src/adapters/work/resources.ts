@@ -1,8 +1,11 @@
 /** Observes the timers and promises that listeners start and do not return. */
 
 import { createHook, executionAsyncResource } from "node:async_hooks";
-import { fileURLToPath } from "node:url";
 
+import { getFileOrigin } from "../origin.js";
+import { describeCaller, listCallers } from "./callers.js";
+import { observeFeedListeners } from "./feed-listeners.js";
+import { countRequest, observeReads } from "./feed-sockets.js";
 import { getFunctionKey } from "./function-key.js";
 import { finishIo, trackIo } from "./io.js";
 import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
@@ -10,14 +13,11 @@ import { observeWrites, trackWrite } from "./queries.js";
 import { inspectCommand } from "./subscribers.js";
 import { type InternalTimeout, TrackedTimer } from "./timers.js";
 
-const LIBRARY_URL = new URL("../..", import.meta.url).href;
-const LIBRARY_DIRECTORY = fileURLToPath(LIBRARY_URL);
 const TIMER_INTERNALS = /^node:(internal\/)?(async_hooks|timers)/;
 const PROMISE_INTERNALS = /^node:internal\/(async_hooks|promise_hooks|util)$/;
 const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
 /** These packages delay a call of the application's function. */
 const DELAYING_CALLER = /debounce|throttle/i;
-const MAX_FRAME_COUNT = 12;
 const MIN_PURGE_COUNT = 1024;
 
 /** By asynchronous id, oldest first. */
@@ -42,7 +42,12 @@ export function observeResources(): void {
 // A module that imports an adapter starts its own intervals before it calls the adapter.
 if (process.env.SPLICE_SIDECAR_SOCKET) {
   observeResources();
-  observeWrites(inspectCommand);
+  observeWrites((socket, chunk) => {
+    inspectCommand(socket, chunk);
+    countRequest(socket);
+  });
+  observeReads();
+  observeFeedListeners();
 }
 
 /** Returns the timers that have not fired or been cleared. */
@@ -78,7 +83,7 @@ function handleResolution(id: number): void {
 
 /** Returns whether the promise that is being created is that of an iterator's `next`. */
 function isAwaitingInput(): boolean {
-  const [caller] = listCallers(PROMISE_INTERNALS);
+  const [caller] = listCallers(handleResource, PROMISE_INTERNALS);
   return (
     ITERATOR_MODULES.includes(caller?.getFileName() ?? "") &&
     /^(next|createAsyncIterator)$/.test(caller?.getFunctionName() ?? "")
@@ -86,19 +91,16 @@ function isAwaitingInput(): boolean {
 }
 
 function isCalledByApplication(): boolean {
-  return (
-    listCallers(/^node:/)[0]
-      ?.getFileName()
-      ?.includes("/node_modules/") === false
-  );
+  const [caller] = listCallers(handleResource, /^node:/);
+  return getFileOrigin(caller?.getFileName() ?? "") === "application";
 }
 
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
-  const callers = listCallers(TIMER_INTERNALS);
+  const callers = listCallers(handleResource, TIMER_INTERNALS);
   const [caller] = callers;
-  const file = caller?.getFileName() ?? "node:";
-  if (["node:", LIBRARY_URL, LIBRARY_DIRECTORY].some((prefix) => file.startsWith(prefix))) return;
-  const isApplication = !file.includes("/node_modules/");
+  const origin = getFileOrigin(caller?.getFileName() ?? "node:");
+  if (origin === "node" || origin === "library") return;
+  const isApplication = origin === "application";
   if (!owner && !isApplication) return;
   const key = getFunctionKey(timer._onTimeout);
   const previous = timers.get(executionAsyncResource() as InternalTimeout);
@@ -108,31 +110,22 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
     timer._repeat === null &&
     (isRestart ? previous.location !== "" : callers.slice(0, 3).some(isDelayingCaller));
   const isRepeating = timer._repeat !== null || (isRestart && !isDelayedCall);
-  const location =
-    isApplication || isDelayedCall ? `${file.split("/").at(-1)}:${caller?.getLineNumber()}` : "";
-  timers.set(timer, new TrackedTimer(timer, key, location, isRepeating, owner));
+  const location = isApplication || isDelayedCall ? describeCaller(caller) : "";
+  const tracked = new TrackedTimer(timer, key, location, isRepeating, owner);
+  // Housekeeping is mostly started by the package's own events, and has no caller in the application.
+  const isInApplication = (it: NodeJS.CallSite) =>
+    getFileOrigin(it.getFileName() ?? "") === "application";
+  if (!location && (previous?.packageLocation || callers.some(isInApplication))) {
+    tracked.packageLocation = describeCaller(caller);
+  }
+  timers.set(timer, tracked);
   if (timers.size > nextPurgeCount) listPendingTimers();
-  if (!owner || owner.hasInput || owner.setupTimerKeys?.has(key)) return;
-  owner.setupTimerKeys = (owner.setupTimerKeys ?? new Set<number>()).add(key);
+  if (!owner || owner.hasInput || owner.setupTimers?.has(key)) return;
+  owner.setupTimers = (owner.setupTimers ?? new Map()).set(key, timer);
   owner.connection.markDirty?.();
 }
 
 function isDelayingCaller(caller: NodeJS.CallSite): boolean {
   const packagePath = caller.getFileName()?.split("/node_modules/").slice(1).at(-1);
   return DELAYING_CALLER.test(packagePath ? `${packagePath} ${caller.getFunctionName()}` : "");
-}
-
-/** Returns the frames below the hook whose file does not match `internals`. */
-function listCallers(internals: RegExp): NodeJS.CallSite[] {
-  const { prepareStackTrace, stackTraceLimit } = Error;
-  const holder: { stack?: NodeJS.CallSite[] } = {};
-  Error.prepareStackTrace = (_, frames) => frames;
-  Error.stackTraceLimit = MAX_FRAME_COUNT;
-  Error.captureStackTrace(holder, handleResource);
-  const frames = holder.stack;
-  Object.assign(Error, { prepareStackTrace, stackTraceLimit });
-  return (frames ?? []).filter((frame) => {
-    const file = frame.getFileName();
-    return file && !internals.test(file);
-  });
 }

@@ -16,6 +16,7 @@ export interface InternalTimeout extends NodeJS.Timeout, Owned {
   _idleStart: number;
   _idleTimeout: number;
   _repeat: number | null;
+  _timerArgs?: unknown[];
 }
 
 /** `location` is empty unless the target must have the timer. */
@@ -30,6 +31,8 @@ export type TimerRecord = [
 export class TrackedTimer {
   /** The remaining delay of a suspended timer. */
   suspendedDelayMs?: number;
+  /** For a package's timer, its `location` if it turns out to call the application. */
+  packageLocation?: string;
   /** The delay that `#setDelay` has given to the run that starts at `startTime`. */
   #override?: { startTime: number; delayMs: number };
 
@@ -37,7 +40,7 @@ export class TrackedTimer {
     readonly timer: InternalTimeout,
     readonly key: number,
     /** The file and line that has started it, or empty for a package's own timer. */
-    readonly location: string,
+    public location: string,
     /** Whether it is an interval, or was started by its own callback. */
     readonly isRepeating: boolean,
     readonly owner?: Owner,

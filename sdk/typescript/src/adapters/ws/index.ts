@@ -27,7 +27,9 @@ export function serveWebSockets(
   servers: WebSocketServers,
   options: WebSocketOptions = {},
 ): Promise<void> {
-  return serve((context) => createWebSocketService(context, servers, options));
+  return serve((context) =>
+    (createWebSocketService(context, servers, options) as WebSocketService).observeVariables(),
+  );
 }
 
 /** Returns the service that `serveWebSockets` runs, for the test kit. */

@@ -10,6 +10,7 @@ import { checkCloseCode, normalizePayload } from "../../values.js";
 import type { HttpConnection } from "../http-connection.js";
 import type { Output } from "../output.js";
 import { SendWindow } from "../send-window.js";
+import { attributeOutput } from "../work/feed-sockets.js";
 import { getFunctionKey } from "../work/function-key.js";
 import {
   type Listener,
@@ -93,6 +94,7 @@ export class MovableWebSocket extends BaseWebSocket {
   send(data: unknown, options?: SendOptions | Callback, done?: Callback): void {
     const callback = typeof options === "function" ? options : done;
     if (!this.#checkOpen(callback)) return;
+    attributeOutput();
     let payload = convertData(data);
     let { binary = typeof payload !== "string", fin = true } = Object(options) as SendOptions;
     if (!fin || this.#fragments) {
@@ -300,7 +302,7 @@ observeListeners(MovableWebSocket.prototype);
 class WebSocketConnection implements Connection, ListenerSet {
   readonly listenerSet = this;
 
-  constructor(private readonly socket: MovableWebSocket) {}
+  constructor(readonly socket: MovableWebSocket) {}
 
   get key(): number {
     return this.socket._connection.stream;

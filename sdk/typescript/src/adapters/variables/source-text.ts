@@ -1,0 +1,34 @@
+/** Finds the names of variables in source text. Each result may have names that are none. */
+
+import type { Script } from "./inspector.js";
+
+const NAME = String.raw`(?<![\p{ID_Continue}$]|[^.]\.)[\p{ID_Start}$_][\p{ID_Continue}$]*`;
+const NAMES = new RegExp(NAME, "gu");
+const PROPERTY_KEYS = /[{,]\s*[\w$]+\s*:/g;
+const ASSIGNMENT_OPERATOR = String.raw`(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--`;
+const ASSIGNMENTS = new RegExp(
+  [
+    String.raw`\b(?:let|var)\b[^;=]*`,
+    String.raw`(?<!\bconst )${NAME}(?=\s*(?:${ASSIGNMENT_OPERATOR}))`,
+    String.raw`(?:\+\+|--)${NAME}(?![.[\p{ID_Continue}$])`,
+    // Destructuring without a declaration.
+    String.raw`(?:^|[;{(>])[ \t]*[[{][^;=\n]*[\]}](?=\s*=[^=>])`,
+  ].join("|"),
+  "gmu",
+);
+
+const assignedNames = new WeakMap<Script, Set<string>>();
+
+export function listUsedNames(source: string): string[] {
+  return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
+}
+
+/** Returns the names of the variables that may get another value after their initialization. */
+export function getAssignedNames(script: Script): Set<string> {
+  let names = assignedNames.get(script);
+  if (!names) {
+    names = new Set(script.source.match(ASSIGNMENTS)?.flatMap(listUsedNames));
+    assignedNames.set(script, names);
+  }
+  return names;
+}
