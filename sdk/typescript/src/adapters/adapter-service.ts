@@ -185,6 +185,8 @@ export abstract class AdapterService<Connections> implements Service {
       for (const [owner, value] of this.listConnectionValues(key)) {
         checkValue(value);
         this.#variableCheck?.prepareConnection(owner);
+        const variable = this.#variableCheck?.findUnreadableVariable(owner);
+        if (variable) throw new MoveRefusedError(`${variable} cannot move`);
       }
       return this.snapshotConnectionPart(key);
     } catch (error) {
@@ -199,7 +201,11 @@ export abstract class AdapterService<Connections> implements Service {
   restorePart(key: number, part: Buffer | undefined): unknown {
     if (key < FIRST_APPLICATION_KEY) return this.restoreConnectionPart(key, part);
     if (!this.#parts) throw new MoveRefusedError("the target lacks the option parts");
-    return this.#parts.restorePart(key, part);
+    // A package's timer needs an owner to be matched with that of the source.
+    return this.work.backgroundOwner.callFunction(this.#parts.restorePart, this.#parts, [
+      key,
+      part,
+    ]);
   }
 
   findMoveBlocker(): string | undefined {
@@ -385,10 +391,11 @@ export abstract class AdapterService<Connections> implements Service {
   #findUnmovableValues(keys: Iterable<number>): void {
     for (const [owner, value] of [...keys].flatMap((key) => this.listConnectionValues(key))) {
       const problem = findProblem(value);
-      if (!problem) continue;
-      this.#unmovableValues.push(
-        this.work.startOperation(owner, `a property (${problem})`, "permanent"),
-      );
+      const description = problem
+        ? `a property (${problem})`
+        : this.#variableCheck?.findUnreadableVariable(owner);
+      if (!description) continue;
+      this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
     }
   }
 }

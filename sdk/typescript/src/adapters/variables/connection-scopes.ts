@@ -4,6 +4,7 @@ import { listApplicationListeners } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
 import { type Closure, readClosures, type Scope } from "./inspector.js";
 import {
+  type ApplicationClass,
   addValue,
   isMutableScope,
   listInnerScopes,
@@ -20,12 +21,15 @@ export class ConnectionScopes {
   readonly variables: Variables = new Map();
   /** Whether `variables` can become outdated. */
   isMutable = false;
+  /** The classes of the objects that its functions have captured as `this`. */
+  readonly receiverClasses: ApplicationClass[] = [];
   #functions: unknown[] = [];
   #readCount = 0;
 
   constructor(
     readonly owner: Owner,
     private readonly modules: ModuleScopes,
+    private readonly localNames: string[],
   ) {
     for (const listener of listApplicationListeners(owner)) this.#addFunction(listener);
     for (const timer of owner.setupTimers?.values() ?? []) this.#addFunction(timer._onTimeout);
@@ -50,9 +54,13 @@ export class ConnectionScopes {
 
   #addClosure(closure: Closure): void {
     const { script, scopes } = closure;
+    const { socket } = this.owner.connection;
     if (script.origin === "application") {
+      const receiverClass = this.modules.findReceiverClass(this.#functions[this.#readCount - 1]);
+      if (receiverClass) this.receiverClasses.push(receiverClass);
       for (const scope of this.modules.listNewScopes(closure)) {
-        this.isMutable ||= isMutableScope(scope, script, this.owner.connection.socket);
+        for (const name of this.localNames) delete scope.object[name];
+        this.isMutable ||= isMutableScope(scope, script, socket);
         this.#addScope(scope);
       }
     } else if (script.origin === "package") {

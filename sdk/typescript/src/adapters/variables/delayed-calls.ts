@@ -1,5 +1,6 @@
 /** Tells a package's timer that calls the application from one for the package's own housekeeping. */
 
+import { Socket } from "node:net";
 import { Stream } from "node:stream";
 import { types } from "node:util";
 
@@ -10,8 +11,11 @@ import { isObject, listFields } from "./value-kinds.js";
 const MAX_DEPTH = 5;
 const MAX_VALUE_COUNT = 200;
 
-/** Follows the variables that `root` uses, and their fields, except for an emitter's listeners. */
-export function refersToApplicationFunction(roots: unknown[]): boolean {
+/**
+ * Returns which of the two is nearer to `roots`. It follows the variables that a function uses, and
+ * their fields, except for an emitter's listeners.
+ */
+export function findReferent(roots: unknown[]): "application" | "socket" | undefined {
   const visited = new Set<unknown>();
   let level = roots;
   for (let depth = 0; depth < MAX_DEPTH; depth++) {
@@ -20,7 +24,8 @@ export function refersToApplicationFunction(roots: unknown[]): boolean {
     );
     const functions = level.filter((it) => typeof it === "function");
     const closures = readClosures(functions);
-    if (closures.some(({ script }) => script.origin === "application")) return true;
+    if (closures.some(({ script }) => script.origin === "application")) return "application";
+    if (level.some((it) => it instanceof Socket)) return "socket";
     const variables = closures.flatMap(({ script, scopes }, index) => {
       if (scopes[0]?.description === "Bound") return Object.values(scopes[0].object);
       const source = getSource(functions[index]);
@@ -37,5 +42,4 @@ export function refersToApplicationFunction(roots: unknown[]): boolean {
       .flatMap(([name, value]) => (name === "_events" ? [] : [value]));
     level = [...variables, ...fields].filter((it) => isObject(it) || typeof it === "function");
   }
-  return false;
 }

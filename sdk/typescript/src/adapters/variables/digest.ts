@@ -5,6 +5,7 @@ import { types } from "node:util";
 import { crc32 } from "node:zlib";
 
 import { OWNER, type Owned } from "../work/owner.js";
+import { getSource } from "./inspector.js";
 import { getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
 /** Below this length, a loop is faster than the call of `crc32`. */
@@ -85,7 +86,8 @@ function isTransientEntry(value: unknown): boolean {
 function describeLeaf(value: unknown): string | undefined {
   if (typeof value === "string") return `"${value}`;
   if (typeof value === "function") {
-    return types.isProxy(value) || Object.keys(value).length === 0 ? "function" : undefined;
+    const hasStaticFields = !types.isProxy(value) && Object.keys(value).length > 0;
+    return hasStaticFields && getSource(value).startsWith("class") ? undefined : "function";
   }
   if (!isObject(value)) return String(value);
   const kind = getValueKind(value);

@@ -1,12 +1,13 @@
 /** Reads closures and private fields through V8's inspector, in this thread and without a port. */
 
 import { type Runtime, Session } from "node:inspector";
+import { pathToFileURL } from "node:url";
 
 import { getFileOrigin, type Origin } from "../origin.js";
 
 export interface Script {
   origin: Origin;
-  fileName: string;
+  url: string;
   /** Empty unless the origin is the application. */
   source: string;
 }
@@ -30,7 +31,7 @@ interface Properties extends Runtime.GetPropertiesReturnType {
   privateProperties?: Runtime.PropertyDescriptor[];
 }
 
-const NATIVE_SCRIPT: Script = { origin: "node", fileName: "", source: "" };
+const NATIVE_SCRIPT: Script = { origin: "node", url: "", source: "" };
 const OBJECT_GROUP = "splice";
 const EXCHANGE_NAME = "splice.inspectorExchange";
 
@@ -40,7 +41,7 @@ const exchange: { values: unknown[] } = { values: [] };
 const scripts = new Map<string, Script>();
 let session: Session | undefined;
 
-/** Takes about 50 µs for each function. A bound function stands for its target and arguments. */
+/** Takes about 50 µs for each function or generator. A bound function has one scope, "Bound". */
 export function readClosures(functions: unknown[]): Closure[] {
   if (functions.length === 0) return [];
   return inspectObjects(functions, (results, getValues) => {
@@ -48,7 +49,9 @@ export function readClosures(functions: unknown[]): Closure[] {
       internalProperties?.find((it) => it.name === name)?.value;
     const scopeLists = getValues(results.map((it) => getInternal(it, "[[Scopes]]")));
     return results.map((result, index) => {
-      const location = getInternal(result, "[[FunctionLocation]]")?.value;
+      const location = (
+        getInternal(result, "[[FunctionLocation]]") ?? getInternal(result, "[[GeneratorLocation]]")
+      )?.value;
       if (!location) {
         const names = ["[[TargetFunction]]", "[[BoundThis]]", "[[BoundArgs]]"];
         const [target, self, values] = getValues(names.map((it) => getInternal(result, it)));
@@ -71,18 +74,28 @@ export function readPrivateFields(object: object): [name: string, value: unknown
   });
 }
 
-/** Collects the garbage and scans the heap, so call it only before the service has clients. */
-export function listApplicationFunctions(): Map<object, Closure> {
-  loadScripts();
-  const source = Array.from(scripts.values(), (script) => script.source).join("");
-  const candidates = inspectObjects([], (_, getValues) => {
+/** Collects the garbage and scans the heap, which takes tens of milliseconds. */
+export function findInstances(prototype: object): object[] {
+  return inspectObjects([prototype], (_, getValues, [prototypeObjectId]) => {
     const { objects } = postMessage<Runtime.QueryObjectsReturnType>("Runtime.queryObjects", {
-      prototypeObjectId: evaluateToId("Function.prototype"),
+      prototypeObjectId,
       objectGroup: OBJECT_GROUP,
     });
-    const [functions] = getValues([objects]) as [object[]];
-    return functions.filter((it) => typeof it === "function" && source.includes(getSource(it)));
+    return getValues([objects])[0] as object[];
   });
+}
+
+export function findScript(file: string): Script | undefined {
+  const fileUrl = file.startsWith("/") ? pathToFileURL(file).href : file;
+  return [...scripts.values()].find(({ url }) => url === fileUrl || url === file);
+}
+
+export function selectApplicationFunctions(objects: object[]): Map<object, Closure> {
+  loadScripts();
+  const source = Array.from(scripts.values(), (script) => script.source).join("");
+  const candidates = objects.filter(
+    (it) => typeof it === "function" && source.includes(getSource(it)),
+  );
   const entries = readClosures(candidates).map((it, index) => [candidates[index], it] as const);
   return new Map(entries.filter(([, { script }]) => script.origin === "application"));
 }
@@ -96,6 +109,7 @@ function inspectObjects<Result>(
   convert: (
     results: Properties[],
     getValues: (remoteObjects: (Runtime.RemoteObject | undefined)[]) => unknown[],
+    ids: (string | undefined)[],
   ) => Result,
 ): Result {
   // Several copies of this library may share the process.
@@ -107,17 +121,17 @@ function inspectObjects<Result>(
   exchange.values = values;
   const objectId = evaluateToId(`globalThis[Symbol.for("${EXCHANGE_NAME}")].values`);
   try {
-    const results = getProperties(objectId)
-      .result.slice(0, objects.length)
-      .map(({ value }) => getProperties(value?.objectId));
-    return convert(results, (remoteObjects) => {
+    const { result } = getProperties(objectId);
+    const ids = result.slice(0, objects.length).map(({ value }) => value?.objectId);
+    const getValues = (remoteObjects: (Runtime.RemoteObject | undefined)[]) => {
       postMessage("Runtime.callFunctionOn", {
         objectId,
         functionDeclaration: "function (...values) { this[0] = values; }",
         arguments: remoteObjects.map((it) => it ?? {}),
       });
       return values[0] as unknown[];
-    });
+    };
+    return convert(ids.map(getProperties), getValues, ids);
   } finally {
     exchange.values = [];
     postMessage("Runtime.releaseObjectGroup", { objectGroup: OBJECT_GROUP });
@@ -144,7 +158,7 @@ function loadScripts(): void {
         origin === "application"
           ? postMessage<{ scriptSource: string }>("Debugger.getScriptSource", { scriptId })
           : {};
-      scripts.set(scriptId, { origin, source, fileName: url.split("/").at(-1) ?? "" });
+      scripts.set(scriptId, { origin, source, url });
     }
   } finally {
     postMessage("Debugger.disable");

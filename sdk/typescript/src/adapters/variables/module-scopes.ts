@@ -1,17 +1,32 @@
 /** The application's scopes that exist at its start: those of modules, `main` and factories. */
 
+import { basename } from "node:path";
+import { types } from "node:util";
+
 import {
   type Closure,
+  findInstances,
   getSource,
-  listApplicationFunctions,
   readClosures,
   type Scope,
   type Script,
+  selectApplicationFunctions,
 } from "./inspector.js";
-import { getAssignedNames, listUsedNames } from "./source-text.js";
+import {
+  capturesThis,
+  getAssignedNames,
+  listAssignedFields,
+  listUsedNames,
+} from "./source-text.js";
+import { getField, isProcessResource } from "./value-kinds.js";
 
 /** By name, the distinct values of all variables with that name. */
 export type Variables = Map<string, Set<unknown>>;
+
+export interface ApplicationClass {
+  name: string;
+  prototype: object;
+}
 
 /** The instances of one scope of the source text. */
 interface ScopeGroup {
@@ -25,17 +40,29 @@ interface ScopeGroup {
 export class ModuleScopes {
   /** By the name of a variable. */
   readonly fileNames = new Map<string, Set<string>>();
-  #functions = new WeakSet<object>();
+  /** Of any origin. */
+  #initialFunctions: WeakSet<object>;
+  #applicationFunctions = new WeakSet<object>();
   #locations = new Set<string>();
   /** By `getScopeKey`. */
   #groups = new Map<string, ScopeGroup>();
 
+  /** With their source text, shortest first. */
+  #classes: [ApplicationClass, string][];
+  /** The objects that functions have captured as `this`, which the inspector omits from scopes. */
+  #receivers: Variables = new Map();
+  /** Each as "variable.field". An application may keep its state on a server's object. */
+  #assignedFields: Set<string>;
+
   constructor() {
+    const objects = findInstances(Object.prototype).filter((it) => !types.isProxy(it));
+    this.#initialFunctions = new WeakSet(objects.filter((it) => typeof it === "function"));
+    const functions = selectApplicationFunctions(objects);
     // The inspector gives no identity of a scope. Each instance has its own copy of a function.
     const candidates = new Map<string, ScopeGroup>();
-    for (const [callback, closure] of listApplicationFunctions()) {
+    for (const [callback, closure] of functions) {
       const { script, location } = closure;
-      this.#functions.add(callback);
+      this.#applicationFunctions.add(callback);
       this.#locations.add(location);
       closure.scopes.forEach((scope, index) => {
         const candidateKey = `${location} ${index}`;
@@ -46,13 +73,41 @@ export class ModuleScopes {
         if (group.functions.push(callback) <= (this.#groups.get(key)?.functions.length ?? 0))
           return;
         this.#groups.set(key, group);
-        for (const name in scope.object) addValue(this.fileNames, name, script.fileName);
+        for (const name in scope.object) addValue(this.fileNames, name, basename(script.url));
       });
+    }
+    const scripts = new Set(Array.from(functions.values(), ({ script }) => script));
+    this.#assignedFields = new Set([...scripts].flatMap((it) => listAssignedFields(it.source)));
+    this.#classes = [...functions.keys()]
+      .map((it): [ApplicationClass, string] => [it as ApplicationClass, getSource(it)])
+      .filter(([it, source]) => it.prototype && source.includes("this."))
+      .sort((first, second) => first[1].length - second[1].length);
+    const prototypes = new Set(
+      [...functions.keys()].map((it) => this.findReceiverClass(it)?.prototype),
+    );
+    for (const object of objects) {
+      const prototype = Object.getPrototypeOf(object);
+      if (!prototypes.has(prototype) || Object.hasOwn(object, "constructor")) continue;
+      addValue(this.#receivers, getReceiverName(prototype.constructor), object);
     }
   }
 
+  /** Returns the class of the `this` that `callback` has captured, unless `readVariables` covers it. */
+  findReceiverClass(callback: unknown): ApplicationClass | undefined {
+    const source = getSource(callback);
+    if (!capturesThis(source)) return;
+    const [receiverClass] = this.#classes.find((it) => it[1].includes(source)) ?? [];
+    return receiverClass && !this.#receivers.has(getReceiverName(receiverClass))
+      ? receiverClass
+      : undefined;
+  }
+
+  findClass(receiverName: string): ApplicationClass | undefined {
+    return this.#classes.find(([it]) => getReceiverName(it) === receiverName)?.[0];
+  }
+
   hasFunction(callback: object): boolean {
-    return this.#functions.has(callback);
+    return this.#initialFunctions.has(callback);
   }
 
   /** Returns the scopes of a later function that did not exist at the start. */
@@ -72,22 +127,42 @@ export class ModuleScopes {
         for (const name in object) addValue(variables, name, object[name]);
       }
     }
-    return variables;
+    for (const path of this.#assignedFields) {
+      const [name, field] = path.split(".");
+      if (name === "globalThis" || name === "global")
+        addValue(variables, path, getField(globalThis, field));
+      for (const value of variables.get(name) ?? []) {
+        if (typeof value !== "function" && !isProcessResource(value)) continue;
+        addValue(variables, path, getField(value as object, field));
+      }
+    }
+    // Both processes must reach a shared object through the same variable.
+    const sortByName = (entries: Variables) =>
+      [...entries].sort(([first], [second]) => (first < second ? -1 : 1));
+    return new Map([...sortByName(variables), ...sortByName(this.#receivers)]);
   }
 
   /** Returns the names that `functions` use, directly or through the module's other functions. */
   findUsedNames(functions: unknown[]): Set<string> {
     const variables = this.readVariables();
     const listNames = (value: unknown) =>
-      typeof value === "function" && this.hasFunction(value) ? listUsedNames(getSource(value)) : [];
+      typeof value === "function" && this.#applicationFunctions.has(value)
+        ? listUsedNames(getSource(value))
+        : [];
     const names = new Set(functions.flatMap(listNames));
     for (const name of names) {
       for (const usedName of [...(variables.get(name) ?? [])].flatMap(listNames)) {
         names.add(usedName);
       }
     }
-    return names;
+    return functions.some((it) => listNames(it).includes("this"))
+      ? new Set([...names, ...this.#receivers.keys()])
+      : names;
   }
+}
+
+export function getReceiverName({ name }: ApplicationClass): string {
+  return `new ${name}`;
 }
 
 /** Returns the scopes of the call that has created a function. */

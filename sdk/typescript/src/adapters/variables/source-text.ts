@@ -17,10 +17,32 @@ const ASSIGNMENTS = new RegExp(
   "gmu",
 );
 
+const FIELD_ASSIGNMENTS = new RegExp(
+  String.raw`${NAME}\.[\w$]+(?=[.\w$]*\s*(?:${ASSIGNMENT_OPERATOR}))`,
+  "gu",
+);
+const STATEFUL_DECLARATIONS =
+  /(?<=\b(?:let|var) )[\w$]+(?=\s*[=;,])|(?<=\bconst )[\w$]+(?= ?= ?(?:\[\]|\{|new (?:Map|Set)\(\)))/g;
+const ARROW_FUNCTION = /^(async\s*)?(\(|[\w$]+\s*=>)/;
+
 const assignedNames = new WeakMap<Script, Set<string>>();
 
 export function listUsedNames(source: string): string[] {
   return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
+}
+
+/** Returns the fields that `source` assigns to, each as "variable.field". */
+export function listAssignedFields(source: string): string[] {
+  return source.match(FIELD_ASSIGNMENTS) ?? [];
+}
+
+/** Returns the variables that `source` declares as reassignable, or as a new container. */
+export function listStatefulDeclarations(source: string): string[] {
+  return source.match(STATEFUL_DECLARATIONS) ?? [];
+}
+
+export function capturesThis(functionSource: string): boolean {
+  return ARROW_FUNCTION.test(functionSource) && /\bthis\./.test(functionSource);
 }
 
 /** Returns the names of the variables that may get another value after their initialization. */

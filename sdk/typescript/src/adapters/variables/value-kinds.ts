@@ -28,6 +28,8 @@ const classes = new WeakMap<object, ClassInfo>([
   ...DATA_CLASSES.map(({ prototype }): [object, ClassInfo] => [prototype, { kind: "data" }]),
   [Promise.prototype, { kind: "pending" }],
 ]);
+/** A lazy getter replaces itself by its result, which is no change of state. */
+const getterKeys = new WeakMap<object, Set<string>>();
 const packageData = new WeakSet<object>();
 
 export function getValueKind(value: object): ValueKind {
@@ -44,9 +46,26 @@ export function getValueKind(value: object): ValueKind {
 
 /** Returns the enumerable and private fields of `object`, without calling a getter. */
 export function listFields(object: object): [name: string, value: unknown][] {
-  const fields = Object.keys(object).map((key): [string, unknown] => [key, getField(object, key)]);
-  const hasPrivateFields = typeof object === "object" && getClassInfo(object).hasPrivateFields;
-  return hasPrivateFields ? [...fields, ...readPrivateFields(object)] : fields;
+  if (types.isGeneratorObject(object)) {
+    return Object.entries(readClosures([object])[0].scopes[0]?.object ?? {});
+  }
+  const fields: [string, unknown][] = [];
+  const skippedKeys = getterKeys.get(object);
+  for (const key of Object.keys(object)) {
+    const descriptor = Object.getOwnPropertyDescriptor(object, key);
+    if (descriptor?.get)
+      getterKeys.set(object, (getterKeys.get(object) ?? new Set<string>()).add(key));
+    else if (!skippedKeys?.has(key)) fields.push([key, descriptor?.value]);
+  }
+  if (typeof object === "function") return fields;
+  const { kind, hasPrivateFields } = getClassInfo(object);
+  const privateFields = hasPrivateFields ? readPrivateFields(object) : [];
+  if (kind !== "package") return hasPrivateFields ? [...fields, ...privateFields] : fields;
+  // A package binds methods at their first use, and has private counters of its own.
+  return [
+    ...fields.filter(([, value]) => typeof value !== "function"),
+    ...privateFields.filter(([, value]) => isObject(value)),
+  ];
 }
 
 export function isObject(value: unknown): value is object {
@@ -58,7 +77,7 @@ export function isProcessResource(value: unknown): boolean {
   return kind === "handle" || kind === "pending";
 }
 
-function getField(object: object, key: PropertyKey): unknown {
+export function getField(object: object, key: PropertyKey): unknown {
   return Object.getOwnPropertyDescriptor(object, key)?.value;
 }
 
@@ -68,7 +87,7 @@ function getClassInfo(value: object): ClassInfo {
   if (!prototype) return { kind: types.isModuleNamespaceObject(value) ? "opaque" : "data" };
   let info = classes.get(prototype);
   if (!info) {
-    info = classifyPrototype(prototype);
+    info = types.isGeneratorObject(value) ? { kind: "data" } : classifyPrototype(prototype);
     classes.set(prototype, info);
   }
   return info;

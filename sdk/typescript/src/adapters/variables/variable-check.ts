@@ -6,7 +6,14 @@
 import type { Owner } from "../work/owner.js";
 import { ConnectionScopes } from "./connection-scopes.js";
 import { Digester } from "./digest.js";
-import { ModuleScopes, type Variables } from "./module-scopes.js";
+import { findInstances } from "./inspector.js";
+import { listLoopVariables } from "./loop-variables.js";
+import {
+  type ApplicationClass,
+  getReceiverName,
+  ModuleScopes,
+  type Variables,
+} from "./module-scopes.js";
 import { getValueKind, isObject, listFields } from "./value-kinds.js";
 
 type ConnectionVariable = [name: string, digest: number, valueCount: number];
@@ -14,6 +21,8 @@ type ConnectionVariable = [name: string, digest: number, valueCount: number];
 export interface VariablesRecord {
   /** Only those that have changed since the start. The others may differ between processes. */
   modules: [name: string, digest: number][];
+  /** Each covers all instances of a class. */
+  receivers: [name: string, digest: number][];
   connections: [key: number | string, ConnectionVariable[]][];
 }
 
@@ -27,6 +36,7 @@ export class VariableCheck {
   #initialDigests: Map<string, number>;
   /** On a source, the connections with variables, as they were read ahead of the pause. */
   #connections = new Map<Owner, ConnectionScopes>();
+  #receiverClasses = new Set<ApplicationClass>();
 
   constructor(
     private readonly state: object | undefined,
@@ -49,13 +59,25 @@ export class VariableCheck {
   }
 
   prepareConnection(owner: Owner): void {
-    const scopes = new ConnectionScopes(owner, this.#modules);
+    const scopes = this.#createScopes(owner);
     ConnectionScopes.readAll([scopes]);
+    for (const receiverClass of scopes.receiverClasses) this.#receiverClasses.add(receiverClass);
     if (scopes.isMutable || scopes.variables.size > 0) this.#connections.set(owner, scopes);
     else this.#connections.delete(owner);
   }
 
+  /** Describes a variable of `owner` that cannot be compared. Call it after `prepareConnection`. */
+  findUnreadableVariable(owner: Owner): string | undefined {
+    if (!owner.hasIterator || !owner.loopSite) return;
+    const variables = this.#connections.get(owner)?.variables;
+    const name = listLoopVariables(owner.loopSite).find(
+      (name) => !variables?.has(name) && !this.localNames.includes(name),
+    );
+    return name && `the variable "${name}" of a loop`;
+  }
+
   forgetConnections(): void {
+    this.#receiverClasses.clear();
     this.#connections.clear();
   }
 
@@ -63,7 +85,7 @@ export class VariableCheck {
     const { digests, digester, skippedValues } = this.#digestModules();
     const connections = [...this.#connections.values()]
       .filter(({ owner }) => !owner.isClosed)
-      .map((it) => (it.isMutable ? new ConnectionScopes(it.owner, this.#modules) : it));
+      .map((it) => (it.isMutable ? this.#createScopes(it.owner) : it));
     ConnectionScopes.readAll(connections);
     let skippedObjects: Set<unknown> | undefined;
     const isSkipped = (value: unknown) => {
@@ -74,6 +96,7 @@ export class VariableCheck {
     const record: VariablesRecord = {
       modules: [...digests].filter(([name, digest]) => digest !== this.#initialDigests.get(name)),
       connections: [],
+      receivers: [],
     };
     for (const { owner, variables } of connections) {
       const entries: ConnectionVariable[] = [];
@@ -83,12 +106,18 @@ export class VariableCheck {
       }
       if (entries.length > 0) record.connections.push([owner.connection.key, entries]);
     }
+    for (const receiverClass of this.#receiverClasses) {
+      const instances = findInstances(receiverClass.prototype);
+      const name = getReceiverName(receiverClass);
+      if (this.localNames.includes(name) || instances.some(isSkipped)) continue;
+      record.receivers.push([name, digester.computeDigest(name, instances)]);
+    }
     return record;
   }
 
   /** A new revision may drop variables. */
   findDifferences(record: VariablesRecord, owners: Owner[], isNewRevision: boolean): Difference[] {
-    if (record.modules.length === 0 && record.connections.length === 0) return [];
+    if (Object.values(record).every(({ length }) => length === 0)) return [];
     const { digests, digester } = this.#digestModules();
     const differences: Difference[] = [];
     const addDifference = (name: string, scope: string, owner?: Owner) => {
@@ -98,7 +127,10 @@ export class VariableCheck {
     };
     for (const [name, digest] of record.modules) {
       if ((digests.get(name) ?? digest) === digest) continue;
-      addDifference(name, [...(this.#modules.fileNames.get(name) ?? [])].slice(0, 3).join(" or "));
+      addDifference(
+        name,
+        [...(this.#modules.fileNames.get(name) ?? ["the service"])].slice(0, 3).join(" or "),
+      );
     }
     for (const [{ owner, variables }, entries] of this.#readConnections(record, owners)) {
       for (const [name, digest] of entries) {
@@ -106,6 +138,12 @@ export class VariableCheck {
         if (digester.computeDigest(name, variables.get(name) ?? []) === digest) continue;
         addDifference(name, owner.connection.description, owner);
       }
+    }
+    for (const [name, digest] of record.receivers) {
+      const prototype = this.#modules.findClass(name)?.prototype;
+      if (!prototype || this.localNames.includes(name)) continue;
+      if (digester.computeDigest(name, findInstances(prototype)) !== digest)
+        addDifference(name, "the service");
     }
     return differences;
   }
@@ -116,12 +154,16 @@ export class VariableCheck {
     const ownersByKey = new Map(owners.map((owner) => [owner.connection.key, owner]));
     for (const [key, entries] of connections) {
       const owner = ownersByKey.get(key);
-      if (owner) expected.set(new ConnectionScopes(owner, this.#modules), entries);
+      if (owner) expected.set(this.#createScopes(owner), entries);
     }
     const hasAll = (variables: Variables, entries: ConnectionVariable[] = []) =>
       entries.every(([name, , valueCount]) => (variables.get(name)?.size ?? 0) >= valueCount);
     ConnectionScopes.readAll([...expected.keys()], (it) => hasAll(it.variables, expected.get(it)));
     return expected;
+  }
+
+  #createScopes(owner: Owner): ConnectionScopes {
+    return new ConnectionScopes(owner, this.#modules, this.localNames);
   }
 
   #digestModules() {
@@ -137,9 +179,7 @@ export class VariableCheck {
       return sockets;
     });
     const digests = new Map<string, number>();
-    for (const name of [...variables.keys()].sort()) {
-      digests.set(name, digester.computeDigest(name, variables.get(name) ?? []));
-    }
+    for (const [name, values] of variables) digests.set(name, digester.computeDigest(name, values));
     return { digests, digester, skippedValues: skippedValues.filter((it) => it !== this.state) };
   }
 }

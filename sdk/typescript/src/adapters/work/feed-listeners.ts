@@ -5,10 +5,9 @@ import { IncomingMessage } from "node:http";
 import { Server, Socket } from "node:net";
 import { Stream } from "node:stream";
 
-import { getFileOrigin } from "../origin.js";
 import { getSource } from "../variables/inspector.js";
 import { getValueKind } from "../variables/value-kinds.js";
-import { describeCaller, listCallers } from "./callers.js";
+import { describeCaller, isInApplication, listCallers } from "./callers.js";
 import { getCurrentOwner, OWNER, type Owner } from "./owner.js";
 
 export interface Feed {
@@ -36,6 +35,8 @@ const START_EVENTS = ["connect", "open"];
 /** A listener that only logs, or that passes its messages to a `Subscription`. */
 const HARMLESS_LISTENER =
   /\.pushMessage\(|^[^{;]*[>{]\s*(console|log|logger)\.\w+\([^;\n]*[;\s}]*$/;
+/** These add a listener for their caller, as `pipe` and `onmessage` do. */
+const WRAPPER_FILES = /^node:|\/ws\/lib\/(event-target|websocket|stream)\.js$/;
 const MIN_PURGE_COUNT = 1024;
 
 const feedListeners = new Set<FeedListener>();
@@ -49,9 +50,8 @@ export function observeFeedListeners(): void {
     EventEmitter.prototype[name] = function addListener(this: EventEmitter, event, listener) {
       const result = original.call(this, event, listener);
       if (OWNER in this || typeof event !== "string" || !canBeFeed(this, event)) return result;
-      const [caller] = listCallers(addListener, /^node:/);
-      const isApplication = getFileOrigin(caller?.getFileName() ?? "") === "application";
-      if (isApplication && !HARMLESS_LISTENER.test(getSource(listener))) {
+      const [caller] = listCallers(addListener, WRAPPER_FILES);
+      if (isInApplication(caller) && !HARMLESS_LISTENER.test(getSource(listener))) {
         trackListener(this, event, listener, describeCaller(caller));
       }
       return result;

@@ -43,6 +43,8 @@ export class Owner {
   sourceSetup?: SetupRecord;
   /** Whether a `for await` loop may read the connection. */
   hasIterator = false;
+  /** Where the application has that loop. */
+  loopSite?: NodeJS.CallSite;
   /** The promise by which that loop awaits a message: undefined before its first, and 0 between two. */
   inputPromiseId?: number;
   endLoopIteration?: () => void;

@@ -5,7 +5,7 @@ import type { EventEmitter } from "node:events";
 import { isPending } from "../../awaiting.js";
 import { BLOCKING_AGE_MS } from "../../holds.js";
 import type { InstanceState } from "../../state.js";
-import { refersToApplicationFunction } from "../variables/delayed-calls.js";
+import { findReferent } from "../variables/delayed-calls.js";
 import { addValue } from "../variables/module-scopes.js";
 import { listListenerFeeds } from "./feed-listeners.js";
 import { ignoreCurrentInput, listSocketFeeds } from "./feed-sockets.js";
@@ -176,17 +176,18 @@ export class PendingWork {
     this.#abandonedFeeds.clear();
   }
 
-  /** Makes the timers of packages that call the application count as its own. */
+  /** Counts a package's timer as the application's, unless it looks after a socket or a cache. */
   classifyPackageTimers(): void {
-    const results = new Map<string, boolean>();
+    const referents = new Map<string, ReturnType<typeof findReferent>>();
     for (const tracked of this.listTimers()) {
       const { packageLocation, timer } = tracked;
       if (!packageLocation || tracked.location) continue;
-      const callsApplication =
-        results.get(packageLocation) ??
-        refersToApplicationFunction([timer._onTimeout, timer._timerArgs]);
-      results.set(packageLocation, callsApplication);
-      if (callsApplication) tracked.location = packageLocation;
+      if (!referents.has(packageLocation)) {
+        referents.set(packageLocation, findReferent([timer._onTimeout, timer._timerArgs]));
+      }
+      const referent = referents.get(packageLocation);
+      if (referent ? referent === "application" : timer.hasRef())
+        tracked.location = packageLocation;
     }
   }
 

@@ -3,7 +3,7 @@
 import { createHook, executionAsyncResource } from "node:async_hooks";
 
 import { getFileOrigin } from "../origin.js";
-import { describeCaller, listCallers } from "./callers.js";
+import { describeCaller, isInApplication, listCallers } from "./callers.js";
 import { observeFeedListeners } from "./feed-listeners.js";
 import { countRequest, observeReads } from "./feed-sockets.js";
 import { getFunctionKey } from "./function-key.js";
@@ -18,6 +18,7 @@ const PROMISE_INTERNALS = /^node:internal\/(async_hooks|promise_hooks|util)$/;
 const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
 /** These packages delay a call of the application's function. */
 const DELAYING_CALLER = /debounce|throttle/i;
+const MAX_PACKAGE_FRAME_COUNT = 32;
 const MIN_PURGE_COUNT = 1024;
 
 /** By asynchronous id, oldest first. */
@@ -65,7 +66,7 @@ function handleResource(id: number, type: string, _: number, resource: Owned): v
   if (owner === owner.work.backgroundOwner) return;
   if (type !== "PROMISE") return void trackIo(id, type, resource, owner, isCalledByApplication);
   pendingPromises.set(id, { owner, startTime: performance.now() });
-  if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput()) {
+  if (owner.hasIterator && !owner.inputPromiseId && isAwaitingInput(owner)) {
     owner.inputPromiseId = id;
     owner.endLoopIteration?.();
   }
@@ -82,17 +83,17 @@ function handleResolution(id: number): void {
 }
 
 /** Returns whether the promise that is being created is that of an iterator's `next`. */
-function isAwaitingInput(): boolean {
-  const [caller] = listCallers(handleResource, PROMISE_INTERNALS);
-  return (
-    ITERATOR_MODULES.includes(caller?.getFileName() ?? "") &&
-    /^(next|createAsyncIterator)$/.test(caller?.getFunctionName() ?? "")
-  );
+function isAwaitingInput(owner: Owner): boolean {
+  const callers = listCallers(handleResource, PROMISE_INTERNALS);
+  const isNext =
+    ITERATOR_MODULES.includes(callers[0]?.getFileName() ?? "") &&
+    /^(next|createAsyncIterator)$/.test(callers[0].getFunctionName() ?? "");
+  if (isNext) owner.loopSite ??= callers.find(isInApplication);
+  return isNext;
 }
 
 function isCalledByApplication(): boolean {
-  const [caller] = listCallers(handleResource, /^node:/);
-  return getFileOrigin(caller?.getFileName() ?? "") === "application";
+  return isInApplication(listCallers(handleResource, /^node:/)[0]);
 }
 
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
@@ -113,9 +114,11 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   const location = isApplication || isDelayedCall ? describeCaller(caller) : "";
   const tracked = new TrackedTimer(timer, key, location, isRepeating, owner);
   // Housekeeping is mostly started by the package's own events, and has no caller in the application.
-  const isInApplication = (it: NodeJS.CallSite) =>
-    getFileOrigin(it.getFileName() ?? "") === "application";
-  if (!location && (previous?.packageLocation || callers.some(isInApplication))) {
+  const hasApplicationCaller = () =>
+    listCallers(handleResource, TIMER_INTERNALS, MAX_PACKAGE_FRAME_COUNT).some(
+      (it) => !it.isAsync() && isInApplication(it),
+    );
+  if (!location && (previous?.packageLocation || hasApplicationCaller())) {
     tracked.packageLocation = describeCaller(caller);
   }
   timers.set(timer, tracked);
