@@ -21,7 +21,7 @@ login: `once("message")` replaced by `on("message")` leaves one listener. The sa
 fired on the source, and gives a re-created timer its remaining delay. That uses private fields of Node's
 `Timeout`, and has run only on Node 20.
 
-Variables in closures remain invisible. That is why `graphql-ws` is refused by its subprotocol, and why the
+Variables in closures were invisible until [they were compared](node-variables.md). That is why `graphql-ws` is refused by its subprotocol, and why the
 test kit's second instance matters.
 
 ## Finding work that no listener returns

@@ -30,6 +30,8 @@ export class InstanceState {
   requestHandlers = new Map<number, RequestHandler>();
   /** An adapter replaces it, to observe the work that a subscription's handler starts. */
   callExternalHandler = (handler: () => unknown) => handler();
+  /** An adapter replaces it, to prepare a target for the pause while the source still serves. */
+  handlePartsRestored = () => {};
   #waiters: (() => void)[] = [];
   #deferredChunks: Buffer[] = [];
   #deferredBytes = 0;

@@ -28,6 +28,7 @@ export class Target {
   }
 
   confirmParts(): undefined {
+    this.state.handlePartsRestored();
     this.#sendAnswer(Reply.Synced);
   }
 

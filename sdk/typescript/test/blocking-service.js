@@ -1,5 +1,6 @@
 // A ws or Socket.IO server whose clients can block a move, or finish the service.
 
+import { spawn } from "node:child_process";
 import { createServer } from "node:http";
 
 import { Server } from "socket.io";
@@ -25,7 +26,11 @@ let inactiveTickCount = 0;
   }, 1);
 })();
 
+let lostCount = 0;
+
 function handleCommand(command, send) {
+  if (command === "module") lostCount = lostCount + 1;
+  if (command === "feed") spawn("cat").stdout.on("data", send);
   if (command === "ticks") return send(`${inactiveTickCount} ticks before the activation`);
   if (command === "block") return new Promise(() => send("blocking"));
   if (command === "store") state.url = new URL("ws://unmovable");
@@ -37,7 +42,11 @@ function handleCommand(command, send) {
 
 if (process.argv[2] === "ws") {
   const sockets = new WebSocketServer({ server }).on("connection", (socket) => {
-    socket.on("message", (data) => handleCommand(`${data}`, (text) => socket.send(text)));
+    const lines = [];
+    socket.on("message", (data) => {
+      if (`${data}` === "closure") lines.push(`${data}`);
+      return handleCommand(`${data}`, (text) => socket.send(text));
+    });
   });
   await serveWebSockets(sockets, options);
 } else {

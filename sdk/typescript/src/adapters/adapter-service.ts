@@ -31,10 +31,13 @@ import { PendingWork } from "./work/pending-work.js";
 import { PROGRAM_KEY, Recovery, type RecoveryRecord } from "./work/recovery.js";
 import { findUndeclaredSubscriber } from "./work/subscribers.js";
 import { getLoopTime, snapshotTimers } from "./work/timers.js";
+import { promoteYoungObjects } from "./young-generation.js";
 
 /** Version 1, of release 0.2.0, lacks the optional fields of `Snapshot`. */
 const SNAPSHOT_VERSION = 2;
 const DEFAULT_CALLBACK_TIMEOUT_MS = 500;
+/** The objects of fewer parts take a collection less than a millisecond. */
+const MIN_PROMOTED_PART_COUNT = 200;
 const FINISH_TIMEOUT_MS = 5000;
 /** The frameworks have no limit. This one keeps a client from taking the whole memory budget. */
 export const BACKLOG_LIMIT_BYTES = 64 << 20;
@@ -92,6 +95,8 @@ export abstract class AdapterService<Connections> implements Service {
   #callbackTimeoutMs: number;
   #initialKeys: string[];
   #isForced = false;
+  /** On a target, the parts since the last `promoteYoungObjects`. */
+  #youngPartCount = 0;
   /** The parts that had a value that cannot move. */
   #uncopiedKeys = new Set<number>();
   /** Why a forced move omits each value of the application's state that it does. */
@@ -138,6 +143,11 @@ export abstract class AdapterService<Connections> implements Service {
     context.state.callExternalHandler = (handler) => {
       ignoreCurrentInput();
       return this.work.serviceOwner.callFunction(handler);
+    };
+    context.state.handlePartsRestored = () => {
+      if (this.#youngPartCount < MIN_PROMOTED_PART_COUNT) return;
+      this.#youngPartCount = 0;
+      promoteYoungObjects();
     };
     this.#delayFinish();
     // A client of the server's own port could not move.
@@ -199,6 +209,7 @@ export abstract class AdapterService<Connections> implements Service {
   }
 
   restorePart(key: number, part: Buffer | undefined): unknown {
+    this.#youngPartCount++;
     if (key < FIRST_APPLICATION_KEY) return this.restoreConnectionPart(key, part);
     if (!this.#parts) throw new MoveRefusedError("the target lacks the option parts");
     // A package's timer needs an owner to be matched with that of the source.

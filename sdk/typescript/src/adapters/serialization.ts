@@ -134,7 +134,9 @@ function countShallowValues(value: unknown, maxDepth: number, checked: Set<objec
         : [...(value as Iterable<unknown>)];
   let totalCount = 1;
   for (let index = 0; index < children.length; index++) {
-    const count = countShallowValues(children[index], maxDepth - 1, checked);
+    const child = children[index];
+    const isPrimitive = typeof child === "string" || typeof child === "number";
+    const count = isPrimitive ? 1 : countShallowValues(child, maxDepth - 1, checked);
     if (count === 0) return 0;
     totalCount += count;
   }

@@ -280,7 +280,8 @@ export class PendingWork {
       const owner =
         feed.owner && isOfListener && !feed.owner.isClosed ? feed.owner : this.serviceOwner;
       const owners = this.#abandonedFeeds.get(description);
-      if (this.isIgnoredFeed(description) || owners?.has(owner)) return [];
+      const isAbandoned = owners?.has(owner) || (feed.owner && owners?.has(feed.owner));
+      if (isAbandoned || this.isIgnoredFeed(description)) return [];
       const failOperation = () => addValue(this.#abandonedFeeds, description, owner);
       const kind = isOfListener ? "task" : "permanent";
       return [{ owner, description, kind, startTime, failOperation }];

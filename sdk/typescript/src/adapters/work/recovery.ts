@@ -28,13 +28,22 @@ export interface RecoveryRecord {
 const RESTORE_TIMEOUT_MS = 400;
 const RECOVERY_TIMEOUT_MS = 5000;
 
-const rehearsalEmitter = new EventEmitter().on("connection", () => {});
+const REHEARSAL_COUNT = 4;
+const REHEARSAL_EVENT = "message";
+const rehearsalEmitter = new EventEmitter().on("connection", (socket: EventEmitter) => {
+  const listener = () => {};
+  socket.on(REHEARSAL_EVENT, listener);
+  // The socket's own method would record a change of the setup.
+  EventEmitter.prototype.removeListener.call(socket, REHEARSAL_EVENT, listener);
+});
 
-/** Also runs the code of a connection's recovery once, so that V8 compiles it ahead of the pause. */
+/** Also runs the code of a connection's recovery, so that V8 optimizes it ahead of the pause. */
 export function prepareRecovery(owner: Owner, setup?: SetupRecord): void {
   owner.sourceSetup = setup;
-  owner.work.emitEvent(rehearsalEmitter, "connection", [owner], owner, "setup");
-  findMissingListener(owner, false);
+  for (let index = 0; index < REHEARSAL_COUNT; index++) {
+    owner.work.emitEvent(rehearsalEmitter, "connection", [owner.connection.socket], owner, "setup");
+    findMissingListener(owner, false);
+  }
 }
 
 export class Recovery {
@@ -115,9 +124,11 @@ export class Recovery {
     for (const { connection } of this.#listUnfinishedOwners()) {
       this.addFailure(connection, "has a connection listener that has not finished");
     }
-    for (const owner of this.#owners) {
-      removeEndedListeners(owner);
-      const event = this.#findMissingListener(owner);
+    // An index is faster than an iterator in code that runs for the first time.
+    for (let index = 0; index < this.#owners.length; index++) {
+      const owner = this.#owners[index];
+      if (owner.sourceSetup?.changes) removeEndedListeners(owner);
+      const event = findMissingListener(owner, this.#isNewRevision);
       if (event === undefined) continue;
       this.addFailure(
         owner.connection,

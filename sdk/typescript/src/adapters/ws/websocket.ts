@@ -11,7 +11,6 @@ import type { HttpConnection } from "../http-connection.js";
 import type { Output } from "../output.js";
 import { SendWindow } from "../send-window.js";
 import { attributeOutput } from "../work/feed-sockets.js";
-import { getFunctionKey } from "../work/function-key.js";
 import {
   type Listener,
   type ListenerSet,
@@ -31,7 +30,8 @@ const UNMOVABLE_PROTOCOLS = ["graphql-transport-ws", "graphql-ws"];
 
 const requireFromWs = createRequire(createRequire(import.meta.url).resolve("ws"));
 const { kForOnEventAttribute, kListener } = requireFromWs("./lib/constants.js");
-const ITERATOR_LISTENER_KEY = getIteratorListenerKey();
+const ITERATOR_LISTENER = getIteratorListener();
+const ITERATOR_LISTENER_TEXT = `${ITERATOR_LISTENER}`;
 
 /** The fields behind the getters of `WebSocket`, which its type declarations omit. */
 const BaseWebSocket = WebSocket as unknown as new (
@@ -348,17 +348,18 @@ class WebSocketConnection implements Connection, ListenerSet {
   }
 }
 
-function getIteratorListenerKey(): number {
+function getIteratorListener(): Listener {
   const emitter = new EventEmitter();
   on(emitter, "message");
-  return getFunctionKey(emitter.listeners("message")[0]);
+  return emitter.listeners("message")[0] as Listener;
 }
 
 /** Recognizes the listeners of `events.on` and of `createWebSocketStream`. */
 function isIteratorListener(listener: Listener): boolean {
   if (typeof listener !== "function") return false;
-  if (listener.name === "message") return `${listener}`.includes("duplex.push");
-  return getFunctionKey(listener) === ITERATOR_LISTENER_KEY;
+  const { name } = listener;
+  if (name === "message") return `${listener}`.includes("duplex.push");
+  return name === ITERATOR_LISTENER.name && `${listener}` === ITERATOR_LISTENER_TEXT;
 }
 
 function convertData(data: unknown): string | Uint8Array {
