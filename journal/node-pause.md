@@ -22,3 +22,17 @@ Each figure is the median of five moves in one run of `scripts/measure_adapters.
 
 The application's listeners cannot run ahead of the pause, because they would see old state. The sockets' properties
 cannot be copied ahead either, because nothing reports their changes.
+
+## Result
+
+Three alternating runs on the same machine:
+
+| figure | 0.2.0 | 0.3.0 | now |
+|---|---|---|---|
+| `ws`, median pause of five moves, ms | 17, 16, 18 | 24, 24, 29 | 24, 23, 25 |
+| Socket.IO, the same | 25, 22, 19 | 40, 38, 48 | 33, 34, 36 |
+| `ws`, message rate over the stock server's, rooms of 1 | | | 1.13, 1.11, 1.17 |
+| Socket.IO, the same | | | 1.10, 1.48, 1.21 |
+
+The gain for `ws` is within the noise. Socket.IO misses the target, and neither is back at 0.2.0. These servers have no
+[captured variables](node-variables.md), which cost far more.

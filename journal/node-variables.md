@@ -18,7 +18,7 @@ reset together, and a `BLPOP` loop because no job fell in the move.
 One heap scan at the start finds the scopes of all modules, in about 110 ms. A module variable counts only if it has changed since,
 so a process's id or configuration may differ. A closure takes 60 to 110 µs to read in a batch, and 230 µs alone. The source reads ahead of
 the pause, and again in it only if the scope has a reassigned name. The target reads only connections that have variables. Sampling would
-bound that cost, but miss one client's difference. So about 10,000 such connections need a longer freeze timeout or `localVariables`.
+bound that cost, but miss one client's difference. One captured constant on each of 2,000 connections gave a pause of 415 ms (one run of five moves). So about 5,000 need a longer freeze timeout or `localVariables`.
 
 A trial of 32 small servers, on `pg`, `postgres`, NATS, tRPC, Express and others, corrected the first version:
 

@@ -31,7 +31,9 @@ def project(tmp_path_factory: pytest.TempPathFactory) -> Project:
 def install_server_without_state(project: Project) -> list[str]:
     node, script = project.install_program("typescript/examples/adapters/ws-chat.ts")
     broken_script = project.directory / "broken.js"
-    broken_script.write_text(Path(script).read_text().replace("{ state }", "{}"))
+    broken_script.write_text(
+        Path(script).read_text().replace("{ state }", "{ localVariables: ['state'] }")
+    )
     return [node, str(broken_script)]
 
 
