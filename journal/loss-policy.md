@@ -96,3 +96,24 @@ returns, and one that was not yet marked silent needs 6.5 s. Counting the unobse
 That run also quarantined three healthy hosts, which the replay did not. Reading the code found a way, and a test of the map
 confirmed it. A start on a silent host was blamed on that host, and its return cleared the blame only for instances that it still
 listed. An agent that reported the exit first was quarantined. A silent host now gets no blame in the first place.
+
+## Timers that outlast an election
+
+A takeover should need 7 s, plus the time without a quorum or a gateway. The restarts above cost up to 3 s more for an election,
+and again for a gateway's restart.
+
+| option | result |
+|---|---|
+| Count the time without a quorum | Not built. If the network returns with the quorum, a holder is fenced before its links do. |
+| Store each timer in the map, and pause it | Not built. It has the same fault for a timer that had nearly expired. |
+| Each gateway times a holder's silence, but only while another holder answers and none returns | Chosen. See `silence_timers.rs`. |
+
+The leader's own timer is unchanged. The gateways' timers replace it if half of them show both timeouts, every other has dialled for 1 s,
+there is no outage, and no node has just returned. A new gateway process is no return. A host that fell silent together with the quorum
+still gets 3 s under the new leader, and one that the old leader had marked silent gets 0.5 s.
+
+In the map's tests, with the quorum lost 0 to 5.9 s after the death, the service has a new holder within 7 s of quorum. After a gateway's restart
+it takes at most 2 s. 10,000 seeds of the simulator pass its unchanged P7 oracle. We did not repeat the run with real processes.
+
+The old delays remain if the dead host had a gateway's only holders with clients, during a gateway's upgrade, and with a gateway of release 0.2.0.
+They also remain for a service that had clients on fewer than half of the gateways, unless its host was marked silent before the election.

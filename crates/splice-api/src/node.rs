@@ -124,6 +124,8 @@ pub struct GatewayHeartbeat {
     pub is_delayed: bool,
     /// The services that have clients or `is_holder_suspected`, and whose holder does not answer.
     pub silent_services: Vec<ServiceId>,
+    /// How long the holders of those have been silent while another answered, and none returned.
+    pub holder_silences_ms: std::collections::BTreeMap<splice_proto::id::InstanceId, u64>,
     /// Always set. A leader of release 0.2.0 withholds URLs with a path or a wildcard name without it.
     pub supports_extended_urls: bool,
     /// The version of the refusals that each instance of a `RouteFence` has acknowledged to it.

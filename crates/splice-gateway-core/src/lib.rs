@@ -16,6 +16,7 @@ mod key;
 pub mod relay;
 mod service;
 mod service_table;
+mod silence_timers;
 #[cfg(test)]
 mod test_support;
 mod traffic;

@@ -7,17 +7,19 @@ use std::{
 };
 
 use ipnet::IpNet;
+use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splice_api::{
     GatewayGroup, GatewayInventory, GatewayService, GatewayView, InventoryService, ListenUrl,
     WatchEvent,
 };
-use splice_proto::id::{Incarnation, MapVersion, ServiceId};
+use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
 
 use crate::{
     directory::{Directory, Entries},
     fences::Fences,
     service::{Balancer, Service},
+    silence_timers::SilenceTimers,
 };
 
 /// How much later than the ping interval a holder may answer and still count as reachable.
@@ -37,6 +39,7 @@ pub struct ServiceTable {
     /// The services that are among `suspects` only because the map is stale.
     witness_ids: Vec<ServiceId>,
     url_changes: Vec<UrlChange>,
+    silence_timers: Mutex<SilenceTimers>,
     pub fences: Fences,
 }
 
@@ -73,6 +76,7 @@ impl ServiceTable {
             suspects,
             witness_ids,
             url_changes,
+            silence_timers: Mutex::default(),
             fences,
         }
     }
@@ -195,11 +199,28 @@ impl ServiceTable {
 
     /// Returns the services that the gateway dials, and whose holder does not answer.
     pub fn list_silent_services(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
-        self.iter_services()
-            .filter(|service| service.has_connections() || self.suspects.contains(&service.id))
+        self.iter_dialled_services()
             .filter(|service| !is_answering(service, ping_interval, now))
             .map(|service| service.id)
             .collect()
+    }
+
+    /// Returns `GatewayHeartbeat::holder_silences_ms`. Call it for each heartbeat.
+    pub fn measure_holder_silences(
+        &self,
+        ping_interval: Duration,
+        now: Instant,
+    ) -> BTreeMap<InstanceId, u64> {
+        let samples = self.iter_dialled_services().filter_map(|service| {
+            let holder = service.get_initial_route()?.holder?;
+            Some((holder.instance_id, is_answering(service, ping_interval, now)))
+        });
+        self.silence_timers.lock().record_samples(samples, now)
+    }
+
+    fn iter_dialled_services(&self) -> impl Iterator<Item = &Service> {
+        self.iter_services()
+            .filter(|service| service.has_connections() || self.suspects.contains(&service.id))
     }
 
     fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {

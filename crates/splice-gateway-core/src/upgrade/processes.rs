@@ -96,6 +96,8 @@ impl ProcessTable {
         let mut silent = BTreeSet::from_iter(mem::take(&mut heartbeat.silent_services));
         let mut reachable = BTreeSet::from_iter(mem::take(&mut heartbeat.reachable_suspects));
         for process in self.processes.values() {
+            // An old process may have heard a holder that the newest cannot reach.
+            heartbeat.holder_silences_ms.clear();
             let latest = process.heartbeat.as_ref();
             heartbeat.supports_replicas &= latest.is_some_and(|(_, it)| it.supports_replicas);
             heartbeat.release = heartbeat.release.min(latest.and_then(|(_, it)| it.release));

@@ -348,6 +348,8 @@ impl Session {
             pressure_percent: compute_pressure_percent(&settings.budget),
             listen_errors: self.listeners.borrow().list_errors(),
             silent_services: services.list_silent_services(settings.ping_interval, Instant::now()),
+            holder_silences_ms: services
+                .measure_holder_silences(settings.ping_interval, Instant::now()),
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
             supports_extended_urls: true,

@@ -6,6 +6,9 @@
 //! 2. The timeout is longer if many nodes fell silent together, and restarts when nodes return.
 //! 3. Every gateway can confirm the fence, and a replacement can start.
 //!
+//! An election or a gateway's restart also restarts the timeout. The gateways' own timers then show
+//! whether the network was stable meanwhile, and if so, they replace it.
+//!
 //! While only the third is missing, the service shows what it waits for, and its holder may return.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -16,7 +19,7 @@ use splice_proto::id::{Epoch, ServiceId};
 use super::{
     Observation,
     replacement::ReplacementCapacity,
-    silence::{Node, SilenceTracker},
+    silence::{Node, Silence, SilenceTracker},
     status::describe_gateways,
 };
 use crate::{
@@ -28,6 +31,8 @@ use crate::{
 
 /// An instance's heartbeat shows that it runs for this time.
 const HEARTBEAT_VALIDITY_MS: u64 = 2 * HEARTBEAT_INTERVAL.as_millis() as u64;
+/// A gateway that has dialled a holder for this time would have had an answer.
+const MIN_DIAL_TIME_MS: u64 = 1_000;
 
 #[derive(Default)]
 pub(super) struct LossDetector {
@@ -42,6 +47,8 @@ pub(super) struct LossDetector {
 struct LossTimer {
     created_at_ms: u64,
     started_at_ms: u64,
+    /// When the return of a node last restarted the timer.
+    node_returned_at_ms: Option<u64>,
     is_outage: bool,
 }
 
@@ -76,7 +83,10 @@ impl LossDetector {
                 }
                 false => observation.config.holder_timeout_ms,
             };
-            if reported_at_ms.saturating_sub(timer.started_at_ms) < timeout_ms {
+            if reported_at_ms.saturating_sub(timer.started_at_ms) < timeout_ms
+                && !silence
+                    .is_some_and(|it| has_timed_out_at_gateways(observation, service, timer, it))
+            {
                 continue;
             }
             self.timed_out.insert(service.id());
@@ -99,6 +109,7 @@ impl LossDetector {
         let mut timer = timer.copied().unwrap_or_else(|| LossTimer {
             created_at_ms: now_ms,
             started_at_ms: now_ms,
+            node_returned_at_ms: self.silences.node_returned_at_ms,
             is_outage: (self.silences.outage_ended_at_ms)
                 .is_some_and(|at_ms| now_ms.saturating_sub(at_ms) < config.outage_timeout_ms),
         });
@@ -107,6 +118,9 @@ impl LossDetector {
             if was_timed_out || delay_ms <= config.node_timeout_ms {
                 timer.started_at_ms = now_ms;
                 timer.is_outage |= silence.is_outage;
+                if !silence.is_restart {
+                    timer.node_returned_at_ms = Some(now_ms);
+                }
             }
         }
         timer
@@ -187,6 +201,52 @@ fn get_report_time_ms(observation: Observation, service: &ServiceRecord) -> Opti
     let witness_times_ms = times_ms.iter().copied().flatten();
     let has_majority = 2 * witness_times_ms.clone().count() >= times_ms.len();
     witness_times_ms.min().filter(|_| has_majority)
+}
+
+/// Returns whether half of the group's running gateways have measured the holder's silence for both
+/// timeouts, and every other has tried to reach it too.
+fn has_timed_out_at_gateways(
+    observation: Observation,
+    service: &ServiceRecord,
+    timer: LossTimer,
+    silence: Silence,
+) -> bool {
+    let Observation { map, config, .. } = observation;
+    // The agent needs time to find a new leader, and more if the network returned with the quorum.
+    let observation_time_ms = match silence.precedes_election {
+        true => HEARTBEAT_INTERVAL.as_millis() as u64,
+        false => config.holder_timeout_ms,
+    };
+    let Some(suspect) = get_suspect(service) else { return false };
+    let heard_at_ms = observation.heartbeats.instances.get(&suspect.id()).map(|it| it.at_ms);
+    let agent_heard_at_ms = observation.heartbeats.agents.get(&suspect.host).map(|it| it.at_ms);
+    let total_timeout_ms = config.node_timeout_ms.saturating_add(config.holder_timeout_ms);
+    let is_recent = |time_ms: Option<u64>, max_age_ms| {
+        time_ms.is_some_and(|time_ms| observation.is_recent(time_ms, max_age_ms))
+    };
+    if timer.is_outage
+        || !observation.has_elapsed(0, observation_time_ms)
+        || is_recent(
+            heard_at_ms.max(timer.node_returned_at_ms),
+            config.holder_timeout_ms + HEARTBEAT_VALIDITY_MS,
+        )
+        || is_recent(agent_heard_at_ms, total_timeout_ms)
+    {
+        return false;
+    }
+    let get_silence_ms = |gateway| {
+        let heartbeat = observation.get_gateway_load(gateway).filter(|it| !it.is_delayed)?;
+        let reported_at_ms = observation.get_gateway_contact(gateway).map(|it| it.heard_at_ms);
+        let silence_ms = *heartbeat.holder_silences_ms.get(&suspect.id())?;
+        (is_recent(reported_at_ms, HEARTBEAT_VALIDITY_MS) && silence_ms >= MIN_DIAL_TIME_MS)
+            .then_some(silence_ms)
+    };
+    let gateways = map.cluster.get_group(service.spec.group_name()).iter_registered();
+    let silences_ms: Option<Vec<_>> =
+        gateways.filter(|gateway| !gateway.is_stopped).map(get_silence_ms).collect();
+    silences_ms.is_some_and(|silences_ms| {
+        2 * silences_ms.iter().filter(|&&it| it >= total_timeout_ms).count() >= silences_ms.len()
+    })
 }
 
 /// Describes why a takeover would not restore service now.

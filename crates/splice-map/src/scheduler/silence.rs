@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use splice_proto::id::InstanceId;
+use splice_proto::id::{Incarnation, InstanceId};
 
 use super::Observation;
 use crate::state::HostRecord;
@@ -22,6 +22,12 @@ pub(super) struct Silence {
     pub is_outage: bool,
     /// An earlier leader already found the host silent, and replaced its holders.
     is_inherited: bool,
+    /// An earlier leader found the host silent, so the loss of that leader had another cause.
+    pub precedes_election: bool,
+    /// Of a gateway.
+    incarnation: Option<Incarnation>,
+    /// It ended because a new gateway process registered, which says nothing about the network.
+    pub is_restart: bool,
 }
 
 #[derive(Default)]
@@ -29,6 +35,8 @@ pub(super) struct SilenceTracker {
     silent_nodes: BTreeMap<Node, Silence>,
     /// The silences that ended between the last two updates.
     pub ended: Vec<Silence>,
+    /// When a node last returned, other than by a restart.
+    pub node_returned_at_ms: Option<u64>,
     /// When a node last returned from an outage.
     pub outage_ended_at_ms: Option<u64>,
 }
@@ -41,7 +49,15 @@ impl SilenceTracker {
         for (node, is_inherited) in iter_silent_nodes(observation) {
             let silence = previous.remove(&node).unwrap_or_else(|| {
                 has_new_silence = true;
-                Silence { since_ms: now_ms, is_outage: false, is_inherited }
+                let hosts = &observation.map.cluster.hosts;
+                Silence {
+                    since_ms: now_ms,
+                    is_outage: false,
+                    is_inherited,
+                    precedes_election: matches!(&node, Node::Host(name) if hosts[name].is_silent),
+                    incarnation: get_incarnation(observation, &node),
+                    is_restart: false,
+                }
             });
             self.silent_nodes.insert(node, silence);
         }
@@ -51,7 +67,13 @@ impl SilenceTracker {
             }
         }
         previous.retain(|node, _| is_listed(observation, node));
+        for (node, silence) in &mut previous {
+            silence.is_restart = silence.incarnation != get_incarnation(observation, node);
+        }
         self.ended = previous.into_values().collect();
+        if self.ended.iter().any(|silence| !silence.is_restart) {
+            self.node_returned_at_ms = Some(now_ms);
+        }
         if self.ended.iter().any(|silence| silence.is_outage) {
             self.outage_ended_at_ms = Some(now_ms);
         }
@@ -143,6 +165,11 @@ fn iter_silent_nodes(observation: Observation) -> impl Iterator<Item = (Node, bo
         .filter(move |holder| observation.is_instance_silent_for(holder, config.node_timeout_ms))
         .map(|holder| (Node::Instance(holder.id()), false));
     hosts.chain(gateways).chain(holders)
+}
+
+fn get_incarnation(observation: Observation, node: &Node) -> Option<Incarnation> {
+    let Node::Gateway(name) = node else { return None };
+    Some(observation.map.cluster.get_gateway(name).ok()?.1.peer.incarnation)
 }
 
 /// Tells a node that has returned from one that was removed or replaced.

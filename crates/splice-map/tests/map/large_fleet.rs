@@ -37,6 +37,75 @@ fn hosts_that_died_while_control_had_no_quorum_are_no_outage() {
     assert!(status.hosts.iter().all(|host| host.quarantine_reason.is_none()));
 }
 
+/// Steps for `duration_ms`. Each gateway reports the silence of `holder` since its own start time.
+fn run_with_silence(
+    fleet: &mut Fleet,
+    holder: &Instance,
+    start_times_ms: [u64; 2],
+    duration_ms: u64,
+) {
+    for _ in 0..duration_ms / TICK_MS {
+        for (name, start_ms) in ["g0", "g1"].into_iter().zip(start_times_ms) {
+            fleet.report_reachability(name, &[], &[]);
+            fleet.gateway_loads.get_mut(name).unwrap().holder_silences_ms =
+                [(holder.instance_id, fleet.now_ms.saturating_sub(start_ms))].into();
+        }
+        fleet.step();
+    }
+}
+
+/// Silences `h0`, and after `delay_ms` skips 12 s without a quorum. Returns when the silence began.
+fn lose_host_and_then_quorum(delay_ms: u64) -> (Fleet, Instance, u64) {
+    let mut fleet = Fleet::with_service();
+    let (holder, start_ms) = (fleet.get_holder("s0"), fleet.now_ms);
+    fleet.silence_nodes(&["h0"]);
+    run_with_silence(&mut fleet, &holder, [start_ms; 2], delay_ms);
+    assert_eq!(fleet.count_takeovers(), 0);
+    fleet.now_ms += 12_000;
+    fleet.replace_leader();
+    (fleet, holder, start_ms)
+}
+
+#[test]
+fn takeover_needs_seven_seconds_with_a_quorum_whenever_that_is_lost() {
+    for delay_ms in [0, 1_500, 2_900, 3_500, 5_900] {
+        let (mut fleet, holder, start_ms) = lose_host_and_then_quorum(delay_ms);
+        run_with_silence(&mut fleet, &holder, [start_ms; 2], 7_000 - delay_ms);
+        assert_ne!(fleet.get_holder("s0").host, "h0", "quorum lost after {delay_ms} ms");
+    }
+}
+
+#[test]
+fn gateway_that_returns_restarts_the_timeout_but_a_new_process_does_not() {
+    for is_restart in [false, true] {
+        let (mut fleet, holder, start_ms) = lose_host_and_then_quorum(5_000);
+        fleet.silence_nodes(&["h0", "g1"]);
+        run_with_silence(&mut fleet, &holder, [start_ms; 2], 5_000);
+        fleet.silence_nodes(&["h0"]);
+        if is_restart {
+            fleet.register_gateway("g1", 1);
+        }
+        let start_times_ms = [start_ms, if is_restart { fleet.now_ms } else { start_ms }];
+        run_with_silence(&mut fleet, &holder, start_times_ms, 900);
+        assert_eq!(fleet.count_takeovers(), 0);
+        run_with_silence(&mut fleet, &holder, start_times_ms, 1_100);
+        assert_eq!(fleet.count_takeovers(), u64::from(is_restart));
+    }
+}
+
+#[test]
+fn holder_keeps_its_timeout_if_the_network_may_have_returned_with_the_quorum() {
+    // The host fell silent together with the quorum, or the gateways saw other holders return.
+    for (delay_ms, have_timers_restarted) in [(0, false), (5_000, true)] {
+        let (mut fleet, holder, start_ms) = lose_host_and_then_quorum(delay_ms);
+        let start_ms = if have_timers_restarted { fleet.now_ms } else { start_ms };
+        run_with_silence(&mut fleet, &holder, [start_ms; 2], 2_900);
+        fleet.silence_nodes(&[]);
+        fleet.run_until_idle();
+        assert_eq!(fleet.get_holder("s0"), holder);
+    }
+}
+
 #[test]
 fn partition_of_many_hosts_or_of_a_small_failure_domain_costs_no_state() {
     for (rack_size, cut_count) in [(20, 12), (3, 3)] {

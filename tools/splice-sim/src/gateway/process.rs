@@ -137,6 +137,9 @@ impl Process {
         GatewayHeartbeat {
             incarnation,
             applied_version: self.get_status().applied_version,
+            holder_silences_ms: self
+                .services
+                .measure_holder_silences(self.settings.ping_interval, environment.now()),
             reachable_suspects: self
                 .services
                 .list_reachable_suspects(self.settings.ping_interval, environment.now()),

@@ -153,6 +153,8 @@ struct StoredGatewayHeartbeat {
     is_delayed: bool,
     #[serde(with = "As::<Since2>")]
     silent_services: Vec<ServiceId>,
+    #[serde(skip)]
+    holder_silences_ms: std::collections::BTreeMap<InstanceId, u64>,
     #[serde(with = "As::<Since2>")]
     supports_extended_urls: bool,
     #[serde(with = "As::<Since2>")]
