@@ -26,6 +26,9 @@ const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_PRIORITY_STEP_COUNT: u8 = 32;
 /// How long [`HandshakeQueue::is_contended`] remembers an arrival.
 const CONTENTION_WINDOW: Duration = Duration::from_secs(5);
+/// Each abandoned handshake extends [`HandshakeQueue::has_abandonments`] by this, up to the maximum.
+const ABANDONMENT_INTERVAL: Duration = Duration::from_millis(1);
+const MAX_ABANDONMENT_WINDOW: Duration = Duration::from_secs(1);
 
 /// The connections that have no service yet, each with its driver's state `T`.
 pub struct HandshakeQueue<T> {
@@ -42,6 +45,7 @@ pub struct HandshakeQueue<T> {
     timeout: Duration,
     /// The last arrivals at a full queue: from any other source, and from one that holds half of it.
     overflow_times: [Option<Instant>; 2],
+    abandonment_window_end: Option<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -68,6 +72,7 @@ struct Entry<T> {
     /// `None` until a load balancer has named the client.
     source: Option<Source>,
     class: Class,
+    is_abandoned: bool,
     step_count: u8,
     sequence: u64,
     deadline: Instant,
@@ -79,6 +84,7 @@ impl<T> Entry<T> {
     fn get_rank(&self) -> Rank {
         match self.class {
             _ if self.step_count > MAX_PRIORITY_STEP_COUNT => Rank::Last,
+            _ if self.is_abandoned => Rank::Cheap,
             Class::Normal => Rank::Normal,
             Class::LowPriority if self.source.is_some() => Rank::LowPriority,
             _ => Rank::Cheap,
@@ -101,6 +107,7 @@ impl<T> HandshakeQueue<T> {
             max_signed_count: max_count,
             timeout,
             overflow_times,
+            abandonment_window_end: None,
         }
     }
 
@@ -120,6 +127,7 @@ impl<T> HandshakeQueue<T> {
             state,
             source: client_ip.map(Source::from),
             class: Class::Idle,
+            is_abandoned: false,
             step_count: 0,
             sequence: self.last_sequence,
             deadline,
@@ -162,6 +170,25 @@ impl<T> HandshakeQueue<T> {
         {
             self.update_entry(key, |entry| (entry.class, entry.class_time) = (Class::Signed, now));
         }
+    }
+
+    /// Records that a client has left before its signature. Its last step then runs first, which
+    /// frees its slot.
+    pub fn mark_abandoned(&mut self, key: HandshakeKey, now: Instant) {
+        let Some(entry) = self.entries.get(key).filter(|entry| !entry.is_abandoned) else { return };
+        let held_count = entry.source.map_or(0, |source| self.source_counts.get_count(source));
+        // The source of a flood must not slow the accepts that find other clients.
+        if now > entry.class_time + MAX_FIFO_DELAY && held_count <= self.count_handshakes() / 2 {
+            let window_end = self.abandonment_window_end.map_or(now, |end| end.max(now));
+            self.abandonment_window_end =
+                Some((window_end + ABANDONMENT_INTERVAL).min(now + MAX_ABANDONMENT_WINDOW));
+        }
+        self.update_entry(key, |entry| entry.is_abandoned = true);
+    }
+
+    /// Returns whether many clients give up while they wait, so that a longer queue gains nothing.
+    pub fn has_abandonments(&self, now: Instant) -> bool {
+        self.abandonment_window_end.is_some_and(|end| now < end)
     }
 
     /// Returns the number of started handshakes.

@@ -4,7 +4,9 @@
 //! connection above 8. The nonce is used twice: in the derivation of the ticket's key, and in the
 //! NewSessionTicket message. These wrappers truncate it in both. See `journal/client-handshakes.md`.
 
-use aws_lc_rs::hmac as aws_hmac;
+use std::marker::PhantomData;
+
+use hmac::{KeyInit, Mac};
 use rustls::{
     ConnectionTrafficSecrets, ContentType, Error, HandshakeType, Tls13CipherSuite,
     crypto::{
@@ -17,24 +19,25 @@ use rustls::{
         tls13::HkdfUsingHmac,
     },
 };
+use sha2::{Sha256, Sha384};
 
 const NONCE_LEN: usize = 8;
 const MESSAGE_HEADER_LEN: usize = 4;
 /// In the body of a NewSessionTicket, the lifetime and the age mask precede the nonce's length.
 const NONCE_LEN_OFFSET: usize = 8;
 
-/// The HMAC of the key schedule.
-struct ScheduleHmac(aws_hmac::Algorithm);
-struct ScheduleKey(aws_hmac::Key);
+/// The HMAC of the key schedule. aws-lc's takes longer to copy its context than to hash a label.
+struct ScheduleHmac<M>(PhantomData<M>);
+struct ScheduleKey<M>(M);
 struct RecordAlgorithm(&'static dyn Tls13AeadAlgorithm);
 struct RecordEncrypter(Box<dyn MessageEncrypter>);
 
 /// Makes `suite` issue short nonces. QUIC has no records, so it also calls [`truncate_nonces`].
 /// Only a server may use the suite: a client must derive its key from the whole nonce.
 pub(crate) fn wrap_suite(suite: &mut Tls13CipherSuite) {
-    let hmac = match suite.common.hash_provider.algorithm() {
-        HashAlgorithm::SHA384 => &ScheduleHmac(aws_hmac::HMAC_SHA384),
-        _ => &ScheduleHmac(aws_hmac::HMAC_SHA256),
+    let hmac: &dyn Hmac = match suite.common.hash_provider.algorithm() {
+        HashAlgorithm::SHA384 => &ScheduleHmac::<hmac::Hmac<Sha384>>(PhantomData),
+        _ => &ScheduleHmac::<hmac::Hmac<Sha256>>(PhantomData),
     };
     suite.hkdf_provider = Box::leak(Box::new(HkdfUsingHmac(hmac)));
     suite.aead_alg = Box::leak(Box::new(RecordAlgorithm(suite.aead_alg)));
@@ -61,17 +64,17 @@ pub(crate) fn truncate_nonces(mut messages: &[u8]) -> Option<Vec<u8>> {
     Some(output)
 }
 
-impl Hmac for ScheduleHmac {
+impl<M: Mac + KeyInit + Clone + Send + Sync + 'static> Hmac for ScheduleHmac<M> {
     fn with_key(&self, key: &[u8]) -> Box<dyn Key> {
-        Box::new(ScheduleKey(aws_hmac::Key::new(self.0, key)))
+        Box::new(ScheduleKey(M::new_from_slice(key).expect("HMAC accepts a key of any length")))
     }
 
     fn hash_output_len(&self) -> usize {
-        self.0.digest_algorithm().output_len()
+        M::output_size()
     }
 }
 
-impl Key for ScheduleKey {
+impl<M: Mac + Clone + Send + Sync> Key for ScheduleKey<M> {
     /// In an expansion, `middle` has the six fields of `HkdfLabel` (RFC 8446 section 7.1).
     fn sign_concat(&self, first: &[u8], middle: &[&[u8]], last: &[u8]) -> Tag {
         let middle = match *middle {
@@ -82,13 +85,13 @@ impl Key for ScheduleKey {
             }
             _ => middle,
         };
-        let mut context = aws_hmac::Context::with_key(&self.0);
+        let mut context = self.0.clone();
         [&[first], middle, &[last]].into_iter().flatten().for_each(|part| context.update(part));
-        Tag::new(context.sign().as_ref())
+        Tag::new(context.finalize().as_bytes())
     }
 
     fn tag_len(&self) -> usize {
-        self.0.algorithm().digest_algorithm().output_len()
+        M::output_size()
     }
 }
 

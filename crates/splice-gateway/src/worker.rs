@@ -143,7 +143,7 @@ impl Worker {
             Source::Client(key) => self.tcp.clients.handle_event(key, event),
             Source::Link(key) => self.links.handle_event(key, event),
             Source::Listener(key) => self.tcp.acceptor.handle_event(key),
-            Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event),
+            Source::Handshake(key) => self.tcp.handshakes.handle_event(key, event, self.core.now()),
             Source::QuicListener(key) => self.quic.handle_listener_event(key),
             Source::QuicForwarding => self.quic.handle_forwarding_event(),
             Source::QuicXdp => self.quic.handle_xdp_event(),

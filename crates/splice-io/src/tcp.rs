@@ -122,6 +122,16 @@ impl Tcp {
         Ok(self.unsent_output.is_empty())
     }
 
+    /// Passes the unsent output to the kernel, which sends it with the next write, or after about
+    /// 200 ms. The next flush reports a failure.
+    pub(crate) fn send_with_next_write(&mut self) {
+        if self.ring.is_none() && !self.unsent_output.is_empty() {
+            let flags = libc::MSG_MORE | libc::MSG_NOSIGNAL;
+            let result = SockRef::from(&self.socket).send_with_flags(&self.unsent_output, flags);
+            remove_prefix(&mut self.unsent_output, result.unwrap_or(0));
+        }
+    }
+
     /// Completes a queued write, and keeps the socket on epoll from now on.
     pub(crate) fn start_closing(&mut self) {
         self.is_closing = true;

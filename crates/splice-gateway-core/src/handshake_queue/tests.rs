@@ -116,3 +116,28 @@ fn signatures_complete_handshakes_at_any_offered_load() {
         assert!(completed_count >= 2900, "{completed_count} at {arrivals_per_ms} per ms");
     }
 }
+
+#[test]
+fn abandoned_handshake_is_removed_before_the_next_signature() {
+    let (mut queue, start_time) = (HandshakeQueue::new(8, TIMEOUT), get_start_time());
+    let keys = [0, 1, 2].map(|host| add_handshake(&mut queue, (), Some(host), start_time).0);
+    let now = start_time + 2 * MAX_FIFO_DELAY;
+    queue.mark_abandoned(keys[1], now);
+    assert_eq!(Vec::from_iter(iter::from_fn(|| queue.pop_due(now))), [keys[1], keys[2], keys[0]]);
+}
+
+#[test]
+fn abandonments_count_only_after_a_wait_and_not_from_the_source_of_a_flood() {
+    for (source_count, wait_time, expected) in
+        [(4, 2 * MAX_FIFO_DELAY, true), (4, MAX_FIFO_DELAY, false), (1, 2 * MAX_FIFO_DELAY, false)]
+    {
+        let (mut queue, start_time) = (HandshakeQueue::new(8, TIMEOUT), get_start_time());
+        let add_client =
+            |index: u32| add_handshake(&mut queue, (), Some(index % source_count), start_time);
+        let handshakes = Vec::from_iter((0..8).map(add_client));
+        let now = start_time + wait_time;
+        queue.mark_abandoned(handshakes[0].0, now);
+        assert_eq!(queue.has_abandonments(now), expected);
+        assert!(!queue.has_abandonments(now + ABANDONMENT_INTERVAL));
+    }
+}

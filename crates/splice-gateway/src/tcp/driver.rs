@@ -152,7 +152,7 @@ impl TcpDriver {
     pub(crate) fn advance_handshake(&mut self, core: &mut Core) -> bool {
         for _ in 0..ACCEPT_BATCH_COUNT {
             // Only accepting finds other clients behind one source's flood, so that is not limited.
-            let is_limited = self.handshakes.is_full()
+            let is_limited = self.handshakes.is_overloaded(core.now())
                 && self.handshakes.has_due_handshakes()
                 && !self.handshakes.is_contended(core.now());
             if !self.acceptor.is_due(core.now()) || (is_limited && !self.refusal_debt.is_zero()) {

@@ -72,9 +72,12 @@ impl Handshakes {
         }
     }
 
-    pub(crate) fn handle_event(&mut self, key: HandshakeKey, event: &Event) {
+    pub(crate) fn handle_event(&mut self, key: HandshakeKey, event: &Event, now: Instant) {
         if let Some(Handshake { phase: Some(phase), .. }) = self.queue.mark_due(key) {
             phase.handle_event(event);
+            if matches!(phase, Phase::Hello { is_closed: true, .. }) {
+                self.queue.mark_abandoned(key, now);
+            }
         }
     }
 
@@ -122,8 +125,10 @@ impl Handshakes {
         self.queue.has_due_handshakes()
     }
 
-    pub(super) fn is_full(&self) -> bool {
-        self.queue.is_full() || self.admission.is_under_pressure()
+    pub(super) fn is_overloaded(&self, now: Instant) -> bool {
+        self.queue.is_full()
+            || self.queue.has_abandonments(now)
+            || self.admission.is_under_pressure()
     }
 
     pub(super) fn is_contended(&self, now: Instant) -> bool {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use rustls::{
-    ClientConfig, CommonState, ConnectionTrafficSecrets, KeyLog, ServerConfig,
+    ClientConfig, CommonState, ConnectionTrafficSecrets, KeyLog, ProtocolVersion, ServerConfig,
     SupportedCipherSuite,
     client::UnbufferedClientConnection,
     pki_types::ServerName,
@@ -87,6 +87,9 @@ impl Handshake {
     pub(crate) fn exchange_records(&mut self, tcp: &mut Tcp) -> io::Result<bool> {
         loop {
             let result = self.process_input(&mut tcp.unsent_output);
+            if matches!(result, Ok(true)) && self.can_delay_output() {
+                tcp.send_with_next_write();
+            }
             // Also after a failure, for the alert.
             let flush_result = tcp.flush();
             if result? {
@@ -135,6 +138,14 @@ impl Handshake {
         };
         let records = RecordLayer::new(state, ticket_receiver);
         Ok(Session::new(records, certificates, self.input, tcp))
+    }
+
+    /// The last output of a TLS 1.3 server is only its tickets. If a request has arrived already,
+    /// they can share a segment with the response.
+    fn can_delay_output(&self) -> bool {
+        matches!(self.connection, Connection::Server(_))
+            && self.get_state().protocol_version() == Some(ProtocolVersion::TLSv1_3)
+            && !self.input.is_empty()
     }
 
     fn get_state(&self) -> &CommonState {

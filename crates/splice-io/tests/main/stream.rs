@@ -199,3 +199,19 @@ proptest! {
         prop_assert!(Endpoint::new(server).wait_until(Stream::handshake).is_err());
     }
 }
+
+#[test]
+fn tickets_arrive_although_the_request_behind_the_handshake_gets_no_response() {
+    let ((client_config, server_config), (mut socket, server)) =
+        (create_configs(&TLS13), connect_sockets());
+    socket.set_read_timeout(Some(std::time::Duration::from_secs(30))).unwrap();
+    let mut server = Endpoint::new(Stream::accept_tls(server, server_config).unwrap());
+    let mut client = ClientConnection::new(client_config, "localhost".try_into().unwrap()).unwrap();
+    client.writer().write_all(b"request").unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| server.wait_until(Stream::handshake).unwrap());
+        while client.tls13_tickets_received() == 0 {
+            client.complete_io(&mut socket).unwrap();
+        }
+    });
+}
