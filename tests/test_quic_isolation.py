@@ -1,5 +1,6 @@
 """A QUIC client that floods a gateway costs only its own connection."""
 
+import time
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -111,6 +112,8 @@ def test_one_address_cannot_take_every_handshake(cluster: Cluster, address: Addr
         if client.quic._retry_count:
             client.send_packets()
     neighbour.exchange_requests()
+    # The gauge is sampled every 0.1 s, and the loop may take less.
+    time.sleep(0.3)
     handshake_count = cluster.gateways[0].read_metrics()["splice_gateway_quic_handshakes"]
     assert MAX_HANDSHAKES / 8 <= handshake_count < MAX_HANDSHAKES
     client = QuicClient(cluster, address)
