@@ -88,9 +88,46 @@ Two of the seed 1 runs without late messages were invalid, with a generator lag 
 resets. Acknowledging the backlog piece by piece gives a client many round-trip samples as long as the pause, and it paces
 by their mean. One acknowledgement at the end gives it one. We keep both measures, because each corrects one end.
 
-**With rebinding, gate 5 still fails.** At 12 s, late messages fell from 23,235 to about 12,500. At 4 s, two seeds had 18
+**With rebinding, gate 5 still failed.** At 12 s, late messages fell from 23,235 to about 12,500. At 4 s, two seeds had 18
 and 1,044, against 138 and 126 before, which shows no gain. No packet is dropped any more, and the same workload passes
 without rebinding. From quinn's source: a client that has filled its congestion window sends nothing but probes, at
 doubling intervals. If its port changes after the last one, the gateway cannot learn the new port before the next.
 We did not confirm that for each late client. Granting less flow-control credit than a congestion window would leave
-the client able to send. We did not build that, because it slows every upload and does not cover datagrams.
+the client able to send. At first we did not build that, because it slows every upload and does not cover datagrams.
+
+## Busy QUIC clients that rebind
+
+`experiments/quic-rebind-trace.patch` logs when each late client changed its port, first sent from it, and got data. One run had two causes.
+
+| late busy clients | evidence | cause |
+|---|---|---|
+| 20 | Each sent nothing from its new port for up to 6 s, and got data within 1 ms of its first packet. | A full congestion window, as we had read in quinn's source. |
+| 1 | It had sent from its new port 11 s before the pause ended, and still got no data for 4.4 s after it. | quinn times a path's validation from the packet's receipt, but we send nothing until the backlog is read. It then returns to the old port. A unit test reproduces that. |
+
+The gateway cannot reach the first kind, so it must prevent them.
+
+| option | result |
+|---|---|
+| Suspend a connection's timers until its address from the backlog answers, for at most 3 s | Chosen. Alone it left 9,943 late messages against 8,885, all of the first kind. |
+| A shorter probe timeout | Not built. The intervals double, so the last one is as long whatever the first was. |
+| 2 KiB of connection credit for everyone | Passed gate 5 in one run, but limits a client to 2 KiB for each round trip. |
+| 3 KiB while a client sends small messages slowly, and the whole window at its first burst | Chosen, with the first row. See `quic/withheld_credit.rs`. |
+
+Late messages for seeds 1, 2 and 3, with the builds in alternation on an 8-core virtual machine:
+
+| pause | before | now |
+|---|---|---|
+| 4 s, with affinity | 41; 26; 9 | 0; 0; 0 |
+| 8 s | not run | 0; 0; 0 |
+| 12 s | 18,166; 7,219; 7,094 | 0; 0; 0 |
+
+Four of the nine new runs, and one old one, were invalid, with a generator lag of 5.4 to 34 ms. The gateway's CPU time for each
+message was 0.94 to 1.03 times the old one.
+
+The price follows from the design, and we did not measure it: a burst above about 3 KiB takes one more round trip, if it is a raw QUIC
+connection's first or follows 29 KiB of small messages. These clients can still stall:
+
+- Senders of datagrams, of bulk data, or of messages much below 32 bytes.
+- WebTransport clients during their first 29 KiB. They start with the whole window, because streams that precede the request are not read.
+- A client that does not notice its new address, as behind a NAT. It sends only at its next keepalive or probe, and its probes now start to back off
+  earlier. The benchmark's clients send a ping when they rebind.

@@ -98,3 +98,42 @@ handshakes share link writes. A profile after the first, on a busy machine:
 
 No other function exceeds 2.2%. Not tried: another allocator, deriving Initial keys once instead of three times, and
 keeping a socket's epoll registration after its handshake.
+
+## Clients that give up
+
+Profiles of waves with a timeout of 1 s showed where the goodput went. On QUIC, `recvmmsg` took 11% and the deferred queue's maps about 9%,
+and the key exchange's share was half of that in other waves. A client's `CONNECTION_CLOSE` also moved its attempt to the front. On TLS, a closed connection
+was never the newest, so it kept its descriptor until its timeout.
+
+Single runs on a noisy 8-core virtual machine:
+
+| design | TLS | QUIC |
+|---|---|---|
+| Before | 72% | 37% |
+| Remove closed connections at once. Send no Retry after a close, and steer answers to a Retry to the connections' socket. | 47% | 38% |
+| That, and ration the input while signatures wait (chosen) | 91% | 87% |
+
+We expected the second row to help. But freeing descriptors lifted the ration of accepts, so the worker accepted every attempt. The kernel
+drops an attempt for nothing, so TLS now also rations while over 1,000 clients a second give up, and QUIC reads for an eighth of the signatures' time.
+
+## Fewer sends and derivations
+
+That machine's speed varied by 1.6 times, so the measure is X25519's share of the profile, which rises as everything else shrinks.
+Each cell has three runs.
+
+| build | TLS | QUIC |
+|---|---|---|
+| Before | 16.4, 17.0, 19.7% | 10.1, 10.5, 12.3% |
+| All changes (chosen) | 17.6, 19.2, 24.3% | 12.8, 13.9, 14.9% |
+| Without `MSG_MORE` on the ticket, which then shares no segment with the first response | 18.2, 19.8, 20.3% | |
+| Without one derivation of Initial keys instead of four | | 12.1, 12.8, 13.1% |
+| Without one MTU probe instead of up to four | | 12.9, 13.8, 14.0% |
+| With `glibc.malloc.mxfast=0` | 18.8, 21.9, 23.0% | 12.4, 12.8, 14.5% |
+| With `glibc.malloc.tcache_count=1024` | 18.1, 22.2, 23.7% | 13.0, 13.8, 14.6% |
+
+Most single effects are within the noise. `MSG_MORE` lowered `sendto` from 29% to 23% of a profile. Two changes have no row: the `hmac` crate, whose
+context is small, for the key schedule and connection IDs, and trimming an Initial's padding, which quinn parsed byte by byte for about 3%.
+The single MTU probe costs a path below 1,452 bytes its larger packets. jemalloc by `LD_PRELOAD` gave 0.86 to 1.15 times the rate in four pairs, so the allocator stays.
+
+What remains on TLS is 41% kernel (sends 23%, receives 6%, close 4%, `epoll_ctl` 3%) and 8% libc. On QUIC it is 25% kernel and 17% libc. In both,
+10% is waking the clients, which only loopback charges to the gateway.

@@ -59,11 +59,12 @@ impl SilenceTimers {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::test_support::get_start_time;
 
     /// Returns the timer of holder 0, which never answers, after each step. A step has its time in
     /// seconds, and whether each other holder answers.
     fn read_timers<const N: usize>(steps: [(u64, &[bool]); N]) -> [u64; N] {
-        let (mut timers, start_time) = (SilenceTimers::default(), Instant::now());
+        let (mut timers, start_time) = (SilenceTimers::default(), get_start_time());
         steps.map(|(time_s, answers)| {
             let samples = (0..).map(InstanceId).zip([false].iter().chain(answers).copied());
             let durations_ms =

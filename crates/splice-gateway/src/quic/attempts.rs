@@ -1,6 +1,9 @@
 //! Turns Initial packets into connections: flood limits, routing and the start of the handshake.
 
-use std::sync::atomic::Ordering;
+use std::{
+    sync::atomic::Ordering,
+    time::{Duration, Instant},
+};
 
 use quinn_proto::{ConnectionHandle, ConnectionId, DatagramEvent, Incoming};
 use splice_api::Scheme;
@@ -11,8 +14,9 @@ use super::{
     QuicDriver, QuicResources,
     client::Client,
     connection::Connection,
-    hello::Hello,
+    hello::{Hello, starts_with_close},
     ingress::Datagram,
+    initial_keys::InitialKeys,
     listener::{Listener, Path},
     message::{Attempt, Hop, Message},
     session::Session,
@@ -26,7 +30,12 @@ const RETRY_THRESHOLD_DIVISOR: usize = 8;
 /// Deferred attempts wait while this many others wait for a signature, in the whole process.
 const MAX_QUEUED_COUNT: usize = 1024;
 /// Retry packets for each signature. More than one refills the queue, and allows for lost clients.
-const RETRY_BATCH_COUNT: usize = 2;
+const RETRY_BATCH_COUNT: usize = 4;
+/// While signatures wait, reading new attempts gets this fraction of their time. The kernel drops
+/// the other attempts at no cost to the worker.
+const READ_TIME_DIVISOR: u32 = 8;
+/// A batch takes longer only if the thread was preempted.
+const MAX_READ_DEBT: Duration = Duration::from_millis(1);
 
 impl QuicDriver {
     pub(crate) fn has_due_handshakes(&self) -> bool {
@@ -37,7 +46,17 @@ impl QuicDriver {
 
     /// Reads a few attempts, and starts the next handshake. Returns whether more is due.
     pub(crate) fn advance_handshake(&mut self, core: &mut Core) -> bool {
-        self.read_attempt_socket(core);
+        if self.attempts.is_empty()
+            || self.deferred_attempts.is_empty()
+            || self.has_unsteered_socket
+        {
+            self.read_debt = Duration::ZERO;
+        }
+        if self.read_debt.is_zero() && !self.readable_attempt_sockets.is_empty() {
+            let start_time = Instant::now();
+            self.read_attempt_socket(core);
+            self.read_debt = start_time.elapsed().min(MAX_READ_DEBT);
+        }
         self.deferred_attempts.remove_expired(self.now);
         for _ in 0..RETRY_BATCH_COUNT {
             if self.is_retry_due() {
@@ -45,7 +64,10 @@ impl QuicDriver {
             }
         }
         if let Some(attempt) = self.attempts.pop_front() {
+            let start_time = Instant::now();
             self.start_handshake(*attempt, core);
+            self.read_debt =
+                self.read_debt.saturating_sub(start_time.elapsed() / READ_TIME_DIVISOR);
         }
         self.has_due_handshakes()
     }
@@ -78,9 +100,13 @@ impl QuicDriver {
 
     fn answer_deferred_attempt(&mut self) {
         let Some(attempt) = self.deferred_attempts.pop_attempt(self.now) else { return };
+        let packet = attempt.build_packet();
+        if starts_with_close(&packet) {
+            return;
+        }
         self.retry_pacer.record_retry(self.is_queue_long(), self.now);
         self.settings.set_saturated(&mut self.endpoint, false);
-        match self.decode_packet(&attempt.path, &attempt.build_packet(), self.now).0 {
+        match self.decode_packet(&attempt.path, &packet, self.now).0 {
             Some(DatagramEvent::NewConnection(incoming)) => {
                 self.send_retry(incoming, &attempt.listener)
             }
@@ -135,7 +161,7 @@ impl QuicDriver {
                 return self.refuse_attempt(incoming, datagram);
             }
         };
-        let Some(attempt) = self.route_attempt(hello, packets, datagram, permit) else {
+        let Some(attempt) = self.route_attempt(id, hello, packets, datagram, permit) else {
             recorder.record_close(CloseRecord::new(CloseReason::NoService, address));
             return self.refuse_attempt(incoming, datagram);
         };
@@ -154,6 +180,7 @@ impl QuicDriver {
     /// Returns `None` if no listen URL matches.
     fn route_attempt(
         &self,
+        id: ConnectionId,
         hello: Hello,
         packets: Vec<Vec<u8>>,
         datagram: &Datagram,
@@ -172,6 +199,7 @@ impl QuicDriver {
             listener: datagram.listener.clone(),
             path: datagram.path,
             packets,
+            keys: InitialKeys::derive(&id),
             group: hello.group,
             destination: destination.into(),
             lease: found.ok().map(|found| found.service.assign_worker()),
@@ -210,6 +238,7 @@ impl QuicDriver {
     fn start_handshake(&mut self, attempt: Attempt, core: &mut Core) {
         let now = self.now;
         self.settings.set_saturated(&mut self.endpoint, false);
+        attempt.keys.store_in_cache();
         let mut last_incoming = None;
         for packet in &attempt.packets {
             // The endpoint buffers the later packets with the first.
@@ -227,13 +256,15 @@ impl QuicDriver {
         );
         let (listener, client_address) = (attempt.listener.clone(), attempt.path.client_address);
         match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
-            Ok((ConnectionHandle(index), quic)) => {
-                let flow_control = FlowControl::new(&self.resources.buffer_pool, now);
-                let session = Session::new(
-                    Connection::new(quic, now),
-                    flow_control,
-                    attempt.destination.scheme == Scheme::WebTransport,
-                );
+            Ok((ConnectionHandle(index), mut quic)) => {
+                let mut flow_control = FlowControl::new(&self.resources.buffer_pool, now);
+                let is_webtransport = attempt.destination.scheme == Scheme::WebTransport;
+                if is_webtransport {
+                    // Streams that precede its request are not read yet.
+                    flow_control.release_credit(&mut quic);
+                }
+                let session =
+                    Session::new(Connection::new(quic, now), flow_control, is_webtransport);
                 let client = Client::new(index as u32, session, attempt, core);
                 self.clients.insert(index, Box::new(Entry::new(client, listener)));
                 self.serve_client(index, core);

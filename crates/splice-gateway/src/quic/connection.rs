@@ -9,7 +9,10 @@ use std::{
 use quinn_proto::{ConnectionEvent, Dir, ReadError, Side, StreamId, Transmit, VarInt};
 use rustc_hash::FxHashMap;
 
-use super::{frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_decrypted_packets};
+use super::{
+    frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_decrypted_packets,
+    pause_recovery::MAX_RECOVERY_TIME,
+};
 
 /// quinn's fixed delay of an acknowledgement that no other packet carries.
 const QUINN_ACK_DELAY: Duration = Duration::from_millis(25);
@@ -26,6 +29,15 @@ pub(super) struct Connection {
     ack_deadline: Option<Instant>,
     /// The highest number of a 1-RTT packet that the client has acknowledged.
     pub(super) largest_acknowledged: u64,
+    /// No timer fires while it is set.
+    delayed_validation: Option<Box<DelayedValidation>>,
+}
+
+/// The validation of an address that the client took while the worker was paused.
+struct DelayedValidation {
+    deadline: Instant,
+    /// The `PATH_RESPONSE` frames that had arrived before.
+    response_count: u64,
 }
 
 /// A client may reset a stream after its FIN, instead of retransmitting what was lost.
@@ -42,6 +54,7 @@ impl Connection {
             stream_ends: FxHashMap::default(),
             ack_deadline: None,
             largest_acknowledged: 0,
+            delayed_validation: None,
         }
     }
 
@@ -70,6 +83,35 @@ impl Connection {
         is_accepted
     }
 
+    /// Handles a datagram that waited during a pause.
+    ///
+    /// quinn times the validation of a new address from now, although the challenge is sent only
+    /// after the backlog. It would return to the old address, and a client with a full congestion
+    /// window sends nothing that corrects this.
+    pub(super) fn handle_backlog_packet(&mut self, event: ConnectionEvent, now: Instant) -> bool {
+        let previous_address = self.inner.remote_address();
+        let is_accepted = self.handle_packet(event, now);
+        if self.inner.remote_address() != previous_address || self.delayed_validation.is_some() {
+            let response_count = self.inner.stats().frame_rx.path_response;
+            let deadline = now + MAX_RECOVERY_TIME;
+            self.delayed_validation = Some(DelayedValidation { deadline, response_count }.into());
+        }
+        is_accepted
+    }
+
+    pub(super) fn handle_timeout(&mut self, now: Instant) {
+        if self.poll_validation_deadline().is_none_or(|deadline| deadline <= now) {
+            self.delayed_validation = None;
+            self.inner.handle_timeout(now);
+        }
+    }
+
+    fn poll_validation_deadline(&mut self) -> Option<Instant> {
+        self.delayed_validation
+            .take_if(|it| self.inner.stats().frame_rx.path_response > it.response_count);
+        self.delayed_validation.as_ref().map(|validation| validation.deadline)
+    }
+
     /// Appends the next packets to the empty `buffer`, at most `max_count` of them.
     pub(super) fn poll_transmit(
         &mut self,
@@ -82,7 +124,7 @@ impl Connection {
 
     /// quinn reports only its earliest timer, so one that falls within [`EXTRA_ACK_DELAY`] waits too.
     pub(super) fn poll_timeout(&mut self) -> Option<Instant> {
-        let deadline = self.inner.poll_timeout()?;
+        let deadline = self.poll_validation_deadline().or_else(|| self.inner.poll_timeout())?;
         Some(if Some(deadline) == self.ack_deadline {
             deadline + EXTRA_ACK_DELAY
         } else {
@@ -143,5 +185,39 @@ impl Deref for Connection {
 impl DerefMut for Connection {
     fn deref_mut(&mut self) -> &mut Self::Target {
         &mut self.inner
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{super::test_peers::*, *};
+
+    /// Returns a server that has read one packet from a new port after a pause, and the time.
+    fn rebind_during_pause() -> (Peer, Peer, Instant) {
+        let ([mut client, mut server], mut now) = complete_handshake();
+        client.get_connection().ping();
+        let packet = client.poll_packets(now).remove(0);
+        now += Duration::from_secs(4);
+        server.remote_address.set_port(2);
+        let event = server.decode_packet(&packet, now).unwrap();
+        server.get_connection().handle_backlog_packet(event, now);
+        (client, server, now)
+    }
+
+    #[test]
+    fn address_from_the_backlog_is_validated_after_the_backlog() {
+        let (mut client, mut server, now) = rebind_during_pause();
+        let now = now + Duration::from_secs(1);
+        server.poll_packets(now).iter().for_each(|packet| client.handle_packet(packet, now));
+        assert_eq!(server.get_connection().remote_address().port(), 2);
+        client.poll_packets(now).iter().for_each(|packet| server.handle_packet(packet, now));
+        assert_eq!(server.get_connection().poll_validation_deadline(), None);
+    }
+
+    #[test]
+    fn address_from_the_backlog_is_abandoned_if_it_never_answers() {
+        let (_, mut server, now) = rebind_during_pause();
+        server.poll_packets(now + MAX_RECOVERY_TIME);
+        assert_eq!(server.get_connection().remote_address().port(), 1);
     }
 }

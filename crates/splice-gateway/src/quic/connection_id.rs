@@ -17,13 +17,14 @@ use std::{
     time::Duration,
 };
 
-use aws_lc_rs::hmac;
 use quinn_proto::{ConnectionId, ConnectionIdGenerator};
+
+use super::hmac_key::HmacKey;
 
 const PROCESS_INDEX_OFFSET: usize = 7;
 const PREFIX_LEN: usize = PROCESS_INDEX_OFFSET + 1;
 pub(super) const CONNECTION_ID_LEN: usize = PREFIX_LEN + size_of::<GatewayId>();
-/// The ID of a Retry is longer, so that the kernel can tell its answer from a signed handshake.
+/// The ID of a Retry is longer, so that its answer is not taken for a packet of a connection.
 pub(super) const RETRY_ID_LEN: usize = CONNECTION_ID_LEN + 1;
 
 pub(super) const LONG_HEADER_BIT: u8 = 0x80;
@@ -37,7 +38,7 @@ pub(super) type GatewayId = u32;
 /// Creates and decodes the connection IDs of one worker.
 #[derive(Clone)]
 pub(super) struct IdCodec {
-    pub(super) key: hmac::Key,
+    pub(super) key: HmacKey,
     /// It changes when the gateway registers again.
     pub(super) gateway_id: Arc<AtomicU32>,
     /// Set while the endpoint builds a Retry.
@@ -62,8 +63,8 @@ impl IdCodec {
     }
 
     fn compute_mask(&self, prefix: &[u8]) -> u32 {
-        let tag = hmac::sign(&self.key, prefix);
-        u32::from_be_bytes(*tag.as_ref().first_chunk().expect("an HMAC tag exceeds 4 bytes"))
+        let tag = self.key.compute_tag(prefix);
+        u32::from_be_bytes(*tag.first_chunk().expect("an HMAC tag exceeds 4 bytes"))
     }
 }
 
@@ -115,7 +116,7 @@ mod tests {
     use super::*;
 
     fn create_codec(gateway_id: GatewayId, worker_index: usize, worker_count: usize) -> IdCodec {
-        let key = hmac::Key::new(hmac::HMAC_SHA256, b"key");
+        let key = HmacKey::new(b"key");
         IdCodec {
             key,
             gateway_id: Arc::new(gateway_id.into()),

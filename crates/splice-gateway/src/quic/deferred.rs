@@ -65,13 +65,21 @@ impl DeferredAttempts {
     pub(super) fn try_insert(&mut self, datagram: &Datagram, now: Instant) -> bool {
         let &Datagram { listener, path, packet, .. } = datagram;
         let Some((id, header_len)) = parse_first_initial(packet) else { return false };
+        let prefix = packet[..header_len + PROTECTED_PREFIX_LEN].into();
+        let (listener, datagram_len) = (listener.clone(), packet.len());
+        let attempt = DeferredAttempt { listener, path, id, prefix, datagram_len };
         match self.ids.entry(id) {
             // Under a flood the newest attempt runs first, so a repetition is another chance.
-            Entry::Occupied(entry) => self.queue.requeue_last(*entry.get()),
+            Entry::Occupied(entry) => {
+                self.queue.requeue_last(*entry.get());
+                // The latest packet shows whether the client has given up.
+                if let Some(previous) = self.queue.get_mut(*entry.get())
+                    && previous.path.client_address == path.client_address
+                {
+                    *previous = attempt;
+                }
+            }
             Entry::Vacant(entry) => {
-                let prefix = packet[..header_len + PROTECTED_PREFIX_LEN].into();
-                let (listener, datagram_len) = (listener.clone(), packet.len());
-                let attempt = DeferredAttempt { listener, path, id, prefix, datagram_len };
                 let key = self.queue.insert_idle(attempt, Some(path.client_address.ip()), now);
                 entry.insert(key);
                 self.queue.start_handshake(key, now).map(|key| self.remove_attempt(key));
@@ -113,7 +121,10 @@ fn parse_first_initial(packet: &[u8]) -> Option<(ConnectionId, usize)> {
 mod tests {
     use splice_gateway_core::Counter;
 
-    use super::{super::message::Hop, *};
+    use super::{
+        super::{hello::starts_with_close, message::Hop, test_peers::connect_peers},
+        *,
+    };
 
     fn create_initial(id: &[u8], token: &[u8]) -> Vec<u8> {
         let mut packet =
@@ -121,6 +132,33 @@ mod tests {
                 .concat();
         packet.resize(MIN_INITIAL_LEN, 7);
         packet
+    }
+
+    #[test]
+    fn attempt_of_a_client_that_gave_up_is_recognized() {
+        let address = "127.0.0.1:0".parse().unwrap();
+        let listener = &Arc::new(Listener::bind(address, 1, false, &Counter::default()).unwrap());
+        let path = Path { client_address: address, public_address: address, ecn_bits: 0 };
+        let (mut attempts, now) =
+            (DeferredAttempts::new(2, Duration::from_secs(10)), Instant::now());
+        for has_closed in [false, true] {
+            let [mut client, _] = connect_peers(&crate::config::Config::new(Vec::new()), now);
+            let mut packets = client.poll_packets(now);
+            if has_closed {
+                client.get_connection().close(now, 1_u8.into(), Default::default());
+                packets.extend(client.poll_packets(now));
+            }
+            for packet in &packets {
+                assert!(
+                    attempts.try_insert(
+                        &Datagram { listener, path, packet, hop: Hop::FromClient },
+                        now
+                    )
+                );
+            }
+            let packet = attempts.pop_attempt(now).unwrap().build_packet();
+            assert_eq!(starts_with_close(&packet), has_closed);
+        }
     }
 
     #[test]

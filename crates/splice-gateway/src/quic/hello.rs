@@ -8,7 +8,7 @@ use quinn_proto::{
     FixedLengthConnectionIdParser, ProtectedHeader, VarInt, coding::Codec, crypto::Keys,
 };
 
-use super::{QUIC_VERSION, connection_id::CONNECTION_ID_LEN};
+use super::{QUIC_VERSION, connection_id::CONNECTION_ID_LEN, tls::derive_initial_keys};
 
 /// Limit on a ClientHello. One with a post-quantum key share has about 2,000 bytes.
 const MAX_HELLO_LEN: usize = 8 * 1024;
@@ -87,13 +87,39 @@ impl HelloAssembler {
     }
 }
 
-/// Removes header and packet protection from the Initial that starts `datagram` (RFC 9001
-/// section 5), and returns its frames.
-pub(super) fn decrypt_initial(datagram: &[u8], keys: &Keys) -> Option<BytesMut> {
+/// An Initial without its header protection (RFC 9001 section 5.4).
+struct Initial {
+    keys: Keys,
+    number: u64,
+    header: BytesMut,
+    payload: BytesMut,
+}
+
+/// Returns the frames of the Initial that starts `datagram`.
+pub(super) fn decrypt_initial(datagram: &[u8]) -> Option<BytesMut> {
+    let Initial { keys, number, header, mut payload } = unprotect_header(datagram)?;
+    keys.packet.remote.decrypt(number, &header, &mut payload).ok()?;
+    Some(payload)
+}
+
+/// Returns whether the first frame of an Initial is CONNECTION_CLOSE. It authenticates nothing, so
+/// it needs only the first bytes of the payload.
+pub(super) fn starts_with_close(datagram: &[u8]) -> bool {
+    const CONNECTION_CLOSE: u8 = 0x1c;
+    unprotect_header(datagram).is_some_and(|Initial { keys, number, mut payload, .. }| {
+        // AES-GCM is a stream cipher, so encrypting the ciphertext yields the plaintext.
+        payload.resize(1 + keys.packet.remote.tag_len(), 0);
+        keys.packet.remote.encrypt(number, &mut payload, 0);
+        payload[0] == CONNECTION_CLOSE
+    })
+}
+
+fn unprotect_header(datagram: &[u8]) -> Option<Initial> {
     let mut cursor = Cursor::new(BytesMut::from(datagram));
     let id_parser = FixedLengthConnectionIdParser::new(CONNECTION_ID_LEN);
     let header = ProtectedHeader::decode(&mut cursor, &id_parser, &[QUIC_VERSION], true);
     let Ok(ProtectedHeader::Initial(header)) = header else { return None };
+    let keys = derive_initial_keys(&header.dst_cid);
     let number_offset = cursor.position() as usize;
     let packet_len = number_offset.checked_add(header.len.try_into().ok()?)?;
     let min_packet_len = number_offset + MAX_PACKET_NUMBER_LEN + keys.header.remote.sample_size();
@@ -103,10 +129,9 @@ pub(super) fn decrypt_initial(datagram: &[u8], keys: &Keys) -> Option<BytesMut> 
     let mut packet = cursor.into_inner();
     packet.truncate(packet_len);
     keys.header.remote.decrypt(number_offset, &mut packet);
-    let mut frames = packet.split_off(number_offset + usize::from(packet[0] & 0b11) + 1);
+    let payload = packet.split_off(number_offset + usize::from(packet[0] & 0b11) + 1);
     let number = packet[number_offset..].iter().fold(0, |high, &byte| high << 8 | u64::from(byte));
-    keys.packet.remote.decrypt(number, &packet, &mut frames).ok()?;
-    Some(frames)
+    Some(Initial { keys, number, header: packet, payload })
 }
 
 fn read_varint(input: &mut &[u8]) -> Option<usize> {
@@ -195,10 +220,9 @@ mod tests {
         fn arbitrary_initial_fails_authentication(
             body in prop::collection::vec(prop_oneof![0..32_u8, any::<u8>()], 0..64),
         ) {
-            let id = quinn_proto::ConnectionId::new(&[]);
-            let keys = super::super::tls::derive_initial_keys(&id);
             let datagram = [&[0xc0, 0, 0, 0, 1, 0, 0, 0], &body[..]].concat();
-            prop_assert!(decrypt_initial(&datagram, &keys).is_none());
+            prop_assert!(decrypt_initial(&datagram).is_none());
+            starts_with_close(&datagram);
         }
     }
 }

@@ -75,10 +75,13 @@ impl QuicDriver {
     /// Reads one batch of connection attempts.
     pub(super) fn read_attempt_socket(&mut self, core: &mut Core) {
         let Some(key) = self.readable_attempt_sockets.pop_front() else { return };
+        // Without a listener, `batch` would keep the packets of another socket.
+        let Some(_listener) = self.listeners.get(key).and_then(|it| it.0.upgrade()) else { return };
         let mut batch = self.batch.take().unwrap_or_default();
         if self.read_listener(key, 1, &mut batch, core) {
             self.readable_attempt_sockets.push_back(key);
         }
+        self.has_unsteered_socket |= batch.iter_datagrams().any(|(_, it)| !has_long_header(it));
         self.batch = Some(batch);
     }
 
@@ -110,7 +113,12 @@ impl QuicDriver {
         packet_handle: PacketHandle,
     ) {
         self.clients.update_client(index, |client| {
-            if client.session.quic.handle_packet(event, self.now) {
+            let quic = &mut client.session.quic;
+            let is_accepted = match self.pause_recovery.is_reading_backlog() {
+                true => quic.handle_backlog_packet(event, self.now),
+                false => quic.handle_packet(event, self.now),
+            };
+            if is_accepted {
                 client.session.flow_control.unread_len += packet_len;
             } else {
                 self.resources.recorder.metrics.quic_dropped_packets.inc();

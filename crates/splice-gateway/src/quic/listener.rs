@@ -3,7 +3,8 @@
 use std::{io, net::SocketAddr, os::fd::AsFd, sync::OnceLock};
 
 use libc::{
-    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MOD, BPF_RET,
+    BPF_A, BPF_ABS, BPF_ADD, BPF_ALU, BPF_B, BPF_IND, BPF_JEQ, BPF_JMP, BPF_JSET, BPF_LD, BPF_MISC,
+    BPF_MOD, BPF_RET, BPF_TAX,
 };
 use quinn_proto::{EcnCodepoint, Transmit};
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,7 @@ use splice_io::socket::attach_steering_program;
 use splice_io::udp::{QuicSocket, ReceiveBatch, create_udp_socket};
 
 use super::connection_id::{
-    CONNECTION_ID_LEN, LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, SHORT_HEADER_ID_OFFSET,
+    CONNECTION_ID_LEN, LONG_HEADER_BIT, LONG_HEADER_ID_OFFSET, RETRY_ID_LEN, SHORT_HEADER_ID_OFFSET,
 };
 use crate::metrics::Metrics;
 
@@ -204,28 +205,37 @@ fn create_public_socket(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Returns a classic BPF program that computes `connection_id::decode_worker_index`. It adds
-/// `worker_count` for a long header whose ID does not have the length of a connection's.
-fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 14] {
+/// `worker_count` for a long header, unless its ID has the length of a connection's, or it answers a
+/// Retry: the worker paces those, and must not lose them in a wave.
+fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 19] {
+    const SOURCE_ID_LEN_OFFSET: usize = LONG_HEADER_ID_OFFSET + RETRY_ID_LEN;
+    // A jump skips the first count of instructions if its condition holds, and otherwise the second.
     let instructions = [
-        (BPF_LD | BPF_B | BPF_ABS, 0, 0),
-        (BPF_JMP | BPF_JSET, 3, LONG_HEADER_BIT.into()),
-        (BPF_LD | BPF_B | BPF_ABS, 0, SHORT_HEADER_ID_OFFSET),
-        (BPF_ALU | BPF_MOD, 0, worker_count),
-        (BPF_RET | BPF_A, 0, 0),
-        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET - 1),
-        (BPF_JMP | BPF_JEQ, 4, CONNECTION_ID_LEN),
-        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET),
-        (BPF_ALU | BPF_MOD, 0, worker_count),
-        (BPF_ALU | BPF_ADD, 0, worker_count),
-        (BPF_RET | BPF_A, 0, 0),
-        (BPF_LD | BPF_B | BPF_ABS, 0, LONG_HEADER_ID_OFFSET),
-        (BPF_ALU | BPF_MOD, 0, worker_count),
-        (BPF_RET | BPF_A, 0, 0),
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, 0),
+        (BPF_JMP | BPF_JSET, 3, 0, LONG_HEADER_BIT.into()),
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, SHORT_HEADER_ID_OFFSET),
+        (BPF_ALU | BPF_MOD, 0, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0, 0),
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, LONG_HEADER_ID_OFFSET - 1),
+        (BPF_JMP | BPF_JEQ, 9, 0, CONNECTION_ID_LEN),
+        (BPF_JMP | BPF_JEQ, 0, 4, RETRY_ID_LEN),
+        // The token's length follows the source ID.
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, SOURCE_ID_LEN_OFFSET),
+        (BPF_MISC | BPF_TAX, 0, 0, 0),
+        (BPF_LD | BPF_B | BPF_IND, 0, 0, SOURCE_ID_LEN_OFFSET + 1),
+        (BPF_JMP | BPF_JEQ, 0, 4, 0),
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, LONG_HEADER_ID_OFFSET),
+        (BPF_ALU | BPF_MOD, 0, 0, worker_count),
+        (BPF_ALU | BPF_ADD, 0, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0, 0),
+        (BPF_LD | BPF_B | BPF_ABS, 0, 0, LONG_HEADER_ID_OFFSET),
+        (BPF_ALU | BPF_MOD, 0, 0, worker_count),
+        (BPF_RET | BPF_A, 0, 0, 0),
     ];
-    instructions.map(|(code, jt, k)| libc::sock_filter {
+    instructions.map(|(code, jt, jf, k)| libc::sock_filter {
         code: code as u16,
         jt,
-        jf: 0,
+        jf,
         k: k as u32,
     })
 }
@@ -234,10 +244,7 @@ fn build_steering_program(worker_count: usize) -> [libc::sock_filter; 14] {
 mod tests {
     use std::{net::UdpSocket, time::Duration};
 
-    use super::{
-        super::connection_id::{RETRY_ID_LEN, decode_worker_index},
-        *,
-    };
+    use super::{super::connection_id::decode_worker_index, *};
 
     #[test]
     fn kernel_steers_packets_to_the_worker_in_their_connection_id() {
@@ -270,14 +277,16 @@ mod tests {
         let (client, mut batch) =
             (UdpSocket::bind("127.0.0.1:0").unwrap(), ReceiveBatch::default());
         let create_long_header = |id_len| vec![0xc0, 0, 0, 0, 1, id_len as u8];
-        for (header, first_index) in [
-            (vec![0x40], 0),
-            (create_long_header(CONNECTION_ID_LEN), 0),
-            (create_long_header(RETRY_ID_LEN), worker_count),
-            (create_long_header(8), worker_count),
+        for (header, token_len, first_index) in [
+            (vec![0x40], 0, 0),
+            (create_long_header(CONNECTION_ID_LEN), 0, 0),
+            (create_long_header(RETRY_ID_LEN), 9, 0),
+            (create_long_header(RETRY_ID_LEN), 0, worker_count),
+            (create_long_header(8), 9, worker_count),
         ] {
             for id_byte in 0..=255 {
-                let packet = [&header[..], &[id_byte; 20]].concat();
+                let packet =
+                    [&header[..], &[id_byte; RETRY_ID_LEN], &[2, 7, 7, token_len]].concat();
                 client.send_to(&packet, listener.address).unwrap();
                 poll.poll(&mut events, Some(Duration::from_secs(30))).unwrap();
                 listener

@@ -7,6 +7,7 @@ use splice_proto::budget::Reservation;
 
 use super::{
     forwarding::Roster,
+    initial_keys::InitialKeys,
     listener::{Listener, Path},
 };
 
@@ -30,6 +31,7 @@ pub(crate) struct Attempt {
     pub(super) path: Path,
     /// The datagrams of the ClientHello.
     pub(super) packets: Vec<Vec<u8>>,
+    pub(super) keys: InitialKeys,
     pub(super) destination: Box<Destination>,
     /// `None` if only the path of a WebTransport request can select a service.
     pub(super) lease: Option<Lease>,

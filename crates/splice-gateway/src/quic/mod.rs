@@ -13,7 +13,9 @@ mod deferred;
 mod forwarding;
 mod frame_scan;
 mod hello;
+mod hmac_key;
 mod ingress;
+mod initial_keys;
 mod input_limits;
 mod listener;
 mod message;
@@ -33,10 +35,13 @@ mod sockets;
 mod stream_header;
 mod substreams;
 mod table;
+#[cfg(test)]
+mod test_peers;
 mod timers;
 mod tls;
 mod webtransport;
 mod window;
+mod withheld_credit;
 #[cfg_attr(not(feature = "xdp"), path = "xdp/disabled.rs")]
 mod xdp;
 
@@ -110,6 +115,10 @@ pub(crate) struct QuicDriver {
     readable_listeners: Vec<ListenerKey>,
     /// They are read in the handshakes' time slice.
     readable_attempt_sockets: VecDeque<ListenerKey>,
+    /// The time of their last read, less its share of the signatures' time since then.
+    read_debt: Duration,
+    /// One of them has had a packet of an established connection, so reading them is not limited.
+    has_unsteered_socket: bool,
     is_forwarding_socket_readable: bool,
     /// After an upgrade, the only socket that this worker reads. The successor forwards to it.
     successor_socket: Option<UdpSocket>,
@@ -161,6 +170,8 @@ impl QuicDriver {
             listeners: SlotMap::with_key(),
             readable_listeners: Vec::new(),
             readable_attempt_sockets: VecDeque::new(),
+            read_debt: Duration::ZERO,
+            has_unsteered_socket: false,
             is_forwarding_socket_readable: false,
             successor_socket: None,
             xdp_port: None,

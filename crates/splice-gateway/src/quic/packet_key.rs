@@ -1,7 +1,7 @@
 //! Packet protection that also runs the [`FrameScan`]. It is quinn's only hook between decrypting a
 //! packet and handling its frames.
 
-use std::cell::RefCell;
+use std::{borrow::Borrow, cell::RefCell};
 
 use bytes::BytesMut;
 use quinn_proto::crypto::{CryptoError, PacketKey};
@@ -41,11 +41,11 @@ pub(super) fn scan_decrypted_packets(
     (state.scan, is_accepted)
 }
 
-pub(super) struct ScanningPacketKey(pub(super) Box<dyn rustls::quic::PacketKey>);
+pub(super) struct ScanningPacketKey<K>(pub(super) K);
 
-impl PacketKey for ScanningPacketKey {
+impl<K: Borrow<Box<dyn rustls::quic::PacketKey>> + Send + Sync> PacketKey for ScanningPacketKey<K> {
     fn encrypt(&self, packet_number: u64, buffer: &mut [u8], header_len: usize) {
-        self.0.encrypt(packet_number, buffer, header_len);
+        self.0.borrow().encrypt(packet_number, buffer, header_len);
     }
 
     fn decrypt(
@@ -54,8 +54,11 @@ impl PacketKey for ScanningPacketKey {
         header: &[u8],
         payload: &mut BytesMut,
     ) -> Result<(), CryptoError> {
-        self.0.decrypt(packet_number, header, payload)?;
+        self.0.borrow().decrypt(packet_number, header, payload)?;
         if has_long_header(header) {
+            // quinn would parse each byte of an Initial's padding as a frame.
+            let trimmed_len = FrameScan::default().scan_payload(payload);
+            payload.truncate(trimmed_len);
             return Ok(());
         }
         CURRENT_PACKET.with_borrow_mut(|state| {
@@ -70,10 +73,10 @@ impl PacketKey for ScanningPacketKey {
     }
 
     fn confidentiality_limit(&self) -> u64 {
-        PacketKey::confidentiality_limit(&self.0)
+        PacketKey::confidentiality_limit(self.0.borrow())
     }
 
     fn integrity_limit(&self) -> u64 {
-        PacketKey::integrity_limit(&self.0)
+        PacketKey::integrity_limit(self.0.borrow())
     }
 }

@@ -20,6 +20,9 @@ const ROUND_COUNT: u8 = 5;
 const ROUND_INTERVAL: Duration = Duration::from_millis(400);
 /// Limit on the time for reading the sockets, which a flood may never leave empty.
 const MAX_BACKLOG_TIME: Duration = Duration::from_secs(1);
+/// The time from the end of a pause to the answer to its last ping.
+pub(super) const MAX_RECOVERY_TIME: Duration =
+    MAX_BACKLOG_TIME.saturating_add(ROUND_INTERVAL.saturating_mul(ROUND_COUNT as u32));
 /// A longer estimate of the round trip comes from the pause, and is discarded.
 pub(super) const MAX_ROUND_TRIP: Duration = Duration::from_millis(300);
 const CLIENTS_PER_TURN: usize = 64;

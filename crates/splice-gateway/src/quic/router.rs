@@ -7,10 +7,7 @@ use std::{
 
 use quinn_proto::ConnectionId;
 
-use super::{
-    hello::{Hello, HelloAssembler, decrypt_initial},
-    tls::derive_initial_keys,
-};
+use super::hello::{Hello, HelloAssembler, decrypt_initial};
 
 /// Limit on the datagrams of one incomplete ClientHello, retransmissions included.
 const MAX_DATAGRAM_COUNT: usize = 12;
@@ -50,7 +47,7 @@ impl Router {
         datagram: &[u8],
         now: Instant,
     ) -> Option<(Hello, Vec<Vec<u8>>)> {
-        let frames = decrypt_initial(datagram, &derive_initial_keys(&id))?;
+        let frames = decrypt_initial(datagram)?;
         let mut attempt = self.incomplete_hellos.entries.remove(&id).unwrap_or_default();
         attempt.datagrams.push(datagram.to_vec());
         if let Some(hello) = attempt.assembler.add_frames(&frames).ok()? {

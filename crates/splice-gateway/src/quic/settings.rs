@@ -3,13 +3,17 @@
 use std::{sync::Arc, time::Duration};
 
 use aws_lc_rs::{hkdf, hmac};
-use quinn_proto::{Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt};
+use quinn_proto::{
+    Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
+};
 
 use super::{
     QUIC_VERSION,
     connection_id::IdCodec,
+    hmac_key::HmacKey,
     tls::TlsConfig,
     window::{BASE_WINDOW, STREAM_WINDOW},
+    withheld_credit::MIN_CREDIT,
 };
 use crate::{
     config::Config,
@@ -29,12 +33,14 @@ const MIN_RESET_INTERVAL: Duration = Duration::from_micros(100);
 const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
+/// Makes quinn probe 1,452 bytes at once instead of in four steps. A narrower path keeps 1,200.
+const MIN_MTU_CHANGE: u16 = 128;
 
 /// One worker's configuration.
 pub(super) struct Settings {
     pub(super) id_codec: IdCodec,
     pub(super) forwarding_key: hmac::Key,
-    reset_key: hmac::Key,
+    reset_key: HmacKey,
     server_config: Arc<ServerConfig>,
     /// Drops the Initial packets of unknown connections before deriving their keys.
     saturated_config: Arc<ServerConfig>,
@@ -59,6 +65,12 @@ impl Settings {
                 key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
             )
         };
+        let derive_short_input_key = |purpose| {
+            let (key, mut bytes) = (derive_key(purpose), [0; 32]);
+            let result = key.expand(&[], hmac::HMAC_SHA256).and_then(|it| it.fill(&mut bytes));
+            result.expect("one block is a valid length");
+            HmacKey::new(&bytes)
+        };
         let crypto = Arc::new(TlsConfig(tls_configs.get_config(None, PreferredGroup::default())));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
         server_config.transport_config(Arc::new(build_transport_config(config)));
@@ -66,14 +78,15 @@ impl Settings {
         let mut saturated_config = server_config.clone();
         saturated_config.max_incoming(0);
         let id_codec = IdCodec {
-            key: derive_hmac_key("connection-id"),
+            key: derive_short_input_key("connection-id"),
             gateway_id: Arc::default(),
             is_retrying: Arc::default(),
             process_index: 0,
             worker_index,
             worker_count: config.get_worker_count(),
         };
-        let (forwarding_key, reset_key) = (derive_hmac_key("forwarding"), derive_hmac_key("reset"));
+        let (forwarding_key, reset_key) =
+            (derive_hmac_key("forwarding"), derive_short_input_key("reset"));
         Self {
             id_codec,
             forwarding_key,
@@ -112,10 +125,13 @@ impl Settings {
     }
 }
 
-fn build_transport_config(config: &Config) -> TransportConfig {
+pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
     let idle_timeout = 2 * Duration::from_millis(config.timeouts.keepalive_ms);
     let mut transport = TransportConfig::default();
+    let mut mtu_discovery = MtuDiscoveryConfig::default();
+    mtu_discovery.minimum_change(MIN_MTU_CHANGE);
     transport
+        .mtu_discovery_config(Some(mtu_discovery))
         .max_concurrent_bidi_streams(
             config.quic.max_bidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
         )
@@ -123,7 +139,7 @@ fn build_transport_config(config: &Config) -> TransportConfig {
             config.quic.max_unidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
         )
         .stream_receive_window(VarInt::from_u32(STREAM_WINDOW as u32))
-        .receive_window(VarInt::from_u32(BASE_WINDOW as u32))
+        .receive_window(VarInt::from_u32(MIN_CREDIT as u32))
         .send_window(BASE_WINDOW as u64)
         .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))
         .datagram_send_buffer_size(DATAGRAM_QUEUE_LEN)
@@ -137,62 +153,7 @@ fn build_transport_config(config: &Config) -> TransportConfig {
 mod tests {
     use std::time::Instant;
 
-    use quinn_proto::{ClientConfig, Connection, DatagramEvent};
-    use rustls::RootCertStore;
-
-    use super::*;
-
-    /// One end of a connection that runs on a simulated clock.
-    struct Peer {
-        endpoint: Endpoint,
-        connection: Option<Connection>,
-    }
-
-    impl Peer {
-        fn poll_packets(&mut self, now: Instant) -> Vec<Vec<u8>> {
-            let Some(connection) = &mut self.connection else { return Vec::new() };
-            connection.handle_timeout(now);
-            let poll_packet = || {
-                let mut packet = Vec::new();
-                connection.poll_transmit(now, 1, &mut packet).map(|_| packet)
-            };
-            std::iter::from_fn(poll_packet).collect()
-        }
-
-        fn handle_packet(&mut self, packet: &[u8], now: Instant) {
-            let (address, buffer) = ("127.0.0.1:1".parse().unwrap(), &mut Vec::new());
-            match self.endpoint.handle(now, address, None, None, packet.into(), buffer) {
-                Some(DatagramEvent::ConnectionEvent(_, event)) => {
-                    self.connection.as_mut().unwrap().handle_event(event);
-                }
-                Some(DatagramEvent::NewConnection(incoming)) => {
-                    let (_, connection) =
-                        self.endpoint.accept(incoming, now, buffer, None).unwrap();
-                    self.connection = Some(connection);
-                }
-                _ => {}
-            }
-        }
-    }
-
-    fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
-        let identity = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
-        let certificate = identity.cert.der().clone();
-        let mut roots = RootCertStore::empty();
-        roots.add(certificate.clone()).unwrap();
-        let mut server_config =
-            ServerConfig::with_single_cert(vec![certificate], identity.signing_key.into()).unwrap();
-        server_config.transport_config(Arc::new(build_transport_config(config)));
-        let mut peers = [None, Some(Arc::new(server_config))].map(|server_config| Peer {
-            endpoint: Endpoint::new(Arc::default(), server_config, false, None),
-            connection: None,
-        });
-        let client_config = ClientConfig::with_root_certificates(roots.into()).unwrap();
-        let address = "127.0.0.1:1".parse().unwrap();
-        let result = peers[0].endpoint.connect(now, client_config, address, "localhost");
-        peers[0].connection = Some(result.unwrap().1);
-        peers
-    }
+    use super::{super::test_peers::connect_peers, *};
 
     #[test]
     fn handshake_survives_six_seconds_of_lost_replies() {
@@ -206,6 +167,6 @@ mod tests {
                 replies.iter().for_each(|packet| client.handle_packet(packet, now));
             }
         }
-        assert!(!server.connection.unwrap().is_handshaking());
+        assert!(!server.get_connection().is_handshaking());
     }
 }

@@ -12,12 +12,12 @@ use quinn_proto::{
     transport_parameters::{self, TransportParameters},
 };
 use rustls::{
-    AlertDescription, CipherSuite,
+    AlertDescription,
     quic::{KeyChange, Secrets, ServerConnection, Space, Version},
 };
 
-use super::packet_key::ScanningPacketKey;
-use crate::{compact_keys::CIPHER_SUITES, ticket_nonce::truncate_nonces};
+use super::{initial_keys::InitialKeys, packet_key::ScanningPacketKey};
+use crate::ticket_nonce::truncate_nonces;
 
 /// The transport parameter `max_ack_delay`: the 35 ms of `connection.rs`, and 5 ms for a late timer
 /// (RFC 9000 section 18.2). Without that allowance, a peer sends probes for packets that were not lost.
@@ -38,13 +38,7 @@ struct TlsSession {
 
 /// Returns the server's keys for the Initial packets of the connection `id`.
 pub(super) fn derive_initial_keys(id: &ConnectionId) -> Keys {
-    let suite = CIPHER_SUITES.iter().find(|it| it.suite() == CipherSuite::TLS13_AES_128_GCM_SHA256);
-    let suite = suite.and_then(|suite| suite.tls13()?.quic_suite());
-    convert_keys(suite.expect("the suite supports QUIC").keys(
-        id,
-        rustls::Side::Server,
-        Version::V1,
-    ))
+    InitialKeys::derive(id).to_keys()
 }
 
 impl crypto::ServerConfig for TlsConfig {
