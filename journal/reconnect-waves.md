@@ -137,3 +137,27 @@ The single MTU probe costs a path below 1,452 bytes its larger packets. jemalloc
 
 What remains on TLS is 41% kernel (sends 23%, receives 6%, close 4%, `epoll_ctl` 3%) and 8% libc. On QUIC it is 25% kernel and 17% libc. In both,
 10% is waking the clients, which only loopback charges to the gateway.
+
+## Results after both
+
+Three alternating runs on an idle 32-core machine. Connections a second for each core:
+
+| | 0.2.0 | now | ratio of medians | the same in 7 runs on the noisy machine |
+|---|---|---|---|---|
+| TLS | 4,514; 4,726; 4,796 | 5,058; 5,184; 5,442 | 1.10 | 1.05 |
+| TLS, resumed | 4,668; 5,033; 5,291 | 5,806; 6,199; 6,398 | 1.23 | 1.25 |
+| QUIC | 2,805; 2,868; 3,215 | 3,877; 3,885; 3,993 | 1.35 | 1.33 |
+| QUIC, resumed | 3,070; 3,322; 3,547 | 4,408; 4,488; 4,598 | 1.35 | 1.21 |
+
+The five waves ran at the same time there, so they competed more than in the first table.
+
+| wave | goodput | established p99 before, and during |
+|---|---|---|
+| TLS | 79, 84, 88% | 1 to 5, 8 to 11 ms |
+| TLS from 4 addresses | 80, 83, 93% | 2 to 4, 8 to 10 ms |
+| TLS, clients give up after 1 s | 71, 77, 77% | 2 to 5, 8 to 9 ms |
+| QUIC | 70, 74, 75% | 2, 10 to 13 ms |
+| QUIC, clients give up after 1 s | 68, 75, 77% | 2 to 5, 9 to 11 ms |
+
+Every median still misses 85%, and TLS misses 1.3. The wave from 4 addresses had 83% before these changes too, in one run. The plain QUIC
+wave's ratio did not improve. We did not repeat the wave with a round trip of 80 ms.
