@@ -34,3 +34,10 @@ def test_changed_variable_refuses_moves_unless_it_is_local(
         cluster.run_command("move", name, "--force")
         with pytest.raises(ConnectionResetError):
             lines.read()
+
+
+def test_concurrent_writes_do_not_crash_the_check(tmp_path: Path) -> None:
+    program = str(tmp_path / "concurrent")
+    build_command = ["go", "build", "-o", program, "./testdata/concurrent"]
+    subprocess.run(build_command, cwd=SDK_DIRECTORY / "go", check=True)
+    subprocess.run([program], check=True)

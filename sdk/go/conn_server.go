@@ -225,7 +225,7 @@ func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
 	t.restartHandlers()
 	hasSettled := func() bool { return t.startingConn == nil && len(i.holds) == 0 }
 	if i.waitWithTimeout(earlyRecoveryTimeout, hasSettled); hasSettled() {
-		return t.variables.findLoss()
+		return t.variables.waitForRebuild(i)
 	}
 	return nil
 }
@@ -303,7 +303,7 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 		t.startNextHandler()
 	}
 	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
-	loss := t.variables.findLoss()
+	loss := t.variables.waitForRebuild(i)
 	if loss != nil {
 		log.Printf("resetting all streams, because the move is not exact: %v", loss)
 	}

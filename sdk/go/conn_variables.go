@@ -12,6 +12,8 @@ import (
 // Until the release, a lost variable refuses the move. That time counts against the freeze timeout.
 const earlyRecoveryTimeout = 300 * time.Millisecond
 
+const rebuildTimeout = 100 * time.Millisecond
+
 // variableChanges is what the source has seen of its package variables.
 type variableChanges struct {
 	// Checksums has the variables that have changed since the start of the process.
@@ -52,7 +54,7 @@ func (c *variableCheck) encodeChanges(isForced bool) ([]byte, error) {
 // findLoss needs every handler to have restarted. A revision may remove a variable.
 func (c *variableCheck) findLoss() error {
 	expected := c.expected.Checksums
-	if c.expected.Checksums = nil; c.set == nil || len(expected) == 0 {
+	if c.set == nil || len(expected) == 0 {
 		return nil
 	}
 	for name, actual := range c.set.ComputeChecksums(c.state) {
@@ -61,5 +63,16 @@ func (c *variableCheck) findLoss() error {
 				"the variable `%s` would be lost; keep it in State, or name it in LocalVariables", name))
 		}
 	}
+	c.expected.Checksums = nil
 	return nil
+}
+
+// waitForRebuild allows for a goroutine, such as a hub, that registers connections for the handlers.
+func (c *variableCheck) waitForRebuild(i *instance) error {
+	for deadline := time.Now().Add(rebuildTimeout); ; {
+		if loss := c.findLoss(); loss == nil || time.Now().After(deadline) {
+			return loss
+		}
+		i.waitWithTimeout(time.Millisecond, func() bool { return false })
+	}
 }

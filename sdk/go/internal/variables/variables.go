@@ -20,6 +20,7 @@ const (
 	// addressOperation is DW_OP_addr.
 	addressOperation = 3
 	maxDepth         = 6
+	wordBytes        = 8
 	// maxElementDepth reaches the fields behind a pointer, but not its references to other elements.
 	maxElementDepth = 3
 	// maxElementCount bounds the time for a large table in a move's pause.
@@ -38,7 +39,7 @@ var (
 
 type variable struct {
 	valueType dwarf.Type
-	pointer   unsafe.Pointer
+	address   uintptr
 }
 
 // Set has the variables of package main, and of the other packages of its module.
@@ -73,9 +74,7 @@ func Find(ignoredNames []string) (*Set, error) {
 	if originAddress == 0 {
 		return nil, fmt.Errorf("symbol %s.origin is missing", libraryPath)
 	}
-	getPointer := func(address uint64) unsafe.Pointer {
-		return unsafe.Add(unsafe.Pointer(&origin), int64(address-originAddress))
-	}
+	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{values: map[string]variable{}, modulePath: "main", ignoredNames: map[string]bool{}}
 	if info, ok := debug.ReadBuildInfo(); ok && !strings.HasPrefix(libraryPath, info.Main.Path+"/internal/") {
 		s.modulePath = info.Main.Path
@@ -101,7 +100,7 @@ func Find(ignoredNames []string) (*Set, error) {
 		if err != nil {
 			return nil, err
 		}
-		s.values[name] = variable{valueType, getPointer(binary.LittleEndian.Uint64(location[1:]))}
+		s.values[name] = variable{valueType, loadOffset + uintptr(binary.LittleEndian.Uint64(location[1:]))}
 	}
 }
 
@@ -120,69 +119,89 @@ func (s *Set) ComputeChecksums(state any) map[string]uint32 {
 	for name, value := range s.values {
 		func() {
 			defer func() { _ = recover() }() // Another goroutine was writing a string or slice.
-			w.addValue(name, value.valueType, value.pointer, maxDepth)
+			w.addValue(name, value.valueType, value.address, maxDepth)
 		}()
 	}
 	return w.checksums
 }
 
+// walker keeps addresses as integers. A concurrent write can make one invalid, and the runtime ends
+// the process if it finds an invalid pointer on a stack.
 type walker struct {
 	*Set
 	stateAddress, stateBytes uintptr
 	checksums                map[string]uint32
 }
 
-func (w walker) addValue(name string, valueType dwarf.Type, pointer unsafe.Pointer, depth int) {
-	isInState := uintptr(pointer)-w.stateAddress < w.stateBytes && valueType.Size() <= int64(w.stateBytes)
-	if depth == 0 || pointer == nil || isInState || w.ignoredNames[name[strings.LastIndex(name, ".")+1:]] {
+func (w walker) addValue(name string, valueType dwarf.Type, address uintptr, depth int) {
+	isInState := address-w.stateAddress < w.stateBytes && valueType.Size() <= int64(w.stateBytes)
+	if depth == 0 || address == 0 || isInState || w.ignoredNames[name[strings.LastIndex(name, ".")+1:]] {
 		return
 	}
 	switch valueType := valueType.(type) {
 	case interface{ Basic() *dwarf.BasicType }:
-		w.addBytes(name, unsafe.Slice((*byte)(pointer), valueType.Basic().ByteSize))
+		w.addMemory(name, address, uintptr(valueType.Basic().ByteSize))
 	case *dwarf.TypedefType:
-		w.addValue(name, valueType.Type, pointer, depth)
+		w.addValue(name, valueType.Type, address, depth)
 	case *dwarf.ArrayType:
-		w.addElements(name, valueType.Type, pointer, int(valueType.Count), depth)
+		w.addElements(name, valueType.Type, address, int(valueType.Count), depth)
 	case *dwarf.PtrType:
-		target := *(*unsafe.Pointer)(pointer)
+		target := readWord(address)
 		structType, isStruct := valueType.Type.(*dwarf.StructType)
 		if !isStruct || !mapPattern.MatchString(structType.StructName) {
 			if w.isData(valueType.Type.Common().Name) {
-				w.addBytes(name, strconv.AppendBool(nil, target == nil))
+				w.addBytes(name, strconv.AppendBool(nil, target == 0))
 			}
 			w.addValue(name, valueType.Type, target, depth-1)
 		} else if !groupMapPattern.MatchString(structType.StructName) {
-			w.addLength(name, len(*(*map[int]int)(pointer)))
+			length := 0
+			if target != 0 {
+				length = int(readWord(target)) // As the compiler implements len.
+			}
+			w.addLength(name, length)
 		}
 	case *dwarf.StructType:
 		switch structName := valueType.StructName; {
 		case len(valueType.Field) == 2 && valueType.Field[0].Name == "str" && valueType.Field[1].Name == "len":
-			w.addBytes(name, []byte(*(*string)(pointer)))
+			w.addMemory(name, readWord(address), readWord(address+wordBytes))
 		case len(valueType.Field) == 3 && valueType.Field[0].Name == "array" && valueType.Field[2].Name == "cap":
 			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
-			w.addElements(name, elementType, *(*unsafe.Pointer)(pointer), len(*(*[]byte)(pointer)), depth)
+			w.addElements(name, elementType, readWord(address), int(readWord(address+wordBytes)), depth)
 		case w.isData(structName):
 			for _, field := range valueType.Field {
-				w.addValue(name+"."+field.Name, field.Type, unsafe.Add(pointer, field.ByteOffset), depth-1)
+				w.addValue(name+"."+field.Name, field.Type, address+uintptr(field.ByteOffset), depth-1)
 			}
 		}
 	}
 }
 
-func (w walker) addElements(name string, elementType dwarf.Type, first unsafe.Pointer, length, depth int) {
+func (w walker) addElements(name string, elementType dwarf.Type, first uintptr, length, depth int) {
 	w.addLength(name, length)
 	if depth--; depth > maxElementDepth {
 		depth = maxElementDepth
 	}
 	for index := 0; index < length && index < maxElementCount; index++ {
-		w.addValue(name, elementType, unsafe.Add(first, int64(index)*elementType.Size()), depth)
+		w.addValue(name, elementType, first+uintptr(index)*uintptr(elementType.Size()), depth)
 	}
 }
 
 func (w walker) addLength(name string, length int) {
 	w.addBytes(name, binary.AppendUvarint(nil, uint64(length)))
 }
+
+func (w walker) addMemory(name string, address, length uintptr) {
+	checksum := ^w.checksums[name]
+	for offset := uintptr(0); offset < length; offset++ {
+		checksum = crc32.IEEETable[byte(checksum)^readByte(address+offset)] ^ checksum>>8
+	}
+	w.checksums[name] = ^checksum
+}
+
+//go:nocheckptr
+func readByte(address uintptr) byte { return *(*byte)(unsafe.Add(nil, address)) }
+
+//go:nocheckptr
+func readWord(address uintptr) uintptr { return *(*uintptr)(unsafe.Add(nil, address)) }
 
 func (w walker) addBytes(name string, data []byte) {
 	w.checksums[name] = crc32.Update(w.checksums[name], crc32.IEEETable, data)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"time"
 
 	"splice"
 )
@@ -20,10 +21,19 @@ type hub struct {
 
 var chat = &hub{clients: map[net.Conn]bool{}}
 
+var registrations = make(chan net.Conn)
+
+func registerClients() {
+	for conn := range registrations {
+		chat.mutex.Lock()
+		time.Sleep(5 * time.Millisecond) // The handler reaches Read first.
+		chat.clients[conn] = true
+		chat.mutex.Unlock()
+	}
+}
+
 func serveClient(conn *splice.Conn[struct{}]) {
-	chat.mutex.Lock()
-	chat.clients[conn] = true
-	chat.mutex.Unlock()
+	registrations <- conn
 	fmt.Fprintln(conn, "recovered", conn.IsRecovered)
 	for lines := bufio.NewScanner(conn); lines.Scan(); {
 		chat.mutex.Lock()
@@ -34,6 +44,7 @@ func serveClient(conn *splice.Conn[struct{}]) {
 }
 
 func main() {
+	go registerClients()
 	server := splice.ConnServer[struct{}]{Handle: serveClient, Split: bufio.ScanLines, LocalVariables: os.Args[1:]}
 	if err := server.Serve(); err != nil {
 		log.Fatal(err)
