@@ -41,6 +41,23 @@ A slow snapshot needs time and no loss, so a forced move's attempt after a freez
 first attempt would stall clients as long for a lost target. A failing snapshot has nothing to move. The evacuation
 names the service, and `--discard-state` restarts it through the audited restart command, so no move is recorded as completed.
 
+## Faults of the first version
+
+A review reproduced each of these on a running cluster or executable.
+
+| fault | fix |
+|---|---|
+| A dict with one changed entry replaced all of a new revision's entries. | A rollout merges plain dicts and sets three ways, with both initial values. |
+| Lazily loaded configuration replaced the new revision's. | It stays if it is a `BaseSettings`, or comes from a getter that reads the environment. One from a file still moves, since it may be state. |
+| Restarted send loops counted 3 visits as 5. | Numbers that only change outside those loops are set again after the restarts. |
+| Any word of 11 letters, and a Unix time, counted as a regenerated identifier and was replaced in unrelated data. | Words refuse the move. Times are not replaced. |
+| A deep graph of objects failed the start, or every snapshot. | It refuses the move by name. |
+| Go ended with `invalid pointer found on stack` if a slice changed during the check. | Addresses are integers. |
+
+A constant table of 50,000 dataclasses made one pause 885 ms and exceeded the freeze timeout in another, on a busy machine.
+A sample would miss changes, so the table is still scanned, and a warning at the start names it. `--discard-state` no
+longer follows a timeout, which a lost target causes too.
+
 ## Cost
 
 The functions of `scripts/measure_adapters.py` and `experiments/sidecar_cost.py` ran on an idle 4-core machine, which also had

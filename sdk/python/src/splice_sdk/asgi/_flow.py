@@ -49,6 +49,10 @@ class Await(NamedTuple):
     live_names: tuple[tuple[str, str], ...]
     # The attributes and globals that the code after the loop names.
     cleanup_names: frozenset[str]
+    # Those that all code outside the loop names, that the loop names, and that the loop assigns.
+    outer_names: frozenset[str]
+    loop_names: frozenset[str]
+    loop_stored_names: frozenset[str]
 
 
 class Graph:
@@ -229,6 +233,15 @@ def analyze_await(code: CodeType, offset: int) -> Await:
             or (name in code.co_cellvars and not loop & {*stores.get(name, ())})
         ),
         cleanup_names=frozenset().union(*map(graph.get_line_names, later - loop if loop else ())),
+        outer_names=frozenset().union(
+            *map(graph.get_line_names, set(range(len(graph.instructions))) - loop)
+        ),
+        loop_names=frozenset().union(*map(graph.get_line_names, loop)),
+        loop_stored_names=frozenset(
+            graph.instructions[it].argval
+            for it in loop
+            if graph.instructions[it].opname.startswith("STORE_")
+        ),
     )
 
 

@@ -5,29 +5,37 @@ value that cannot be rebuilt refuses the move. See journal/undeclared-state.md.
 """
 
 import contextlib
+import inspect
 import marshal
 import os
 import pickle
 import re
 import sys
+import time
 import uuid
 import zlib
 from collections.abc import Collection, Container, Iterator
 from pathlib import Path
-from types import ModuleType
+from types import CodeType, ModuleType
 from typing import Any, NamedTuple
 
+from .._state import logger
 from ._code import list_names, list_stored_names
+from ._flow import Await
 from ._hooks import Hooks
 from ._host import Host
-from ._merge import Merger
-from ._namespaces import CONTAINER_KINDS, Namespaces, read_variables, write_variable
+from ._merge import Merger, rebase_node
+from ._namespaces import CONTAINER_KINDS, Namespaces, is_settings, read_variables, write_variable
 from ._nodes import MISSING, SCALAR_TYPES, Encoder, Node, get_attributes, get_kind
 from ._variables import MAX_COUNTER
-from ._waits import list_awaits
+from ._waits import is_in_loop, list_awaits
 from ._websocket import WebSocket
 
 TOKEN_PATTERN = re.compile(r"[0-9a-f]{6}|[\w-]{11}")
+WORDS_PATTERN = re.compile(r"(?:[A-Z]?[a-z]++(?![A-Z])|[\W_])*+|[A-Z_]*")
+# An integer this close to the current Unix time is a timestamp.
+MAX_RESTART_AGE_S = 60
+SLOW_SCAN_S = 0.025
 
 # The path of a namespace, and a name in it.
 Key = tuple[str, str]
@@ -42,6 +50,10 @@ class Capture(NamedTuple):
     bindings: dict[int, dict[str, Any]]
     # The names in the cleanup code of endpoints that only send, whose restart follows the merge.
     late_names: set[str]
+    # The numbers that those endpoints may change, but only outside their loops.
+    counter_keys: set[Key]
+    # The `marshal` dumps of the initial values of `variables`.
+    initial_dumps: dict[Key, bytes]
 
 
 class Globals:
@@ -66,14 +78,26 @@ class Globals:
                 self._add_anchor(":".join(key) + ":", value)
         self._initial_values = dict(self._list_variables())
         encoder = self._create_encoder()
-        self._initial_dumps = {key: dump_value(it, encoder) for key, it in self._list_variables()}
+        self._initial_dumps: dict[Key, bytes] = {}
+        for key, value in self._initial_values.items():
+            start_time = time.thread_time()
+            self._initial_dumps[key] = dump_value(value, encoder)
+            if (duration_s := time.thread_time() - start_time) > SLOW_SCAN_S:
+                logger.warning(
+                    "scanning `%s` adds %.2f s to each pause; if it is constant, name it in "
+                    "`local_variables`",
+                    key[1],
+                    2 * duration_s,
+                )
+        self._counters: dict[Key, Any] = {}
+        self._senders: list[WebSocket] = []
         self._program_checksum = compute_program_checksum(namespaces)
 
     def capture_changes(self, shared_ids: Container[int]) -> Capture:
         """`shared_ids` are those of the objects that the snapshot already has."""
         encoder = self._create_encoder(shared_ids)
         variables = {
-            key: (zlib.crc32(dump), encoder.encode_value(value))
+            key: (zlib.crc32(dump), encode_variable(value, dump, encoder))
             for key, value, dump in self._list_changes(encoder, shared_ids)
         }
         bindings = {
@@ -81,9 +105,18 @@ class Globals:
             for stream, websocket in self._host.websockets.items()
         }
         senders = (it for it in self._host.websockets.values() if not it.is_reader)
-        awaits = (it for sender in senders for it in list_awaits(sender.list_all_frames()))
+        awaits = {
+            id(it): it for sender in senders for it in list_awaits(sender.list_all_frames())
+        }.values()
         late_names = self._namespaces.expand_names({n for it in awaits for n in it.cleanup_names})
-        return Capture(self._program_checksum, variables, bindings, late_names)
+        return Capture(
+            self._program_checksum,
+            variables,
+            bindings,
+            late_names,
+            self._select_counters(variables, awaits),
+            {key: dump for key in variables if (dump := self._get_plain_dump(key))},
+        )
 
     def apply_changes(self, capture: Capture) -> list[tuple[int, str]]:
         """Return the stream and the cause of each loss. Stream 0 stands for all."""
@@ -91,12 +124,19 @@ class Globals:
         faults = self._bind_locals(capture, merger)
         own_changes = self._list_changes(self._create_encoder())
         checksums = {key: zlib.crc32(dump) for key, _, dump in own_changes}
-        if checksums == {key: it[0] for key, it in capture.variables.items()}:
+        expected_checksums = {key: it[0] for key, it in capture.variables.items()}
+        # An unreadable variable has checksum 0.
+        if checksums == expected_checksums and all(checksums.values()):
             return faults
         nodes = {key: it[1] for key, it in capture.variables.items()}
         # What only the restarts have changed still has its initial value on the source.
         for key in (checksums.keys() - nodes.keys()) & self._initial_dumps.keys():
-            nodes[key] = load_dump(self._initial_dumps[key])
+            if dump := self._initial_dumps[key]:
+                nodes[key] = load_dump(dump)
+        if capture.program_checksum != self._program_checksum:
+            self._keep_new_configuration(nodes, capture)
+        self._counters = {key: nodes[key] for key in capture.counter_keys & nodes.keys()}
+        self._senders = [it for it in self._host.websockets.values() if not it.is_started]
         skipped_names = set(capture.late_names)
         # Flags come last, because one may only say that a resource is open.
         for key, node in sorted(nodes.items(), key=lambda it: type(it[1]) is bool):
@@ -111,6 +151,57 @@ class Globals:
                 advice = "move it in `hooks`, or name it in `local_variables`"
                 faults.append((0, f"the variable `{name}` would be lost: {error}; {advice}"))
         return faults
+
+    def restore_counters(self) -> None:
+        """Undo what the restarts of endpoints that only send have counted a second time."""
+        if self._counters and all(is_in_loop(it.list_all_frames()) for it in self._senders):
+            merger = Merger(self._anchors, self._host.websockets)
+            for key, node in self._counters.items():
+                self._merge_variable(key, node, merger)
+        self._counters, self._senders = {}, []
+
+    def _select_counters(
+        self, variables: dict[Key, tuple[int, Any]], awaits: Collection[Await]
+    ) -> set[Key]:
+        outer_names = self._namespaces.expand_names(n for it in awaits for n in it.outer_names)
+        loop_names = self._namespaces.expand_names(n for it in awaits for n in it.loop_names)
+        loop_codes = (code for it in loop_names for code in self._namespaces.codes.get(it, ()))
+        stored_names = {name for it in awaits for name in it.loop_stored_names}
+        stored_names.update(*map(list_stored_names, loop_codes))
+        return {
+            key
+            for key, (_, node) in variables.items()
+            if key[1] in outer_names
+            and key[1] not in (loop_names if type(node) is Node else stored_names)
+            and is_counter(node)
+        }
+
+    def _keep_new_configuration(self, nodes: dict[Key, Any], capture: Capture) -> None:
+        for key in list(nodes):
+            if self._is_lazy_configuration(key):
+                del nodes[key]
+            elif (dump := self._get_plain_dump(key)) and capture.initial_dumps.get(
+                key, dump
+            ) != dump:
+                old_base = load_dump(capture.initial_dumps[key])
+                nodes[key] = rebase_node(nodes[key], old_base, load_dump(dump))
+
+    def _is_lazy_configuration(self, key: Key) -> bool:
+        """Return whether only getters that read the environment replace the initial None."""
+        if self._initial_values.get(key, MISSING) is not None:
+            return False
+        codes = self._list_storing_codes(key[1])
+        return bool(codes) and all(
+            not it.co_argcount
+            and not it.co_flags & inspect.CO_COROUTINE
+            and {"environ", "getenv"} & set(it.co_names)
+            for it in codes
+        )
+
+    def _get_plain_dump(self, key: Key) -> bytes:
+        """Return no bytes unless the initial value has only built-in types."""
+        dump = self._initial_dumps.get(key, b"")
+        return b"" if dump.startswith(pickle.PROTO) else dump
 
     def _merge_variable(self, key: Key, node: Any, merger: Merger) -> bool:
         """Return False if the variable holds a resource that this process has yet to open."""
@@ -140,7 +231,9 @@ class Globals:
                     is_kept = merger.bind_node(expected, actual)
                 elif expected is MISSING or (type(actual) is type(expected) and actual == expected):
                     continue
-                elif is_kept := is_identifier(expected) and is_identifier(actual):
+                elif type(actual) is int and abs(actual - int(time.time())) < MAX_RESTART_AGE_S:
+                    continue  # Unrelated data may have the same second, so it is not replaced.
+                elif is_kept := is_regenerated(expected, actual):
                     merger.identifiers[expected] = actual
                 else:
                     is_kept = is_rollout or "." in name or type(expected) is float
@@ -149,13 +242,11 @@ class Globals:
         return faults
 
     def _list_names_stored_with(self, name: str) -> set[str]:
+        return {it for code in self._list_storing_codes(name) for it in list_stored_names(code)}
+
+    def _list_storing_codes(self, name: str) -> list[CodeType]:
         codes = (code for it in self._namespaces.codes.values() for code in it)
-        return {
-            it
-            for code in codes
-            if name in list_stored_names(code)
-            for it in list_stored_names(code)
-        }
+        return [it for it in codes if name in list_stored_names(it)]
 
     def _add_anchor(self, name: str, value: object) -> None:
         self._anchors[name], self._anchor_names[id(value)] = value, name
@@ -185,18 +276,33 @@ class Globals:
             is_constant = type(value) in SCALAR_TYPES or id(value) in self._reference_ids
             if is_constant and value is self._initial_values.get(key, MISSING):
                 continue
+            if self._initial_values.get(key) is None and is_settings(value):
+                continue  # Each process loads its own.
             is_alias = id(value) in shared_ids and get_kind(type(value)) in CONTAINER_KINDS
-            if (dump := dump_value(value, encoder)) != self._initial_dumps.get(key) or is_alias:
+            dump = dump_value(value, encoder)
+            if not dump or dump != self._initial_dumps.get(key) or is_alias:
                 yield key, value, dump
 
 
 def dump_value(value: Any, encoder: Encoder) -> bytes:
-    """Return bytes that change with `value`. `marshal` is faster, but only for built-in types."""
+    """Return bytes that change with `value`, or no bytes if it is unreadable."""
+    # `marshal` is faster, but only for built-in types.
     if type(value) in SCALAR_TYPES or type(value) in (dict, list, set, tuple):
         with contextlib.suppress(ValueError):
             # Later versions depend on reference counts.
             return marshal.dumps(value, 2)
-    return pickle.dumps(encoder.encode_value(value))
+    try:
+        return pickle.dumps(encoder.encode_value(value))
+    except Exception:  # It exceeds the recursion limit, or a method of its class has failed.
+        return b""
+
+
+def encode_variable(value: Any, dump: bytes, encoder: Encoder) -> Any:
+    """An unreadable `value` becomes a resource whose state no target has."""
+    if dump:
+        with contextlib.suppress(RecursionError):
+            return encoder.encode_value(value)
+    return Node("resource", type(value).__qualname__, None, "unreadable", 0, [], {})
 
 
 def load_dump(dump: bytes) -> Any:
@@ -214,6 +320,23 @@ def is_identifier(value: object) -> bool:
     if type(value) is str:
         return bool(TOKEN_PATTERN.search(value))
     return type(value) is uuid.UUID or (type(value) is int and value > MAX_COUNTER)
+
+
+def is_regenerated(old_value: object, new_value: object) -> bool:
+    """One random token may resemble words, but hardly both."""
+    values = (old_value, new_value)
+    are_words = all(
+        type(it) is str and WORDS_PATTERN.fullmatch(it) and it.strip("abcdef") for it in values
+    )
+    return not are_words and all(map(is_identifier, values))
+
+
+def is_counter(node: Any) -> bool:
+    """Return whether `node` is a number, or a mapping of names to numbers."""
+    if type(node) is Node and node.kind == "mapping":
+        has_names = all(type(it) is str and not is_regenerated(it, it) for it in node.items[::2])
+        return has_names and all(type(it) in (int, float) for it in node.items[1::2])
+    return type(node) in (int, float) and not is_identifier(node)
 
 
 def collect_locals(websocket: WebSocket, opaque_ids: Container[int] = ()) -> dict[str, Any]:

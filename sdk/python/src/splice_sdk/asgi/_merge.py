@@ -184,6 +184,31 @@ class Merger:
         raise MergeError(f"it refers to {websocket.describe()}, whose object is not found")
 
 
+def rebase_node(node: Any, old_base: Any, new_base: Any) -> Any:
+    """Return `node` with `new_base`'s content wherever it still has that of `old_base`.
+
+    The bases are a variable's initial values in two revisions. They have no cycles.
+    """
+    if old_base == new_base:
+        return node
+    kinds = {getattr(it, "kind", None) for it in (node, old_base, new_base)}
+    if kinds not in ({"mapping"}, {"set"}):
+        return new_base if node == old_base else node
+    step = 2 if node.kind == "mapping" else 1
+    versions = [it.items for it in (node, old_base, new_base)]
+    if any(type(key) not in SCALAR_TYPES for items in versions for key in items[::step]):
+        return node
+    current, old, new = (
+        dict(zip(it[::step], it[step - 1 :: step], strict=True)) for it in versions
+    )
+    node.items.clear()
+    for key in current | new:
+        value = rebase_node(*(it.get(key, MISSING) for it in (current, old, new)))
+        if value is not MISSING:
+            node.items.extend((key, value)[:step])
+    return node
+
+
 def load_class(node: Node) -> Any:
     if node.payload is None:
         raise MergeError(f"it holds a {node.type_name} that no restart creates again")

@@ -100,8 +100,12 @@ def read_singleton(function: Any) -> Any:
     if not code or code.co_argcount or code.co_kwonlyargcount or not function.cache_info().currsize:
         return MISSING
     result = function()
-    is_settings = any(it.__name__ == "BaseSettings" for it in type(result).__mro__)
-    return result if get_kind(type(result)) in CONTAINER_KINDS and not is_settings else MISSING
+    is_state = get_kind(type(result)) in CONTAINER_KINDS and not is_settings(result)
+    return result if is_state else MISSING
+
+
+def is_settings(value: object) -> bool:
+    return any(it.__name__ == "BaseSettings" for it in type(value).__mro__)
 
 
 def write_variable(holder: Any, name: str, value: object) -> None:

@@ -30,8 +30,10 @@ class Recovery:
         variables: dict[int, Checksums],
         pending_work: list[tuple[str, int]],
         merge_globals: Callable[[], list[tuple[int, str]]],
+        restore_counters: Callable[[], None],
     ) -> None:
-        """`merge_globals` runs once, when the endpoints that read have restarted."""
+        """`merge_globals` follows the restarts of readers, and `restore_counters` all others."""
+        self._restore_counters = restore_counters
         self._host = host
         self._merge_globals = functools.cache(merge_globals)
         self._positions = positions
@@ -75,6 +77,7 @@ class Recovery:
                 )
             await self._host.wait_until_settled(TIMEOUT_S)
             self._merge_globals()
+        self._restore_counters()
 
     def close_faulty_connections(self) -> None:
         faults = self._find_endpoint_faults() + self._find_lost_variables()

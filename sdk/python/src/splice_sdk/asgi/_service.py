@@ -273,6 +273,7 @@ class AsgiService(Service):
             restored.get("variables", {}),
             restored.get("pending_work", []),
             lambda: self._globals.apply_changes(capture) if self._globals and capture else [],
+            self._globals.restore_counters if self._globals else lambda: None,
         )
         has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
         # The endpoints' output follows the activation.
