@@ -56,7 +56,7 @@ A review reproduced each of these on a running cluster or executable.
 
 A constant table of 50,000 dataclasses made one pause 885 ms and exceeded the freeze timeout in another, on a busy machine.
 A sample would miss changes, so the table is still scanned, and a warning at the start names it. `--discard-state` no
-longer follows a timeout, which a lost target causes too.
+longer follows a timeout, which a lost target causes too. It had also skipped a holder whose hang was found during the evacuation.
 
 ## Cost
 

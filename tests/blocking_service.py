@@ -81,6 +81,8 @@ async def run_commands(websocket: WebSocket) -> None:
                 state["lock"] = threading.Lock()
             elif text == "delay snapshot":
                 state["snapshot_delay_s"] = 7
+            elif text == "block loop":
+                asyncio.get_running_loop().call_later(0.01, time.sleep, 3600)
             elif text == "flood":
                 # The newest member does not read.
                 for _ in range(1000):

@@ -14,7 +14,7 @@ import redis
 from websockets import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import Cluster, wait_until
+from cluster import Cluster, run_dev_cluster, wait_until
 from differential.driver import run_redis
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
@@ -152,6 +152,20 @@ def test_evacuation_discards_state_only_on_request(isolated_cluster: Cluster) ->
         with pytest.raises(ConnectionClosed):
             failing_client.recv(TIMEOUT_S)
         assert query_state(healthy_client)["departure_count"] == 0
+
+
+def test_evacuation_restarts_a_holder_whose_hang_is_found_meanwhile(tmp_path: Path) -> None:
+    options = [f"--set=control.scheduler.{it}_timeout_ms=4000" for it in ("health", "queue")]
+    with (
+        run_dev_cluster(tmp_path / "cluster", *options) as cluster,
+        contextlib.ExitStack() as stack,
+    ):
+        service = BlockingService(cluster, stack)
+        host = cluster.get_holder(service.name)["host"]
+        service.connect_client().send("block loop")
+        operation = cluster.run_json("host", "evacuate", host, "--force", "--discard-state")
+        assert operation["restarted_services"] == [service.name]
+        assert cluster.get_holder(service.name)["host"] != host
 
 
 def test_forced_move_abandons_a_subscription_without_a_marker(service: BlockingService) -> None:

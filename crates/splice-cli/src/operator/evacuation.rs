@@ -7,14 +7,14 @@ use splice_api::{MoveFailure, Operation, Service, path, path::fill_parameter};
 use super::{operation::format_operation, service::restart_service, session::Session};
 
 /// Parts of the reasons for which no other target would do better. After any other failure, such as
-/// a lack of capacity, a restart would lose state that can still move.
-const STATE_FAILURE_TEXTS: [&str; 6] = [
+/// a lack of capacity, a restart would lose state that can still move. That includes timeouts, which a
+/// paused or partitioned target causes too.
+const STATE_FAILURE_TEXTS: [&str; 5] = [
     "the service's snapshot failed",
     "the service refused the move",
     "the target cannot restore the checkpoint",
-    "within the freeze timeout",
-    "the state transfer made no progress",
-    "is hung",
+    "is hung; only a restart",
+    "waiting for the hung holder",
 ];
 
 /// Prints the finished `operation`, and fails unless each service has moved or was restarted.
@@ -34,7 +34,7 @@ pub async fn finish_forced_evacuation(
         if service.holder.map(|holder| holder.host) != operation.host {
             continue;
         }
-        if discards_state {
+        if discards_state && operation.cancelled_count == 0 {
             text += &format!("\nrestarting service {name}: its state and connections are lost");
             restart_service(session, name).await.with_context(|| text.clone())?;
             restarted_names.push(name);
