@@ -88,8 +88,19 @@ A search of the source for decoding functions found parsers without a target. `c
 decryption of an Initial, a connection ID's gateway and process, and the forwarding envelope. `webtransport` has stream headers,
 `sidecar` the hello, `transfer` a replica's records, and `text` option values. `ethernet_frame`, `ticket` and `program_imports` are new.
 
-Each of these eight ran for 180 s at optimization level 1 on a busy machine, and failed on no input. They ran 435,254 to
-234,667,762 inputs, except `program_imports`, which goes through files and ran 46,343. The replica has no seed of its own.
+Each of these eight ran for 600 s at optimization level 1 in one low-priority process, and failed on no input. The replica has no
+seed of its own.
+
+| target | executions | covered edges | corpus |
+|---|---|---|---|
+| `client_packet` | 29,822,000 | 1,203 | 551 |
+| `ethernet_frame` | 707,854,632 | 142 | 29 |
+| `program_imports` | 151,458 | 5,399 | 1,005 |
+| `sidecar` | 1,226,473 | 6,360 | 1,188 |
+| `text` | 8,564,052 | 3,506 | 5,186 |
+| `ticket` | 164,009,721 | 181 | 36 |
+| `transfer` | 4,742,386 | 7,399 | 1,880 |
+| `webtransport` | 58,712,292 | 967 | 1,547 |
 
 No target covers what a library parses whole: certificates, the API's JSON and configuration files. Nor does one cover the packets
 of the upgrade socket, the prefix of a WebTransport datagram, the dashboard's token, a few splits of text such as a template's

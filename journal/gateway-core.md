@@ -93,3 +93,7 @@ files and trailing tests, after each commit minus before it.
 | The simulator | `82dd3bf`, `b5fbfc1`, `f62fbac`, `9ca0f3c` | +1,450 |
 
 That is 762 more lines in `crates/`, and 2,327 with the tools.
+
+A later search deleted nothing, so the figure stands. A count of identifiers found no unused public item, field or variant in `crates/`,
+though it misses one that shares its name with a used one. The code that mentions release 0.1.0 concerns stored data, or refuses such
+a node. A search for repeated runs of five lines found 24 textually equal pairs, which were not examined one by one.
