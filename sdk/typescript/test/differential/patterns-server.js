@@ -2,13 +2,14 @@
 
 import { spawn } from "node:child_process";
 import { randomUUID } from "node:crypto";
-import { EventEmitter } from "node:events";
+import { EventEmitter, on } from "node:events";
 import { createServer } from "node:http";
 import { connect } from "node:net";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Worker } from "node:worker_threads";
 
+import { timeout as startPackageTimer } from "lib0/eventloop";
 import { createClient } from "redis";
 import { serveWebSockets } from "splice-sdk/ws";
 import { WebSocketServer } from "ws";
@@ -17,6 +18,14 @@ import * as Y from "yjs";
 class Tally {
   #total = 0;
   addOne = () => ++this.#total;
+}
+
+class Session {
+  messageCount = 0;
+
+  constructor(socket) {
+    socket.on("message", () => socket.send(`${++this.messageCount}`));
+  }
 }
 
 function createCounter() {
@@ -71,6 +80,17 @@ const listeners = {
   "private-field": (socket) => reply(socket, tally.addOne),
   "package-object"(socket) {
     reply(socket, () => sharedText.insert(0, "a") ?? sharedText);
+  },
+  "instance-field": (socket) => new Session(socket),
+  async "loop-variable"(socket) {
+    let lineCount = 0;
+    for await (const _ of on(socket, "message")) socket.send(`${++lineCount}`);
+  },
+  "package-timer"(socket) {
+    socket.on("message", () => {
+      startPackageTimer(600_000, () => socket.send("reminder"));
+      socket.send("scheduled");
+    });
   },
   upstream(socket) {
     const upstream = connect(redisUrl.port, redisUrl.hostname);
