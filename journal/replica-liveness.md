@@ -28,7 +28,7 @@ stopped at their first failure, and 28 passed.
 
 | failure | batches | cause |
 |---|---|---|
-| Replicas flap under delays | 27 | More than five replacements in twelve cuts. It is more frequent than with heartbeats. |
+| Replicas flap under delays | 27 | More than five replacements in twelve cuts. An idle holder sends no probes, so it missed its replica's expiries. Control's query now counts as one: 0 of 8,000 seeds flap, against 6 before and 2 with heartbeats. |
 | A request reached its former owner | 2 | Seed 410008278 with `--change-routes`: losses are confirmed for a blocked holder, which reads no link. |
 | A silent gateway cannot confirm the fence | 2 | Not traced. |
 | A hung replica is not dropped | 1 | Not traced. |

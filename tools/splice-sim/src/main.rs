@@ -137,6 +137,11 @@ mod tests {
     }
 
     #[test]
+    fn idle_holder_adapts_to_expiries_at_its_replica() {
+        run_simulation(7_005_819, Options { has_replicas: true, ..Options::default() });
+    }
+
+    #[test]
     fn promises_hold_and_operations_finish_under_faults() {
         let options = Options { has_operations: true, ..Options::default() };
         let coverage = run_seeds(0..300, options).expect("seed failed");

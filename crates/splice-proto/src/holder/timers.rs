@@ -6,10 +6,11 @@ use super::{GatewayLink, Holder, MoveFailure};
 use crate::link::CloseReason;
 
 impl<T> Holder<T> {
-    /// Returns whether a tunnel without a link has state, which it keeps until the tunnel timeout.
-    pub fn has_lingering_tunnel(&self) -> bool {
-        let mut detached = self.tunnels.values().filter(|owned| owned.link_id.is_none());
-        detached.any(|owned| !owned.tunnel.is_idle())
+    /// Returns whether some tunnels have state, and none of those has a link. They keep it until the
+    /// tunnel timeout.
+    pub fn has_only_lingering_tunnels(&self) -> bool {
+        let mut tunnels = self.tunnels.values().filter(|owned| !owned.tunnel.is_idle()).peekable();
+        tunnels.peek().is_some() && tunnels.all(|owned| owned.link_id.is_none())
     }
 
     /// Sets the time and runs the timers that are due. Call it before each turn's input.

@@ -103,9 +103,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
     }
 
-    /// See [`splice_proto::holder::Holder::has_lingering_tunnel`].
-    pub fn has_lingering_tunnel(&self) -> bool {
-        self.context.holder.has_lingering_tunnel()
+    /// See [`splice_proto::holder::Holder::has_only_lingering_tunnels`].
+    pub fn has_only_lingering_tunnels(&self) -> bool {
+        self.context.holder.has_only_lingering_tunnels()
     }
 
     pub fn link_socket_mut(&mut self, link: LinkId) -> Option<&mut K> {

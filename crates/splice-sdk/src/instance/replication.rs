@@ -45,6 +45,8 @@ pub(super) struct Replication {
     /// The last view asked whether the service supports replicas.
     is_support_requested: bool,
     answered_query: Option<MapVersion>,
+    /// Control has queried the holder since replication to the replica of `epoch` started.
+    was_queried: bool,
 }
 
 impl<S: Service, K: Socket> Instance<S, K> {
@@ -92,6 +94,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if let Some(query) = view.replica_query
             && self.replication.answered_query.replace(query) != Some(query)
         {
+            self.replication.was_queried = true;
             driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
         }
         let was_requested = self.replication.is_support_requested;
@@ -111,8 +114,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
         // Control has no way to promote a replica for which the gate has never closed.
         let is_listed = view.replica.is_some_and(|it| it.epoch == replication.epoch);
         if view.dropped_replica_epoch >= replication.epoch || !is_listed && !self.is_gated() {
-            // Either instance's timeout may have expired first.
-            if self.replication.replicator.as_ref().is_some_and(|it| it.monitor.is_probing()) {
+            // An idle holder learns of its replica's expiry only from control's query.
+            let Replication { replicator, was_queried, .. } = &self.replication;
+            if replicator.as_ref().is_some_and(|it| *was_queried || it.monitor.is_probing()) {
                 self.context.peak_delay.record_expiry(self.context.now);
             }
             self.stop_replicator(driver);
@@ -189,6 +193,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             return Ok(());
         };
         (self.replication.epoch, self.replication.is_in_sync) = (replica.epoch, false);
+        self.replication.was_queried = false;
         self.channel = Some(Channel::new(driver.connect_target(&replica)?));
         self.replication.replicator =
             Some(Replicator::start(replica, &mut self.service, &mut self.context, driver)?);

@@ -86,7 +86,7 @@ impl Instance {
     pub fn is_drained(&self) -> bool {
         (self.core.is_delivering() || self.core.is_replica() || self.is_gated())
             && self.core.service.is_idle()
-            && (!self.is_using_memory() || self.core.has_lingering_tunnel())
+            && (!self.is_using_memory() || self.core.has_only_lingering_tunnels())
     }
 
     pub fn is_using_memory(&self) -> bool {
