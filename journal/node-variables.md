@@ -31,11 +31,12 @@ A trial of 32 small servers, on `pg`, `postgres`, NATS, tRPC, Express and others
 A `prom-client` counter or an LRU cache refuses, because it does reset. A NATS client that requests and then publishes
 was refused as an unfinished query, which is wrong and remains.
 
-Of ten servers that follow the docs of 0.2.0, five failed at least one of two moves on a busy machine. These remain:
+Of ten servers that follow the docs of 0.2.0, five failed at least one of two moves on a busy machine.
 
 | server | result |
 |---|---|
-| A module's cache, or a captured `const recovered = isRecovered(socket)` | Refused. |
+| A module's cache | Refused. |
+| A captured `const recovered = isRecovered(socket)` | Refused. That declaration is now skipped, but a destructured one is not. |
 | A heartbeat's flag in a closure | Refused once. |
 | A constant table of 500,000 records, which each pause digests | Exceeded the freeze timeout twice, with a cause that names no variable. |
 | One captured constant on each of 5,000 connections | Exceeded the freeze timeout once, and paused for 707 ms once. |

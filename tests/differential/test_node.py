@@ -21,7 +21,7 @@ def build_program(name: str, *arguments: str) -> Program:
     "program",
     [
         *("messaging redis", "messaging ioredis", "recovery", "ws", "fastify", "yjs"),
-        *("chat ported", "patterns rebuilt"),
+        *("chat ported", "patterns rebuilt", "patterns recovery-flag"),
     ],
 )
 def test_program_stays_exact(cluster: Cluster, tmp_path: Path, program: str) -> None:

@@ -11,7 +11,7 @@ import { Worker } from "node:worker_threads";
 
 import { timeout as startPackageTimer } from "lib0/eventloop";
 import { createClient } from "redis";
-import { serveWebSockets } from "splice-sdk/ws";
+import { isRecovered, serveWebSockets } from "splice-sdk/ws";
 import { WebSocketServer } from "ws";
 import * as Y from "yjs";
 
@@ -100,6 +100,14 @@ const listeners = {
   child: (socket) => socket.on("message", () => child.stdin.write("line\n")),
   worker: (socket) => socket.on("message", () => worker.postMessage("")),
   queue: (socket) => socket.on("message", () => redis.rPush("jobs", "job")),
+
+  "recovery-flag"(socket) {
+    const isNew = !isRecovered(socket);
+    queueMicrotask(() => {
+      if (isNew) socket.messageCount = 0;
+    });
+    socket.on("message", () => socket.send(`${++socket.messageCount}`));
+  },
 
   // The connection listener rebuilds all of this, and a process's constants may differ.
   rebuilt(socket, request) {

@@ -11,6 +11,7 @@ import {
   type ModuleScopes,
   type Variables,
 } from "./module-scopes.js";
+import { getRecoveryFlags } from "./source-text.js";
 import { getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
 /** Bounds the arguments of one call of the inspector. */
@@ -60,6 +61,10 @@ export class ConnectionScopes {
       if (receiverClass) this.receiverClasses.push(receiverClass);
       for (const scope of this.modules.listNewScopes(closure)) {
         for (const name of this.localNames) delete scope.object[name];
+        // These differ between the source and the target by definition.
+        for (const name of getRecoveryFlags(script)) {
+          if (typeof scope.object[name] === "boolean") delete scope.object[name];
+        }
         this.isMutable ||= isMutableScope(scope, script, socket);
         this.#addScope(scope);
       }

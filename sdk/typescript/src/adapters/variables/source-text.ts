@@ -24,8 +24,18 @@ const FIELD_ASSIGNMENTS = new RegExp(
 const STATEFUL_DECLARATIONS =
   /(?<=\b(?:let|var) )[\w$]+(?=\s*[=;,])|(?<=\bconst )[\w$]+(?= ?= ?(?:\[\]|\{|new (?:Map|Set)\(\)))/g;
 const ARROW_FUNCTION = /^(async\s*)?(\(|[\w$]+\s*=>)/;
+const RECOVERY_FLAGS =
+  /(?<=\bconst )[\w$]+(?= ?= ?!?(?:isRecovered\([\w$]+\)|[\w$]+\.recovered)(?:;|\r?\n\s*[\w$]))/g;
 
 const assignedNames = new WeakMap<Script, Set<string>>();
+const recoveryFlags = new WeakMap<Script, string[]>();
+
+/** Returns the names of the constants that hold whether a connection has moved. */
+export function getRecoveryFlags(script: Script): string[] {
+  const names = recoveryFlags.get(script) ?? script.source.match(RECOVERY_FLAGS) ?? [];
+  recoveryFlags.set(script, names);
+  return names;
+}
 
 export function listUsedNames(source: string): string[] {
   return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
