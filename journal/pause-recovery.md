@@ -111,11 +111,11 @@ The gateway cannot reach the first kind, so it must prevent them.
 | Suspend a connection's timers until its address from the backlog answers, for at most 3 s | Chosen. Alone it left 9,943 late messages against 8,885, all of the first kind. |
 | A shorter probe timeout | Not built. The intervals double, so the last one is as long whatever the first was. |
 | 2 KiB of connection credit for everyone | Passed gate 5 in one run, but limits a client to 2 KiB for each round trip. |
-| 3 KiB while a client sends small messages slowly, and the whole window at its first burst | Chosen, with the first row. See `quic/withheld_credit.rs`. |
+| 3 KiB while a client sends small messages slowly, and the whole window at its first burst | Passed gate 5 together with the first row, and was then removed. See below. |
 
 Late messages for seeds 1, 2 and 3, with the builds in alternation on an 8-core virtual machine:
 
-| pause | before | now |
+| pause | before | with withheld credit |
 |---|---|---|
 | 4 s, with affinity | 41; 26; 9 | 0; 0; 0 |
 | 8 s | not run | 0; 0; 0 |
@@ -131,3 +131,7 @@ connection's first or follows 29 KiB of small messages. These clients can still 
 - WebTransport clients during their first 29 KiB. They start with the whole window, because streams that precede the request are not read.
 - A client that does not notice its new address, as behind a NAT. It sends only at its next keepalive or probe, and its probes now start to back off
   earlier. The benchmark's clients send a ping when they rebind.
+
+**Withheld credit was removed, so gate 5 still fails with rebinding.** Two existing tests failed with it. A client that
+receives nothing could no longer send 5,000 bytes, and a flood of small packets for a paused stream no longer reached the limit that drops them.
+It also charged every client a round trip for a burst, to help the few that rebind during a pause. `experiments/quic-withheld-credit.patch` has it.
