@@ -13,18 +13,19 @@ import subprocess
 import tempfile
 import time
 import tomllib
+from typing import Any
 
 WORKLOAD_FILE = pathlib.Path(__file__).parent.parent / "workloads/production.toml"
 RAMP_S, FIRST_ROUND_S, ROUND_INTERVAL_S = 14, 2, 6
 ROLES = ("gateway", "service", "client")
 
 
-def format_tables(tables):
+def format_tables(tables: list[dict[str, Any]]) -> str:
     rows = (", ".join(f"{key} = {json.dumps(it[key])}" for key in it) for it in tables)
     return "[" + ", ".join("{" + row + "}" for row in rows) + "]"
 
 
-def build_workload(scale, round_count):
+def build_workload(scale: float, round_count: int) -> str:
     text = WORKLOAD_FILE.read_text()
     size = tomllib.loads(text)["small"]
     groups, moves = size.pop("groups"), size.pop("moves")
@@ -46,7 +47,7 @@ def build_workload(scale, round_count):
     return "\n".join([text.split("[small]")[0], "[small]", *fields])
 
 
-def read_scheduler_statistics():
+def read_scheduler_statistics() -> dict[tuple[str, str], list[int]]:
     """Returns the run time, run queue wait and timeslice count of each thread, by role and id."""
     statistics = {}
     for process in pathlib.Path("/proc").glob("[0-9]*"):
@@ -60,17 +61,20 @@ def read_scheduler_statistics():
     return statistics
 
 
-def read_cpu_seconds():
+def read_cpu_seconds() -> tuple[float, float]:
     """Returns the idle and the stolen time of all CPUs."""
     fields = pathlib.Path("/proc/stat").read_text().split()
     return int(fields[4]) / 100, int(fields[8]) / 100
 
 
-def measure_roles(duration_s):
+def measure_roles(duration_s: float) -> str:
     """Describes each role's running cores, waiting cores and thousands of wake-ups a second."""
     start_time, first = time.monotonic(), read_scheduler_statistics()
     time.sleep(duration_s)
-    elapsed_s, totals = time.monotonic() - start_time, collections.defaultdict(float)
+    elapsed_s, totals = (
+        time.monotonic() - start_time,
+        collections.defaultdict[tuple[str, int], float](float),
+    )
     for key, fields in read_scheduler_statistics().items():
         for index, unit in enumerate((1e9, 1e9, 1e3)):
             totals[key[0], index] += (fields[index] - first.get(key, fields)[index]) / unit
@@ -80,7 +84,7 @@ def measure_roles(duration_s):
     )
 
 
-def main():
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("binary")
     parser.add_argument("--scale", type=float, default=1.0)
@@ -92,7 +96,7 @@ def main():
         command += ["--client-processes", str(round(12 * options.scale)), *arguments]
         process = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
         line = ""
-        for line in process.stderr:
+        for line in process.stderr or ():
             if line.startswith("Connecting clients"):
                 break
         else:

@@ -17,7 +17,10 @@ use splice_gateway_core::{
     upgrade::{ProcessSummary, ProcessTable},
 };
 use splice_map::Command;
-use splice_proto::{frame::Message, id::Incarnation};
+use splice_proto::{
+    frame::{LinkMessage, Message},
+    id::Incarnation,
+};
 use upgrade::Upgrade;
 
 use crate::{
@@ -188,12 +191,12 @@ impl Gateway {
         self.relays.retain_mut(|(relay, socket)| {
             let is_open =
                 socket.receive_bytes(environment) && elapsed < process.settings.link_timeout;
-            let is_answered = Message::decode(&socket.input).is_ok_and(|answer| answer.is_some());
-            if is_answered {
+            let answer = Message::decode(&socket.input).ok().flatten().map(|it| it.message);
+            if answer == Some(Message::Link(LinkMessage::RefusalsApplied(relay.refusals.version))) {
                 process.services.fences.confirm_relay(relay);
                 environment.count_event("relayed refusals");
             }
-            is_open && !is_answered
+            is_open && answer.is_none()
         });
         if !self.relays.is_empty() || elapsed < Duration::from_millis(250) {
             return;
