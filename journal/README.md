@@ -12,6 +12,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Moving large state](large-state.md)
 - [The stall of a move](stall.md)
 - [Stall baselines](stall-baselines.md)
+- [Several storms on one cluster](storm-rounds.md)
 - [Batching only while a loop competes for a CPU](batching-under-load.md)
 - [Clients that stayed stalled after a pause](pause-recovery.md)
 - [State copies when addresses are scarce](scarce-addresses.md)
@@ -51,6 +52,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The cost of the TLS path](tls-path-cost.md)
 - [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
 - [One latency budget, and why capacity did not rise](latency-budget.md)
+- [The gateway's profile and roofline](gateway-roofline.md)
 
 ## QUIC
 
@@ -85,6 +87,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Finishing a move whose source is lost](lost-source.md)
 - [The data path of replicas](replica-data-path.md)
 - [Choosing between a holder and its replica](replica-control.md)
+- [Probes between a holder and its replica](replica-liveness.md)
 - [Recovering without an operator](unattended-recovery.md)
 - [Powering off a host that died with a gateway](fence-command.md)
 - [Adopting live holders after a restore](restore-adoption.md)
@@ -123,6 +126,9 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Adapters for Socket.IO, ws and ASGI](adapters.md)
 - [Exact moves under the Node adapters](node-exactness.md)
 - [Exact adapters: the sidecar, ASGI and Go](adapter-parity.md)
+- [Undeclared state in ASGI and Go, and forced evacuations](undeclared-state.md)
+- [Undeclared state in Node](node-variables.md)
+- [The Node adapters' pause](node-pause.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
 

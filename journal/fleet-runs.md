@@ -91,3 +91,29 @@ The clean storms were slower than the ones with failures, so the ratio between t
   established, and at least 359 were. So "no established connection is reset" does not hold, and the new build is no better. Gateways and clients
   were at 100,000 packets a second, where the network drops before any queue of ours can prefer established traffic.
 - `fleet.toml` without replicas was not run with these failures.
+
+## Three runs of each case, with probes
+
+The build was `0ee4de0`, on one set of machines, with fresh ones for each victim. Seeds were 41 to 43. At production traffic the median machine peaked at
+25,000 packets a second, and the busiest at 29,000 to 42,000. No run had a wrong byte.
+
+| run | stall p99 of chats and games, ms | bystanders | outcome |
+|---|---|---|---|
+| Clean storm | 590, 166; 199, 167; 350, 192 | 489; 209; 367 | Every gate. 35 and 23 to 25 µs, 0.93 to 0.96 link packets. |
+| Clean storm of 0.2.0, once | 177, 216 | 195 | Every gate. 35 and 25 µs, 1.01 link packets. |
+| Replicated; 3 host machines destroyed | 123, 91; 127, 93; 159, 96 | 139; 137; 158 | Every gate, no reset. Recovery p99 477, 444 and 428 ms, with 43, 40 and 38 failovers and none before the first fault. The second was invalid. |
+| A control machine and 4 gateway machines destroyed | 86, 152; 159, 115; 174, 209 | 93; 165; 206 | Every gate. The second was invalid, and destroyed a follower. |
+| 2,000,000 connections with all those failures, once | 277 | 266 | Every gate, moves in 5.6 s. `gateway remove` ran 12 s after the fault. Served 3.3 s after the first retry at p99. |
+| That, replicated, with a follower destroyed and no `gateway remove` | 1,180 | 1,311 | **Failed.** 3,384 unexcused resets, and 5 late moves. |
+| `fleet-host-loss` as shipped, once | 2,310 | 2,392 | **Failed.** 50 failed dials, and 2,375 resets that the faults excuse. 952 failovers. Recovery p99 11.4 s. |
+| `fleet-busy`, once | 8,520, 877, 487 | 9,044, 819, 492 | **Failed.** All 1,941 resets were failed dials, which the report now counts. |
+
+- The clean storms were again slower than those with failures. They ran in another order and on partly other machines. One run of 0.2.0
+  cannot tell whether the two slow ones are a regression.
+- `fleet-busy` had 121,103 resets on the previous set. No change in between aimed at it, so the machines are the likely difference.
+- **Probes did not make 4,000 replicas work under load.** Idle, they had no failover. In the ramp there were 570 to 650, against about 400 before.
+  Host machines fell from 60,000 packets a second to at most 45,000, but still went silent for seconds, to control too. No timeout of 300 ms tells that from a death.
+  Up to a tenth of the services were unprotected at any time, so a real loss then cost state.
+- With destroyed host machines, about 1,150 services stayed unprotected for 50 s. We first suspected the scheduler's hold during an outage. The logs of one machine
+  show that their replicas did start, and that SIGTERM ended them 30 s later by its default action. The SDK handles that signal from its start, so they
+  were probably still registering with the benchmark's coordinator. Why was not traced. With host processes killed, rebuilding kept up.

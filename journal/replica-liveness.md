@@ -29,9 +29,10 @@ stopped at their first failure, and 28 passed.
 | failure | batches | cause |
 |---|---|---|
 | Replicas flap under delays | 27 | More than five replacements in twelve cuts. An idle holder sends no probes, so it missed its replica's expiries. Control's query now counts as one: 0 of 8,000 seeds flap, against 6 before and 2 with heartbeats. |
-| A request reached its former owner | 2 | Seed 410008278 with `--change-routes`: losses are confirmed for a blocked holder, which reads no link. |
+| A request reached its former owner | 2 | Seed 410008278 with `--change-routes`: the simulated gateway took a blocked holder's keepalive for its confirmation of the refusals. The real one compares the answer. The seed passes now that the simulator does too. |
 | A silent gateway cannot confirm the fence | 2 | Not traced. |
 | A hung replica is not dropped | 1 | Not traced. |
 
 Three of the four `--operations` seeds in [the fault matrix](fault-matrix.md) were a tunnel without a link, which rightly waits for
 its timeout. 95015120 still keeps 256 bytes of a log.
+`--replicas --seed 7000584` also failed, with "no host can start a replacement", and is not traced.
