@@ -10,6 +10,8 @@ mod deferred;
 mod forwarding;
 #[path = "../../../crates/splice-gateway/src/quic/frame_scan.rs"]
 mod frame_scan;
+#[path = "../../../crates/splice-gateway/src/quic/hmac_key.rs"]
+mod hmac_key;
 #[path = "../../../crates/splice-gateway/src/tcp/proxy_header.rs"]
 mod proxy_header;
 #[path = "../../../crates/splice-gateway/src/quic/hello.rs"]
@@ -22,8 +24,6 @@ use std::{
 
 use aws_lc_rs::hmac;
 use frame_scan::{FrameScan, InputEnd};
-use quinn_proto::crypto::{KeyPair, Keys};
-use rustls::{Side, crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256, quic::Version};
 
 const QUIC_VERSION: u32 = 1;
 
@@ -42,6 +42,24 @@ mod hello {
 
     pub fn parse_hello(_: &[u8]) -> std::io::Result<Option<Accepted>> {
         Ok(None)
+    }
+}
+
+/// Replaces the gateway's cached keys with those of rustls.
+mod tls {
+    use quinn_proto::{
+        ConnectionId,
+        crypto::{KeyPair, Keys},
+    };
+    use rustls::{Side, crypto::aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256, quic::Version};
+
+    pub fn derive_initial_keys(id: &ConnectionId) -> Keys {
+        let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap().quic_suite().unwrap();
+        let rustls::quic::Keys { local, remote } = suite.keys(id, Side::Server, Version::V1);
+        Keys {
+            header: KeyPair { local: Box::new(local.header), remote: Box::new(remote.header) },
+            packet: KeyPair { local: Box::new(local.packet), remote: Box::new(remote.packet) },
+        }
     }
 }
 
@@ -73,7 +91,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     if let Some(envelope) = forwarding::Envelope::open(&key, &signed) {
         assert_eq!(forwarding::Envelope::open(&key, &envelope.seal(&key)), Some(envelope));
     }
-    decode_connection_id(input, key);
+    decode_connection_id(input);
     decode_initial(input);
     check_frame_scan(input.to_vec());
     let _ = quic_hello::HelloAssembler::default().add_frames(input);
@@ -83,11 +101,11 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     }
 });
 
-fn decode_connection_id(packet: &[u8], key: hmac::Key) {
+fn decode_connection_id(packet: &[u8]) {
     let ((gateway_id, is_retrying, process_index, worker_index), worker_count) =
         (Default::default(), 3);
     let codec = connection_id::IdCodec {
-        key,
+        key: hmac_key::HmacKey::new(b"key"),
         gateway_id,
         is_retrying,
         process_index,
@@ -100,13 +118,7 @@ fn decode_connection_id(packet: &[u8], key: hmac::Key) {
 }
 
 fn decode_initial(packet: &[u8]) {
-    let suite = TLS13_AES_128_GCM_SHA256.tls13().unwrap().quic_suite().unwrap();
-    let rustls::quic::Keys { local, remote } = suite.keys(&[0; 8], Side::Server, Version::V1);
-    let keys = Keys {
-        header: KeyPair { local: Box::new(local.header), remote: Box::new(remote.header) },
-        packet: KeyPair { local: Box::new(local.packet), remote: Box::new(remote.packet) },
-    };
-    quic_hello::decrypt_initial(packet, &keys);
+    quic_hello::decrypt_initial(packet);
     let (address, now) = (([192, 0, 2, 1], 1).into(), Instant::now());
     let path = listener::Path { client_address: address, public_address: address, ecn_bits: 0 };
     let datagram = ingress::Datagram { listener: &Arc::new(listener::Listener), path, packet };
