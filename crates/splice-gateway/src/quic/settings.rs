@@ -58,17 +58,11 @@ impl Settings {
             let salt = format!("splice quic {purpose} {}", config.group);
             hkdf::Salt::new(hkdf::HKDF_SHA256, salt.as_bytes()).extract(&secret.to_be_bytes())
         };
-        let derive_hmac_key = |purpose| {
-            let key = derive_key(purpose);
-            hmac::Key::from(
-                key.expand(&[], hmac::HMAC_SHA256).expect("one block is a valid length"),
-            )
-        };
-        let derive_short_input_key = |purpose| {
+        let derive_hmac_secret = |purpose| {
             let (key, mut bytes) = (derive_key(purpose), [0; 32]);
             let result = key.expand(&[], hmac::HMAC_SHA256).and_then(|it| it.fill(&mut bytes));
             result.expect("one block is a valid length");
-            HmacKey::new(&bytes)
+            bytes
         };
         let crypto = Arc::new(TlsConfig(tls_configs.get_config(None, PreferredGroup::default())));
         let mut server_config = ServerConfig::new(crypto, Arc::new(derive_key("retry")));
@@ -77,15 +71,15 @@ impl Settings {
         let mut saturated_config = server_config.clone();
         saturated_config.max_incoming(0);
         let id_codec = IdCodec {
-            key: derive_short_input_key("connection-id"),
+            key: HmacKey::new(&derive_hmac_secret("connection-id")),
             gateway_id: Arc::default(),
             is_retrying: Arc::default(),
             process_index: 0,
             worker_index,
             worker_count: config.get_worker_count(),
         };
-        let (forwarding_key, reset_key) =
-            (derive_hmac_key("forwarding"), derive_short_input_key("reset"));
+        let forwarding_key = hmac::Key::new(hmac::HMAC_SHA256, &derive_hmac_secret("forwarding"));
+        let reset_key = HmacKey::new(&derive_hmac_secret("reset"));
         Self {
             id_codec,
             forwarding_key,
