@@ -19,9 +19,34 @@ from each other. Those runs have a star. Every run passed every gate, and the fi
 | Spread, 0.2.0 | 71, 91*; 137, 43*; 33, 43 | 15.4, 15.1, 15.4 | 0.79, 0.77, 0.83 |
 | Spread, new | 207, 153*; 44, 44; 41, 39 | 16.6, 15.5, 15.2 | 0.74, 0.83, 0.85 |
 
-**The latency budget is the leading suspect.** The uncontended rounds' median is 31 ms with it, 23.5 without, and 25 for 0.2.0.
+**The latency budget was the leading suspect.** The uncontended rounds' median is 31 ms with it, 23.5 without, and 25 for 0.2.0.
 But those are two, two and one run, and the run without it always came second. A gateway worker that waits for a CPU counts
-as fully busy, so it spends the whole budget although its pacer already batches. Removing that rule was not tried.
+as fully busy, so it spends the whole budget although its pacer already batches. The next section tests that rule.
+
+## No budget for a worker that waits for a CPU
+
+`experiments/contended-worker-budget.patch` counts such a worker as idle, so its budget falls to zero in two samples of 100 ms.
+It ran alternately with its base `50369a3`, always second, on 32 cores. Each build used its own generator, from the same source:
+`splice bench run workloads/production.toml --quick --steering affinity --json`. Every run took 71 s, was valid and passed every gate.
+A star marks a contended run, whose vCPUs waited for their host for over a tenth of its duration.
+
+| run | stall p99, ms | chat only | bystander p99 | gateway µs | instance µs | link packets | vCPU wait, s |
+|---|---|---|---|---|---|---|---|
+| Base 1* | 55.8 | 27.1 | 27.6 | 24.1 | 13.5 | 0.581 | 13.2 |
+| Patch 1* | 241.7 | 62.7 | 51.2 | 24.0 | 13.1 | 0.574 | 43.6 |
+| Base 2 | 48.4 | 36.4 | 35.3 | 23.1 | 13.0 | 0.578 | 3.4 |
+| Patch 2 | 33.0 | 25.2 | 25.1 | 23.9 | 13.2 | 0.613 | 2.7 |
+| Base 3 | 29.4 | 20.6 | 20.6 | 24.1 | 13.4 | 0.602 | 1.2 |
+| Patch 3 | 29.6 | 20.0 | 20.0 | 24.5 | 13.5 | 0.623 | 0.7 |
+| Base 4 | 28.2 | 23.8 | 22.0 | 24.4 | 13.5 | 0.591 | 2.4 |
+| Patch 4 | 24.6 | 19.5 | 20.5 | 24.4 | 13.5 | 0.623 | 1.0 |
+
+**The patch was rejected.** The uncontended runs' median stall is 29.6 ms with it and 29.4 without. It sends 5% more link packets,
+above the base's range in all three runs. Gateways and instances take 1% more CPU time, which is within that range.
+
+Chats and bystanders were better with it in all three uncontended pairs, but so was the vCPU wait, and the bystander p99 of
+those six runs rises with that wait whatever the build. So a gain of a few ms is neither shown nor excluded.
+Neither 0.2.0 nor `latency_budget_us = 0` ran in this set, and the difference from 0.2.0 remains unexplained.
 
 ## A quarter of the size on 8 cores
 
