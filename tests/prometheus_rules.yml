@@ -35,6 +35,19 @@ tests:
         eval_time: 4m15s
         exp_samples: [{ labels: '{alertname="SpliceGatewayLostClients",instance="crash"}', value: 1 }]
 
+  - name: a gateway restarts between two scrapes that are a minute apart
+    interval: 1m
+    input_series:
+      - { series: splice_control_has_quorum, values: "1x12" }
+      - { series: 'splice_gateway_connections{instance="crash"}', values: "5000x5 40 3000 5000x4" }
+      - { series: 'splice_gateway_draining{instance="crash"}', values: "0x12" }
+      - { series: 'splice_gateway_predecessors{instance="crash"}', values: "0x12" }
+      - { series: 'splice_gateway_worker_busy_seconds_total{instance="crash"}', values: "9+1x5 0+1x6" }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{ labels: '{alertname="SpliceGatewayLostClients",instance="crash"}', value: 1 }]
+
   - name: gateways vanish between two scrapes, after a crash and after a whole drain
     interval: 15s
     input_series:

@@ -17,20 +17,21 @@ groups:
           summary: The cluster reset over 100 clients in 5 minutes.
           description: The gateways' logs name each client and the reason.
       # A gateway that crashes cannot count its resets. The second case is one that restarts between two scrapes.
+      # Its subquery outlasts `for` at a scrape interval of up to a minute.
       # Control knows of a drain that ended after the gateway's last scrape.
       - alert: SpliceGatewayLostClients
         expr: |
           (
             (last_over_time(splice_gateway_connections[5m]) > 100 and on (instance) up == 0)
-            or (
+            or last_over_time((
               splice_gateway_connections offset 2m > 100
               and min_over_time(splice_gateway_connections[2m]) < splice_gateway_connections offset 2m / 2
               and resets(splice_gateway_worker_busy_seconds_total[2m]) > 0
               and max_over_time(splice_gateway_predecessors[2m]) == 0
               and sum_over_time(splice_gateway_draining[2m]) <= 1
-            )
+            )[2m:15s])
           ) unless on (instance) (
-            last_over_time(splice_node_info[5m]) and on (name) last_over_time(splice_control_gateway_drained[2m])
+            last_over_time(splice_node_info[5m]) and on (name) last_over_time(splice_control_gateway_drained[5m])
           )
         # The leader may be scraped after the gateway.
         for: 1m
