@@ -1,6 +1,7 @@
 """Unmodified servers behind `splice sidecar --forward`."""
 
 import itertools
+import shlex
 import shutil
 import socket
 import struct
@@ -175,9 +176,10 @@ def test_port_of_another_process_fails_the_start() -> None:
     assert "outside the service" in result.stderr
 
 
+@pytest.mark.parametrize("has_shell", [True, False])
 @pytest.mark.parametrize("has_port_range", [True, False])
 def test_template_leaves_the_port_placeholder_to_the_sidecar(
-    cluster: Cluster, has_port_range: bool
+    cluster: Cluster, has_port_range: bool, has_shell: bool
 ) -> None:
     port = cluster.allocate_port()
     name, options = f"forwarded{port}", [f"--listen=ws://0.0.0.0:{port}/{{name}}"]
@@ -185,7 +187,9 @@ def test_template_leaves_the_port_placeholder_to_the_sidecar(
         options = ["--listen=ws://0.0.0.0:{port}", f"--ports={port}-{port}"]
     server = [sys.executable, "-m", "http.server", "--bind=127.0.0.1", "{port}"]
     command = [SPLICE_BINARY, "sidecar", "--forward", "127.0.0.1:0", "--", *server]
+    if has_shell:
+        command = ["sh", "-c", "exec " + shlex.join(map(str, command))]
     cluster.run_command("template", "set", name, *options, "--", *command)
     service = cluster.run_json("service", "create", f"{name}-1", f"--template={name}")
-    assert service["command"][-1] == "{port}"
+    assert service["command"][-1] == command[-1]
     assert service["holder"] is not None

@@ -218,16 +218,19 @@ impl RouteMap {
             working_directory,
             ..
         } = template.clone();
-        let server_index = find_forwarded_server(&command).filter(|_| self.cluster.is_version_3());
-        let own_count = server_index.unwrap_or(command.len());
-        let (own_arguments, server_arguments) = command.split_at_mut(own_count);
-        for text in own_arguments.iter_mut().chain(environment.values_mut()) {
-            *text = match template.ports.is_none() && self.cluster.is_version_3() {
-                true => text.replace(NAME_PLACEHOLDER, name),
-                false => fill_placeholders(text, name, port),
-            };
+        let is_version_3 = self.cluster.is_version_3();
+        let fill_own_text = |text: &str| match template.ports.is_none() && is_version_3 {
+            true => text.replace(NAME_PLACEHOLDER, name),
+            false => fill_placeholders(text, name, port),
+        };
+        let server_start = find_forwarded_server(&command).filter(|_| is_version_3);
+        let mut own_length = server_start.unwrap_or(usize::MAX);
+        for argument in &mut command {
+            let (own_text, server_text) = argument.split_at(own_length.min(argument.len()));
+            own_length -= own_text.len();
+            *argument = fill_own_text(own_text) + &server_text.replace(NAME_PLACEHOLDER, name);
         }
-        server_arguments.iter_mut().for_each(|text| *text = text.replace(NAME_PLACEHOLDER, name));
+        environment.values_mut().for_each(|value| *value = fill_own_text(value));
         labels.insert(TEMPLATE_LABEL.to_owned(), template_name.to_owned());
         let (name, listen) = (name.to_owned(), fill_urls(listen.iter(), name, port)?);
         Ok(ServiceSpec {
@@ -257,15 +260,20 @@ fn check_permission(
     Err(ApiError::new(ErrorCode::Forbidden, message))
 }
 
-/// Returns the index of the server's command in `sidecar --forward IP:0 -- SERVER...`. There,
-/// `{port}` stands for the port that the sidecar picks.
+/// Returns how many bytes of `command` precede SERVER in `sidecar --forward IP:0 -- SERVER...`,
+/// which may be a shell's script. In SERVER, `{port}` stands for the port that the sidecar picks.
 fn find_forwarded_server(command: &[String]) -> Option<usize> {
-    let sidecar_index = command.iter().position(|it| it == "sidecar")?;
-    let option_count = command[sidecar_index..].iter().position(|it| it == "--")?;
-    let options = &command[sidecar_index..][..option_count];
-    let mut values =
-        options.iter().flat_map(|it| it.split('=')).skip_while(|it| *it != "--forward");
-    values.nth(1)?.ends_with(":0").then_some(sidecar_index + option_count)
+    let pieces = command.iter().flat_map(|it| it.split_inclusive([' ', '\t', '\n', '=']));
+    let mut words = pieces
+        .scan(0, |end, piece| {
+            *end += piece.len();
+            Some((piece.trim_matches([' ', '\t', '\n', '=', '\'', '"', '\\']), *end))
+        })
+        .filter(|(word, _)| !word.is_empty())
+        .skip_while(|(word, _)| *word != "sidecar");
+    words.find(|(word, _)| ["--forward", "--"].contains(word)).filter(|(word, _)| *word != "--")?;
+    words.next().filter(|(address, _)| address.ends_with(":0"))?;
+    words.find(|(word, _)| *word == "--").map(|(_, end)| end)
 }
 
 fn fill_placeholders(text: &str, name: &str, port: u16) -> String {
