@@ -48,6 +48,7 @@ def has_application_class(value: object) -> bool:
     return is_application_module(type(value).__module__)
 
 
+@functools.cache
 def list_names(code: CodeType) -> list[str]:
     nested = (name for it in code.co_consts if isinstance(it, CodeType) for name in list_names(it))
     return [*code.co_names, *code.co_freevars, *nested]

@@ -9,7 +9,7 @@ import functools
 import gc
 import sys
 import threading
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from types import CodeType, FrameType, FunctionType, ModuleType
 from typing import Any
 
@@ -23,10 +23,21 @@ MAX_SEARCH_DEPTH = 9
 MAX_SEARCH_COUNT = 5000
 # An awaiting task stands for the tasks, timers and threads of these packages.
 STRUCTURED_PACKAGES = {*LOCAL_PACKAGES, "asyncio"}
+# A thread without these, such as one that flushes metrics or reloads a value, passes on no input.
+INPUT_NAMES = {
+    *("run_coroutine_threadsafe", "call_soon_threadsafe", "from_thread", "task_done"),
+    *("put", "put_nowait", "append", "appendleft", "extend", "insert", "add", "setdefault"),
+    *("recv", "recvfrom", "readline", "listen", "get_message", "poll", "accept"),
+}
 
 
 class Feeds:
-    def __init__(self, ignored_names: Collection[str]) -> None:
+    def __init__(
+        self, ignored_names: Collection[str], expand_names: Callable[[Iterable[str]], set[str]]
+    ) -> None:
+        """Call it once the lifespan has started."""
+        self._expand_names = expand_names
+        self._initial_threads = {it.ident: it for it in threading.enumerate()}
         self._ignored_names = set(ignored_names)
         # By function and source of its events: whether that source still exists.
         self._observed: dict[tuple[CodeType, object], Callable[[], bool]] = {}
@@ -72,21 +83,32 @@ class Feeds:
         elif is_external_callback(handle, stack):
             self._observed[code, owner and owner.stream] = lambda: not (owner and owner.is_closed)
 
-    def find_blocker(self) -> str | None:
+    def list_feeds(self) -> list[CodeType]:
         for key, is_alive in list(self._observed.items()):
             if not is_alive():
                 del self._observed[key]
-        names = [code.co_qualname for code, _ in list(self._observed)]
-        names += self._list_threads(are_pooled=False)
-        names += self._list_callbacks()
-        return describe_feed(names[0]) if names else None
+        codes = [code for code, _ in list(self._observed)]
+        return [*codes, *self._list_threads(are_pooled=False), *self._list_callbacks()]
 
-    async def find_blocker_in_pause(self) -> str | None:
+    async def list_feeds_in_pause(self) -> list[CodeType]:
         """Also wait for the calls that run on a thread pool."""
         deadline = self._loop.time() + THREAD_TIMEOUT_S
-        while (names := list(self._list_threads(are_pooled=True))) and self._loop.time() < deadline:
+        while (codes := list(self._list_threads(are_pooled=True))) and self._loop.time() < deadline:
             await asyncio.sleep(0.002)
-        return describe_feed(names[0]) if names else self.find_blocker()
+        return codes + self.list_feeds()
+
+    def can_reach(self, feed: CodeType, frames: list[FrameType], container_names: set[str]) -> bool:
+        """Return whether the endpoint of `frames` has defined `feed`, or shares a container."""
+        codes = list_application_codes(frames)
+        if any(feed.co_qualname.startswith(f"{it.co_qualname}.") for it in codes):
+            return True
+        feed_names = self._expand_names([*list_names(feed), *feed.co_varnames])
+        endpoint_names = self._expand_names(name for it in codes for name in list_names(it))
+        shared_names = feed_names & endpoint_names
+        # A feed that names no container has got its connections in some other way.
+        return not container_names.isdisjoint(shared_names) or (
+            container_names.isdisjoint(feed_names) or not codes
+        )
 
     def _add_check(self, method: Callable[..., Any]) -> Callable[..., Any]:
         @functools.wraps(method)
@@ -105,16 +127,21 @@ class Feeds:
             for it in codes
         )
 
-    def _list_threads(self, are_pooled: bool) -> Iterator[str]:
+    def _list_threads(self, are_pooled: bool) -> Iterator[CodeType]:
         for thread_id, frame in sys._current_frames().items():
             stack = [] if thread_id == self._thread.ident else list_stack(frame)
             codes = list_application_codes(stack)
             is_awaited = "anyio" in map(get_package, stack)
             is_selected = is_pool_worker(stack) == are_pooled and not is_awaited
-            if codes and is_selected and not self._is_exempt(codes):
-                yield codes[0].co_qualname
+            if not codes or not is_selected or self._is_exempt(codes):
+                continue
+            # The target starts such a thread too.
+            is_initial = (thread := self._initial_threads.get(thread_id)) and thread.is_alive()
+            names = self._expand_names(name for it in codes for name in list_names(it))
+            if are_pooled or not is_initial or not INPUT_NAMES.isdisjoint(names):
+                yield codes[0]
 
-    def _list_callbacks(self) -> Iterator[str]:
+    def _list_callbacks(self) -> Iterator[CodeType]:
         """Yield the application's functions that a descriptor or a `threading.Timer` will call."""
         functions: list[Any] = [
             it.function for it in threading.enumerate() if isinstance(it, threading.Timer)
@@ -128,7 +155,7 @@ class Feeds:
             functions += [function, *(getattr(protocol, name, None) for name in names)]
         for code in filter(None, map(get_code, functions)):
             if is_application_file(code.co_filename) and not self._is_exempt([code]):
-                yield code.co_qualname
+                yield code
 
     def _list_timers(self) -> list[Any]:
         return [it._callback for it in getattr(self._loop, "_scheduled", ()) if not it.cancelled()]
@@ -174,9 +201,9 @@ def is_external_callback(handle: Any, stack: list[FrameType]) -> bool:
     return any(get_package(it) not in STRUCTURED_PACKAGES for it in stack)
 
 
-def describe_feed(name: str) -> str:
+def describe_feed(code: CodeType) -> str:
     return (
-        f"`{name}` runs on a thread or in a callback, whose input cannot move; "
+        f"`{code.co_qualname}` runs on a thread or in a callback, whose input cannot move; "
         "use a task or a subscription, or name it in `ignored_feeds`"
     )
 

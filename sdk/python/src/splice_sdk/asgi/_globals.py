@@ -15,17 +15,24 @@ import time
 import uuid
 import zlib
 from collections.abc import Collection, Container, Iterator
-from pathlib import Path
-from types import CodeType, ModuleType
+from types import CodeType
 from typing import Any, NamedTuple
 
-from .._state import logger
+from .._state import MoveRefusedError, logger
+from ._changes import Changes, ChangeTracker, describe_large_variable
 from ._code import list_names, list_stored_names
 from ._flow import Await
 from ._hooks import Hooks
 from ._host import Host
-from ._merge import Merger, rebase_node
-from ._namespaces import CONTAINER_KINDS, Namespaces, is_settings, read_variables, write_variable
+from ._merge import Merger, list_streams, rebase_node
+from ._namespaces import (
+    CONTAINER_KINDS,
+    Key,
+    Namespaces,
+    describe_variable,
+    read_variables,
+    write_variable,
+)
 from ._nodes import MISSING, SCALAR_TYPES, Encoder, Node, get_attributes, get_kind
 from ._variables import MAX_COUNTER
 from ._waits import is_in_loop, list_awaits
@@ -35,10 +42,6 @@ TOKEN_PATTERN = re.compile(r"[0-9a-f]{6}|[\w-]{11}")
 WORDS_PATTERN = re.compile(r"(?:[A-Z]?[a-z]++(?![A-Z])|[\W_])*+|[A-Z_]*")
 # An integer this close to the current Unix time is a timestamp.
 MAX_RESTART_AGE_S = 60
-SLOW_SCAN_S = 0.025
-
-# The path of a namespace, and a name in it.
-Key = tuple[str, str]
 
 
 class Capture(NamedTuple):
@@ -54,6 +57,8 @@ class Capture(NamedTuple):
     counter_keys: set[Key]
     # The `marshal` dumps of the initial values of `variables`.
     initial_dumps: dict[Key, bytes]
+    # Caches, which stay behind if they cannot be rebuilt.
+    cache_keys: set[Key]
 
 
 class Globals:
@@ -63,7 +68,7 @@ class Globals:
         """Call it once the lifespan has started."""
         self._host = host
         roots: dict[str, object] = {"<app>": {"app": host.app}, "<lifespan>": host.lifespan_state}
-        self._namespaces = namespaces = Namespaces(roots, [state, hooks])
+        self.namespaces = namespaces = Namespaces(roots, [state, hooks])
         restore_codes = (type(hooks).restore.__code__, type(hooks).restore_part.__code__)
         hook_names = namespaces.expand_names(
             it for code in restore_codes for it in list_names(code)
@@ -77,38 +82,57 @@ class Globals:
             if type(value) not in SCALAR_TYPES and id(value) not in self._anchor_names:
                 self._add_anchor(":".join(key) + ":", value)
         self._initial_values = dict(self._list_variables())
-        encoder = self._create_encoder()
-        self._initial_dumps: dict[Key, bytes] = {}
-        for key, value in self._initial_values.items():
-            start_time = time.thread_time()
-            self._initial_dumps[key] = dump_value(value, encoder)
-            if (duration_s := time.thread_time() - start_time) > SLOW_SCAN_S:
-                logger.warning(
-                    "scanning `%s` adds %.2f s to each pause; if it is constant, name it in "
-                    "`local_variables`",
-                    key[1],
-                    2 * duration_s,
-                )
+        self._tracker = ChangeTracker(namespaces, self._list_variables, self._reference_ids)
+        self._initial_dumps = {
+            key: dump_value(value, self._create_encoder())
+            for key, value in self._initial_values.items()
+            if self._tracker.is_small(key)
+        }
         self._counters: dict[Key, Any] = {}
         self._senders: list[WebSocket] = []
         self._program_checksum = compute_program_checksum(namespaces)
 
+    async def prepare_capture(self) -> None:
+        """Call it before the pause."""
+        self._check_lost_keys(await self._tracker.scan_variables(len(self._host.websockets)))
+
+    def report_late_changes(self) -> None:
+        self._tracker.report_late_changes()
+
+    def list_container_names(self) -> set[str]:
+        """Return the variables through which other code could reach a connection."""
+        holders = self.namespaces.holders.values()
+        return {
+            name
+            for holder in holders
+            for name, value in read_variables(holder).items()
+            if get_kind(type(value)) in (*CONTAINER_KINDS, "primitive")
+        }
+
     def capture_changes(self, shared_ids: Container[int]) -> Capture:
         """`shared_ids` are those of the objects that the snapshot already has."""
-        encoder = self._create_encoder(shared_ids)
+        changes = self._tracker.find_changes(len(self._host.websockets))
+        self._check_lost_keys(changes.lost_keys)
+        aliases = {
+            key: value
+            for key, value in self._list_variables()
+            if id(value) in shared_ids and get_kind(type(value)) in CONTAINER_KINDS
+        }
+        changes.constant_ids.difference_update(map(id, aliases.values()))
+        encoder = self._create_encoder(shared_ids, changes.constant_ids)
         variables = {
             key: (zlib.crc32(dump), encode_variable(value, dump, encoder))
-            for key, value, dump in self._list_changes(encoder, shared_ids)
+            for key, value, dump in self._list_changes(changes, encoder, aliases)
         }
         bindings = {
-            stream: encode_bindings(websocket, encoder)
+            stream: encode_bindings(websocket, encoder, self._anchor_names)
             for stream, websocket in self._host.websockets.items()
         }
         senders = (it for it in self._host.websockets.values() if not it.is_reader)
         awaits = {
             id(it): it for sender in senders for it in list_awaits(sender.list_all_frames())
         }.values()
-        late_names = self._namespaces.expand_names({n for it in awaits for n in it.cleanup_names})
+        late_names = self.namespaces.expand_names({n for it in awaits for n in it.cleanup_names})
         return Capture(
             self._program_checksum,
             variables,
@@ -116,13 +140,18 @@ class Globals:
             late_names,
             self._select_counters(variables, awaits),
             {key: dump for key in variables if (dump := self._get_plain_dump(key))},
+            {key for key in variables if self._tracker.is_cache(key, changes.values.get(key))},
         )
 
-    def apply_changes(self, capture: Capture) -> list[tuple[int, str]]:
+    def apply_changes(self, capture: Capture, is_forced: bool) -> list[tuple[int, str]]:
         """Return the stream and the cause of each loss. Stream 0 stands for all."""
         merger = Merger(self._anchors, self._host.websockets)
         faults = self._bind_locals(capture, merger)
-        own_changes = self._list_changes(self._create_encoder())
+        changes = self._tracker.find_changes(len(self._host.websockets))
+        self._tracker.forget_scan()
+        own_changes = self._list_changes(
+            changes, self._create_encoder((), changes.constant_ids), {}
+        )
         checksums = {key: zlib.crc32(dump) for key, _, dump in own_changes}
         expected_checksums = {key: it[0] for key, it in capture.variables.items()}
         # An unreadable variable has checksum 0.
@@ -147,9 +176,14 @@ class Globals:
                     flags = {name for (_, name), it in nodes.items() if type(it) is bool}
                     skipped_names |= flags & self._list_names_stored_with(key[1])
             except Exception as error:
-                name = ".".join([*key[0].split(":")[1:], key[1]])
-                advice = "move it in `hooks`, or name it in `local_variables`"
-                faults.append((0, f"the variable `{name}` would be lost: {error}; {advice}"))
+                cause = (
+                    f"the variable `{describe_variable(key)}` would be lost: {error}; "
+                    "move it in `hooks`, or name it in `local_variables`"
+                )
+                if is_forced or key in capture.cache_keys:
+                    logger.warning("%s", cause)
+                if key not in capture.cache_keys:
+                    faults += ((it, cause) for it in (list_streams(node) if is_forced else [0]))
         return faults
 
     def restore_counters(self) -> None:
@@ -160,12 +194,18 @@ class Globals:
                 self._merge_variable(key, node, merger)
         self._counters, self._senders = {}, []
 
+    def _check_lost_keys(self, keys: list[Key]) -> None:
+        for key in keys:
+            if not self._host.instance.is_move_forced:
+                raise MoveRefusedError(describe_large_variable(key))
+            logger.warning("a forced move loses state: %s", describe_large_variable(key))
+
     def _select_counters(
         self, variables: dict[Key, tuple[int, Any]], awaits: Collection[Await]
     ) -> set[Key]:
-        outer_names = self._namespaces.expand_names(n for it in awaits for n in it.outer_names)
-        loop_names = self._namespaces.expand_names(n for it in awaits for n in it.loop_names)
-        loop_codes = (code for it in loop_names for code in self._namespaces.codes.get(it, ()))
+        outer_names = self.namespaces.expand_names(n for it in awaits for n in it.outer_names)
+        loop_names = self.namespaces.expand_names(n for it in awaits for n in it.loop_names)
+        loop_codes = (code for it in loop_names for code in self.namespaces.codes.get(it, ()))
         stored_names = {name for it in awaits for name in it.loop_stored_names}
         stored_names.update(*map(list_stored_names, loop_codes))
         return {
@@ -178,7 +218,8 @@ class Globals:
 
     def _keep_new_configuration(self, nodes: dict[Key, Any], capture: Capture) -> None:
         for key in list(nodes):
-            if self._is_lazy_configuration(key):
+            is_memo = key in capture.cache_keys and key in self._tracker.memo_keys
+            if is_memo or self._is_lazy_configuration(key):
                 del nodes[key]
             elif (dump := self._get_plain_dump(key)) and capture.initial_dumps.get(
                 key, dump
@@ -206,7 +247,7 @@ class Globals:
     def _merge_variable(self, key: Key, node: Any, merger: Merger) -> bool:
         """Return False if the variable holds a resource that this process has yet to open."""
         path, name = key
-        if (holder := self._namespaces.holders.get(path)) is None or self._is_excluded(key):
+        if (holder := self.namespaces.holders.get(path)) is None or self._is_excluded(key):
             return True
         existing = holder() if name == "()" else read_variables(holder).get(name, MISSING)
         value = merger.merge_value(node, existing)
@@ -245,7 +286,7 @@ class Globals:
         return {it for code in self._list_storing_codes(name) for it in list_stored_names(code)}
 
     def _list_storing_codes(self, name: str) -> list[CodeType]:
-        codes = (code for it in self._namespaces.codes.values() for code in it)
+        codes = (code for it in self.namespaces.codes.values() for code in it)
         return [it for it in codes if name in list_stored_names(it)]
 
     def _add_anchor(self, name: str, value: object) -> None:
@@ -255,8 +296,11 @@ class Globals:
             if node.payload is None or (callable(value) and node.kind == "data"):
                 self._reference_ids.add(id(value))
 
-    def _create_encoder(self, shared_ids: Container[int] = ()) -> Encoder:
-        return Encoder(self._anchor_names, self._reference_ids, shared_ids)
+    def _create_encoder(
+        self, shared_ids: Container[int] = (), constant_ids: Collection[int] = ()
+    ) -> Encoder:
+        reference_ids = self._reference_ids.union(constant_ids) if constant_ids else None
+        return Encoder(self._anchor_names, reference_ids or self._reference_ids, shared_ids)
 
     def _is_excluded(self, key: Key) -> bool:
         return key[1] in self._excluded_names or any(
@@ -264,23 +308,18 @@ class Globals:
         )
 
     def _list_variables(self) -> Iterator[tuple[Key, Any]]:
-        for path, holder in self._namespaces.holders.items():
+        for path, holder in self.namespaces.holders.items():
             for name, value in read_variables(holder).items():
                 if not self._is_excluded((path, name)):
                     yield (path, name), value
 
     def _list_changes(
-        self, encoder: Encoder, shared_ids: Container[int] = ()
+        self, changes: Changes, encoder: Encoder, aliases: dict[Key, Any]
     ) -> Iterator[tuple[Key, Any, bytes]]:
-        for key, value in self._list_variables():
-            is_constant = type(value) in SCALAR_TYPES or id(value) in self._reference_ids
-            if is_constant and value is self._initial_values.get(key, MISSING):
-                continue
-            if self._initial_values.get(key) is None and is_settings(value):
-                continue  # Each process loads its own.
-            is_alias = id(value) in shared_ids and get_kind(type(value)) in CONTAINER_KINDS
+        """Omit a value whose objects were replaced by equal ones, unless it is in `aliases`."""
+        for key, value in sorted((changes.values | aliases).items(), key=lambda it: it[0]):
             dump = dump_value(value, encoder)
-            if not dump or dump != self._initial_dumps.get(key) or is_alias:
+            if not dump or dump != self._initial_dumps.get(key) or key in aliases:
                 yield key, value, dump
 
 
@@ -355,23 +394,23 @@ def collect_locals(websocket: WebSocket, opaque_ids: Container[int] = ()) -> dic
     return values
 
 
-def encode_bindings(websocket: WebSocket, encoder: Encoder) -> dict[str, Any]:
+def encode_bindings(
+    websocket: WebSocket, encoder: Encoder, anchor_ids: Container[int]
+) -> dict[str, Any]:
     bindings = {}
     for name, value in collect_locals(websocket, encoder.nodes).items():
         if type(value) in SCALAR_TYPES or type(value) is uuid.UUID:
             bindings[name] = value
         elif known := encoder.nodes.get(id(value)):
             bindings[name] = known[1]
+        elif id(value) in anchor_ids:
+            bindings[name] = encoder.encode_reference(value)
     return bindings
 
 
 def compute_program_checksum(namespaces: Namespaces) -> int:
     """Cover the source files, the arguments, and the environment variables that the files name."""
-    source = b""
-    for holder in namespaces.holders.values():
-        if isinstance(holder, ModuleType):
-            with contextlib.suppress(OSError):
-                source += Path(holder.__file__ or "").read_bytes()
+    source = b"".join(namespaces.sources)
     words = set(re.findall(rb"\w+", source))
     environment = sorted(it for it in os.environb.items() if it[0] in words)
     return zlib.crc32(source + repr((sys.argv, environment)).encode())

@@ -192,6 +192,9 @@ def rebase_node(node: Any, old_base: Any, new_base: Any) -> Any:
     if old_base == new_base:
         return node
     kinds = {getattr(it, "kind", None) for it in (node, old_base, new_base)}
+    if kinds == {"list"} and node.items[: len(old_base.items)] == old_base.items:
+        node.items[: len(old_base.items)] = new_base.items
+        return node
     if kinds not in ({"mapping"}, {"set"}):
         return new_base if node == old_base else node
     step = 2 if node.kind == "mapping" else 1
@@ -207,6 +210,18 @@ def rebase_node(node: Any, old_base: Any, new_base: Any) -> Any:
         if value is not MISSING:
             node.items.extend((key, value)[:step])
     return node
+
+
+def list_streams(root: Any) -> set[int]:
+    """Return the connections that a value refers to."""
+    streams, pending, visited_ids = set(), [root], set()
+    while pending:
+        if type(node := pending.pop()) is tuple:
+            streams.add(node[0])
+        elif type(node) is Node and id(node) not in visited_ids:
+            visited_ids.add(id(node))
+            pending += [*node.items, *node.attributes.values()]
+    return streams - {0}
 
 
 def load_class(node: Node) -> Any:

@@ -4,6 +4,7 @@ import functools
 import sys
 from collections import defaultdict
 from collections.abc import Iterable
+from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
@@ -12,6 +13,9 @@ from ._nodes import MISSING, get_attributes, get_kind
 
 CACHE_TYPE = type(functools.cache(int))
 CONTAINER_KINDS = ("mapping", "list", "set", "queue", "object")
+
+# The path of a namespace, and a name in it.
+Key = tuple[str, str]
 
 
 class Namespaces:
@@ -24,14 +28,20 @@ class Namespaces:
             self._add_holder(name, sys.modules[name])
         for name, root in roots.items():
             self._add_holder(name, root)
+        modules = (it for it in self.holders.values() if isinstance(it, ModuleType))
+        self.sources = list(map(read_source, modules))
+        self._expansions: dict[frozenset[str], set[str]] = {}
 
     def expand_names(self, names: Iterable[str]) -> set[str]:
         """Add the names that the application's functions of these names use, recursively."""
-        pending, result = list(names), set()
+        if (key := frozenset(names)) in self._expansions:
+            return self._expansions[key]
+        pending, result = list(key), set()
         while pending:
             if (name := pending.pop()) not in result:
                 result.add(name)
                 pending += (it for code in self.codes.get(name, ()) for it in list_names(code))
+        self._expansions[key] = result
         return result
 
     def _add_holder(self, path: str, holder: Any) -> None:
@@ -66,6 +76,18 @@ class Namespaces:
                     if hasattr(route, attribute):
                         self._visit_value(name, getattr(route, attribute))
                         break
+
+
+def read_source(module: ModuleType) -> bytes:
+    """An unreadable file gives bytes that do not parse."""
+    try:
+        return Path(module.__file__ or "").read_bytes()
+    except OSError:
+        return b"?"
+
+
+def describe_variable(key: Key) -> str:
+    return ".".join([*key[0].split(":")[1:], key[1]])
 
 
 def get_items(holder: Any) -> dict[str, Any] | None:

@@ -118,6 +118,11 @@ class Encoder:
         self._references = references
         self._shared = shared
 
+    def encode_reference(self, anchor: object) -> Node:
+        return Node(
+            "reference", type(anchor).__qualname__, self._anchors[id(anchor)], None, 0, [], {}
+        )
+
     def encode_value(self, value: Any) -> Any:
         if (value_type := type(value)) in SCALAR_TYPES:
             return value

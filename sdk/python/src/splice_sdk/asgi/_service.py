@@ -25,7 +25,7 @@ from .._types import (
 from . import _engine_io
 from ._code import Position
 from ._fastapi import can_route_ahead
-from ._feeds import Feeds
+from ._feeds import Feeds, describe_feed
 from ._globals import Globals
 from ._hooks import Hooks
 from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
@@ -83,7 +83,7 @@ class AsgiService(Service):
     ) -> None:
         """Cover modules and threads too. This must be the only service of its process."""
         self._globals = Globals(self._host, self._state_object, self._hooks, local_variables)
-        self._host.tasks.feeds = Feeds(ignored_feeds)
+        self._host.tasks.feeds = Feeds(ignored_feeds, self._globals.namespaces.expand_names)
         self._host.tasks.feeds.observe_loop()
 
     def get_settings(self) -> Settings:
@@ -161,11 +161,14 @@ class AsgiService(Service):
 
     def find_move_blocker(self) -> str | None:
         feeds = self._host.tasks.feeds
-        return _engine_io.find_blocker() or (feeds.find_blocker() if feeds else None)
+        codes = feeds.list_feeds() if feeds else []
+        return _engine_io.find_blocker() or (describe_feed(codes[0]) if codes else None)
 
     async def handle_drain(self) -> None:
         """Stop new work, so that overlapping work ends. Messages wait only for slow handlers."""
         instance = self._host.instance
+        if self._globals:
+            await self._globals.prepare_capture()
         self._holds_requests = True
         await self._host.tasks.wait_for_callbacks()
         await wait_for_current_holds(instance)
@@ -175,12 +178,7 @@ class AsgiService(Service):
 
     async def handle_freeze(self) -> None:
         self._holds_requests = True
-        if (feeds := self._host.tasks.feeds) and (cause := await feeds.find_blocker_in_pause()):
-            if not self.context.is_move_forced:
-                raise MoveRefusedError(cause)
-            logger.warning("a forced move interrupts all clients: %s", cause)
-            for websocket in list(self._websockets.values()):
-                websocket.interrupt_endpoint()
+        await self._check_feeds()
         for websocket in self._websockets.values():
             websocket.window.wake_senders()
             if not websocket.is_racing_feed():
@@ -267,18 +265,21 @@ class AsgiService(Service):
         if "application" in restored:
             await run_as(self._transfer_owner, self._hooks.restore, restored["application"])
         positions: dict[int, Position] = restored.get("positions", {})
+        is_forced = restored.get("is_forced", True)
         self._recovery = Recovery(
             host,
             positions,
             restored.get("variables", {}),
             restored.get("pending_work", []),
-            lambda: self._globals.apply_changes(capture) if self._globals and capture else [],
+            lambda: (
+                self._globals.apply_changes(capture, is_forced) if self._globals and capture else []
+            ),
             self._globals.restore_counters if self._globals else lambda: None,
         )
         has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
         # The endpoints' output follows the activation.
         with host.instance.allow_deferred_commands():
-            await self._recovery.restart_early(restored.get("is_forced", True), has_activate_hook)
+            await self._recovery.restart_early(is_forced, has_activate_hook)
 
     async def handle_activate(self, instance: InstanceInfo) -> None:
         recovery, self._recovery = self._recovery, None
@@ -294,10 +295,26 @@ class AsgiService(Service):
 
     async def handle_stop(self, reason: StopReason) -> None:
         self._host.tasks.set_running(reason != "moved" and self._host.tasks.is_running)
+        if self._globals and reason == "moved":
+            self._globals.report_late_changes()
         loop = asyncio.get_running_loop()
         timer = loop.call_later(SHUTDOWN_DELAY_S, self._host.tasks.set_running, True)
         await self._lifespan.run_shutdown()
         timer.cancel()
+
+    async def _check_feeds(self) -> None:
+        if not self._globals or not (feeds := self._host.tasks.feeds):
+            return
+        for code in await feeds.list_feeds_in_pause():
+            if not self.context.is_move_forced:
+                raise MoveRefusedError(describe_feed(code))
+            logger.warning(
+                "a forced move interrupts the clients of a feed: %s", describe_feed(code)
+            )
+            names = self._globals.list_container_names()
+            for websocket in list(self._websockets.values()):
+                if feeds.can_reach(code, websocket.list_all_frames(), names):
+                    websocket.interrupt_endpoint()
 
     def _start_request(self, stream: int, head: HttpRequest, body: bytes | None) -> None:
         if self._holds_requests:

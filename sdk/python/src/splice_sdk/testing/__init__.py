@@ -3,7 +3,7 @@
 import asyncio
 import json
 from collections import deque
-from collections.abc import Awaitable, Mapping
+from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass, field
 from typing import Any
 
@@ -12,7 +12,7 @@ from .._frames import Command, Event
 from .._runtime import ServiceFactory
 from .._service import Service
 from .._types import Message, Payload
-from ._instance import Frame, MoveError, read_uint64
+from ._instance import Frame, LocalInstance, MoveError, read_uint64
 from ._mover import Mover
 
 __all__ = ["Client", "MoveError", "ServiceTester"]
@@ -43,13 +43,14 @@ class ServiceTester:
 
     Each method raises `MoveError` if a move fails or changes the service's behaviour.
     `create_service` runs once for each instance, so it must share no state between its results.
+    If it is a command, each instance is a process, and has every check of a cluster's moves.
     Turn `compares_output` off if the service depends on time, randomness or external systems.
     With `fails_over`, each move is instead the promotion of a replica, which runs no hook.
     """
 
     def __init__(
         self,
-        create_service: ServiceFactory,
+        create_service: ServiceFactory | Sequence[str],
         *,
         compares_output: bool = True,
         fails_over: bool = False,
@@ -65,17 +66,24 @@ class ServiceTester:
         self._timer_deadlines_us: dict[int, int] = {}
 
     def __enter__(self) -> "ServiceTester":
-        self._run_step(self._mover.start_service(self._compares_output))
-        self.move_service()
+        try:
+            self._run_step(self._mover.start_service(self._compares_output))
+            self.move_service()
+        except BaseException:
+            self._runner.run(self._mover.kill_processes())
+            raise
         return self
 
     def __exit__(self, *_: object) -> None:
         with self._runner:
             self._run_step(self._mover.stop_service())
+            self._runner.run(self._mover.kill_processes())
 
     @property
     def service(self) -> Service:
         """The instance that holds the service now."""
+        if not isinstance(self._mover.holder, LocalInstance):
+            raise TypeError("the service runs in another process")
         return self._mover.holder.service
 
     def connect_websocket(self, path: str = "/", headers: Mapping[str, str] = {}) -> Client:

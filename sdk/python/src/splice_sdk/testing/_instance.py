@@ -1,7 +1,8 @@
-"""One instance of a service in this process, driven by frames as the sidecar drives it."""
+"""One instance of a service, driven by frames as the sidecar drives it."""
 
 import asyncio
 import json
+from abc import ABC, abstractmethod
 from collections.abc import Iterator
 from typing import NamedTuple
 
@@ -31,24 +32,26 @@ class Frame(NamedTuple):
     payload: bytes
 
 
-class Instance:
-    service: Service
-    _dispatcher: Dispatcher
+class Instance(ABC):
+    supports_replicas: bool
 
     def __init__(self) -> None:
         self._commands: list[Frame] = []
         self._replies: asyncio.Queue[Frame] = asyncio.Queue()
-        self._state = InstanceState(self._collect_frames)
 
-    async def create_service(self, factory: ServiceFactory) -> "Instance":
-        context = Context(self._state)
-        self.service = await resolve_result(factory(context), "create_service")
-        self._dispatcher = Dispatcher(self.service, context, self._state)
-        return self
+    @abstractmethod
+    async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None: ...
 
-    async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:
-        _, step = self._dispatcher.dispatch_frames(encode_frame(event, frame_id, payload))
-        await resolve_result(step, None)
+    @abstractmethod
+    async def kill_service(self) -> None:
+        """End the instance without `handle_stop`, as the loss of its host does."""
+
+    @abstractmethod
+    async def wait_until_idle(self) -> None: ...
+
+    @abstractmethod
+    def _unblock_sender(self, request: Frame) -> None:
+        """An adapter's sender holds the move until its `Writable`, which cannot wait for it."""
 
     async def activate_service(self, epoch: int) -> None:
         instance = {
@@ -62,13 +65,6 @@ class Instance:
 
     async def stop_service(self, reason: StopReason) -> None:
         await self.send_event(Event.STOP, 0, json.dumps(reason))
-
-    def kill_service(self) -> None:
-        """End the instance without `handle_stop`, as the loss of its host does."""
-        self._dispatcher.stop_service()
-
-    async def wait_until_idle(self) -> None:
-        await wait_until_idle(self._state)
 
     async def copy_parts(self, event: Event = Event.PREPARE, frame_id: int = 0) -> dict[int, bytes]:
         """Start a move, or with `Track` a replica, and return every part."""
@@ -113,8 +109,31 @@ class Instance:
                 if frame.type == Command.REQUEST_WRITABLE:
                     asyncio.get_running_loop().call_soon(self._unblock_sender, frame)
 
+
+class LocalInstance(Instance):
+    """It runs in this process."""
+
+    service: Service
+    _dispatcher: Dispatcher
+
+    async def create_service(self, factory: ServiceFactory) -> None:
+        self._state = InstanceState(self._collect_frames)
+        context = Context(self._state)
+        self.service = await resolve_result(factory(context), "create_service")
+        self.supports_replicas = self.service.supports_replicas
+        self._dispatcher = Dispatcher(self.service, context, self._state)
+
+    async def send_event(self, event: int, frame_id: int = 0, payload: Payload = b"") -> None:
+        _, step = self._dispatcher.dispatch_frames(encode_frame(event, frame_id, payload))
+        await resolve_result(step, None)
+
+    async def kill_service(self) -> None:
+        self._dispatcher.stop_service()
+
+    async def wait_until_idle(self) -> None:
+        await wait_until_idle(self._state)
+
     def _unblock_sender(self, request: Frame) -> None:
-        """An adapter's sender holds the move until its `Writable`, which cannot wait for it."""
         if request in self._commands and any(hold.blocks_others for hold in self._state.holds):
             self._commands.remove(request)
             self._dispatcher.dispatch_frames(encode_frame(Event.WRITABLE, request.id))

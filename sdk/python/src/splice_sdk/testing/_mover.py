@@ -1,19 +1,23 @@
 """Moves a service around each event, and checks that the move changes nothing."""
 
+from collections.abc import Sequence
+
 from .._awaiting import run_queued_callbacks
 from .._frames import Command, Event
 from .._runtime import ServiceFactory
 from .._subscriptions import SUBSCRIPTIONS_PART_KEY
-from ._instance import Frame, Instance, MoveError, decode_frames, read_uint64
+from ._instance import Frame, Instance, LocalInstance, MoveError, decode_frames, read_uint64
+from ._process import ProcessInstance
 
 
 class Mover:
     holder: Instance
 
-    def __init__(self, factory: ServiceFactory, fails_over: bool) -> None:
+    def __init__(self, factory: ServiceFactory | Sequence[str], fails_over: bool) -> None:
         self._fails_over = fails_over
         self._factory = factory
         self._epoch = 1
+        self._processes: list[ProcessInstance] = []
         # Gets the same events, and never moves.
         self._reference: Instance | None = None
 
@@ -31,7 +35,7 @@ class Mover:
         `mark_dirty` loses its change.
         """
         source = self.holder
-        if self._fails_over and not source.service.supports_replicas:
+        if self._fails_over and not source.supports_replicas:
             raise MoveError("the service does not support replicas")
         parts = await source.copy_parts(*((Event.TRACK, 1) if self._fails_over else ()))
         if event:
@@ -41,7 +45,7 @@ class Mover:
             snapshot = (await source.request_answer(Event.CHECKPOINT, parts)).payload
             commands = source.take_commands()
             check_parts(parts, await source.copy_parts(Event.TRACK, 1))
-            source.kill_service()
+            await source.kill_service()
         else:
             await source.request_answer(Event.DRAIN, parts)
             if SUBSCRIPTIONS_PART_KEY in parts:
@@ -59,13 +63,28 @@ class Mover:
         return commands + self.holder.take_commands()
 
     async def stop_service(self) -> list[Frame]:
+        if self._processes:
+            return []
         await self.holder.stop_service("retired")
         if self._reference:
             await self._reference.stop_service("retired")
         return []
 
+    async def kill_processes(self) -> None:
+        for process in self._processes:
+            await process.kill_service()
+
+    async def _create_instance(self) -> Instance:
+        if callable(self._factory):
+            instance = LocalInstance()
+            await instance.create_service(self._factory)
+            return instance
+        self._processes.append(ProcessInstance())
+        await self._processes[-1].start_process(self._factory)
+        return self._processes[-1]
+
     async def _start_instance(self) -> Instance:
-        instance = await Instance().create_service(self._factory)
+        instance = await self._create_instance()
         await instance.activate_service(1)
         await instance.wait_until_idle()
         return instance
@@ -73,7 +92,7 @@ class Mover:
     async def _restore_target(self, parts: dict[int, bytes], snapshot: bytes) -> None:
         events_end = len(snapshot) - 8
         events_start = events_end - read_uint64(snapshot, events_end)
-        self.holder = target = await Instance().create_service(self._factory)
+        self.holder = target = await self._create_instance()
         self._epoch += 1
         for key, part in parts.items():
             await target.send_event(Event.PART, key, part)

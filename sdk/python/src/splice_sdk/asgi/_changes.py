@@ -1,0 +1,217 @@
+"""Decides which variables have changed, in time that does not grow with them inside the pause.
+
+See journal/bounded-checks.md.
+"""
+
+import asyncio
+import itertools
+from collections.abc import Callable, Container, Iterable, Iterator
+from time import monotonic
+from types import ModuleType
+from typing import Any, NamedTuple
+
+from .._handover import SLICE_DURATION_S
+from .._state import logger
+from ._baseline import Baseline
+from ._namespaces import Key, Namespaces, describe_variable, is_settings
+from ._nodes import SCALAR_TYPES, get_kind
+from ._usage import CACHE_PATTERN, Usage
+
+# What the pause spends on comparing unchanged variables, the smallest first.
+MAX_COMPARED_COST = 100_000
+# What it spends on moving changed ones, and on those of them that are caches.
+MAX_MOVED_COST = 200_000
+MOVED_COST_PER_CONNECTION = 100
+MAX_CACHE_COST = 10_000
+SAMPLE_COUNT = 100
+
+
+class Changes(NamedTuple):
+    values: dict[Key, Any]
+    # The variables that are too large to move.
+    lost_keys: list[Key]
+    # The ids of the initial values that cost more to copy than to name, and have not changed.
+    constant_ids: set[int]
+
+
+class ChangeTracker:
+    def __init__(
+        self,
+        namespaces: Namespaces,
+        list_variables: Callable[[], Iterable[tuple[Key, Any]]],
+        leaf_ids: set[int],
+    ) -> None:
+        self._list_variables = list_variables
+        self._leaf_ids = leaf_ids
+        usage = Usage(namespaces.sources, namespaces.expand_names)
+        self._baselines: dict[Key, Baseline] = {}
+        # Caches whose entries a new revision may compute differently.
+        self.memo_keys: set[Key] = set()
+        self._declared_cache_keys: set[Key] = set()
+        self._local_keys: set[Key] = set()
+        variables = dict(list_variables())
+        for key, value in variables.items():
+            self._classify_variable(key, value, usage, namespaces)
+        # An alias can read what its other name only writes.
+        read_ids = {id(it) for key, it in variables.items() if key not in self._local_keys}
+        self._local_keys = {
+            key
+            for key in self._local_keys
+            if type(variables[key]) in SCALAR_TYPES or id(variables[key]) not in read_ids
+        }
+        for key, value in variables.items():
+            if key not in self._local_keys:
+                self._baselines[key] = baseline = Baseline(value, leaf_ids)
+                for _ in baseline.record_slices():
+                    pass
+        # From the last scan: the cost of each changed variable.
+        self._costs: dict[Key, int] = {}
+        # What the last pause has not compared.
+        self._unverified_keys: list[Key] = []
+
+    def is_small(self, key: Key) -> bool:
+        """Return whether the initial value of a variable could move."""
+        return key in self._baselines and self._baselines[key].cost <= MAX_MOVED_COST
+
+    def is_cache(self, key: Key, value: Any) -> bool:
+        """An unnamed memo with mutable entries may be a table of lazily created state."""
+        if key in self._declared_cache_keys:
+            return True
+        is_memo = key in self.memo_keys and isinstance(value, dict)
+        entries = itertools.islice(value.values(), SAMPLE_COUNT) if is_memo else [[]]
+        return all(type(it) in SCALAR_TYPES or type(it) is tuple for it in entries)
+
+    async def scan_variables(self, connection_count: int) -> list[Key]:
+        """Compare everything while clients are served. Return what is too large to move."""
+        costs: dict[Key, int] = {}
+        deadline = monotonic() + SLICE_DURATION_S
+        for _ in self._scan_slices(costs, compute_max_cost(connection_count)):
+            if monotonic() > deadline:
+                await asyncio.sleep(0)
+                deadline = monotonic() + SLICE_DURATION_S
+        self._costs = costs
+        values = {key: value for key, value in self._list_variables() if key in costs}
+        return self._drop_large_values(values, connection_count)
+
+    def find_changes(self, connection_count: int) -> Changes:
+        """In the pause, a large variable that the scan found unchanged counts by its length."""
+        values, unchanged = {}, []
+        for key, value in self._list_candidates():
+            baseline = self._baselines.get(key)
+            if key in self._costs or not baseline or baseline.value is not value:
+                values[key] = value
+            else:
+                unchanged.append((baseline.cost, key))
+        remaining_cost, self._unverified_keys = MAX_COMPARED_COST, []
+        constant_ids = set()
+        for cost, key in sorted(unchanged):
+            baseline = self._baselines[key]
+            if (remaining_cost := remaining_cost - cost) < 0:
+                self._unverified_keys.append(key)
+            if (
+                any(baseline.compare_slices())
+                if remaining_cost >= 0
+                else baseline.has_other_length()
+            ):
+                values[key] = baseline.value
+            elif cost > MOVED_COST_PER_CONNECTION:
+                constant_ids.add(id(baseline.value))
+        leaf_ids, max_cost = self._leaf_ids | constant_ids, compute_max_cost(connection_count)
+        for key in values.keys() - self._costs.keys():
+            for _ in measure_slices(key, values[key], self._costs, leaf_ids, max_cost):
+                pass
+        lost_keys = self._drop_large_values(values, connection_count)
+        return Changes(values, lost_keys, constant_ids)
+
+    def forget_scan(self) -> None:
+        self._costs = {}
+
+    def report_late_changes(self) -> None:
+        """After a move, compare what the pause has not."""
+        for key in self._unverified_keys:
+            if any(self._baselines[key].compare_slices()):
+                name = describe_variable(key)
+                logger.error("the move is not exact: `%s` has changed just before it", name)
+
+    def _classify_variable(
+        self, key: Key, value: Any, usage: Usage, namespaces: Namespaces
+    ) -> None:
+        path, name = key
+        kind = get_kind(type(value))
+        is_data = type(value) in SCALAR_TYPES or kind in ("mapping", "list", "set")
+        is_global = isinstance(namespaces.holders[path], ModuleType)
+        if is_data and is_global and usage.is_write_only(name):
+            self._local_keys.add(key)
+        elif kind == "library" and CACHE_PATTERN.search(type(value).__name__):
+            self._declared_cache_keys.add(key)
+            if "TTL" in type(value).__name__:
+                self._local_keys.add(key)
+        elif kind == "mapping":
+            if is_declared := usage.is_declared_cache(name):
+                self._declared_cache_keys.add(key)
+            if usage.is_memo(name, is_pure=not is_declared):
+                self.memo_keys.add(key)
+                # Its deadlines would be meaningless on another host.
+                if usage.uses_host_clock(name):
+                    self._local_keys.add(key)
+
+    def _list_candidates(self) -> Iterator[tuple[Key, Any]]:
+        for key, value in list(self._list_variables()):
+            baseline = self._baselines.get(key)
+            if key in self._local_keys or (
+                baseline and baseline.value is value and not baseline.cost
+            ):
+                continue
+            # Each process loads its own settings.
+            if not ((not baseline or baseline.value is None) and is_settings(value)):
+                yield key, value
+
+    def _scan_slices(self, costs: dict[Key, int], max_cost: int) -> Iterator[None]:
+        changed, leaf_ids = {}, set(self._leaf_ids)
+        for key, value in self._list_candidates():
+            baseline = self._baselines.get(key)
+            slices = baseline.compare_slices() if baseline and baseline.value is value else [True]
+            for is_changed in slices:
+                if is_changed:
+                    changed[key] = value
+                    break
+                yield
+            else:
+                leaf_ids.add(id(value))
+        for key, value in changed.items():
+            yield from measure_slices(key, value, costs, leaf_ids, max_cost)
+
+    def _drop_large_values(self, values: dict[Key, Any], connection_count: int) -> list[Key]:
+        """Keep the smallest values that fit into the pause. Return the others, but for caches."""
+        remaining_cost, lost_keys, counted_ids = compute_max_cost(connection_count), [], set()
+        for key in sorted(values, key=self._costs.__getitem__):
+            cost = 0 if id(values[key]) in counted_ids else self._costs[key]
+            if cost > min(MAX_CACHE_COST, remaining_cost) and self.is_cache(key, values[key]):
+                logger.info("the cache `%s` stays in this process", describe_variable(key))
+                del values[key]
+            elif cost > remaining_cost:
+                lost_keys.append(key)
+                del values[key]
+            else:
+                remaining_cost -= cost
+                counted_ids.add(id(values[key]))
+        return lost_keys
+
+
+def compute_max_cost(connection_count: int) -> int:
+    return MAX_MOVED_COST + MOVED_COST_PER_CONNECTION * connection_count
+
+
+def measure_slices(
+    key: Key, value: object, costs: dict[Key, int], leaf_ids: Container[int], max_cost: int
+) -> Iterator[None]:
+    baseline = Baseline(value, leaf_ids)
+    yield from baseline.record_slices(max_cost)
+    costs[key] = baseline.cost
+
+
+def describe_large_variable(key: Key) -> str:
+    return (
+        f"the variable `{describe_variable(key)}` has changed, and is too large for the pause; "
+        "move it as parts in `hooks`, or name it in `local_variables`"
+    )
