@@ -1,4 +1,4 @@
-"""A Go package variable that a move would lose refuses that move."""
+"""What a move of a Go server would lose refuses that move."""
 
 import socket
 import subprocess
@@ -10,13 +10,18 @@ from cluster import Cluster
 from sidecar_commands import SDK_DIRECTORY, wrap_in_sidecar
 
 
+def build_program(directory: Path, name: str, mode: str = "exe") -> str:
+    program = str(directory / name)
+    command = ["go", "build", f"-buildmode={mode}", "-o", program, f"./testdata/{name}"]
+    subprocess.run(command, cwd=SDK_DIRECTORY / "go", check=True)
+    return program
+
+
 @pytest.mark.parametrize(("mode", "local_names"), [("exe", []), ("pie", []), ("exe", ["history"])])
 def test_changed_variable_refuses_moves_unless_it_is_local(
     cluster: Cluster, tmp_path: Path, mode: str, local_names: list[str]
 ) -> None:
-    name, program = "-".join([mode, *local_names]), str(tmp_path / "history")
-    build_command = ["go", "build", f"-buildmode={mode}", "-o", program, "./testdata/history"]
-    subprocess.run(build_command, cwd=SDK_DIRECTORY / "go", check=True)
+    name, program = "-".join([mode, *local_names]), build_program(tmp_path, "history", mode)
     ports = cluster.create_service(name, "tcp", command=wrap_in_sidecar([program, *local_names]))
     address = (cluster.gateways[0].public_ip, ports["tcp"])
     with socket.create_connection(address, 60) as client, client.makefile() as lines:
@@ -32,12 +37,44 @@ def test_changed_variable_refuses_moves_unless_it_is_local(
         client.sendall(b"b\n")
         assert lines.readline() == "1 [a b]\n"
         cluster.run_command("move", name, "--force")
+        assert lines.readline() == "recovered true\n"
+        client.sendall(b"c\n")
+        assert lines.readline() == "1 [c]\n"
+
+
+@pytest.mark.parametrize(
+    ("mode", "command", "cause"),
+    [
+        ("exe", "subscribe", "`main.topics` would be lost"),
+        ("pie", "subscribe", "`main.topics` would be lost"),
+        ("exe", "remind", "`main.sendReminder` is unfinished"),
+        ("exe", "view", "`main.relayFeed` reads a feed"),
+    ],
+)
+def test_forced_move_resets_only_the_blocking_connection(
+    cluster: Cluster, tmp_path: Path, mode: str, command: str, cause: str
+) -> None:
+    name, program = f"{mode}-{command}", build_program(tmp_path, "undeclared", mode)
+    ports = cluster.create_service(name, "tcp", command=wrap_in_sidecar([program, "plain"]))
+    address = (cluster.gateways[0].public_ip, ports["tcp"])
+    with (
+        socket.create_connection(address, 60) as blocker,
+        socket.create_connection(address, 60) as bystander,
+    ):
+        bystander.sendall(b"count\n")
+        bystander.recv(100)
+        cluster.run_command("move", name)
+        blocker.sendall(f"{command}\n".encode())
+        assert blocker.recv(7) == b"2 2 2 \n"
+        if command == "view":
+            assert blocker.recv(100) == b"news\n"
+        assert cause in cluster.run_command("move", name, check=False).stderr
+        cluster.run_command("move", name, "--force")
         with pytest.raises(ConnectionResetError):
-            lines.read()
+            blocker.recv(100)
+        bystander.sendall(b"count\n")
+        assert bystander.recv(100).endswith(b" 1 \n")
 
 
 def test_concurrent_writes_do_not_crash_the_check(tmp_path: Path) -> None:
-    program = str(tmp_path / "concurrent")
-    build_command = ["go", "build", "-o", program, "./testdata/concurrent"]
-    subprocess.run(build_command, cwd=SDK_DIRECTORY / "go", check=True)
-    subprocess.run([program], check=True)
+    subprocess.run([build_program(tmp_path, "concurrent")], check=True)

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"splice/internal/goroutines"
 )
 
 const (
@@ -54,6 +56,8 @@ type Conn[ConnState any] struct {
 	hold          hold
 	// isInterrupted means that a forced move has reset the connection.
 	isInterrupted bool
+	// hasUnsolicitedOutput means that a Write has come while no handler was busy.
+	hasUnsolicitedOutput bool
 	// readSites identifies the call stacks of the first reads.
 	readSites map[[8]uintptr]bool
 
@@ -136,6 +140,7 @@ func (c *Conn[_]) Write(data []byte) (byteCount int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err = c.callService(func() error {
+		c.hasUnsolicitedOutput = c.hasUnsolicitedOutput || len(c.table.context.instance.holds) == 0
 		for isFirst := true; isFirst || byteCount < len(data); isFirst = false {
 			if err := c.waitForSpace(); err != nil {
 				return err
@@ -262,6 +267,7 @@ func (c *Conn[_]) callService(function func() error) error {
 func (c *Conn[_]) startHandler() {
 	c.setBusy(true)
 	go func() {
+		goroutines.SetStream(uint64(c.record.Stream))
 		err := catchPanic(func() error {
 			c.table.server.Handle(c)
 			return nil

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"encoding/gob"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"log"
@@ -30,8 +29,6 @@ const (
 	snapshotPrefix = "\x00splice-conns-2"
 	// connCountPart tells the target how many handlers it will start.
 	connCountPart = 0
-	// variablesPart has the variableChanges. It follows connCountPart, so older releases ignore it.
-	variablesPart = 1
 	// handlerMemoryBytes is about what a handler's stack and read buffer need.
 	handlerMemoryBytes = 16 << 10
 )
@@ -48,8 +45,8 @@ type ConnServer[ConnState any] struct {
 	Split bufio.SplitFunc
 	// State is nil, or a pointer to the state that connections share.
 	State any
-	// LocalVariables names package variables or fields that each process keeps for itself, such as
-	// caches. Any other one that has changed refuses a move, unless the restarts rebuild it.
+	// LocalVariables names the variables, fields and functions whose loss must not refuse a move. A
+	// function stands for its goroutines and timers.
 	LocalVariables []string
 	// HandleActivate, if set, runs under the service lock once this process holds the service and
 	// has its connections. Start background goroutines there.
@@ -63,16 +60,16 @@ func (s ConnServer[ConnState]) Serve() error {
 	if err := checkStatePointer(s.State); err != nil {
 		return err
 	}
-	check := createVariableCheck(s.State, s.LocalVariables)
-	return Serve(func(context *Context) (Service, error) { return s.createService(context, check) })
+	checks := s.createChecks()
+	return Serve(func(context *Context) (Service, error) { return s.createService(context, checks) })
 }
 
 // CreateService returns the service that Serve runs, for the test kit.
 func (s ConnServer[ConnState]) CreateService(context *Context) (Service, error) {
-	return s.createService(context, variableCheck{})
+	return s.createService(context, processChecks{})
 }
 
-func (s ConnServer[ConnState]) createService(context *Context, check variableCheck) (Service, error) {
+func (s ConnServer[ConnState]) createService(context *Context, checks processChecks) (Service, error) {
 	if s.Handle == nil || s.Split == nil {
 		return Service{}, errors.New("ConnServer must have Handle and Split")
 	}
@@ -81,11 +78,15 @@ func (s ConnServer[ConnState]) createService(context *Context, check variableChe
 			return Service{}, err
 		}
 	}
-	t := &connTable[ConnState]{server: s, variables: check, context: context, conns: map[StreamID]*Conn[ConnState]{}}
+	t := &connTable[ConnState]{server: s, checks: checks, context: context, conns: map[StreamID]*Conn[ConnState]{}}
 	return Service{
-		Settings:     Settings{BacklogLimitBytes: backlogLimitBytes},
-		HandleFreeze: s.HandleFreeze,
-		HandleAbort:  s.HandleAbort,
+		Settings:    Settings{BacklogLimitBytes: backlogLimitBytes},
+		HandleDrain: t.checkBeforePause,
+		HandleFreeze: func() error {
+			t.interruptAffectedConns(t.interruptsAtFreeze)
+			return callIfSet(s.HandleFreeze)
+		},
+		HandleAbort: s.HandleAbort,
 		HandleWritable: func(stream StreamID) error {
 			if conn := t.conns[stream]; conn != nil {
 				return conn.handleWritable()
@@ -99,9 +100,8 @@ func (s ConnServer[ConnState]) createService(context *Context, check variableChe
 			return frame.EncodeUint64(uint64(len(t.conns))), true, nil
 		},
 		RestorePart: func(key uint64, part []byte) error {
-			if key == variablesPart {
-				t.variables.expected = variableChanges{}
-				return json.Unmarshal(part, &t.variables.expected)
+			if key == frame.ExpectationPart {
+				return t.checks.restoreExpectation(part)
 			}
 			return t.prefaultHeap(part)
 		},
@@ -128,7 +128,9 @@ type connTable[ConnState any] struct {
 	hasRestarted  bool
 	// gcPercent is the setting to restore after the activation.
 	gcPercent int
-	variables variableCheck
+	checks    processChecks
+	// interruptsAtFreeze has what a forced move has found before its pause.
+	interruptsAtFreeze []loss
 	// After a move, each handler starts once startingConn has called Read.
 	unstartedConns []*Conn[ConnState]
 	startingConn   *Conn[ConnState]
@@ -194,12 +196,12 @@ func (t *connTable[ConnState]) listStates(conns []*Conn[ConnState]) []any {
 }
 
 func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
-	changes, err := t.variables.encodeChanges(t.context.IsMoveForced())
+	changes, err := t.encodeExpectation()
 	if err != nil {
 		return nil, err
 	}
-	if t.variables.set != nil {
-		t.context.instance.output.writeFrame(frame.Part, variablesPart, changes)
+	if t.checks.isEnabled {
+		t.context.instance.output.writeFrame(frame.Part, frame.ExpectationPart, changes)
 	}
 	conns := t.listConns()
 	records := make([]connRecord, len(conns))
@@ -213,10 +215,9 @@ func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
 	return value.Encode(snapshot.Bytes(), t.listStates(conns)...)
 }
 
-// restoreConns restarts the handlers before the release if they must rebuild package variables.
+// restoreConns restarts the handlers before the release if they must rebuild something.
 func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
-	expected := t.variables.expected
-	if err := t.decodeSnapshot(snapshot); err != nil || len(expected.Checksums) == 0 || expected.IsForced {
+	if err := t.decodeSnapshot(snapshot); err != nil || !t.checks.hasExpectation || t.checks.isForced {
 		return err
 	}
 	i := t.context.instance
@@ -225,7 +226,9 @@ func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
 	t.restartHandlers()
 	hasSettled := func() bool { return t.startingConn == nil && len(i.holds) == 0 }
 	if i.waitWithTimeout(earlyRecoveryTimeout, hasSettled); hasSettled() {
-		return t.variables.waitForRebuild(i)
+		if losses := t.compareWithSource(); len(losses) > 0 {
+			return MoveRefusal(losses[0].cause)
+		}
 	}
 	return nil
 }
@@ -303,19 +306,21 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 		t.startNextHandler()
 	}
 	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
-	loss := t.variables.waitForRebuild(i)
-	if loss != nil {
-		log.Printf("resetting all streams, because the move is not exact: %v", loss)
-	}
+	t.interruptAffectedConns(t.compareWithSource())
 	for _, conn := range t.conns {
-		if loss != nil {
-			conn.interruptHandler()
-		} else if conn.isBusy {
+		if conn.isBusy && !conn.isInterrupted {
 			log.Printf("resetting stream %d, whose handler has not called Read", conn.record.Stream)
 			t.context.Reset(conn.record.Stream, 0)
 		}
 	}
-	return callWithValue(t.server.HandleActivate, t.context, info)
+	if t.server.HandleActivate == nil {
+		return nil
+	}
+	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
+	if len(t.checks.work.Goroutines)+len(t.checks.work.Timers) > 0 {
+		time.AfterFunc(rebuildTimeout, t.reportMissingWork)
+	}
+	return err
 }
 
 // startNextHandler runs on the goroutine of the previous one, which saves a thread's wake-up.

@@ -15,7 +15,7 @@ const timeout = 10 * time.Second
 
 type partMap map[uint64][]byte
 
-// instance is one instance of the service in this process, driven as the sidecar drives it.
+// instance is one instance of the service, driven as the sidecar drives it.
 type instance struct {
 	t        TestingT
 	socket   net.Conn
@@ -24,11 +24,22 @@ type instance struct {
 	commands []frame.Frame
 }
 
-func startInstance(t TestingT, createService Factory) *instance {
-	socket, serviceSocket := net.Pipe()
+// launcher starts an instance, and returns its socket and a function that waits for its end.
+type launcher func() (socket net.Conn, wait func() error)
+
+func createLocalLauncher(createService Factory) launcher {
+	return func() (net.Conn, func() error) {
+		socket, serviceSocket := net.Pipe()
+		return socket, func() error { return splice.ServeSocket(serviceSocket, createService) }
+	}
+}
+
+func startInstance(t TestingT, launch launcher) *instance {
+	socket, wait := launch()
 	i := &instance{t: t, socket: socket, input: bufio.NewReader(socket), result: make(chan error, 1)}
-	go func() { i.result <- splice.ServeSocket(serviceSocket, createService) }()
+	go func() { i.result <- wait() }()
 	t.Cleanup(func() { socket.Close() })
+	socket.SetDeadline(time.Now().Add(timeout))
 	i.readAnswer(nil)
 	i.sendEvent(frame.Version, 3, nil)
 	return i

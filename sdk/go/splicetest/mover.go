@@ -12,9 +12,9 @@ import (
 
 // mover moves a service around each event, and checks that the move changes nothing.
 type mover struct {
-	t             TestingT
-	createService Factory
-	holder        *instance
+	t      TestingT
+	launch launcher
+	holder *instance
 	// reference gets the same events, and never moves. It may be nil.
 	reference *instance
 	epoch     uint64
@@ -45,13 +45,14 @@ func freezeAfterEvents(i *instance, events []frame.Frame) (partMap, []byte) {
 	for _, event := range events {
 		i.sendEvent(event.Type, event.ID, event.Payload)
 	}
+	i.requestAnswer(frame.Drain, nil, parts)
 	return parts, i.requestAnswer(frame.Freeze, nil, parts).Payload
 }
 
 func (m *mover) restoreTarget(parts partMap, snapshot []byte) {
 	eventsEnd := len(snapshot) - 8
 	eventsStart := eventsEnd - int(binary.LittleEndian.Uint64(snapshot[eventsEnd:]))
-	m.holder = startInstance(m.t, m.createService)
+	m.holder = startInstance(m.t, m.launch)
 	for key, part := range parts {
 		m.holder.sendEvent(frame.RestorePart, key, part)
 	}
@@ -67,7 +68,7 @@ func (m *mover) restoreTarget(parts partMap, snapshot []byte) {
 func (m *mover) checkParts(copied, expected partMap) {
 	for _, parts := range []partMap{copied, expected} {
 		for key := range parts {
-			if !reflect.DeepEqual(copied[key], expected[key]) {
+			if key != frame.ExpectationPart && !reflect.DeepEqual(copied[key], expected[key]) {
 				m.t.Fatalf("part %d has changed without MarkDirty(%d)", key, key)
 			}
 		}

@@ -50,15 +50,19 @@ type Tester struct {
 
 // Start starts the service, and a second instance that never moves, to compare their output.
 func Start(t TestingT, createService Factory) *Tester {
-	reference := startInstance(t, createService)
+	return startWithReference(t, createLocalLauncher(createService))
+}
+
+func startWithReference(t TestingT, launch launcher) *Tester {
+	reference := startInstance(t, launch)
 	reference.activateService(1)
 	reference.takeCommands()
-	return startTester(t, createService, reference)
+	return startTester(t, launch, reference)
 }
 
 // StartWithoutComparison is for a service that depends on time, randomness or external systems.
 func StartWithoutComparison(t TestingT, createService Factory) *Tester {
-	return startTester(t, createService, nil)
+	return startTester(t, createLocalLauncher(createService), nil)
 }
 
 // ConnectWebSocket sends an upgrade request.
@@ -152,12 +156,12 @@ func (t *Tester) MoveService() {
 	}
 }
 
-func startTester(t TestingT, createService Factory, reference *instance) *Tester {
-	holder := startInstance(t, createService)
+func startTester(t TestingT, launch launcher, reference *instance) *Tester {
+	holder := startInstance(t, launch)
 	holder.activateService(1)
 	tester := &Tester{
 		Clients:        map[uint64]*Client{},
-		mover:          mover{t, createService, holder, reference, 1},
+		mover:          mover{t, launch, holder, reference, 1},
 		timerDeadlines: map[uint64]time.Duration{},
 	}
 	tester.applyCommands(holder.takeCommands())

@@ -11,6 +11,8 @@ const (
 	headerBytes = 13
 	// MaxPayloadBytes is the protocol's limit for one payload.
 	MaxPayloadBytes = 256 << 20
+	// ExpectationPart is the key under which a ConnServer sends its checks, with the snapshot.
+	ExpectationPart = 1<<64 - 2
 )
 
 // Type identifies an event, a command or a reply.

@@ -1,5 +1,5 @@
-// Package variables finds the application's package variables in the executable's debugging
-// information, and computes their checksums. See journal/undeclared-state.md.
+// Package variables reads the application's package variables, captured variables and timers through
+// the executable's debugging information. See journal/undeclared-state.md.
 package variables
 
 import (
@@ -7,34 +7,22 @@ import (
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 	"reflect"
-	"regexp"
 	"runtime/debug"
-	"strconv"
 	"strings"
 	"unsafe"
 )
 
-const (
-	// addressOperation is DW_OP_addr.
-	addressOperation = 3
-	maxDepth         = 6
-	wordBytes        = 8
-	// maxElementDepth reaches the fields behind a pointer, but not its references to other elements.
-	maxElementDepth = 3
-	// maxElementCount bounds the time for a large table in a move's pause.
-	maxElementCount = 4096
-)
+// addressOperation is DW_OP_addr.
+const addressOperation = 3
 
 // origin gives the load address of a position-independent executable.
 var origin byte
 
 var (
-	// mapPattern matches the struct behind a map, before and from Go 1.24.
-	mapPattern = regexp.MustCompile(`^(hash|map)<`)
-	// No restart creates an empty group of connections again, and no client notices that.
-	groupMapPattern = regexp.MustCompile(`^\w+<[^,]*,(map)?\[.*(\*|chan|net\.Conn|io\.)`)
+	packagePath = reflect.TypeOf(Names{}).PkgPath()
+	libraryPath = strings.TrimSuffix(packagePath, "/internal/variables")
+	modulePath  = findModulePath()
 )
 
 type variable struct {
@@ -42,15 +30,44 @@ type variable struct {
 	address   uintptr
 }
 
-// Set has the variables of package main, and of the other packages of its module.
-type Set struct {
-	values       map[string]variable
-	modulePath   string
-	ignoredNames map[string]bool
+// Names has unqualified names of variables, fields and functions.
+type Names map[string]bool
+
+// CreateNames returns a set.
+func CreateNames(names []string) Names {
+	set := Names{}
+	for _, name := range names {
+		set[name] = true
+	}
+	return set
 }
 
-// Find returns an error for a stripped executable. ignoredNames are those of variables or fields.
-func Find(ignoredNames []string) (*Set, error) {
+// IsIgnored takes the qualified name of a variable or field.
+func (n Names) IsIgnored(name string) bool {
+	return n[name[strings.LastIndex(name, ".")+1:]]
+}
+
+// HasFunction is true for the closures inside a function of the set too.
+func (n Names) HasFunction(name string) bool {
+	outerName, _, _ := strings.Cut(strings.TrimSuffix(name, "-fm"), ".func")
+	return n[name] || n.IsIgnored(outerName)
+}
+
+// Set has the variables of package main, and of the other packages of its module.
+type Set struct {
+	Names
+	values map[string]variable
+	// processors is runtime.allp.
+	processors               variable
+	stateAddress, stateBytes uintptr
+	holderTypes              map[dwarf.Type]bool
+	// handler keeps the captured variables alive.
+	handler any
+}
+
+// Find returns an error for a stripped executable. state is nil or a pointer, and is left out. What
+// the function handler captures is included.
+func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	file, err := elf.Open("/proc/self/exe")
 	if err != nil {
 		return nil, err
@@ -64,153 +81,96 @@ func Find(ignoredNames []string) (*Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	libraryPath := reflect.TypeOf(Set{}).PkgPath()
 	var originAddress uint64
 	for _, symbol := range symbols {
-		if symbol.Name == libraryPath+".origin" {
+		if symbol.Name == packagePath+".origin" {
 			originAddress = symbol.Value
 		}
 	}
 	if originAddress == 0 {
-		return nil, fmt.Errorf("symbol %s.origin is missing", libraryPath)
+		return nil, fmt.Errorf("symbol %s.origin is missing", packagePath)
 	}
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
-	s := &Set{values: map[string]variable{}, modulePath: "main", ignoredNames: map[string]bool{}}
-	if info, ok := debug.ReadBuildInfo(); ok && !strings.HasPrefix(libraryPath, info.Main.Path+"/internal/") {
-		s.modulePath = info.Main.Path
+	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
+	if state != nil {
+		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}
-	for _, name := range ignoredNames {
-		s.ignoredNames[name] = true
+	closures := closureReader{data: data, locals: map[string][]local{}}
+	if err := s.readEntries(data, loadOffset, closures.locals); err != nil {
+		return nil, err
 	}
+	for _, name := range []string{".rodata", ".data.rel.ro"} {
+		if section := file.Section(name); section != nil {
+			content, _ := section.Data()
+			closures.addLayouts(content)
+		}
+	}
+	// The second word of an interface is the function value.
+	address := (*[2]uintptr)(unsafe.Pointer(&s.handler))[1]
+	ignoreFaults(func() { closures.addCaptures(s.values, address, maxClosureDepth) })
+	return s, nil
+}
+
+func (s *Set) readEntries(data *dwarf.Data, loadOffset uintptr, locals map[string][]local) error {
+	functionName, isApplication := "", false
 	for entries := data.Reader(); ; {
 		entry, err := entries.Next()
 		if entry == nil {
-			return s, err
+			return err
 		}
 		name, _ := entry.Val(dwarf.AttrName).(string)
-		if entry.Tag != dwarf.TagCompileUnit || !s.isApplicationPackage(name) {
-			entries.SkipChildren()
-		}
 		location, _ := entry.Val(dwarf.AttrLocation).([]byte)
 		typeOffset, hasType := entry.Val(dwarf.AttrType).(dwarf.Offset)
-		if entry.Tag != dwarf.TagVariable || !hasType || len(location) != 9 || location[0] != addressOperation {
-			continue
-		}
-		valueType, err := data.Type(typeOffset)
-		if err != nil {
-			return nil, err
-		}
-		s.values[name] = variable{valueType, loadOffset + uintptr(binary.LittleEndian.Uint64(location[1:]))}
-	}
-}
-
-func (s *Set) isApplicationPackage(path string) bool {
-	return path == "main" || path != "" && strings.HasPrefix(path+"/", s.modulePath+"/")
-}
-
-// ComputeChecksums returns a checksum for each variable and field outside state, which is nil or a
-// pointer. A map counts by its length, because iterating it beside a writer would end the process.
-func (s *Set) ComputeChecksums(state any) map[string]uint32 {
-	w := walker{Set: s, checksums: map[string]uint32{}}
-	if state != nil {
-		w.stateAddress, w.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
-	}
-	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	for name, value := range s.values {
-		func() {
-			defer func() { _ = recover() }() // Another goroutine was writing a string or slice.
-			w.addValue(name, value.valueType, value.address, maxDepth)
-		}()
-	}
-	return w.checksums
-}
-
-// walker keeps addresses as integers. A concurrent write can make one invalid, and the runtime ends
-// the process if it finds an invalid pointer on a stack.
-type walker struct {
-	*Set
-	stateAddress, stateBytes uintptr
-	checksums                map[string]uint32
-}
-
-func (w walker) addValue(name string, valueType dwarf.Type, address uintptr, depth int) {
-	isInState := address-w.stateAddress < w.stateBytes && valueType.Size() <= int64(w.stateBytes)
-	if depth == 0 || address == 0 || isInState || w.ignoredNames[name[strings.LastIndex(name, ".")+1:]] {
-		return
-	}
-	switch valueType := valueType.(type) {
-	case interface{ Basic() *dwarf.BasicType }:
-		w.addMemory(name, address, uintptr(valueType.Basic().ByteSize))
-	case *dwarf.TypedefType:
-		w.addValue(name, valueType.Type, address, depth)
-	case *dwarf.ArrayType:
-		w.addElements(name, valueType.Type, address, int(valueType.Count), depth)
-	case *dwarf.PtrType:
-		target := readWord(address)
-		structType, isStruct := valueType.Type.(*dwarf.StructType)
-		if !isStruct || !mapPattern.MatchString(structType.StructName) {
-			if w.isData(valueType.Type.Common().Name) {
-				w.addBytes(name, strconv.AppendBool(nil, target == 0))
+		isVariable := hasType && (entry.Tag == dwarf.TagVariable || entry.Tag == dwarf.TagFormalParameter)
+		switch {
+		case entry.Tag == dwarf.TagCompileUnit:
+			if isApplication = isApplicationPackage(name); !isApplication && name != "runtime" {
+				entries.SkipChildren()
 			}
-			w.addValue(name, valueType.Type, target, depth-1)
-		} else if !groupMapPattern.MatchString(structType.StructName) {
-			length := 0
-			if target != 0 {
-				length = int(readWord(target)) // As the compiler implements len.
+		case entry.Tag == dwarf.TagSubprogram && isApplication:
+			functionName = name
+		case !isVariable:
+			entries.SkipChildren()
+		case len(location) != 9 || location[0] != addressOperation:
+			closureOffset, _ := entry.Val(closureOffsetAttribute).(int64)
+			locals[functionName] = append(locals[functionName], local{name, typeOffset, closureOffset})
+		case isApplication || name == "runtime.allp":
+			valueType, err := data.Type(typeOffset)
+			if err != nil {
+				return err
 			}
-			w.addLength(name, length)
-		}
-	case *dwarf.StructType:
-		switch structName := valueType.StructName; {
-		case len(valueType.Field) == 2 && valueType.Field[0].Name == "str" && valueType.Field[1].Name == "len":
-			w.addMemory(name, readWord(address), readWord(address+wordBytes))
-		case len(valueType.Field) == 3 && valueType.Field[0].Name == "array" && valueType.Field[2].Name == "cap":
-			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
-			w.addElements(name, elementType, readWord(address), int(readWord(address+wordBytes)), depth)
-		case w.isData(structName):
-			for _, field := range valueType.Field {
-				w.addValue(name+"."+field.Name, field.Type, address+uintptr(field.ByteOffset), depth-1)
+			value := variable{valueType, loadOffset + uintptr(binary.LittleEndian.Uint64(location[1:]))}
+			if isApplication {
+				s.values[name] = value
+			} else {
+				s.processors = value
 			}
 		}
 	}
 }
 
-func (w walker) addElements(name string, elementType dwarf.Type, first uintptr, length, depth int) {
-	w.addLength(name, length)
-	if depth--; depth > maxElementDepth {
-		depth = maxElementDepth
+func (s *Set) isInState(valueType dwarf.Type, address uintptr) bool {
+	return address-s.stateAddress < s.stateBytes && valueType.Size() <= int64(s.stateBytes)
+}
+
+func findModulePath() string {
+	if info, ok := debug.ReadBuildInfo(); ok && info.Main.Path != "" && info.Main.Path != libraryPath {
+		return info.Main.Path
 	}
-	for index := 0; index < length && index < maxElementCount; index++ {
-		w.addValue(name, elementType, first+uintptr(index)*uintptr(elementType.Size()), depth)
-	}
+	return "main"
 }
 
-func (w walker) addLength(name string, length int) {
-	w.addBytes(name, binary.AppendUvarint(nil, uint64(length)))
+func isApplicationPackage(path string) bool {
+	return path == "main" || path != "" && strings.HasPrefix(path+"/", modulePath+"/")
 }
 
-func (w walker) addMemory(name string, address, length uintptr) {
-	checksum := ^w.checksums[name]
-	for offset := uintptr(0); offset < length; offset++ {
-		checksum = crc32.IEEETable[byte(checksum)^readByte(address+offset)] ^ checksum>>8
-	}
-	w.checksums[name] = ^checksum
+// IsApplicationName takes the qualified name of a function or type.
+func IsApplicationName(name string) bool {
+	return strings.HasPrefix(name, "main.") || strings.HasPrefix(name, modulePath+".") ||
+		strings.HasPrefix(name, modulePath+"/")
 }
 
-//go:nocheckptr
-func readByte(address uintptr) byte { return *(*byte)(unsafe.Add(nil, address)) }
-
-//go:nocheckptr
-func readWord(address uintptr) uintptr { return *(*uintptr)(unsafe.Add(nil, address)) }
-
-func (w walker) addBytes(name string, data []byte) {
-	w.checksums[name] = crc32.Update(w.checksums[name], crc32.IEEETable, data)
-}
-
-// isData is false for a library's type, such as a mutex, a connection or a database pool.
-func (w walker) isData(typeName string) bool {
-	name, _, _ := strings.Cut(typeName, "[")
-	path := strings.TrimSuffix(name[:strings.LastIndex(name, ".")+1], ".")
-	return strings.HasPrefix(name, "struct {") || path == "sync/atomic" || path == "container/list" ||
-		w.isApplicationPackage(path)
+// IsLibraryName is true for the functions of package splice.
+func IsLibraryName(name string) bool {
+	return strings.HasPrefix(name, libraryPath+".")
 }

@@ -14,7 +14,7 @@ type entry struct{ text *string }
 var entries []*entry
 
 func main() {
-	set, err := variables.Find(nil)
+	set, err := variables.Find(nil, nil, nil)
 	if err != nil {
 		log.Fatal(err)
 	}
@@ -48,5 +48,5 @@ func computeAtDepth(set *variables.Set, depth int) int {
 	if depth > 0 {
 		return computeAtDepth(set, depth-1)
 	}
-	return len(set.ComputeChecksums(nil))
+	return len(set.ReadValues(variables.SampleCost)) + len(set.FindReferences(nil)) + len(set.CountTimers())
 }

@@ -1,0 +1,65 @@
+package splice_test
+
+import (
+	"fmt"
+	"runtime"
+	"strings"
+	"testing"
+
+	"splice/splicetest"
+)
+
+// failureRecorder ends its goroutine at the first failure, as testing.T does.
+type failureRecorder struct {
+	*testing.T
+	failure string
+}
+
+func (r *failureRecorder) Fatalf(format string, arguments ...any) {
+	r.failure = fmt.Sprintf(format, arguments...)
+	runtime.Goexit()
+}
+
+func TestLossRefusesTheMove(t *testing.T) {
+	for _, row := range []struct{ arguments, command, expected string }{
+		{"plain", "sell", "variable `main.products.stockCount` would be lost"},
+		{"plain", "note", "variable `notes` would be lost"},
+		{"plain", "subscribe", "variable `main.topics` would be lost"},
+		{"plain", "remind", "goroutine `main.sendReminder` is unfinished"},
+		{"plain", "timeout", "timer `main.scheduleTimeout.func1` is unfinished"},
+		{"method", "line", "variable `a.lines` would be lost"},
+		{"numbered", "line", "variable `main.nextID` would be lost"},
+		{"plain notes", "note", ""},
+		{"plain sendReminder", "remind", ""},
+		{"plain scheduleTimeout", "timeout", ""},
+	} {
+		row := row
+		t.Run(row.arguments+" "+row.command, func(t *testing.T) {
+			t.Parallel()
+			recorder, done := &failureRecorder{T: t}, make(chan bool)
+			go func() {
+				defer close(done)
+				tester := splicetest.StartProgram(recorder, "./testdata/undeclared", strings.Fields(row.arguments)...)
+				tester.CloseStream(tester.OpenStream(nil))
+				client := tester.OpenStream(nil)
+				tester.SendData(client, []byte(row.command+"\n"))
+				tester.MoveService()
+			}()
+			<-done
+			if !strings.Contains(recorder.failure, row.expected) || row.expected == "" && recorder.failure != "" {
+				t.Fatalf("expected %q, got %q", row.expected, recorder.failure)
+			}
+		})
+	}
+}
+
+func TestNumbersMoveAndCachesStay(t *testing.T) {
+	tester := splicetest.StartProgram(t, "./testdata/undeclared", "activated")
+	tester.CloseStream(tester.OpenStream(nil))
+	client := tester.OpenStream(nil)
+	tester.SendData(client, []byte("a\n"))
+	tester.SendData(client, []byte("b\n"))
+	if actual := strings.Join(client.TakeMessages(), ""); actual != "1 2 1 \n2 2 1 \n" {
+		t.Fatal(actual)
+	}
+}

@@ -1,0 +1,117 @@
+// A server whose commands each leave something outside its declared state.
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"log"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"splice"
+)
+
+type product struct {
+	name       string
+	stockCount int
+}
+
+var (
+	mutex         sync.Mutex
+	products      = make([]product, 200_000)
+	messagesTotal atomic.Int64
+	acceptedCount int
+	onlineCount   int
+	nextID        int
+	replyCache    = map[string]string{}
+	topics        = map[string]map[net.Conn]bool{}
+	host          string
+)
+
+func sendReminder(conn net.Conn) {
+	time.Sleep(time.Hour)
+	fmt.Fprintln(conn, "reminder")
+}
+
+func scheduleTimeout(conn net.Conn) {
+	time.AfterFunc(time.Hour, func() { conn.Close() })
+}
+
+func sendHeartbeats(conn net.Conn) {
+	for range time.Tick(time.Hour) {
+		fmt.Fprintln(conn, "heartbeat")
+	}
+}
+
+// relayFeed reads a pipe, which stands for a broker's socket.
+func relayFeed(feed *os.File, viewers chan net.Conn) {
+	for lines := bufio.NewScanner(feed); lines.Scan(); {
+		time.Sleep(50 * time.Millisecond)
+		fmt.Fprintln(<-viewers, lines.Text())
+	}
+}
+
+type archive struct{ lines []string }
+
+func (a *archive) serveClient(conn *splice.Conn[struct{}]) {
+	for lines := bufio.NewScanner(conn); lines.Scan(); {
+		a.lines = append(a.lines, lines.Text())
+	}
+}
+
+func main() {
+	feed, publisher, _ := os.Pipe()
+	viewers := make(chan net.Conn, 1)
+	go relayFeed(feed, viewers)
+	var notes []string
+	addNote := func(note string) { notes = append(notes, note) }
+	server := splice.ConnServer[struct{}]{Split: bufio.ScanLines, LocalVariables: os.Args[2:]}
+	server.Handle = func(conn *splice.Conn[struct{}]) {
+		mutex.Lock()
+		if onlineCount, acceptedCount = onlineCount+1, acceptedCount+1; os.Args[1] == "numbered" {
+			nextID++
+		}
+		mutex.Unlock()
+		go sendHeartbeats(conn)
+		idleTimer := time.AfterFunc(time.Hour, func() { conn.Close() })
+		defer idleTimer.Stop()
+		for lines := bufio.NewScanner(conn); lines.Scan(); {
+			mutex.Lock()
+			switch replyCache[lines.Text()] = "cached"; lines.Text() {
+			case "sell":
+				products[len(products)-1].stockCount--
+			case "note":
+				addNote("note")
+			case "subscribe":
+				topics["news"] = map[net.Conn]bool{conn: true}
+			case "remind":
+				go sendReminder(conn)
+			case "timeout":
+				scheduleTimeout(conn)
+			case "view":
+				viewers <- conn
+				fmt.Fprintln(publisher, "news")
+			}
+			fmt.Fprintln(conn, messagesTotal.Add(1), acceptedCount, onlineCount, host)
+			mutex.Unlock()
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		onlineCount--
+	}
+	switch os.Args[1] {
+	case "method":
+		server.Handle = new(archive).serveClient
+	case "activated":
+		server.HandleActivate = func(_ *splice.Context, info splice.InstanceInfo) error {
+			host = info.Host
+			return nil
+		}
+	}
+	if err := server.Serve(); err != nil {
+		log.Fatal(err)
+	}
+}
