@@ -11,7 +11,7 @@ from sidecar_commands import build_node_command
 
 
 def build_program(name: str, *arguments: str) -> Program:
-    client_name = "counter" if name == "patterns" else name
+    client_name = "counter" if name in ("patterns", "disposable") else name
     server = build_node_command(f"test/differential/{name}-server.js")
     client = build_node_command(f"test/differential/{client_name}-client.js")
     return Program("-".join([name, *arguments]), [*server, *arguments], client)
@@ -21,7 +21,7 @@ def build_program(name: str, *arguments: str) -> Program:
     "program",
     [
         *("messaging redis", "messaging ioredis", "recovery", "ws", "fastify", "yjs"),
-        *("chat ported", "patterns rebuilt", "patterns recovery-flag"),
+        *("chat ported", "patterns rebuilt", "patterns recovery-flag", "disposable"),
     ],
 )
 def test_program_stays_exact(cluster: Cluster, tmp_path: Path, program: str) -> None:

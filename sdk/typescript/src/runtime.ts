@@ -21,7 +21,8 @@ import { InstanceState } from "./state.js";
 import { describeValue } from "./values.js";
 import { warmUpLibrary } from "./warm-up.js";
 
-const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
+/** @internal */
+export const SOCKET_VARIABLE = "SPLICE_SIDECAR_SOCKET";
 const BLOCKER_REPORT_INTERVAL_MS = 1000;
 
 /** @internal */

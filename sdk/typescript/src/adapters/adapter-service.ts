@@ -161,6 +161,7 @@ export abstract class AdapterService<Connections> implements Service {
   protected abstract restoreConnectionPart(key: number, part: Buffer | undefined): void;
   /** Returns the connections of the part `key`, each with the application's values on it. */
   protected abstract listConnectionValues(key: number): [Owner, unknown][];
+  protected abstract listOwners(): Owner[];
   protected abstract snapshotConnections(): Connections;
   /** Registers all restored connections with the framework. Returns what calls their listeners. */
   protected abstract restoreConnections(
@@ -175,11 +176,7 @@ export abstract class AdapterService<Connections> implements Service {
     await setImmediate();
     const { state, snapshot, localVariables = [] } = this.options;
     const hooks = [snapshot, ...(this.#parts?.listSnapshotHooks() ?? [])];
-    this.#variableCheck = new VariableCheck(state, hooks, localVariables, () =>
-      [...this.listConnectionParts()].flatMap((key) =>
-        this.listConnectionValues(key).map(([owner]) => owner),
-      ),
-    );
+    this.#variableCheck = new VariableCheck(state, hooks, localVariables, () => this.listOwners());
     return this;
   }
 
@@ -192,12 +189,7 @@ export abstract class AdapterService<Connections> implements Service {
     try {
       if (isApplicationPart) return this.#parts?.snapshotPart(key);
       // Besides the early failure, this has V8 compile the code of the snapshot ahead of the pause.
-      for (const [owner, value] of this.listConnectionValues(key)) {
-        checkValue(value);
-        this.#variableCheck?.prepareConnection(owner);
-        const variable = this.#variableCheck?.findUnreadableVariable(owner);
-        if (variable) throw new MoveRefusedError(`${variable} cannot move`);
-      }
+      for (const [, value] of this.listConnectionValues(key)) checkValue(value);
       return this.snapshotConnectionPart(key);
     } catch (error) {
       if (!(error instanceof MoveRefusedError)) throw error;
@@ -226,7 +218,8 @@ export abstract class AdapterService<Connections> implements Service {
     return this.#gate.findBlocker() ?? (subscriber ? `${subscriber} cannot move` : undefined);
   }
 
-  handleDrain(move: MoveInfo): Promise<void> {
+  async handleDrain(move: MoveInfo): Promise<void> {
+    await this.#variableCheck?.scanVariables(move);
     for (const key of this.#uncopiedKeys) {
       // It throws if the part still cannot move.
       if (key >= FIRST_APPLICATION_KEY && !move.isForced) this.#parts?.snapshotPart(key);
@@ -235,6 +228,9 @@ export abstract class AdapterService<Connections> implements Service {
     this.work.classifyPackageTimers();
     this.#requests.suspendRequests();
     this.#findUnmovableValues(this.#uncopiedKeys);
+    for (const owner of this.#variableCheck ? this.listOwners() : []) {
+      this.#addUnmovableValue(owner, this.#variableCheck?.findUnreadableVariable(owner));
+    }
     return this.#gate.drainWork(move);
   }
 
@@ -259,7 +255,7 @@ export abstract class AdapterService<Connections> implements Service {
       ...this.#omitUnmovableValues({ hookValue }),
       state: this.#omitUnmovableValues(state),
       omissions: [...this.#omissions, ...this.work.listAbandonedFeeds()],
-      variables: this.#variableCheck?.snapshotVariables(),
+      variables: this.#variableCheck?.snapshotVariables(this.#isForced),
       deletedKeys: this.#initialKeys.filter((key) => !Object.hasOwn(state, key)),
       restartedRequests: this.#requests.snapshotRequests(),
       connections: this.snapshotConnections(),
@@ -307,7 +303,7 @@ export abstract class AdapterService<Connections> implements Service {
           this.context,
           instance,
         ]);
-      await (this.#variableCheck?.runInitializer(activate) ?? activate());
+      await (this.#variableCheck?.runInitializer(activate, handleActivate) ?? activate());
     }
     this.work.observeBackgroundIntervals();
     this.#requests.resumeRequests();
@@ -315,7 +311,7 @@ export abstract class AdapterService<Connections> implements Service {
 
   handleAbort(): void {
     this.#gate.endPause();
-    this.#variableCheck?.forgetConnections();
+    this.#variableCheck?.forgetScan();
     this.work.resumeFeeds();
     this.#parts?.forgetKeys();
     this.#uncopiedKeys.clear();
@@ -402,11 +398,12 @@ export abstract class AdapterService<Connections> implements Service {
   #findUnmovableValues(keys: Iterable<number>): void {
     for (const [owner, value] of [...keys].flatMap((key) => this.listConnectionValues(key))) {
       const problem = findProblem(value);
-      const description = problem
-        ? `a property (${problem})`
-        : this.#variableCheck?.findUnreadableVariable(owner);
-      if (!description) continue;
-      this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
+      this.#addUnmovableValue(owner, problem && `a property (${problem})`);
     }
+  }
+
+  #addUnmovableValue(owner: Owner, description: string | undefined): void {
+    if (description)
+      this.#unmovableValues.push(this.work.startOperation(owner, description, "permanent"));
   }
 }

@@ -3,7 +3,7 @@
 import { parseJson, readUint64 } from "../codec.js";
 import { Command, Event } from "../frames.js";
 import type { HttpRequest, Service } from "../service.js";
-import { encodeJson, type Frame, type ServiceFactory } from "./instance.js";
+import { encodeJson, type Frame, type ServiceDefinition, type ServiceFactory } from "./instance.js";
 import { Mover, type TesterOptions, takeCommands } from "./mover.js";
 
 export { MoveError } from "./instance.js";
@@ -49,8 +49,20 @@ export class ServiceTester {
   private constructor(private readonly mover: Mover) {}
 
   /** `createService` runs once for each instance, so it must share no state between its results. */
-  static async start(createService: ServiceFactory, options: TesterOptions = {}) {
-    const tester = new ServiceTester(await Mover.start(createService, options));
+  static start(createService: ServiceFactory, options: TesterOptions = {}) {
+    return ServiceTester.#startMover(createService, options);
+  }
+
+  /**
+   * Runs each instance as a process of `command`, such as `["node", "chat.js"]`. It is slower than
+   * `start`, but an adapter then checks variables and feeds as it does in a cluster.
+   */
+  static startProgram(command: string[], options: TesterOptions = {}) {
+    return ServiceTester.#startMover(command, { comparesOutput: false, ...options });
+  }
+
+  static async #startMover(definition: ServiceDefinition, options: TesterOptions) {
+    const tester = new ServiceTester(await Mover.start(definition, options));
     for (const command of takeCommands(tester.mover.holder)) tester.#applyCommand(command);
     await tester.moveService();
     return tester;
@@ -58,7 +70,9 @@ export class ServiceTester {
 
   /** The instance that holds the service now. */
   get service(): Service {
-    return this.mover.holder.service;
+    const { service } = this.mover.holder;
+    if (!service) throw new TypeError("the service of startProgram is in another process");
+    return service;
   }
 
   /** With `allowsRefusals`, the cause of each refused move. */
@@ -68,7 +82,7 @@ export class ServiceTester {
 
   async connectWebSocket(path = "/", headers: Record<string, string> = {}): Promise<TestClient> {
     const client = this.#addClient(buildRequest("GET", path, { ...UPGRADE_HEADERS, ...headers }));
-    if (this.service.handleWebSocketUpgrade) this.#queueRequest(Event.WebSocketUpgrade, client);
+    if (this.mover.holder.answersUpgrades) this.#queueRequest(Event.WebSocketUpgrade, client);
     else this.#acceptWebSocket(client);
     await this.moveService();
     return client;

@@ -1,18 +1,22 @@
-/** One instance of a service in this process, driven by frames as the sidecar drives it. */
+/** One instance of a service, driven by frames as the sidecar drives it. */
 
 import { setImmediate } from "node:timers/promises";
 
 import { FrameReader, FrameWriter } from "../codec.js";
 import { Context } from "../context.js";
 import { Dispatcher } from "../dispatcher.js";
-import { Event, Reply } from "../frames.js";
+import { ANSWERS_CHECKPOINTS_FLAG, ANSWERS_UPGRADES_FLAG, Event, Reply } from "../frames.js";
 import type { Awaitable, Service, StopReason } from "../service.js";
 import { InstanceState } from "../state.js";
+import { Program } from "./program.js";
 
-const TIMEOUT_MS = 10_000;
+/** That of the sidecar for `Drain`. */
+const TIMEOUT_MS = 20_000;
 const SETTLE_ITERATION_COUNT = 3;
 
 export type ServiceFactory = (context: Context) => Awaitable<Service>;
+/** A factory for an instance in this process, or the command of a program. */
+export type ServiceDefinition = ServiceFactory | string[];
 export type Parts = Map<number, Buffer>;
 
 export interface Frame {
@@ -35,29 +39,61 @@ export class MoveError extends Error {
 }
 
 export class Instance {
-  service!: Service;
+  /** Undefined for a program. */
+  service?: Service;
+  answersUpgrades = false;
+  refusesReplicas = false;
   /** The commands that the service has written, for the caller to remove. */
   readonly commands: Frame[] = [];
   /** How many of `commands` precede the latest snapshot. */
   committedCount = 0;
   #replies: Frame[] = [];
-  #dispatcher!: Dispatcher;
+  #dispatcher!: Dispatcher | Program;
   #state = new InstanceState(
     new FrameWriter((bytes) => {
-      for (const frame of decodeFrames(bytes)) {
-        if (frame.type === Reply.Snapshot) this.committedCount = this.commands.length;
-        (frame.type < Reply.Hello ? this.commands : this.#replies).push(frame);
-      }
+      for (const frame of decodeFrames(bytes)) this.#handleFrame(frame);
     }),
   );
 
-  static async create(createService: ServiceFactory): Promise<Instance> {
+  static async create(definition: ServiceDefinition): Promise<Instance> {
     const instance = new Instance();
-    const context = new Context(instance.#state);
-    instance.#state.isInTestKit = true;
-    instance.service = await createService(context);
-    instance.#dispatcher = new Dispatcher(instance.service, context, instance.#state);
+    if (Array.isArray(definition)) await instance.#startProgram(definition);
+    else await instance.#createService(definition);
     return instance;
+  }
+
+  async #createService(createService: ServiceFactory): Promise<void> {
+    const context = new Context(this.#state);
+    this.#state.isInTestKit = true;
+    this.service = await createService(context);
+    this.answersUpgrades = Boolean(this.service.handleWebSocketUpgrade);
+    this.refusesReplicas = Boolean(this.service.settings?.refusesReplicas);
+    this.#dispatcher = new Dispatcher(this.service, context, this.#state);
+  }
+
+  async #startProgram(command: string[]): Promise<void> {
+    this.#dispatcher = await Program.start(command, (type, id, payload) =>
+      this.#handleFrame({ type, id, payload: Buffer.from(payload) }),
+    );
+    const flags = (await this.#takeReply("Hello")).payload.readUInt32LE(8);
+    this.answersUpgrades = (flags & ANSWERS_UPGRADES_FLAG) !== 0;
+    this.refusesReplicas = (flags & ANSWERS_CHECKPOINTS_FLAG) === 0;
+  }
+
+  #handleFrame(frame: Frame): undefined {
+    if (frame.type === Reply.Snapshot) this.committedCount = this.commands.length;
+    (frame.type < Reply.Hello ? this.commands : this.#replies).push(frame);
+  }
+
+  async #takeReply(description: string): Promise<Frame> {
+    await waitUntil(() => this.#replies.length > 0 || this.#hasExited(), description);
+    const reply = this.#replies.shift();
+    if (!reply) throw new MoveError(`the program has exited before ${description}`);
+    return reply;
+  }
+
+  #hasExited(): boolean {
+    return this.#dispatcher instanceof Program && this.#dispatcher.isClosed;
   }
 
   async sendEvent(type: Event, id = 0, payload: Buffer = Buffer.alloc(0)): Promise<void> {
@@ -74,14 +110,22 @@ export class Instance {
     );
   }
 
-  stopService(reason: StopReason): Promise<void> {
-    return this.sendEvent(Event.Stop, 0, encodeJson(reason));
+  async stopService(reason: StopReason): Promise<void> {
+    await this.sendEvent(Event.Stop, 0, encodeJson(reason));
+    if (this.service) return;
+    await waitUntil(() => this.#hasExited(), "the stop").finally(() => this.killProgram());
+  }
+
+  killProgram(): void {
+    if (this.#dispatcher instanceof Program) this.#dispatcher.killProcess();
   }
 
   async waitUntilIdle(): Promise<void> {
+    const { service } = this;
+    if (!service) return void (await this.requestAnswer(Event.Ping, new Map()));
     let idleCount = 0;
     await waitUntil(() => {
-      idleCount = this.#state.holds.count === 0 && !this.service.isBusy?.() ? idleCount + 1 : 0;
+      idleCount = this.#state.holds.count === 0 && !service.isBusy?.() ? idleCount + 1 : 0;
       return idleCount > SETTLE_ITERATION_COUNT;
     }, "the handlers and holds");
   }
@@ -98,8 +142,7 @@ export class Instance {
   async requestAnswer(type: Event, parts: Parts, payload?: Buffer): Promise<Frame> {
     await this.sendEvent(type, 0, payload);
     for (;;) {
-      await waitUntil(() => this.#replies.length > 0, `the answer to ${Event[type]}`);
-      const [reply] = this.#replies.splice(0, 1);
+      const reply = await this.#takeReply(`the answer to ${Event[type]}`);
       if (reply.type === Reply.Failed || reply.type === Reply.Refused)
         throw new MoveError(
           `${Event[type]} failed: ${reply.payload}`,

@@ -10,7 +10,7 @@ import {
   Instance,
   MoveError,
   type Parts,
-  type ServiceFactory,
+  type ServiceDefinition,
 } from "./instance.js";
 
 export interface TesterOptions {
@@ -28,16 +28,16 @@ export class Mover {
   #epoch = 1;
 
   private constructor(
-    private readonly createService: ServiceFactory,
+    private readonly definition: ServiceDefinition,
     private readonly options: TesterOptions,
     public holder: Instance,
     /** Gets the same events, and never moves. */
     private reference?: Instance,
   ) {}
 
-  static async start(createService: ServiceFactory, options: TesterOptions): Promise<Mover> {
+  static async start(definition: ServiceDefinition, options: TesterOptions): Promise<Mover> {
     const startInstance = async () => {
-      const instance = await Instance.create(createService);
+      const instance = await Instance.create(definition);
       await instance.activateService(1);
       await instance.waitUntilIdle();
       return instance;
@@ -45,10 +45,10 @@ export class Mover {
     const reference = (options.comparesOutput ?? true) ? await startInstance() : undefined;
     reference?.commands.splice(0);
     const holder = await startInstance();
-    if (options.failsOver && holder.service.settings?.refusesReplicas) {
+    if (options.failsOver && holder.refusesReplicas) {
       throw new MoveError("the service refuses replicas");
     }
-    return new Mover(createService, options, holder, reference);
+    return new Mover(definition, options, holder, reference);
   }
 
   /**
@@ -97,9 +97,14 @@ export class Mover {
   async #startTarget(parts: Parts, snapshot: Buffer): Promise<Instance> {
     const eventsEnd = snapshot.length - 8;
     const eventsStart = eventsEnd - readUint64(snapshot, eventsEnd);
-    const target = await Instance.create(this.createService);
+    const target = await Instance.create(this.definition);
     for (const [key, part] of parts) await target.sendEvent(Event.Part, key, part);
-    await target.requestAnswer(Event.Restore, parts, snapshot.subarray(0, eventsStart));
+    try {
+      await target.requestAnswer(Event.Restore, parts, snapshot.subarray(0, eventsStart));
+    } catch (error) {
+      target.killProgram();
+      throw error;
+    }
     await target.activateService(++this.#epoch);
     for (const frame of decodeFrames(snapshot.subarray(eventsStart, eventsEnd))) {
       await target.sendEvent(frame.type, frame.id, frame.payload);

@@ -222,6 +222,12 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     ]);
   }
 
+  protected listOwners(): Owner[] {
+    return [...this.io._nsps.values()].flatMap(({ sockets }) =>
+      Array.from(sockets.values(), getOwner),
+    );
+  }
+
   protected snapshotConnections(): ServerSnapshot {
     const requests: [number, RequestProperties][] = [];
     for (const [key, { connection }] of this.#engine.sessions) {

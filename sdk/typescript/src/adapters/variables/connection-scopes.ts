@@ -1,8 +1,8 @@
 /** Reads the variables that a connection's listeners and timers have captured. */
 
-import { listApplicationListeners } from "../work/listeners.js";
+import { isInputEvent, listApplicationListeners } from "../work/listeners.js";
 import type { Owner } from "../work/owner.js";
-import { type Closure, readClosures, type Scope } from "./inspector.js";
+import { type Closure, getSource, readClosures, type Scope, type Script } from "./inspector.js";
 import {
   type ApplicationClass,
   addValue,
@@ -11,27 +11,39 @@ import {
   type ModuleScopes,
   type Variables,
 } from "./module-scopes.js";
-import { getRecoveryFlags } from "./source-text.js";
+import { getRecoveryFlags, listUsedNames } from "./source-text.js";
 import { getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
-/** Bounds the arguments of one call of the inspector. */
-const BATCH_COUNT = 1000;
+/** An object with more fields is data, and is not searched for functions. */
+const MAX_METHOD_COUNT = 64;
+
+const largeObjects = new WeakSet<object>();
 
 export class ConnectionScopes {
   /** Without functions, handles and the connection's own socket. */
   readonly variables: Variables = new Map();
   /** Whether `variables` can become outdated. */
   isMutable = false;
-  /** The classes of the objects that its functions have captured as `this`. */
-  readonly receiverClasses: ApplicationClass[] = [];
+  /** By the name of a variable, the application's modules that declare it. */
+  readonly scripts = new Map<string, Set<Script>>();
+  /** The listeners of input that have captured `this`, each with the class of that object. */
+  readonly receivers: [listener: unknown, ApplicationClass][] = [];
   #functions: unknown[] = [];
+  /** Those of `#functions` that have captured a variable. */
+  #capturingFunctions = new Set<unknown>();
   #readCount = 0;
 
   constructor(
     readonly owner: Owner,
     private readonly modules: ModuleScopes,
     private readonly localNames: string[],
+    /** An earlier result, which tells the functions that are worth reading. */
+    previous?: ConnectionScopes,
   ) {
+    if (previous) {
+      this.#functions = [...previous.#capturingFunctions];
+      return;
+    }
     for (const listener of listApplicationListeners(owner)) this.#addFunction(listener);
     for (const timer of owner.setupTimers?.values() ?? []) this.#addFunction(timer._onTimeout);
     for (const value of Object.values(owner.connection.socket ?? {})) this.#addFunction(value);
@@ -46,42 +58,65 @@ export class ConnectionScopes {
       it.#readCount < it.#functions.length && !isComplete(it);
     const queue = connections.filter(hasUnread);
     while (queue.length > 0) {
-      const batch = queue.splice(0, BATCH_COUNT);
+      const batch = queue.splice(0);
       const closures = readClosures(batch.map((it) => it.#functions[it.#readCount++]));
       for (const [index, connection] of batch.entries()) connection.#addClosure(closures[index]);
       queue.push(...batch.filter(hasUnread));
     }
   }
 
+  hasInstance({ prototype }: ApplicationClass): boolean {
+    const isInstance = (value: unknown) =>
+      Object.prototype.isPrototypeOf.call(prototype, value as object);
+    return [...this.variables.values()].some((values) => [...values].some(isInstance));
+  }
+
   #addClosure(closure: Closure): void {
     const { script, scopes } = closure;
     const { socket } = this.owner.connection;
+    const callback = this.#functions[this.#readCount - 1];
     if (script.origin === "application") {
-      const receiverClass = this.modules.findReceiverClass(this.#functions[this.#readCount - 1]);
-      if (receiverClass) this.receiverClasses.push(receiverClass);
-      for (const scope of this.modules.listNewScopes(closure)) {
-        for (const name of this.localNames) delete scope.object[name];
+      const receiverClass = this.modules.findReceiverClass(callback);
+      if (receiverClass && listApplicationListeners(this.owner, isInputEvent).includes(callback))
+        this.receivers.push([callback, receiverClass]);
+      // A scope also has the variables of functions that have run only in the setup.
+      const names = new Set(listUsedNames(getSource(callback)));
+      for (const name of this.localNames) names.delete(name);
+      for (const { description, object } of this.modules.listNewScopes(closure)) {
         // These differ between the source and the target by definition.
-        for (const name of getRecoveryFlags(script)) {
-          if (typeof scope.object[name] === "boolean") delete scope.object[name];
+        const isRecoveryFlag = (name: string) =>
+          typeof object[name] === "boolean" && getRecoveryFlags(script).includes(name);
+        const entries = Object.entries(object).filter(
+          ([it]) => names.has(it) && !isRecoveryFlag(it),
+        );
+        const scope = { description, object: Object.fromEntries(entries) };
+        for (const [name] of entries) addValue(this.scripts, name, script);
+        if (isMutableScope(scope, script, socket)) {
+          this.isMutable = true;
+          this.#capturingFunctions.add(callback);
         }
-        this.isMutable ||= isMutableScope(scope, script, socket);
-        this.#addScope(scope);
+        this.#addScope(callback, scope);
       }
     } else if (script.origin === "package") {
       // A package's flags, such as that of a heartbeat, are not the application's data.
-      for (const scope of listInnerScopes(closure)) this.#addScope(scope, false);
-    } else if (scopes[0]?.description === "Bound") this.#addScope(scopes[0]);
+      for (const scope of listInnerScopes(closure)) this.#addScope(callback, scope, false);
+    } else if (scopes[0]?.description === "Bound") this.#addScope(callback, scopes[0]);
   }
 
-  #addScope({ object }: Scope, includesPrimitives = true): void {
+  #addScope(callback: unknown, { object }: Scope, includesPrimitives = true): void {
     for (const [name, value] of Object.entries(object)) {
       if (typeof value === "function") this.#addFunction(value);
       else if (value === this.owner.connection.socket || isProcessResource(value)) continue;
-      else if (includesPrimitives || isObject(value)) addValue(this.variables, name, value);
+      else if (includesPrimitives || isObject(value)) {
+        addValue(this.variables, name, value);
+        this.#capturingFunctions.add(callback);
+      }
       // A factory may return its closures as the methods of an object.
       if (!isObject(value) || Array.isArray(value) || getValueKind(value) !== "data") continue;
-      for (const [, field] of listFields(value)) this.#addFunction(field);
+      if (largeObjects.has(value)) continue;
+      const keys = Object.keys(value);
+      if (keys.length > MAX_METHOD_COUNT) largeObjects.add(value);
+      else for (const [, field] of listFields(value, keys)) this.#addFunction(field);
     }
   }
 

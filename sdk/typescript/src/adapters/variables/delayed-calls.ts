@@ -38,7 +38,7 @@ export function findReferent(roots: unknown[]): "application" | "socket" | undef
       .filter(
         (it): it is object => isObject(it) && !(it instanceof Stream || ArrayBuffer.isView(it)),
       )
-      .flatMap(listFields)
+      .flatMap((it) => listFields(it))
       .flatMap(([name, value]) => (name === "_events" ? [] : [value]));
     level = [...variables, ...fields].filter((it) => isObject(it) || typeof it === "function");
   }

@@ -4,104 +4,215 @@ import { ServerResponse } from "node:http";
 import { types } from "node:util";
 import { crc32 } from "node:zlib";
 
-import { OWNER, type Owned } from "../work/owner.js";
+import { type Connection, OWNER, type Owned } from "../work/owner.js";
 import { getSource } from "./inspector.js";
-import { getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
+import type { Steps } from "./steps.js";
+import { getField, getValueKind, isObject, isProcessResource, listFields } from "./value-kinds.js";
 
 /** Below this length, a loop is faster than the call of `crc32`. */
 const MIN_NATIVE_LENGTH = 64;
+/** This many bytes of a string or buffer count as one value. */
+const BYTES_PER_VALUE = 512;
+const VALUES_PER_STEP = 256;
+const BYTES_PER_STEP = BYTES_PER_VALUE * VALUES_PER_STEP;
+
+export type OwnerKey = Connection["key"];
+
+export interface DigestOptions {
+  /** Returns whether `object` counts without its contents. */
+  isSkipped(object: object): boolean;
+  /** Returns whether the field `name` does not count. */
+  isSkippedField(name: string): boolean;
+  /** Returns the keys of `object` if it is too large to list them again. */
+  getKnownKeys(object: object): string[] | undefined;
+  /** The keys to look up in a `WeakMap` or `WeakSet`. */
+  listSockets(): object[];
+  maxValueCount?: number;
+  /** Receives each object with its keys. It returns whether to visit the contents. */
+  visitObject?(object: object, keys: string[]): boolean;
+  /** Receives the hash of each value, and that of the path to it. */
+  visitValue?(path: number, hash: number): void;
+  /** Returns the connection that `value` is or names. `ownerHashes` is empty without it. */
+  findOwnerKey?(value: unknown): OwnerKey | undefined;
+}
+
+export interface Digest {
+  /** Undefined if there are over `maxValueCount` values. */
+  hash?: number;
+  valueCount: number;
+  /** For each connection, the part of `hash` from the entries and objects that refer to it. */
+  ownerHashes: Map<OwnerKey, number>;
+}
 
 /**
  * A digest is the sum of one hash for each value and the path to it. The order of a `Map`, a `Set`
  * and an object's keys does not count, because a connection listener refills them in another order.
  */
-export class Digester {
+export function* digestValues(values: Iterable<unknown>, options: DigestOptions): Steps<Digest> {
+  const { maxValueCount = Infinity } = options;
+  const digester = new Digester(options);
+  let nextStepCount = VALUES_PER_STEP;
+  for (const _ of digester.addValues(values)) {
+    const { valueCount, ownerHashes } = digester;
+    if (valueCount > maxValueCount) return { valueCount, ownerHashes };
+    if (valueCount < nextStepCount) continue;
+    nextStepCount = valueCount + VALUES_PER_STEP;
+    yield;
+  }
+  const { hash, valueCount, ownerHashes } = digester;
+  return { hash: valueCount > maxValueCount ? undefined : hash, valueCount, ownerHashes };
+}
+
+class Digester {
+  hash = 0;
+  valueCount = 0;
+  readonly ownerHashes = new Map<OwnerKey, number>();
   /** The hash of the path on which each object was first reached. */
   #paths = new Map<unknown, number>();
-  #queue: object[] = [];
-  #sum = 0;
+  #queue: [object: object, path: number, ownerKey?: OwnerKey][] = [];
 
-  constructor(
-    skippedObjects: Iterable<unknown>,
-    /** The keys to look up in a `WeakMap` or `WeakSet`. */
-    private readonly listSockets: () => object[],
-  ) {
-    for (const object of skippedObjects) this.#paths.set(object, 0);
+  constructor(private readonly options: DigestOptions) {}
+
+  /** Yields after each entry, so that no step grows with the size of a collection. */
+  *addValues(values: Iterable<unknown>): Steps {
+    for (const value of values) yield this.#addValue(value, 0);
+    for (const [object, path, ownerKey] of this.#queue) {
+      const hasKeys = !Array.isArray(object) && !ArrayBuffer.isView(object);
+      const keys = hasKeys ? (this.options.getKnownKeys(object) ?? Object.keys(object)) : [];
+      if (this.options.visitObject?.(object, keys) === false) continue;
+      if (ArrayBuffer.isView(object)) yield* this.#addBytes(object, path, ownerKey);
+      else if (Array.isArray(object)) yield* this.#addItems(object, path, ownerKey);
+      else yield* this.#addContents(object, keys, path, ownerKey);
+    }
   }
 
-  /** An object counts fully only in the first call that reaches it. */
-  computeDigest(name: string, values: Iterable<unknown>): number {
-    this.#sum = 0;
-    this.#queue = [];
-    for (const value of values) this.#addValue(value, hashText(0, name));
-    for (const object of this.#queue) this.#addContents(object, this.#paths.get(object) as number);
-    return this.#sum;
-  }
-
-  #addValue(value: unknown, path: number): void {
+  #addValue(value: unknown, path: number, ownerKey?: OwnerKey): undefined {
+    const byteCount = typeof value === "string" ? Math.min(value.length, BYTES_PER_STEP) : 0;
+    this.valueCount += 1 + countValues(byteCount);
     // A variable for a timer or a pool is empty until its first use.
     if (value === undefined || value === null || isProcessResource(value)) return;
-    const text = describeLeaf(value) ?? this.#paths.get(value)?.toString();
-    this.#sum = (this.#sum + hashText(path, text ?? typeof value)) | 0;
-    if (text !== undefined) return;
-    this.#paths.set(value, path);
-    this.#queue.push(value);
+    let text = describeLeaf(value) ?? this.#paths.get(value)?.toString();
+    if (text === undefined && !this.options.isSkipped(value)) {
+      this.#paths.set(value, path);
+      const object = types.isAnyArrayBuffer(value) ? viewBytes(value) : value;
+      this.#queue.push([object, path, ownerKey]);
+    }
+    text ??= "object";
+    this.#addHash(path, hashText(path, text), this.options.findOwnerKey?.(value) ?? ownerKey);
   }
 
-  #addContents(object: object, path: number): void {
+  #addHash(path: number, hash: number, ownerKey?: OwnerKey): void {
+    this.hash = (this.hash + hash) | 0;
+    this.options.visitValue?.(path, hash);
+    if (ownerKey === undefined) return;
+    this.ownerHashes.set(ownerKey, ((this.ownerHashes.get(ownerKey) ?? 0) + hash) | 0);
+  }
+
+  *#addBytes(view: ArrayBufferView, path: number, ownerKey?: OwnerKey): Steps {
+    let hash = path >>> 0;
+    for (let offset = 0; offset < view.byteLength; offset += BYTES_PER_STEP) {
+      const length = Math.min(BYTES_PER_STEP, view.byteLength - offset);
+      hash = crc32(new Uint8Array(view.buffer, view.byteOffset + offset, length), hash);
+      this.valueCount += countValues(length);
+      yield;
+    }
+    this.#addHash(~path, hash, ownerKey);
+  }
+
+  *#addItems(items: unknown[], path: number, ownerKey?: OwnerKey): Steps {
     let index = 0;
-    const addEntry = (value: unknown, key: unknown) => {
-      if (isTransientEntry(value) || isTransientEntry(key)) return;
-      const entryPath = hashText(path, describeLeaf(key) ?? `${index++}`);
-      this.#addValue(key, entryPath);
-      if (value !== key) this.#addValue(value, ~entryPath);
-    };
-    if (Array.isArray(object)) {
-      for (const item of object) {
-        if (!isTransientEntry(item)) this.#addValue(item ?? "\0", hashText(path, `${index++}`));
-      }
-      return;
+    for (const item of items) {
+      if (this.#isTransientEntry(item)) this.valueCount++;
+      else this.#addValue(item ?? "\0", hashText(path, `${index++}`), ownerKey);
+      yield;
     }
-    if (types.isMap(object) || types.isSet(object)) object.forEach(addEntry);
-    else if (object instanceof WeakMap || object instanceof WeakSet) {
-      for (const socket of this.listSockets().filter((it) => object.has(it))) {
-        addEntry("get" in object ? object.get(socket) : socket, socket);
+  }
+
+  *#addContents(object: object, keys: string[], path: number, ownerKey?: OwnerKey): Steps {
+    const { findOwnerKey, isSkippedField } = this.options;
+    let index = 0;
+    for (const [key, value] of this.#listEntries(object)) {
+      if (this.#isTransientEntry(value) || this.#isTransientEntry(key)) this.valueCount++;
+      else {
+        const entryPath = hashText(path, describeLeaf(key) ?? `${index++}`);
+        const entryOwnerKey = findOwnerKey?.(key) ?? findOwnerKey?.(value) ?? ownerKey;
+        this.#addValue(key, entryPath, entryOwnerKey);
+        if (value !== key) this.#addValue(value, ~entryPath, entryOwnerKey);
       }
+      yield;
     }
-    for (const [key, value] of listFields(object)) this.#addValue(value, hashText(path, key));
+    for (let start = 0; start === 0 || start < keys.length; start += VALUES_PER_STEP) {
+      const fields = listFields(object, keys.slice(start, start + VALUES_PER_STEP), start === 0);
+      // A record with one connection among its fields belongs to that connection.
+      const ownerKeys = new Set(findOwnerKey && fields.flatMap(([, it]) => findOwnerKey(it) ?? []));
+      const [recordOwnerKey = ownerKey] = ownerKeys.size === 1 ? ownerKeys : [];
+      for (const [key, value] of fields) {
+        if (isSkippedField(key)) continue;
+        this.#addValue(value, hashText(path, key), findOwnerKey?.(key) ?? recordOwnerKey);
+      }
+      yield;
+    }
+  }
+
+  /** The target handles an unanswered request again, but only after the comparison. */
+  #isTransientEntry(value: unknown): boolean {
+    if (!isObject(value)) return false;
+    if (isProcessResource(value)) return true;
+    if (Object.getPrototypeOf(value) !== Object.prototype) return false;
+    if (this.options.isSkipped(value) || this.options.getKnownKeys(value)) return false;
+    return Object.keys(value).some((key) => getField(value, key) instanceof ServerResponse);
+  }
+
+  #listEntries(object: object): Iterable<[key: unknown, value: unknown]> {
+    if (types.isMap(object) || types.isSet(object)) return object.entries();
+    if (!(object instanceof WeakMap || object instanceof WeakSet)) return [];
+    const sockets = this.options.listSockets().filter((it) => object.has(it));
+    return sockets.map((it) => [it, "get" in object ? object.get(it) : it]);
   }
 }
 
-/** The target handles an unanswered request again, but only after the comparison. */
-function isTransientEntry(value: unknown): boolean {
-  if (!isObject(value)) return false;
-  if (isProcessResource(value)) return true;
-  return (
-    Object.getPrototypeOf(value) === Object.prototype &&
-    listFields(value).some(([, field]) => field instanceof ServerResponse)
-  );
+/** Returns how many values the direct contents of `object`, which has `keys`, count as. */
+export function countEntries(object: object, keys: string[]): number {
+  if (ArrayBuffer.isView(object)) return countValues(object.byteLength);
+  if (Array.isArray(object)) return object.length;
+  return types.isMap(object) || types.isSet(object) ? object.size : keys.length;
+}
+
+/** Returns the key of `value` if it is a client's open socket. */
+export function getSocketKey(value: unknown): OwnerKey | undefined {
+  if (isObject(value) && getValueKind(value) === "connection")
+    return (value as Owned)[OWNER]?.connection.key;
+}
+
+function countValues(byteCount: number): number {
+  return Math.floor(byteCount / BYTES_PER_VALUE);
+}
+
+function viewBytes(buffer: ArrayBufferLike): Uint8Array {
+  // A detached buffer has no view.
+  return buffer.byteLength > 0 ? new Uint8Array(buffer) : new Uint8Array();
 }
 
 /** Returns undefined if `value` has contents to visit, as a class has its static fields. */
 function describeLeaf(value: unknown): string | undefined {
-  if (typeof value === "string") return `"${value}`;
+  if (typeof value === "string") {
+    if (value.length <= BYTES_PER_STEP) return `"${value}`;
+    return `${value.length} ${value.slice(0, BYTES_PER_STEP / 2)}${value.slice(-BYTES_PER_STEP / 2)}`;
+  }
   if (typeof value === "function") {
     const hasStaticFields = !types.isProxy(value) && Object.keys(value).length > 0;
     return hasStaticFields && getSource(value).startsWith("class") ? undefined : "function";
   }
   if (!isObject(value)) return String(value);
   const kind = getValueKind(value);
-  if (kind === "data") return;
-  if (kind === "connection") return `socket ${(value as Owned)[OWNER]?.connection.key}`;
+  if (kind === "data" || ArrayBuffer.isView(value) || types.isAnyArrayBuffer(value)) return;
+  if (kind === "connection") return `socket ${getSocketKey(value)}`;
   if (types.isDate(value)) return `date ${value.getTime()}`;
-  if (value instanceof URL || value instanceof URLSearchParams) return `url ${value}`;
-  if (types.isAnyArrayBuffer(value) && value.byteLength > 0)
-    return describeLeaf(Buffer.from(value));
-  return ArrayBuffer.isView(value) ? `bytes ${crc32(value as Buffer)}` : kind;
+  return value instanceof URL || value instanceof URLSearchParams ? `url ${value}` : kind;
 }
 
 /** FNV-1a with the finalizer of MurmurHash3, so that the terms of a sum do not cancel. */
-function hashText(seed: number, text: string): number {
+export function hashText(seed: number, text: string): number {
   let hash = seed ^ 0x811c9dc5;
   if (text.length >= MIN_NATIVE_LENGTH) hash = crc32(text, hash >>> 0);
   else {

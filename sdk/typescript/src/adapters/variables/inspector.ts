@@ -32,6 +32,8 @@ interface Properties extends Runtime.GetPropertiesReturnType {
 }
 
 const NATIVE_SCRIPT: Script = { origin: "node", url: "", source: "" };
+/** How many functions with one source text are read. A table may have one in each record. */
+const MAX_INSTANCE_COUNT = 32;
 const OBJECT_GROUP = "splice";
 const EXCHANGE_NAME = "splice.inspectorExchange";
 
@@ -93,9 +95,14 @@ export function findScript(file: string): Script | undefined {
 export function selectApplicationFunctions(objects: object[]): Map<object, Closure> {
   loadScripts();
   const source = Array.from(scripts.values(), (script) => script.source).join("");
-  const candidates = objects.filter(
-    (it) => typeof it === "function" && source.includes(getSource(it)),
-  );
+  const remainingCounts = new Map<string, number>();
+  const candidates = objects.filter((it) => {
+    if (typeof it !== "function") return false;
+    const text = getSource(it);
+    const count = remainingCounts.get(text) ?? (source.includes(text) ? MAX_INSTANCE_COUNT : 0);
+    remainingCounts.set(text, count - 1);
+    return count > 0;
+  });
   const entries = readClosures(candidates).map((it, index) => [candidates[index], it] as const);
   return new Map(entries.filter(([, { script }]) => script.origin === "application"));
 }

@@ -1,6 +1,5 @@
 /** The application's scopes that exist at its start: those of modules, `main` and factories. */
 
-import { basename } from "node:path";
 import { types } from "node:util";
 
 import {
@@ -39,7 +38,9 @@ interface ScopeGroup {
 
 export class ModuleScopes {
   /** By the name of a variable. */
-  readonly fileNames = new Map<string, Set<string>>();
+  readonly scripts = new Map<string, Set<Script>>();
+  /** The text of all the application's modules. */
+  readonly source: string;
   /** Of any origin. */
   #initialFunctions: WeakSet<object>;
   #applicationFunctions = new WeakSet<object>();
@@ -73,11 +74,12 @@ export class ModuleScopes {
         if (group.functions.push(callback) <= (this.#groups.get(key)?.functions.length ?? 0))
           return;
         this.#groups.set(key, group);
-        for (const name in scope.object) addValue(this.fileNames, name, basename(script.url));
+        for (const name in scope.object) addValue(this.scripts, name, script);
       });
     }
     const scripts = new Set(Array.from(functions.values(), ({ script }) => script));
-    this.#assignedFields = new Set([...scripts].flatMap((it) => listAssignedFields(it.source)));
+    this.source = Array.from(scripts, (it) => it.source).join(";\n");
+    this.#assignedFields = new Set(listAssignedFields(this.source));
     this.#classes = [...functions.keys()]
       .map((it): [ApplicationClass, string] => [it as ApplicationClass, getSource(it)])
       .filter(([it, source]) => it.prototype && source.includes("this."))
@@ -100,10 +102,6 @@ export class ModuleScopes {
     return receiverClass && !this.#receivers.has(getReceiverName(receiverClass))
       ? receiverClass
       : undefined;
-  }
-
-  findClass(receiverName: string): ApplicationClass | undefined {
-    return this.#classes.find(([it]) => getReceiverName(it) === receiverName)?.[0];
   }
 
   hasFunction(callback: object): boolean {
@@ -136,15 +134,11 @@ export class ModuleScopes {
         addValue(variables, path, getField(value as object, field));
       }
     }
-    // Both processes must reach a shared object through the same variable.
-    const sortByName = (entries: Variables) =>
-      [...entries].sort(([first], [second]) => (first < second ? -1 : 1));
-    return new Map([...sortByName(variables), ...sortByName(this.#receivers)]);
+    return new Map([...variables, ...this.#receivers]);
   }
 
   /** Returns the names that `functions` use, directly or through the module's other functions. */
-  findUsedNames(functions: unknown[]): Set<string> {
-    const variables = this.readVariables();
+  findUsedNames(functions: unknown[], variables = this.readVariables()): Set<string> {
     const listNames = (value: unknown) =>
       typeof value === "function" && this.#applicationFunctions.has(value)
         ? listUsedNames(getSource(value))

@@ -5,7 +5,7 @@ import type { Script } from "./inspector.js";
 const NAME = String.raw`(?<![\p{ID_Continue}$]|[^.]\.)[\p{ID_Start}$_][\p{ID_Continue}$]*`;
 const NAMES = new RegExp(NAME, "gu");
 const PROPERTY_KEYS = /[{,]\s*[\w$]+\s*:/g;
-const ASSIGNMENT_OPERATOR = String.raw`(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--`;
+export const ASSIGNMENT_OPERATOR = String.raw`(?:[-+*/%&|^?]{0,2}|<<|>>>?)=(?![=>])|\+\+|--`;
 const ASSIGNMENTS = new RegExp(
   [
     String.raw`\b(?:let|var)\b[^;=]*`,
@@ -25,7 +25,9 @@ const STATEFUL_DECLARATIONS =
   /(?<=\b(?:let|var) )[\w$]+(?=\s*[=;,])|(?<=\bconst )[\w$]+(?= ?= ?(?:\[\]|\{|new (?:Map|Set)\(\)))/g;
 const ARROW_FUNCTION = /^(async\s*)?(\(|[\w$]+\s*=>)/;
 const RECOVERY_FLAGS =
-  /(?<=\bconst )[\w$]+(?= ?= ?!?(?:isRecovered\([\w$]+\)|[\w$]+\.recovered)(?:;|\r?\n\s*[\w$]))/g;
+  /\brecovered\b|(?<=\brecovered: )[\w$]+|(?<=\bconst )[\w$]+(?= ?= ?!?(?:isRecovered\([\w$]+\)|[\w$]+\.recovered)(?:;|\r?\n\s*[\w$]))/g;
+
+export const MUTATING_CALL = String.raw`\.(?:push|unshift|pop|shift|splice|add|set|delete|clear)\(`;
 
 const assignedNames = new WeakMap<Script, Set<string>>();
 const recoveryFlags = new WeakMap<Script, string[]>();
@@ -63,4 +65,31 @@ export function getAssignedNames(script: Script): Set<string> {
     assignedNames.set(script, names);
   }
   return names;
+}
+
+/** Returns a pattern for `name` as a variable, and not as a field or a part of another name. */
+export function buildNamePattern(name: string): string {
+  return String.raw`(?<![\w$#]|[^.]\.)${escapeText(name)}(?![\w$])`;
+}
+
+export function escapeText(text: string): string {
+  return text.replace(/[^\w]/g, "\\$&");
+}
+
+/** Returns the text from `startIndex` to the end of its statement, or to its enclosing bracket. */
+export function readExpression(source: string, startIndex: number, terminators = ";\n"): string {
+  let index = startIndex;
+  for (let depth = 0; index < source.length; index++) {
+    const character = source[index];
+    if ("([{".includes(character)) depth++;
+    else if (
+      ")]}".includes(character) ? depth-- === 0 : depth === 0 && terminators.includes(character)
+    )
+      break;
+  }
+  return source.slice(startIndex, index);
+}
+
+export function listMatches(source: string, pattern: string): RegExpExecArray[] {
+  return [...source.matchAll(new RegExp(pattern, "gm"))];
 }

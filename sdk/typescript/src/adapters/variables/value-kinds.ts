@@ -44,14 +44,18 @@ export function getValueKind(value: object): ValueKind {
   return "handle";
 }
 
-/** Returns the enumerable and private fields of `object`, without calling a getter. */
-export function listFields(object: object): [name: string, value: unknown][] {
+/** Returns the fields `keys` and the private fields of `object`, without calling a getter. */
+export function listFields(
+  object: object,
+  keys = Object.keys(object),
+  includesPrivateFields = true,
+): [name: string, value: unknown][] {
   if (types.isGeneratorObject(object)) {
     return Object.entries(readClosures([object])[0].scopes[0]?.object ?? {});
   }
   const fields: [string, unknown][] = [];
   const skippedKeys = getterKeys.get(object);
-  for (const key of Object.keys(object)) {
+  for (const key of keys) {
     const descriptor = Object.getOwnPropertyDescriptor(object, key);
     if (descriptor?.get)
       getterKeys.set(object, (getterKeys.get(object) ?? new Set<string>()).add(key));
@@ -59,7 +63,7 @@ export function listFields(object: object): [name: string, value: unknown][] {
   }
   if (typeof object === "function") return fields;
   const { kind, hasPrivateFields } = getClassInfo(object);
-  const privateFields = hasPrivateFields ? readPrivateFields(object) : [];
+  const privateFields = hasPrivateFields && includesPrivateFields ? readPrivateFields(object) : [];
   if (kind !== "package") return hasPrivateFields ? [...fields, ...privateFields] : fields;
   // A package binds methods at their first use, and has private counters of its own.
   return [

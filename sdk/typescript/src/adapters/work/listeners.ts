@@ -100,8 +100,7 @@ export function findMissingListener(owner: Owner, isNewRevision: boolean): strin
     if (listenerSet.countListeners(expected[index]) < count) missing.push(expected[index]);
   }
   if (missing.length === 0 || !isNewRevision) return missing[0];
-  const isInput = (event: string) => !/^(error|close|disconnect(ing)?|p[io]ng)$/.test(event);
-  if (!listenerSet.listEvents().some(isInput)) return missing.find(isInput);
+  if (!listenerSet.listEvents().some(isInputEvent)) return missing.find(isInputEvent);
   const added = changes ? subtractEntries(changes.current, changes.setup) : [];
   return missing.find((event) => added.some((entry) => entry[0] === event));
 }
@@ -115,9 +114,19 @@ function listEntries({ connection: { listenerSet } }: Owner): ListenerEntry[] {
     );
 }
 
-export function listApplicationListeners({ connection: { listenerSet } }: Owner): unknown[] {
+export function isInputEvent(event: string): boolean {
+  return !/^(error|close|disconnect(ing)?|p[io]ng)$/.test(event);
+}
+
+export function listApplicationListeners(
+  { connection: { listenerSet } }: Owner,
+  isIncluded: (event: string) => boolean = () => true,
+): unknown[] {
   if (!listenerSet) return [];
-  const wrappers = listenerSet.listEvents().flatMap((event) => listenerSet.getListeners(event));
+  const wrappers = listenerSet
+    .listEvents()
+    .filter(isIncluded)
+    .flatMap((event) => listenerSet.getListeners(event));
   return wrappers.map((wrapper) => unwrapListener(listenerSet, wrapper));
 }
 

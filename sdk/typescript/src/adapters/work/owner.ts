@@ -30,6 +30,11 @@ export interface Connection {
 export class Owner {
   /** Whether a listener has had input. Until then, all that happens counts as the setup. */
   hasInput = false;
+  /** The messages that this process has delivered. */
+  inputCount = 0;
+  /** After a forced move, closes the connection if it has lost a variable. */
+  checkBeforeInput?: () => void;
+  hasLostState = false;
   isClosed = false;
   /** Whether the target runs this request again, so that its work need not finish. */
   isRestartable = false;
@@ -53,6 +58,14 @@ export class Owner {
     readonly work: PendingWork,
     public connection: Connection,
   ) {}
+
+  /** Call it before each message. Returns whether to deliver that. */
+  acceptInput(): boolean {
+    this.hasInput = true;
+    this.inputCount++;
+    this.checkBeforeInput?.();
+    return !this.hasLostState;
+  }
 
   /** Calls `listener`, and owns the asynchronous resources that descend from that call. */
   callFunction<T>(listener: (...values: never[]) => T, self?: unknown, values: unknown[] = []): T {

@@ -5,7 +5,8 @@ import { readFileSync, realpathSync } from "node:fs";
 
 import { waitForBlockers } from "../../awaiting.js";
 import { BLOCKING_AGE_MS, MoveRefusedError } from "../../holds.js";
-import type { Difference, VariableCheck, VariablesRecord } from "../variables/variable-check.js";
+import type { Difference } from "../variables/comparer.js";
+import type { VariableCheck, VariablesRecord } from "../variables/variable-check.js";
 import { hashText } from "./function-key.js";
 import { findMissingListener, removeEndedListeners, type SetupRecord } from "./listeners.js";
 import type { Connection, Owner } from "./owner.js";
@@ -88,15 +89,23 @@ export class Recovery {
       this.#verifyConnections();
     }
     this.work.handleRecoveryError = undefined;
-    for (const [connection, cause] of this.#failures) {
-      console.warn(`a move ${connection ? "closes a connection" : "loses work"}: ${cause}`);
-      connection?.interrupt();
-    }
-    const lostVariables = this.#differences.flatMap(([owner, cause]) => (owner ? [] : [cause]));
-    const omissions = [...(this.record.omissions ?? []), ...lostVariables];
+    for (const [connection, cause] of this.#failures) reportLoss(connection, cause);
+    const { variables, omissions = [] } = this.record;
+    if (variables) this.#finishVariableCheck(variables);
     if (omissions.length === 0) return;
     console.warn(`a forced move loses state and closes all connections: ${omissions.join("; ")}`);
     for (const { connection } of this.#owners) connection.interrupt();
+  }
+
+  #finishVariableCheck(record: VariablesRecord): void {
+    if (record.notices.length > 0) console.warn(`a move ${record.notices.join(", ")}`);
+    const handleDifference = ([owner, cause]: Difference) => {
+      if (owner) owner.hasLostState = true;
+      reportLoss(owner?.connection, cause);
+    };
+    this.variableCheck
+      ?.checkRemainingConnections(record, this.#owners, handleDifference)
+      .catch((error) => console.error("the check of variables failed:", error));
   }
 
   /** Returns whether all connection listeners have finished within `timeoutMs`. */
@@ -169,6 +178,11 @@ export class Recovery {
     const operations = this.work.listOperations().filter(({ kind }) => kind === "setup");
     return operations.map(({ owner }) => owner);
   }
+}
+
+function reportLoss(connection: Connection | undefined, cause: string): void {
+  console.warn(`a move ${connection ? "closes a connection" : "loses state or work"}: ${cause}`);
+  connection?.interrupt();
 }
 
 function hashProgram(): number {

@@ -18,7 +18,7 @@ const PROMISE_INTERNALS = /^node:internal\/(async_hooks|promise_hooks|util)$/;
 const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
 /** These packages delay a call of the application's function. */
 const DELAYING_CALLER = /debounce|throttle/i;
-const MAX_PACKAGE_FRAME_COUNT = 32;
+const MAX_TIMER_FRAME_COUNT = 32;
 const MIN_PURGE_COUNT = 1024;
 
 /** By asynchronous id, oldest first. */
@@ -97,7 +97,7 @@ function isCalledByApplication(): boolean {
 }
 
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
-  const callers = listCallers(handleResource, TIMER_INTERNALS);
+  const callers = listCallers(handleResource, TIMER_INTERNALS, MAX_TIMER_FRAME_COUNT);
   const [caller] = callers;
   const origin = getFileOrigin(caller?.getFileName() ?? "node:");
   if (origin === "node" || origin === "library") return;
@@ -114,10 +114,7 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
   const location = isApplication || isDelayedCall ? describeCaller(caller) : "";
   const tracked = new TrackedTimer(timer, key, location, isRepeating, owner);
   // Housekeeping is mostly started by the package's own events, and has no caller in the application.
-  const hasApplicationCaller = () =>
-    listCallers(handleResource, TIMER_INTERNALS, MAX_PACKAGE_FRAME_COUNT).some(
-      (it) => !it.isAsync() && isInApplication(it),
-    );
+  const hasApplicationCaller = () => callers.some((it) => !it.isAsync() && isInApplication(it));
   if (!location && (previous?.packageLocation || hasApplicationCaller())) {
     tracked.packageLocation = describeCaller(caller);
   }

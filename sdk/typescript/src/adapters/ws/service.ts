@@ -128,6 +128,10 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     return socket ? [[socket[OWNER], collectProperties(socket, this.#frameworkKeys)]] : [];
   }
 
+  protected listOwners(): Owner[] {
+    return Array.from(this.#entries.values(), ({ socket }) => socket[OWNER]);
+  }
+
   protected snapshotConnections(): SocketProperties {
     const sockets = Array.from(this.#entries.values(), ({ socket }) => socket);
     return {

@@ -1,0 +1,101 @@
+/** What the checks of module and connection variables share: how they digest and compare values. */
+
+import type { Owner } from "../work/owner.js";
+import { type Digest, type DigestOptions, digestValues } from "./digest.js";
+import { DisposableFinder, type DisposableKind } from "./disposable.js";
+import type { Script } from "./inspector.js";
+import type { Features } from "./sample.js";
+import { runSteps, type Steps } from "./steps.js";
+
+/** A collection with more entries at the start is a table, which only the scan before a pause reads. */
+export const MAX_ENTRY_COUNT = 4096;
+/** The limit for one variable of a connection, and for one entry of a large `Map`. */
+export const MAX_SMALL_VALUE_COUNT = 256;
+/** Of a larger value, the target only checks that it has this many values itself. */
+const MIN_LARGE_VALUE_COUNT = MAX_SMALL_VALUE_COUNT / 2;
+
+/** A digest as a snapshot carries it. The hash is undefined if the value was too large. */
+export type Summary = [hash: number | undefined, valueCount: number];
+
+export class Comparer {
+  /** What moves by other means or may differ: `state`, tables, caches and the hooks' variables. */
+  readonly skippedObjects = new WeakSet<object>();
+  /** For the log, what the current move does not keep or compare. */
+  readonly notices = new Set<string>();
+  /** Listing the keys of a large object takes one long step, so it is done once for each move. */
+  #knownKeys = new WeakMap<object, string[]>();
+  #finders = new WeakMap<Script, DisposableFinder>();
+  #disposableFields: Map<string, DisposableKind>;
+
+  constructor(
+    applicationSource: string,
+    readonly localNames: string[],
+    readonly listOwners: () => Owner[],
+  ) {
+    this.#disposableFields = new DisposableFinder(applicationSource).listDisposableFields();
+  }
+
+  /** Returns the kind on which all `scripts` with a variable `name` agree. */
+  findDisposableKind(scripts: Iterable<Script>, name: string, values: Iterable<unknown>) {
+    const kinds = Array.from(scripts, (script) => {
+      const finder = this.#finders.get(script) ?? new DisposableFinder(script.source);
+      this.#finders.set(script, finder);
+      return finder.findKind(name, values);
+    });
+    return kinds.includes(undefined) ? undefined : kinds[0];
+  }
+
+  isDisposableField = (name: string): boolean => {
+    const kind = this.#disposableFields.get(name);
+    if (kind) this.addResetNotice(name, kind);
+    return kind !== undefined;
+  };
+
+  addResetNotice(name: string, kind: DisposableKind): void {
+    this.notices.add(`resets the ${kind} "${name}"`);
+  }
+
+  digestValues(values: Iterable<unknown>, options: Partial<DigestOptions> = {}): Steps<Digest> {
+    return digestValues(values, {
+      isSkipped: (object) => this.skippedObjects.has(object),
+      isSkippedField: this.isDisposableField,
+      getKnownKeys: (object) => this.#knownKeys.get(object),
+      listSockets: () => this.listOwners().flatMap(({ connection }) => connection.socket ?? []),
+      ...options,
+      visitObject: (object, keys) => {
+        if (keys.length > MAX_ENTRY_COUNT) this.#knownKeys.set(object, keys);
+        return options.visitObject?.(object, keys) ?? true;
+      },
+    });
+  }
+
+  /** Adds the values, each under a path that starts at `seed`, to `features`. */
+  summarizeValues(values: Iterable<unknown>, features?: Features, seed = 0): Summary {
+    const visitValue =
+      features && ((path: number, hash: number) => features.set(path ^ seed, hash ^ seed));
+    const options = { maxValueCount: MAX_SMALL_VALUE_COUNT, visitValue };
+    const { hash, valueCount } = runSteps(this.digestValues(values, options));
+    return [hash, valueCount];
+  }
+
+  /** Its cost is bounded by that of the source's digest. */
+  matchesSummary(values: Iterable<unknown>, [expectedHash, valueCount]: Summary): boolean {
+    // A handle counts as a value but has no hash, so equal values may have different counts.
+    const maxValueCount =
+      expectedHash === undefined ? MIN_LARGE_VALUE_COUNT : 2 * valueCount + MAX_SMALL_VALUE_COUNT;
+    return runSteps(this.digestValues(values, { maxValueCount })).hash === expectedHash;
+  }
+
+  forgetMove(): void {
+    this.#knownKeys = new WeakMap();
+    this.notices.clear();
+  }
+}
+
+export function describeDifference(name: string, scope: string, owner?: Owner): string {
+  const advice = owner ? "keep it on the socket" : "keep it in the option state";
+  return `the variable "${name}" of ${scope} has another value on the target; ${advice}, or list it in the option localVariables`;
+}
+
+/** The owner is undefined for a module's variable. */
+export type Difference = [owner: Owner | undefined, cause: string];

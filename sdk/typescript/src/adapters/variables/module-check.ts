@@ -1,0 +1,339 @@
+/** Compares the module variables that have changed since the start. */
+
+import { basename } from "node:path";
+
+import type { Owner } from "../work/owner.js";
+import {
+  type Comparer,
+  type Difference,
+  describeDifference,
+  MAX_ENTRY_COUNT,
+  MAX_SMALL_VALUE_COUNT,
+  type Summary,
+} from "./comparer.js";
+import { countEntries, type Digest, getSocketKey, type OwnerKey } from "./digest.js";
+import { readClosures } from "./inspector.js";
+import { listInnerScopes, type ModuleScopes, type Variables } from "./module-scopes.js";
+import { type Features, selectSample } from "./sample.js";
+import { buildNamePattern } from "./source-text.js";
+import { runInSlices, runSteps, type Steps } from "./steps.js";
+import { getField, getValueKind, isObject, listFields } from "./value-kinds.js";
+
+/** How many values of all module variables a pause digests. */
+const PAUSE_VALUE_COUNT = 4096;
+const SAMPLED_ENTRY_COUNT = 8;
+const MAX_CANDIDATE_COUNT = 32_768;
+/** In a forced move, how many values for each connection the target reads of a lost variable. */
+const FORCED_VALUES_PER_CONNECTION = 64;
+
+/** A key of a `Map` or an object. A socket is an array with its key. */
+type EntryKey = string | number | [OwnerKey];
+
+export interface ModuleVariable {
+  name: string;
+  /** Undefined if a table has changed, which the target cannot rebuild. */
+  summary?: Summary;
+  /** For a collection that is too large for the pause. */
+  entries?: [EntryKey, Summary][];
+  /** Only in a forced move. */
+  ownerHashes?: Map<OwnerKey, number>;
+}
+
+interface Table {
+  name: string;
+  object: object;
+  keys: string[];
+  hash?: number;
+}
+
+interface ScanResult extends Digest {
+  sampledKeys?: Set<unknown>;
+}
+
+export class ModuleCheck {
+  /** The prototypes of the objects that the latest scan has reached. */
+  readonly scannedPrototypes = new Set<unknown>();
+  /** The names of the variables that the application's hooks move, or that are declared as local. */
+  #skippedNames: Set<string>;
+
+  #initialHashes = new Map<string, number | undefined>();
+  #tables = new Map<object, Table>();
+  /** The variables that a pause does not read, unless the scan finds that they have changed. */
+  #largeNames = new Set<string>();
+  #scanResults = new Map<string, ScanResult>();
+  #changedTableNames = new Set<string>();
+  #disposableNames = new Set<string>();
+  #pendingInitialization?: Promise<unknown>;
+
+  constructor(
+    private readonly modules: ModuleScopes,
+    private readonly comparer: Comparer,
+    snapshotHooks: unknown[],
+  ) {
+    this.#skippedNames = new Set([...modules.findUsedNames(snapshotHooks), ...comparer.localNames]);
+    const variables = this.#readVariables();
+    // Skipping a table changes the digest of each variable that reaches it.
+    for (const [name, values] of variables) runSteps(this.#findTables(name, values));
+    runSteps(this.#recordInitialValues(variables, this.#tables.values()));
+  }
+
+  /** Counts what `initialize` sets as initial values, because each process calls it. */
+  async runInitializer(initialize: () => unknown, hook: unknown): Promise<void> {
+    const hashSmallValue = (name: string, values: Set<unknown>) =>
+      this.#largeNames.has(name) ? undefined : this.comparer.summarizeValues(values)[0];
+    const initialNames = [...this.#readVariables()].flatMap(([name, values]) =>
+      !this.#largeNames.has(name) && hashSmallValue(name, values) === this.#initialHashes.get(name)
+        ? [name]
+        : [],
+    );
+    await initialize();
+    const variables = this.#readVariables();
+    // The activation is part of the pause, so large values are digested after it.
+    const usedNames = this.modules.findUsedNames([hook], variables);
+    const largeNames = [...this.#largeNames].filter((name) => usedNames.has(name));
+    for (const name of initialNames) {
+      const hash = hashSmallValue(name, variables.get(name) ?? new Set());
+      if (hash === undefined) largeNames.push(name);
+      else this.#initialHashes.set(name, hash);
+    }
+    const tables = [...this.#tables.values()].filter(({ name }) => usedNames.has(name));
+    const largeVariables = [...variables].filter(([name]) => largeNames.includes(name));
+    this.#pendingInitialization = runInSlices(this.#recordInitialValues(largeVariables, tables));
+  }
+
+  async waitForInitialValues(): Promise<void> {
+    await this.#pendingInitialization;
+  }
+
+  /** Digests all variables and tables ahead of the pause. */
+  *scanVariables(isForced: boolean): Steps {
+    this.forgetScan();
+    const variables = this.#readVariables();
+    for (const [name, values] of variables) {
+      const scripts = this.modules.scripts.get(name) ?? [];
+      const kind = this.comparer.findDisposableKind(scripts, name, values);
+      yield;
+      if (!kind) continue;
+      this.#disposableNames.add(name);
+      // A cache may be too large to read in one step.
+      if (
+        kind === "cache" ||
+        this.comparer.summarizeValues(values)[0] !== this.#initialHashes.get(name)
+      )
+        this.comparer.addResetNotice(name, kind);
+    }
+    const findOwnerKey = isForced ? this.#createOwnerFinder(true) : undefined;
+    const visitObject = (object: object) =>
+      Boolean(this.scannedPrototypes.add(Object.getPrototypeOf(object)));
+    // The small variables come first, so that a timeout omits none of them.
+    for (const maxValueCount of [MAX_SMALL_VALUE_COUNT, Infinity]) {
+      for (const [name, values] of variables) {
+        if (this.#disposableNames.has(name) || this.#scanResults.get(name)?.hash !== undefined)
+          continue;
+        const options = { maxValueCount, findOwnerKey, visitObject };
+        const digest: ScanResult = yield* this.comparer.digestValues(values, options);
+        this.#scanResults.set(name, digest);
+        const isChanged =
+          digest.hash !== undefined && digest.hash !== this.#initialHashes.get(name);
+        if (isChanged && digest.valueCount > MAX_SMALL_VALUE_COUNT)
+          digest.sampledKeys = yield* this.#sampleEntries(values);
+        yield;
+      }
+    }
+    for (const table of this.#tables.values()) {
+      if (this.#disposableNames.has(table.name)) continue;
+      if ((yield* this.#digestTable(table)) !== table.hash) this.#changedTableNames.add(table.name);
+    }
+  }
+
+  /** Lists the module's objects, and the entries of those that move by other means. */
+  *listSharedObjects(): Steps<[shared: WeakSet<object>, moved: WeakSet<object>]> {
+    const [shared, moved] = [new WeakSet<object>(), new WeakSet<object>()];
+    for (const [name, values] of this.modules.readVariables()) {
+      for (const value of values) {
+        if (!isData(value)) continue;
+        shared.add(value);
+        if (!this.#skippedNames.has(name)) continue;
+        const fields = Symbol.iterator in value ? [] : listFields(value).map(([, it]) => it);
+        for (const registry of [value, ...fields].filter(isData)) {
+          moved.add(registry);
+          const isCollection =
+            registry instanceof Map || registry instanceof Set || Array.isArray(registry);
+          for (const entry of isCollection ? registry.values() : []) {
+            if (isObject(entry)) moved.add(entry);
+            yield;
+          }
+        }
+      }
+    }
+    return [shared, moved];
+  }
+
+  /** Digests each small variable, `PAUSE_VALUE_COUNT` values of larger ones, and samples of the rest. */
+  snapshotVariables(isForced: boolean): ModuleVariable[] {
+    const records: ModuleVariable[] = Array.from(this.#changedTableNames, (name) => ({ name }));
+    const variables = this.#readVariables();
+    const findOwnerKey = isForced ? this.#createOwnerFinder(false) : undefined;
+    const isChanged = (name: string, { hash }: Digest) => hash !== this.#initialHashes.get(name);
+    const results = [...this.#scanResults].sort(
+      (first, second) => first[1].valueCount - second[1].valueCount,
+    );
+    let maxValueCount = PAUSE_VALUE_COUNT;
+    for (const [name, result] of results) {
+      if (result.valueCount > MAX_SMALL_VALUE_COUNT && !isChanged(name, result)) continue;
+      const values = variables.get(name) ?? new Set();
+      let digest: Digest = { ...result, hash: undefined };
+      if (result.hash !== undefined && result.valueCount <= maxValueCount) {
+        digest = runSteps(this.comparer.digestValues(values, { maxValueCount, findOwnerKey }));
+        maxValueCount -= digest.valueCount;
+      }
+      if (digest.hash === undefined && result.valueCount <= MAX_SMALL_VALUE_COUNT)
+        digest = runSteps(
+          this.comparer.digestValues(values, {
+            maxValueCount: MAX_SMALL_VALUE_COUNT,
+            findOwnerKey,
+          }),
+        );
+      if (!isChanged(name, digest)) continue;
+      const record: ModuleVariable = { name, summary: [digest.hash, digest.valueCount] };
+      if (isForced) record.ownerHashes = (digest.hash === undefined ? result : digest).ownerHashes;
+      records.push(record);
+      if (digest.hash !== undefined) continue;
+      this.comparer.notices.add(`compares only a sample of "${name}"`);
+      record.entries = Array.from(result.sampledKeys ?? [], (key) => {
+        const socketKey = getSocketKey(key);
+        const entryKey = socketKey === undefined ? key : [socketKey];
+        return [entryKey, this.comparer.summarizeValues([getEntry(values, key)])];
+      }).filter(([key]) => !isObject(key) || Array.isArray(key)) as [EntryKey, Summary][];
+    }
+    return records;
+  }
+
+  /** A new revision may drop variables. */
+  findDifferences(records: ModuleVariable[], getOwner: (key: OwnerKey) => Owner | undefined) {
+    const differences: Difference[] = [];
+    const variables = records.length > 0 ? this.#readVariables() : undefined;
+    for (const { name, summary, entries = [], ownerHashes } of records) {
+      const values = variables?.get(name);
+      if (!values) continue;
+      const matchesEntry = ([key, entrySummary]: [EntryKey, Summary]) => {
+        const entry = getEntry(
+          values,
+          Array.isArray(key) ? getOwner(key[0])?.connection.socket : key,
+        );
+        return this.comparer.matchesSummary([entry], entrySummary);
+      };
+      if (summary && this.comparer.matchesSummary(values, summary) && entries.every(matchesEntry))
+        continue;
+      const files = Array.from(this.modules.scripts.get(name) ?? [], ({ url }) => basename(url));
+      const cause = describeDifference(name, files.slice(0, 3).join(" or ") || "the service");
+      differences.push([undefined, cause]);
+      if (!ownerHashes?.size) continue;
+      const findOwnerKey = this.#createOwnerFinder(false);
+      const maxValueCount = PAUSE_VALUE_COUNT + FORCED_VALUES_PER_CONNECTION * ownerHashes.size;
+      const digest = runSteps(this.comparer.digestValues(values, { maxValueCount, findOwnerKey }));
+      for (const [key, hash] of ownerHashes) {
+        const owner = getOwner(key);
+        if (owner && digest.ownerHashes.get(key) !== hash) differences.push([owner, cause]);
+      }
+    }
+    return differences;
+  }
+
+  forgetScan(): void {
+    this.#scanResults.clear();
+    this.#changedTableNames.clear();
+    this.#disposableNames.clear();
+    this.scannedPrototypes.clear();
+  }
+
+  #readVariables(): Variables {
+    const variables = this.modules.readVariables();
+    for (const name of this.#skippedNames) {
+      for (const value of variables.get(name) ?? []) {
+        if (isObject(value)) this.comparer.skippedObjects.add(value);
+      }
+      variables.delete(name);
+    }
+    return variables;
+  }
+
+  *#findTables(name: string, values: Set<unknown>): Steps {
+    const visitObject = (object: object, keys: string[]) => {
+      if (countEntries(object, keys) <= MAX_ENTRY_COUNT) return true;
+      this.#tables.set(object, { name, object, keys });
+      this.comparer.skippedObjects.add(object);
+      return false;
+    };
+    yield* this.comparer.digestValues(values, { visitObject });
+  }
+
+  *#recordInitialValues(
+    variables: Iterable<[string, Set<unknown>]>,
+    tables: Iterable<Table>,
+  ): Steps {
+    for (const [name, values] of variables) {
+      const { hash, valueCount } = yield* this.comparer.digestValues(values);
+      this.#initialHashes.set(name, hash);
+      if (valueCount > MAX_SMALL_VALUE_COUNT) this.#largeNames.add(name);
+    }
+    for (const table of tables) table.hash = yield* this.#digestTable(table);
+  }
+
+  *#digestTable({ name, object, keys }: Table): Steps<number | undefined> {
+    const { skippedObjects } = this.comparer;
+    // Listing the keys again stalls clients, so it needs a sign that the program adds some.
+    const write = new RegExp(
+      String.raw`${buildNamePattern(name)}[\w$.]*\[[^\]]*\]\s*\W{0,2}=(?!=)`,
+    );
+    const hasFixedKeys = keys.length > 0 && !write.test(this.modules.source);
+    const { hash } = yield* this.comparer.digestValues([object], {
+      isSkipped: (it) => it !== object && skippedObjects.has(it),
+      getKnownKeys: (it) => (it === object && hasFixedKeys ? keys : undefined),
+    });
+    return hash;
+  }
+
+  *#sampleEntries([collection]: Set<unknown>): Steps<Set<unknown>> {
+    const candidates = new Map<unknown, Features>();
+    const isRecord = isData(collection) && !(Symbol.iterator in collection);
+    const keys =
+      collection instanceof Map ? collection.keys() : isRecord ? Object.keys(collection) : [];
+    for (const key of keys) {
+      const features: Features = new Map();
+      this.comparer.summarizeValues([getEntry([collection], key)], features);
+      if (candidates.set(key, features).size === MAX_CANDIDATE_COUNT) break;
+      yield;
+    }
+    return yield* selectSample(candidates, SAMPLED_ENTRY_COUNT);
+  }
+
+  /** With `readsClosures`, a function belongs to the socket that it has captured. */
+  #createOwnerFinder(readsClosures: boolean): (value: unknown) => OwnerKey | undefined {
+    const keys = new Set(this.comparer.listOwners().map(({ connection }) => connection.key));
+    return (value) => {
+      if (typeof value === "string") return keys.has(value) ? value : undefined;
+      if (typeof value !== "function") return getSocketKey(value);
+      if (readsClosures && !this.modules.hasFunction(value)) {
+        const scopes = listInnerScopes(readClosures([value])[0]);
+        const values = scopes.flatMap(({ object }) => Object.values(object));
+        functionOwnerKeys.set(
+          value,
+          values.map(getSocketKey).find((it) => it !== undefined),
+        );
+      }
+      return functionOwnerKeys.get(value);
+    };
+  }
+}
+
+const functionOwnerKeys = new WeakMap<object, OwnerKey | undefined>();
+
+function isData(value: unknown): value is object {
+  return isObject(value) && getValueKind(value) === "data";
+}
+
+function getEntry([collection]: Iterable<unknown>, key: unknown): unknown {
+  if (collection instanceof Map) return collection.get(key);
+  return isData(collection) && typeof key === "string" ? getField(collection, key) : undefined;
+}
