@@ -35,6 +35,8 @@ const PROGRAMS: [kind: string | undefined, source: string, value?: unknown][] = 
   ["metric", "let x = 0; on(() => { x++; }); tick(() => { console.log(f(x), 1); x = 0; });"],
   ["metric", "const x = { sent: 0 }\nsend(1)\nx.sent += 1\nlogger.info(x)"],
   ["metric", "let x = 0; on(() => console.log('message', ++x));"],
+  ["metric", "let x = 0; const id = ++x; on(() => console.log(id));"],
+  [undefined, "let x = 0; const id = ++x; on(() => send(id));"],
   ["heartbeat", 'let x = true; ws.on("pong", () => (x = true)); if (!x) end(); x = false;'],
   ["heartbeat", "let x = true; ws.on('pong', function () {\n  x = true;\n}); if (!x) end();"],
   ["heartbeat", "let x = true; const heartbeat = () => { x = true; }; if (!x) end();"],
@@ -75,6 +77,19 @@ test("only caches, metrics and heartbeat flags may start anew", () => {
     return new DisposableFinder(source).findKind(name, [value]) !== kind;
   });
   assert.deepEqual(misclassified, []);
+});
+
+test("only the fields of caches, metrics and heartbeats may start anew", () => {
+  const source = `clients.set(ws, { connectedAt: Date.now(), lastSeen: Date.now(), lastShot: 0, joinedAt: Date.now() });
+    ws.on("pong", () => { client.isAlive = true; });
+    ws.on("message", () => { client.lastSeen = Date.now(); client.lastShot = Date.now(); client.score++; });
+    send(this.pageCache.get(1), client.lastSeen); console.log(client.connectedAt);`;
+  assert.deepEqual(Object.fromEntries(new DisposableFinder(source).listDisposableFields()), {
+    connectedAt: "metric",
+    lastSeen: "heartbeat",
+    isAlive: "heartbeat",
+    pageCache: "cache",
+  });
 });
 
 test("a listener's changes of its instance are found through methods", () => {

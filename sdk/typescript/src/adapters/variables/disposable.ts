@@ -33,13 +33,10 @@ export class DisposableFinder {
   #code: string;
   #codeWithoutLogs: string;
   #kinds = new Map<string, DisposableKind | "memo" | "lazy" | undefined>();
-  #heartbeatFields: Set<string>;
 
   constructor(source: string) {
     this.#code = source.replace(COMMENTS, "");
     this.#codeWithoutLogs = removeLogCalls(this.#code);
-    const pattern = String.raw`${PONG_HANDLER}\.(#?[\w$]+)\s*=\s*(?:true|false|0|${CLOCK})`;
-    this.#heartbeatFields = new Set(listMatches(this.#code, pattern).map((it) => it[1]));
   }
 
   findKind(name: string, values: Iterable<unknown>): DisposableKind | undefined {
@@ -55,8 +52,25 @@ export class DisposableFinder {
   listDisposableFields(): Map<string, DisposableKind> {
     const fields = new Map<string, DisposableKind>();
     for (const name of new Set(this.#code.match(/(?<=[\w$]\.)#?[\w$]+/g))) {
-      const kind = this.#heartbeatFields.has(name) ? "heartbeat" : classifyName(name);
+      const kind = classifyName(name);
       if (kind) fields.set(name, kind);
+    }
+    const reset = String.raw`${PONG_HANDLER}\.(#?[\w$]+)\s*=\s*(?:true|false|0|${CLOCK})`;
+    for (const [, name] of listMatches(this.#code, reset)) fields.set(name, "heartbeat");
+    // The time of a connection's start or latest input, as in its entry of a registry.
+    const code = this.#codeWithoutLogs;
+    const clockWrites = listMatches(
+      code,
+      String.raw`(?:\.([\w$]+) =|([\w$]+):) ${CLOCK}\s*[,;}\n]`,
+    );
+    const names = clockWrites.map(([, assigned, initialized]) => assigned ?? initialized);
+    for (const name of new Set(names)) {
+      const writeCount = names.filter((it) => it === name).length;
+      const countUses = (suffix: string) =>
+        listMatches(code, String.raw`\b${escapeText(name)}\b${suffix}`).length;
+      if (/^last/.test(name) && countUses("(?::| =(?!=))") === writeCount)
+        fields.set(name, "heartbeat");
+      else if (/^connect/.test(name) && countUses("") === writeCount) fields.set(name, "metric");
     }
     return fields;
   }
@@ -83,7 +97,12 @@ export class DisposableFinder {
 
   /** Returns whether each use outside of log calls is a declaration, or a statement that writes. */
   #isOnlyLogged(pattern: string): boolean {
-    const code = this.#codeWithoutLogs;
+    // A counter may number the connections for the log.
+    const code = this.#codeWithoutLogs.replace(
+      new RegExp(String.raw`\bconst ([\w$]+) = (?:\+\+${pattern}|${pattern}\+\+)(?=[;\n])`, "g"),
+      (text, name) =>
+        listMatches(this.#codeWithoutLogs, buildNamePattern(name)).length === 1 ? "" : text,
+    );
     const start = String.raw`(?:(?<!\$)\{|[;})]|\belse|(?<!\breturn)(?<=[\w"'\x60\]+-])[ \t]*\n)\s*`;
     const target = String.raw`${pattern}(?:\.[\w$]+|\[[^\]]*\])*`;
     const write = String.raw`(?=${pattern})(?:(?<=\b(?:let|const|var)\s+)|(?<=${start})(?=${target}\s*(?:${ASSIGNMENT_OPERATOR}))|(?<=${start}(?:\+\+|--)))`;
