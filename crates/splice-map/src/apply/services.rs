@@ -155,6 +155,8 @@ impl RouteMap {
                 }
                 cluster.archive_move(status);
             }
+            // The record may outlast a dead host, and its open trial would occupy the batch.
+            service.trial.take_if(|_| cluster.is_version_3());
             service.end_generation();
             service.is_deleted = true;
         });

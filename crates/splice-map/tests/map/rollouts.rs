@@ -184,3 +184,18 @@ fn selection_that_matches_nothing_is_refused() {
         }
     }
 }
+
+#[test]
+fn deleted_canary_on_a_dead_host_does_not_block_its_rollout() {
+    let mut fleet = Fleet::with_programs(3, None);
+    fleet.set_command(0..3, "new");
+    let id = fleet.start_operation(build_rollout()).operation_id.unwrap();
+    fleet.run_for(1_000);
+    let services = fleet.map.list_services();
+    let canary = services.iter().find(|service| service.epoch.0 > 1).unwrap();
+    fleet.silence_nodes(&[&canary.holder.as_ref().unwrap().host]);
+    fleet.apply(build_deletion(&canary.name)).unwrap();
+    fleet.run_for(60_000);
+    assert!(fleet.map.get_operation(id).unwrap().finished_at_ms.is_some());
+    assert!(fleet.map.list_services().iter().all(|service| service.epoch.0 > 1));
+}
