@@ -2,7 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use splice_map::{Command, Decision};
+use splice_api::Service;
+use splice_map::{Command, Decision, ReplicaStep};
 use splice_proto::id::InstanceId;
 
 use crate::{fault::Health, instance::Instance, world::World};
@@ -56,12 +57,14 @@ impl World {
 
     /// Panics if `command` gives up a live holder without every condition of P7.
     pub fn check_decision(&mut self, command: &Command) {
-        let Command::Schedule(
+        let Command::Schedule(decision) = command else { return };
+        let (service_id, is_promotion) = match decision {
             Decision::DeclareHolderLost { service_id, .. }
-            | Decision::ExpireQuery { service_id, .. },
-        ) = command
-        else {
-            return;
+            | Decision::ExpireQuery { service_id, .. } => (service_id, false),
+            Decision::Replicate { service_id, step: ReplicaStep::Promote { .. } } => {
+                (service_id, true)
+            }
+            _ => return,
         };
         let services = self.environment.control.map.list_services();
         let Some(service) = services.iter().find(|it| it.service_id == *service_id) else { return };
@@ -72,9 +75,13 @@ impl World {
         };
         if let Some(holder) = self.instances.values().find(is_holder) {
             self.check_silence(holder);
-            self.check_replacement(holder);
             self.check_outage(holder);
-            self.environment.count_event("fences of a live holder");
+            if is_promotion {
+                self.check_replica(service);
+            } else {
+                self.check_replacement(holder);
+                self.environment.count_event("fences of a live holder");
+            }
         }
     }
 
@@ -129,18 +136,30 @@ impl World {
         }
     }
 
+    fn is_live(&self, path: Path) -> bool {
+        let silence_ms = self.environment.now_ms - self.get_uptime(&path).end_ms;
+        silence_ms <= self.environment.control.config.node_timeout_ms
+    }
+
+    /// A promotion fences nothing, and its replacement is the replica.
+    fn check_replica(&self, service: &Service) {
+        let is_live = service.replicas.iter().any(|replica| {
+            self.is_live(Path::InstanceToControl(replica.instance_id))
+                || self.is_live(Path::AgentToControl(replica.host.clone()))
+        });
+        assert!(is_live, "P7: a silent replica cannot replace the holder");
+    }
+
     fn check_replacement(&self, holder: &Instance) {
         let (control, now_ms) = (&self.environment.control, self.environment.now_ms);
-        let is_live =
-            |path| now_ms - self.get_uptime(&path).end_ms <= control.config.node_timeout_ms;
         // An active target may be cut off alone, on a host that can start its replacement.
         let is_target = !control.is_holder(holder.launch.placement.instance_id);
         let mut others =
             self.agents.iter().filter(|agent| is_target || agent.host != holder.launch.host);
-        let has_host = others.any(|agent| is_live(Path::AgentToControl(agent.host.clone())));
+        let has_host = others.any(|agent| self.is_live(Path::AgentToControl(agent.host.clone())));
         assert!(has_host, "P7: no host can start a replacement");
         for gateway in control.scheduler.list_gateways(&control.map, now_ms) {
-            let can_confirm = is_live(Path::GatewayToControl(gateway.name));
+            let can_confirm = self.is_live(Path::GatewayToControl(gateway.name));
             assert!(can_confirm, "P7: a silent gateway cannot confirm the fence");
         }
     }

@@ -19,11 +19,11 @@ use splice_proto::id::{Epoch, ServiceId};
 use super::{
     Observation,
     replacement::ReplacementCapacity,
-    silence::{Node, Silence, SilenceTracker},
+    silence::{Node, SilenceTracker},
     status::describe_gateways,
 };
 use crate::{
-    Decision, RecoveryStep,
+    Decision, RecoveryStep, ReplicaStep,
     query::describe_fence_wait,
     service::{HolderFault, InstanceRecord, ServiceRecord},
     state::GatewayRecord,
@@ -84,16 +84,22 @@ impl LossDetector {
                 false => observation.config.holder_timeout_ms,
             };
             if reported_at_ms.saturating_sub(timer.started_at_ms) < timeout_ms
-                && !silence
-                    .is_some_and(|it| has_timed_out_at_gateways(observation, service, timer, it))
+                && !(silence.is_some() && has_timed_out_at_gateways(observation, service, timer))
             {
                 continue;
             }
             self.timed_out.insert(service.id());
+            let reason =
+                format!("the holder on host {} was silent for {timeout_ms} ms", suspect.host);
+            if let Some(epoch) = get_promotable_epoch(observation, service) {
+                let step = ReplicaStep::Promote { epoch, reason };
+                decisions.push(Decision::Replicate { service_id: service.id(), step });
+                continue;
+            }
             let capacity = capacity.get_or_insert_with(|| ReplacementCapacity::new(observation));
             decisions.extend(match find_blocker(observation, service, suspect, capacity) {
                 Some(waiting_for) => set_fault(service, Some(HolderFault::Missing { waiting_for })),
-                None => declare_loss(observation, service, suspect, timeout_ms),
+                None => declare_loss(observation, service, reason),
             });
         }
     }
@@ -204,19 +210,13 @@ fn get_report_time_ms(observation: Observation, service: &ServiceRecord) -> Opti
 }
 
 /// Returns whether half of the group's running gateways have measured the holder's silence for both
-/// timeouts, and every other has tried to reach it too.
+/// timeouts, and no other has heard it for `holder_timeout_ms`.
 fn has_timed_out_at_gateways(
     observation: Observation,
     service: &ServiceRecord,
     timer: LossTimer,
-    silence: Silence,
 ) -> bool {
     let Observation { map, config, .. } = observation;
-    // The agent needs time to find a new leader, and more if the network returned with the quorum.
-    let observation_time_ms = match silence.precedes_election {
-        true => HEARTBEAT_INTERVAL.as_millis() as u64,
-        false => config.holder_timeout_ms,
-    };
     let Some(suspect) = get_suspect(service) else { return false };
     let heard_at_ms = observation.heartbeats.instances.get(&suspect.id()).map(|it| it.at_ms);
     let agent_heard_at_ms = observation.heartbeats.agents.get(&suspect.host).map(|it| it.at_ms);
@@ -224,8 +224,9 @@ fn has_timed_out_at_gateways(
     let is_recent = |time_ms: Option<u64>, max_age_ms| {
         time_ms.is_some_and(|time_ms| observation.is_recent(time_ms, max_age_ms))
     };
+    // The previous leader may have heard the holder until the election.
     if timer.is_outage
-        || !observation.has_elapsed(0, observation_time_ms)
+        || !observation.has_elapsed(0, config.holder_timeout_ms)
         || is_recent(
             heard_at_ms.max(timer.node_returned_at_ms),
             config.holder_timeout_ms + HEARTBEAT_VALIDITY_MS,
@@ -234,11 +235,17 @@ fn has_timed_out_at_gateways(
     {
         return false;
     }
+    // Each gateway's own timer, or its reports to this leader, must cover the holder's timeout.
+    let min_silence_ms = match observation.is_recent(timer.created_at_ms, config.holder_timeout_ms)
+    {
+        true => config.holder_timeout_ms.max(MIN_DIAL_TIME_MS),
+        false => MIN_DIAL_TIME_MS,
+    };
     let get_silence_ms = |gateway| {
         let heartbeat = observation.get_gateway_load(gateway).filter(|it| !it.is_delayed)?;
         let reported_at_ms = observation.get_gateway_contact(gateway).map(|it| it.heard_at_ms);
         let silence_ms = *heartbeat.holder_silences_ms.get(&suspect.id())?;
-        (is_recent(reported_at_ms, HEARTBEAT_VALIDITY_MS) && silence_ms >= MIN_DIAL_TIME_MS)
+        (is_recent(reported_at_ms, HEARTBEAT_VALIDITY_MS) && silence_ms >= min_silence_ms)
             .then_some(silence_ms)
     };
     let gateways = map.cluster.get_group(service.spec.group_name()).iter_registered();
@@ -249,6 +256,13 @@ fn has_timed_out_at_gateways(
     })
 }
 
+/// Returns the epoch of a running replica in sync. Its promotion needs neither a fence nor a new
+/// instance. But if the replica is silent too, the holder may be the one that returns.
+fn get_promotable_epoch(observation: Observation, service: &ServiceRecord) -> Option<Epoch> {
+    let replica = service.get_replica().filter(|_| service.replication.is_in_sync())?;
+    is_running(observation, service, replica).then_some(replica.first_placement.epoch)
+}
+
 /// Describes why a takeover would not restore service now.
 fn find_blocker<'a>(
     observation: Observation<'a>,
@@ -256,12 +270,6 @@ fn find_blocker<'a>(
     suspect: &InstanceRecord,
     capacity: &mut ReplacementCapacity<'a>,
 ) -> Option<String> {
-    // A promotion needs neither a fence nor a new instance. But if the replica is silent too, the
-    // holder may be the one that returns.
-    let replica = service.get_replica().filter(|_| service.replication.is_in_sync());
-    if replica.is_some_and(|replica| is_running(observation, service, replica)) {
-        return None;
-    }
     if let Some(gateways) = describe_gateways(iter_blocking_gateways(observation, service)) {
         return Some(describe_fence_wait(service, &gateways));
     }
@@ -277,8 +285,7 @@ fn find_blocker<'a>(
 fn declare_loss(
     observation: Observation,
     service: &ServiceRecord,
-    suspect: &InstanceRecord,
-    timeout_ms: u64,
+    reason: String,
 ) -> Option<Decision> {
     let service_id = service.id();
     if let Some(query) = service.recovery.query {
@@ -286,7 +293,6 @@ fn declare_loss(
             .has_elapsed(query.asked_at_ms, observation.config.activity_query_timeout_ms)
             .then_some(Decision::ExpireQuery { service_id, query: query.version });
     }
-    let reason = format!("the holder on host {} was silent for {timeout_ms} ms", suspect.host);
     Some(Decision::DeclareHolderLost { service_id, epoch: service.holder_epoch, reason })
 }
 

@@ -22,8 +22,6 @@ pub(super) struct Silence {
     pub is_outage: bool,
     /// An earlier leader already found the host silent, and replaced its holders.
     is_inherited: bool,
-    /// An earlier leader found the host silent, so the loss of that leader had another cause.
-    pub precedes_election: bool,
     /// Of a gateway.
     incarnation: Option<Incarnation>,
     /// It ended because a new gateway process registered, which says nothing about the network.
@@ -49,12 +47,10 @@ impl SilenceTracker {
         for (node, is_inherited) in iter_silent_nodes(observation) {
             let silence = previous.remove(&node).unwrap_or_else(|| {
                 has_new_silence = true;
-                let hosts = &observation.map.cluster.hosts;
                 Silence {
                     since_ms: now_ms,
                     is_outage: false,
                     is_inherited,
-                    precedes_election: matches!(&node, Node::Host(name) if hosts[name].is_silent),
                     incarnation: get_incarnation(observation, &node),
                     is_restart: false,
                 }

@@ -106,6 +106,11 @@ pub enum ReplicaStep {
     Evict {
         epoch: Epoch,
     },
+    /// Promotes the replica of `epoch` because the holder is silent. It never begins a takeover.
+    Promote {
+        epoch: Epoch,
+        reason: String,
+    },
 }
 
 impl Replication {
@@ -193,6 +198,11 @@ impl ServiceRecord {
                     && self.replication.find_replica(epoch).is_some()
                 {
                     self.release_replica(cluster);
+                }
+            }
+            ReplicaStep::Promote { epoch, reason } => {
+                if self.replication.find_replica(epoch).is_some() {
+                    self.promote_replica(&reason, cluster);
                 }
             }
             ReplicaStep::ExpireQuery { query } => {

@@ -191,6 +191,14 @@ impl Fleet {
 
     /// Advances the clock, sends heartbeats and applies one plan. Instances do nothing.
     pub fn tick(&mut self) {
+        self.send_heartbeats();
+        for command in self.scheduler.plan(&self.map, self.now_ms) {
+            self.apply(command).unwrap();
+        }
+    }
+
+    /// Advances the clock by one tick, and sends the heartbeats of hosts and gateways.
+    pub fn send_heartbeats(&mut self) {
         self.now_ms += TICK_MS;
         let Status { hosts, gateways, map_version, .. } = self.get_status();
         for host in hosts.iter().filter(|host| !self.silent_nodes.contains(&host.name)) {
@@ -210,9 +218,6 @@ impl Fleet {
                 let heartbeat = GatewayHeartbeat { incarnation, ..load };
                 self.scheduler.record_gateway_heartbeat(&name, heartbeat, self.now_ms);
             }
-        }
-        for command in self.scheduler.plan(&self.map, self.now_ms) {
-            self.apply(command).unwrap();
         }
     }
 

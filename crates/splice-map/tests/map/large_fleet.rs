@@ -67,12 +67,27 @@ fn lose_host_and_then_quorum(delay_ms: u64) -> (Fleet, Instance, u64) {
 }
 
 #[test]
-fn takeover_needs_seven_seconds_with_a_quorum_whenever_that_is_lost() {
+fn new_leader_waits_for_the_holder_timeout_once_whenever_the_quorum_was_lost() {
     for delay_ms in [0, 1_500, 2_900, 3_500, 5_900] {
         let (mut fleet, holder, start_ms) = lose_host_and_then_quorum(delay_ms);
-        run_with_silence(&mut fleet, &holder, [start_ms; 2], 7_000 - delay_ms);
+        run_with_silence(&mut fleet, &holder, [start_ms; 2], 2_900);
+        assert_eq!(fleet.count_takeovers(), 0, "quorum lost after {delay_ms} ms");
+        run_with_silence(&mut fleet, &holder, [start_ms; 2], 600);
         assert_ne!(fleet.get_holder("s0").host, "h0", "quorum lost after {delay_ms} ms");
     }
+}
+
+#[test]
+fn one_gateway_that_heard_the_holder_restarts_its_whole_timeout() {
+    let (mut fleet, holder, start_ms) = lose_host_and_then_quorum(5_000);
+    run_with_silence(&mut fleet, &holder, [start_ms; 2], 2_000);
+    fleet.report_reachability("g1", &["s0"], &[]);
+    fleet.run_for(2_000);
+    let start_times_ms = [start_ms, fleet.now_ms];
+    run_with_silence(&mut fleet, &holder, start_times_ms, 2_900);
+    assert_eq!(fleet.count_takeovers(), 0);
+    run_with_silence(&mut fleet, &holder, start_times_ms, 600);
+    assert_eq!(fleet.count_takeovers(), 1);
 }
 
 #[test]

@@ -613,3 +613,22 @@ fn queued_move_does_not_drop_the_replica_of_a_holder_that_may_be_dead() {
         assert_eq!((fleet.get_service("s0").failover_count, fleet.count_takeovers()), (1, 0));
     }
 }
+
+#[test]
+fn promotion_after_silence_is_no_takeover_if_the_replica_exits_before_the_commit() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    // The silent gateway could not confirm a fence, which a promotion does not need.
+    fleet.silence_nodes(&["h0", "g1"]);
+    fleet.run_for(5_000);
+    let promotion = (0..100).find_map(|_| {
+        fleet.send_heartbeats();
+        fleet.scheduler.plan(&fleet.map, fleet.now_ms).pop()
+    });
+    assert_contains(promotion.as_ref().map(|it| format!("{it:?}")), "was silent for 3000 ms");
+    fleet.report_exit(replica.instance_id);
+    fleet.apply(promotion.unwrap()).unwrap();
+    fleet.silence_nodes(&[]);
+    run_until_protected(&mut fleet);
+    assert_eq!((fleet.get_holder("s0").instance_id, fleet.count_takeovers()), (holder_id, 0));
+}
