@@ -148,9 +148,12 @@ impl DataPath {
 
     /// Waits until the instances have acknowledged everything in every tunnel.
     pub(crate) async fn flush_tunnels(&self) {
-        for worker_index in 0..self.mailboxes.get_worker_count() {
+        let request_flush = |worker_index| {
             let (sender, reply) = oneshot::channel();
             self.mailboxes.send(worker_index, Message::FlushTunnels(sender));
+            reply
+        };
+        for reply in Vec::from_iter((0..self.mailboxes.get_worker_count()).map(request_flush)) {
             // An error means that the worker has ended.
             let _ = reply.await;
         }

@@ -94,7 +94,7 @@ impl Worker {
             staging = self.relay_traffic(&mut link_input, staging);
             self.ring.iter().for_each(Ring::submit_writes);
             self.advance_handshakes();
-            if let Some(reply) = requests.flush_reply.take_if(|_| self.core.is_flushed()) {
+            if let Some(reply) = requests.flush_reply.take_if(|_| self.core.poll_flush()) {
                 // The receiver is gone after `timeouts.shutdown_ms`.
                 let _ = reply.send(());
             }

@@ -87,6 +87,11 @@ impl Link {
         Message::Link(message).encode(&[], &mut self.outbox);
     }
 
+    pub fn send_ping(&mut self, now: Instant) {
+        self.probe_time = Some(now);
+        self.send_message(LinkMessage::Ping);
+    }
+
     /// Starts sending all of `tunnel`'s unacknowledged frames. The peer drops those it has.
     pub fn attach_tunnel<T>(&mut self, tunnel: &mut Tunnel<T>) {
         let (received, start) = tunnel.restart_transmission();

@@ -17,10 +17,15 @@ mod operations;
 mod routes;
 mod world;
 
-use std::{num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode, sync::Mutex, thread};
+use std::{
+    collections::BTreeMap, num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode,
+    sync::Mutex, thread,
+};
 
 use clap::Parser;
 use environment::{Coverage, Options};
+
+const MAX_FAILURE_COUNT: usize = 20;
 
 /// Deterministic simulation of a Splice cluster under faults.
 #[derive(Parser)]
@@ -42,39 +47,46 @@ fn main() -> ExitCode {
             println!("{count} seeds passed: {coverage:#?}");
             ExitCode::SUCCESS
         }
-        Err(seed) => {
-            println!(
-                "seed {seed} failed; replay it with the same options and --seed {seed} --trace"
-            );
+        Err(failures) => {
+            failures.iter().for_each(|(seed, message)| println!("seed {seed} failed: {message}"));
+            println!("replay one with the same options and --seed SEED --trace");
             ExitCode::FAILURE
         }
     }
 }
 
-/// Runs `seeds` on all cores, and returns their summed coverage or a seed that failed.
-fn run_seeds(seeds: Range<u64>, options: Options) -> Result<Coverage, u64> {
-    let thread_count = thread::available_parallelism().map_or(1, NonZero::get);
-    let total = Mutex::new(Ok(Coverage::new()));
-    let run_share = |thread_index| {
-        for seed in seeds.clone().skip(thread_index).step_by(thread_count) {
+/// Runs `seeds` on all cores, and returns their summed coverage, or the panic message of each seed
+/// that failed. It starts no further seed after `MAX_FAILURE_COUNT` failures.
+fn run_seeds(seeds: Range<u64>, options: Options) -> Result<Coverage, BTreeMap<u64, String>> {
+    let state = Mutex::new((seeds, Coverage::new(), BTreeMap::new()));
+    let lock_state = || state.lock().expect("no thread panics with the lock");
+    let take_seed = || {
+        let (seeds, _, failures) = &mut *lock_state();
+        seeds.next().filter(|_| failures.len() < MAX_FAILURE_COUNT)
+    };
+    let run_remaining_seeds = || {
+        while let Some(seed) = take_seed() {
             let result = catch_unwind(|| world::run_simulation(seed, options));
-            match (&mut *total.lock().expect("no thread panics with the lock"), result) {
-                (Ok(total), Ok(coverage)) => {
-                    coverage
-                        .iter()
-                        .for_each(|(name, count)| *total.entry(name).or_default() += count);
+            let (_, total, failures) = &mut *lock_state();
+            match result {
+                Ok(coverage) => {
+                    coverage.iter().for_each(|(name, it)| *total.entry(*name).or_default() += it);
                 }
-                (total @ Ok(_), Err(_)) => return *total = Err(seed),
-                (Err(_), _) => return,
+                Err(payload) => {
+                    let message = (payload.downcast_ref::<String>().map(String::as_str))
+                        .or_else(|| payload.downcast_ref::<&str>().copied());
+                    failures.insert(seed, message.unwrap_or_default().to_owned());
+                }
             }
         }
     };
     thread::scope(|scope| {
-        for thread_index in 0..thread_count {
-            scope.spawn(move || run_share(thread_index));
+        for _ in 0..thread::available_parallelism().map_or(1, NonZero::get) {
+            scope.spawn(run_remaining_seeds);
         }
     });
-    total.into_inner().expect("no thread panics with the lock")
+    let (_, coverage, failures) = state.into_inner().expect("no thread panics with the lock");
+    if failures.is_empty() { Ok(coverage) } else { Err(failures) }
 }
 
 #[cfg(test)]
@@ -139,6 +151,26 @@ mod tests {
     #[test]
     fn idle_holder_adapts_to_expiries_at_its_replica() {
         run_simulation(7_005_819, Options { has_replicas: true, ..Options::default() });
+    }
+
+    #[test]
+    fn promotion_needs_no_host_for_a_replacement() {
+        run_simulation(7_000_584, Options { has_replicas: true, ..Options::default() });
+    }
+
+    #[test]
+    fn old_gateway_process_leaves_no_frames_at_an_instance() {
+        let options = Options { has_operations: true, ..Options::default() };
+        for seed in [85_001_261, 85_016_618, 85_031_525, 95_015_120] {
+            run_simulation(seed, options);
+        }
+        run_simulation(59, Options { has_route_changes: true, ..options });
+    }
+
+    #[test]
+    fn rollout_finishes_after_its_services_are_deleted() {
+        let options = Options { has_operations: true, ..Options::default() };
+        run_simulation(811, Options { has_route_changes: true, ..options });
     }
 
     #[test]

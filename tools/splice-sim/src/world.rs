@@ -23,7 +23,6 @@ pub const SERVICE_COUNT: usize = 2;
 const FAULT_STEP_COUNT: usize = 400;
 /// P7: every service serves through every gateway within this time after the last fault.
 const DRAIN_TIMEOUT_MS: u64 = 25_000;
-const TUNNEL_TIMEOUT_MS: u64 = 60_000;
 
 pub struct World {
     pub environment: Environment,
@@ -78,19 +77,15 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         let is_on_time = world.environment.now_ms < deadline_ms;
         assert!(
             is_on_time,
-            "P7: no recovery; clients: {:?}; unfinished moves: {:?}",
+            "P7: no recovery; clients: {:?}; instances: {:?}; unfinished moves: {:?}",
             world.gateways.iter().map(Gateway::describe_clients).collect::<Vec<_>>(),
+            world.instances.values().map(Instance::describe_state).collect::<Vec<_>>(),
             world.list_unfinished_moves()
         );
         if has_lost_host {
             world.cancel_queued_moves();
         }
         world.run_step(if options.has_replicas { failover::MAX_STEP_MS } else { 40 });
-    }
-    while world.instances.values().any(Instance::is_using_memory) {
-        let is_on_time = world.environment.now_ms < deadline_ms + TUNNEL_TIMEOUT_MS;
-        assert!(is_on_time, "P7: an instance keeps memory after its last tunnel's timeout");
-        world.run_step(failover::MAX_STEP_MS);
     }
     for service in world.environment.control.map.list_services() {
         let is_disturbed = world.disturbed_services.contains(&service.service_id);

@@ -97,6 +97,7 @@ pub struct WorkerCore<L> {
     client_timers: BTreeSet<(Instant, ClientKey)>,
     drain: PacedDrain,
     next_sweep_time: Instant,
+    flush_deadline: Option<Instant>,
     is_window_limited: bool,
 }
 
@@ -119,6 +120,7 @@ impl<L: Copy> WorkerCore<L> {
             client_timers: BTreeSet::new(),
             drain: PacedDrain::new(now),
             next_sweep_time: now,
+            flush_deadline: None,
             is_window_limited: false,
         }
     }
@@ -179,9 +181,21 @@ impl<L: Copy> WorkerCore<L> {
         backend.upstream.tunnel().filter(|_| backend.reset_count == key.reset_count)
     }
 
-    /// Returns whether no tunnel has a stream or an unacknowledged frame.
-    pub fn is_flushed(&self) -> bool {
-        self.backends.values().filter_map(|backend| backend.upstream.tunnel()).all(Tunnel::is_idle)
+    /// Returns whether no tunnel has a stream or an unacknowledged frame at either end. That takes
+    /// round trips with the holders, so call it after each turn until it returns true. A holder
+    /// that has acknowledged all input gets `link_timeout` for those, since only its memory is at stake.
+    pub fn poll_flush(&mut self) -> bool {
+        if !self.backends.values().filter_map(|it| it.upstream.tunnel()).all(Tunnel::is_idle) {
+            self.flush_deadline = None;
+            return false;
+        }
+        let timeout = self.settings.tunnel.link_timeout;
+        let deadline = *self.flush_deadline.get_or_insert(self.now + timeout);
+        let keys: Vec<_> = (self.backends.iter_mut())
+            .filter_map(|(key, backend)| backend.upstream.request_flush(self.now).then_some(key))
+            .collect();
+        keys.into_iter().for_each(|key| _ = self.mark_dirty(key));
+        deadline <= self.now || self.backends.values().all(|backend| backend.upstream.is_flushed())
     }
 
     /// Returns whether, since the last call, a tunnel has waited a round trip for credit.

@@ -6,13 +6,6 @@ use super::{GatewayLink, Holder, MoveFailure};
 use crate::link::CloseReason;
 
 impl<T> Holder<T> {
-    /// Returns whether some tunnels have state, and none of those has a link. They keep it until the
-    /// tunnel timeout.
-    pub fn has_only_lingering_tunnels(&self) -> bool {
-        let mut tunnels = self.tunnels.values().filter(|owned| !owned.tunnel.is_idle()).peekable();
-        tunnels.peek().is_some() && tunnels.all(|owned| owned.link_id.is_none())
-    }
-
     /// Sets the time and runs the timers that are due. Call it before each turn's input.
     pub fn handle_time(&mut self, now: Instant) {
         let was_paused = now.saturating_duration_since(self.now) > self.settings.link_timeout;

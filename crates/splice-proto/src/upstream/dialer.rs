@@ -148,8 +148,7 @@ impl Dialer {
         match &mut self.state {
             State::Waiting { .. } => Some(Request::Dial),
             State::Established { link, .. } if link.probe_time.is_none() => {
-                link.probe_time = Some(now);
-                link.send_message(LinkMessage::Ping);
+                link.send_ping(now);
                 None
             }
             State::Dialing { id, .. } | State::Established { id, .. } => Some(Request::Close(*id)),

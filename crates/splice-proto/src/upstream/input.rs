@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use super::{Action, Dialer, Upstream, find_dialer};
+use super::{Action, Dialer, Upstream, find_dialer, flush::FlushProgress};
 use crate::{
     frame::{AbortReason, Decoded, LinkMessage, Message, ProtocolError},
     id::{LinkId, TunnelId},
@@ -90,10 +90,11 @@ impl<T> Upstream<T> {
                 if let Some(tunnel) = &mut self.tunnel {
                     tunnel.handle_acknowledgement(position)?;
                 }
+                self.count_acknowledgement(position);
             }
             LinkMessage::Attach { tunnel: Some(id), received, start } => {
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
-                self.tunnel_deadline = None;
+                (self.tunnel_deadline, self.flush) = (None, FlushProgress::default());
                 if let Some((holder, tunnel)) = self.holder.as_mut().zip(self.tunnel.as_mut()) {
                     let link_version = holder.link().map_or(0, |link| link.wire_version);
                     tunnel.wire_version = tunnel.wire_version.max(link_version);

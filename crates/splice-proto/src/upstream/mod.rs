@@ -1,6 +1,7 @@
 //! The gateway's side of one service: its view of the route, its links and its tunnel.
 
 mod dialer;
+mod flush;
 mod input;
 mod state;
 
@@ -11,6 +12,7 @@ use std::{
 };
 
 use dialer::{Dialer, Request};
+use flush::FlushProgress;
 use ipnet::IpNet;
 pub use state::UpstreamState;
 
@@ -50,6 +52,7 @@ pub struct Upstream<T> {
     tunnel: Option<Tunnel<T>>,
     /// When the tunnel is dropped, unless a holder has attached it again.
     tunnel_deadline: Option<Instant>,
+    flush: FlushProgress,
     next_link_id: u64,
     actions: VecDeque<Action<T>>,
 }
@@ -92,6 +95,7 @@ impl<T> Upstream<T> {
             prepare_deadline: None,
             tunnel: None,
             tunnel_deadline: None,
+            flush: FlushProgress::default(),
             next_link_id: 0,
             actions: VecDeque::new(),
         };

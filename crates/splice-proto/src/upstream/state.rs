@@ -13,6 +13,7 @@ use serde_bytes::ByteBuf;
 use super::{
     Upstream,
     dialer::{Dialer, DialerState},
+    flush::FlushProgress,
 };
 use crate::{
     frame::GatewayProcess,
@@ -78,6 +79,7 @@ impl<T> Upstream<T> {
             prepare_deadline: state.prepare_timeout.map(|timeout| now + timeout),
             tunnel: tunnel.transpose()?,
             tunnel_deadline: state.tunnel_timeout.map(|timeout| now + timeout),
+            flush: FlushProgress::default(),
             next_link_id: state.next_link_id,
             actions: VecDeque::new(),
         };

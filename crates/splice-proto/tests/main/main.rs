@@ -3,6 +3,7 @@
 mod codec;
 mod fixture;
 mod flow_control;
+mod flush;
 mod handover;
 mod overhead;
 mod refusals;

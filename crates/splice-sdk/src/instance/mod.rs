@@ -103,11 +103,6 @@ impl<S: Service, K: Socket> Instance<S, K> {
         is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
     }
 
-    /// See [`splice_proto::holder::Holder::has_only_lingering_tunnels`].
-    pub fn has_only_lingering_tunnels(&self) -> bool {
-        self.context.holder.has_only_lingering_tunnels()
-    }
-
     pub fn link_socket_mut(&mut self, link: LinkId) -> Option<&mut K> {
         self.links.socket_mut(link)
     }

@@ -179,6 +179,7 @@ impl Gateway {
             self.predecessors.record_summary(process.index, summary, environment.now());
             let should_exit = process.poll_exit(environment);
             if should_exit {
+                environment.print_trace(&self.name, ("exit", process.index));
                 self.predecessors.remove_process(process.index);
             }
             !should_exit

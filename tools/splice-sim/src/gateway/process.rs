@@ -16,8 +16,6 @@ use splice_proto::{
 use super::worker::Worker;
 use crate::{clients::RoutedClient, control::Watch, environment::Environment, fault::Health};
 
-const EXIT_DELAY_MS: u64 = 3_000;
-
 pub(super) struct Process {
     pub name: String,
     pub index: u8,
@@ -29,7 +27,6 @@ pub(super) struct Process {
     pub workers: Vec<Worker>,
     /// A replaced process may fall behind the newest one.
     pub control_cut_until_ms: u64,
-    exit_time_ms: u64,
     balancer: Balancer,
 }
 
@@ -60,7 +57,6 @@ impl Process {
             directory,
             workers: (0..worker_count).map(create_worker).collect(),
             control_cut_until_ms: 0,
-            exit_time_ms: environment.now_ms + EXIT_DELAY_MS,
             balancer,
         }
     }
@@ -106,15 +102,12 @@ impl Process {
         assert!(logs.used() <= logs.limit() && backlogs.used() == 0, "P5: the budget is exceeded");
     }
 
-    /// An instance keeps the unacknowledged frames of a process that has exited until the tunnel
-    /// timeout. Unless that is short, the exit waits for the end of the faults and its acknowledgements.
+    /// A later failover restores frames that only this process could acknowledge, and keeps them until
+    /// the tunnel timeout. Unless that is short, the exit waits for the end of the faults.
     pub fn poll_exit(&mut self, environment: &Environment) -> bool {
-        let is_idle = self.balancer.count_connections() == 0
-            && self.workers.iter().all(|it| it.core.is_flushed());
-        if !is_idle || !environment.is_draining {
-            self.exit_time_ms = environment.now_ms + EXIT_DELAY_MS;
-        }
-        is_idle && (environment.has_short_timeouts || environment.now_ms >= self.exit_time_ms)
+        (environment.has_short_timeouts || environment.is_draining)
+            && self.balancer.count_connections() == 0
+            && self.workers.iter_mut().map(|it| it.core.poll_flush()).filter(|it| !it).count() == 0
     }
 
     pub fn get_status(&self) -> PredecessorStatus {

@@ -82,15 +82,17 @@ impl Instance {
         self.is_active() && self.core.is_gated()
     }
 
-    /// Returns whether it runs, has no connections, and uses memory only for a lingering tunnel.
+    /// Returns whether it runs, has no connections, and has all memory back in its budget.
     pub fn is_drained(&self) -> bool {
         (self.core.is_delivering() || self.core.is_replica() || self.is_gated())
             && self.core.service.is_idle()
-            && (!self.is_using_memory() || self.core.has_only_lingering_tunnels())
+            && self.budget.used() == 0
     }
 
-    pub fn is_using_memory(&self) -> bool {
-        self.budget.used() > 0
+    pub fn describe_state(&self) -> String {
+        let (instance_id, is_idle) =
+            (self.launch.placement.instance_id, self.core.service.is_idle());
+        format!("{instance_id}: idle {is_idle}, budget {}", self.budget.used())
     }
 
     pub fn run_step(&mut self, environment: &mut Environment) {

@@ -24,7 +24,7 @@ fn stream_continues_on_the_same_link_with_its_unsent_data() {
     fixture.advance_time(10);
     assert_eq!(fixture.received[&InstanceId(1)], b"abc");
     assert!(fixture.links.values().eq(&links));
-    assert!(predecessor.poll_action().is_none() && predecessor.is_flushed());
+    assert!(predecessor.poll_action().is_none() && predecessor.poll_flush());
 }
 
 #[test]
