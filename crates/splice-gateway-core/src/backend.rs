@@ -162,6 +162,7 @@ impl<L: Copy> Backend<L> {
         self.failure_count = 0;
         if self.input_report_time.is_none_or(|time| now >= time + INPUT_REPORT_INTERVAL) {
             self.report_input_time(Some(now));
+            *self.service.last_holder_answer.lock() = Some(now);
             self.flush_traffic();
         }
         let ((switch_time, freeze), holder) =

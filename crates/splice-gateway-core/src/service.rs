@@ -36,6 +36,8 @@ pub struct Service {
     balancer: Balancer,
     /// About when the holder last sent anything, unless its link has failed since.
     pub(crate) last_holder_input: Mutex<Option<Instant>>,
+    /// The same, whatever has become of the link.
+    pub(crate) last_holder_answer: Mutex<Option<Instant>>,
     /// Control asks whether the holder answers, so it needs a link even without clients.
     is_holder_suspected: AtomicBool,
     pub(crate) refusals: Mutex<Option<Box<Refusals>>>,
@@ -67,6 +69,7 @@ impl Service {
             traffic: SharedTraffic::default(),
             balancer,
             last_holder_input: Mutex::default(),
+            last_holder_answer: Mutex::default(),
             is_holder_suspected: AtomicBool::new(false),
             refusals: Mutex::default(),
             http_bytes: Pool::new(usize::MAX),

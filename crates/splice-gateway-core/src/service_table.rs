@@ -40,6 +40,8 @@ pub struct ServiceTable {
     witness_ids: Vec<ServiceId>,
     url_changes: Vec<UrlChange>,
     silence_timers: Mutex<SilenceTimers>,
+    /// When the latest heartbeat that control has accepted was built.
+    report_time: Option<Instant>,
     pub fences: Fences,
 }
 
@@ -77,6 +79,7 @@ impl ServiceTable {
             witness_ids,
             url_changes,
             silence_timers: Mutex::default(),
+            report_time: None,
             fences,
         }
     }
@@ -191,10 +194,21 @@ impl ServiceTable {
         self.services.len()
     }
 
-    /// Returns the services whose holder control suspects, although it answers on a link.
+    /// Returns the services whose holder control suspects, although it answers on a link, or has
+    /// answered since control's last report. Otherwise a lost heartbeat or link would hide an answer.
     pub fn list_reachable_suspects(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
-        let is_reachable = |id: &ServiceId| is_answering(&self.services[id].0, ping_interval, now);
+        let is_unreported = |time: Instant| Some(time + ANSWER_ALLOWANCE) > self.report_time;
+        let is_reachable = |id: &ServiceId| {
+            let service = &self.services[id].0;
+            is_answering(service, ping_interval, now)
+                || service.last_holder_answer.lock().is_some_and(is_unreported)
+        };
         self.suspects.iter().copied().filter(is_reachable).collect()
+    }
+
+    /// Records that the heartbeat that was built at `build_time` has been accepted.
+    pub fn confirm_heartbeat(&mut self, build_time: Instant) {
+        self.report_time = self.report_time.max(Some(build_time));
     }
 
     /// Returns the services that the gateway dials, and whose holder does not answer.
@@ -294,4 +308,33 @@ fn is_answering(service: &Service, ping_interval: Duration, now: Instant) -> boo
         .last_holder_input
         .lock()
         .is_some_and(|time| now < time + ping_interval + ANSWER_ALLOWANCE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::test_support::{create_route, get_start_time};
+
+    #[test]
+    fn answer_of_a_suspect_is_reported_until_control_accepts_a_heartbeat() {
+        let mut table = ServiceTable::new(Arc::new(Directory::new(Vec::new())), Balancer::new(1));
+        let entry = GatewayService {
+            name: String::new(),
+            listen: Vec::new(),
+            route: create_route(1, 1, 1),
+            refusals: None,
+            pending_listen: Vec::new(),
+            preferred_gateways: Vec::new(),
+            is_holder_suspected: true,
+        };
+        let delta = GatewayView { services: vec![entry], ..GatewayView::default() };
+        table.apply_delta(delta, MapVersion(1), Incarnation(1));
+        let (start_time, second) = (get_start_time(), Duration::from_secs(1));
+        table.confirm_heartbeat(start_time);
+        *table.services[&ServiceId(1)].0.last_holder_answer.lock() = Some(start_time + second);
+        let now = start_time + 5 * second;
+        assert_eq!(table.list_reachable_suspects(second, now), [ServiceId(1)]);
+        table.confirm_heartbeat(now);
+        assert_eq!(table.list_reachable_suspects(second, now), []);
+    }
 }

@@ -206,7 +206,7 @@ impl Session {
             }
         };
         let client = self.client.with_timeout(HEARTBEAT_TIMEOUT);
-        let is_accepted = post_heartbeat(&client, &heartbeat).await;
+        let is_accepted = self.post_heartbeat(&client, &heartbeat).await;
         sleep(MIN_HEARTBEAT_INTERVAL).await;
         let wait_for_change = async {
             while self.get_applied_version() == heartbeat.applied_version {
@@ -217,10 +217,21 @@ impl Session {
         is_accepted
     }
 
+    /// Returns whether control accepted `heartbeat`, which has just been built.
+    async fn post_heartbeat(&self, client: &ControlClient, heartbeat: &GatewayHeartbeat) -> bool {
+        let build_time = Instant::now();
+        let result = client.post(path::GATEWAY_HEARTBEAT).json(heartbeat).send::<()>().await;
+        match &result {
+            Ok(()) => self.services.borrow_mut().confirm_heartbeat(build_time),
+            Err(error) => tracing::debug!(%error, "cannot send a heartbeat"),
+        }
+        result.is_ok()
+    }
+
     async fn send_delayed_heartbeats(&self) {
         let client = self.client.with_long_timeouts();
         while let Some(heartbeat) = self.build_heartbeat() {
-            post_heartbeat(&client, &GatewayHeartbeat { is_delayed: true, ..heartbeat }).await;
+            self.post_heartbeat(&client, &GatewayHeartbeat { is_delayed: true, ..heartbeat }).await;
             sleep(HEARTBEAT_INTERVAL).await;
         }
     }
@@ -375,12 +386,6 @@ impl Session {
             self.services.borrow().iter_services().filter_map(Service::take_traffic).collect();
         self.predecessors.table.borrow_mut().merge_traffic(traffic)
     }
-}
-
-/// Returns whether control accepted `heartbeat`.
-async fn post_heartbeat(client: &ControlClient, heartbeat: &GatewayHeartbeat) -> bool {
-    let result = client.post(path::GATEWAY_HEARTBEAT).json(heartbeat).send::<()>().await;
-    result.inspect_err(|error| tracing::debug!(%error, "cannot send a heartbeat")).is_ok()
 }
 
 /// Ignores the extra windows and the driver's pool: healthy bulk transfers fill those.

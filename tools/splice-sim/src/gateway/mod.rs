@@ -137,7 +137,7 @@ impl Gateway {
         {
             return self.register_process(environment);
         }
-        let mut heartbeat = newest.build_heartbeat(self.incarnation, environment);
+        let mut heartbeat = newest.take_heartbeat(self.incarnation, environment);
         self.predecessors.merge_heartbeat(&mut heartbeat, environment.now());
         let mut workers = self.processes.iter().flat_map(|process| &process.workers);
         let is_applied = workers.all(|worker| worker.applied_version >= heartbeat.applied_version);
@@ -174,7 +174,7 @@ impl Gateway {
                 return true;
             }
             self.predecessors.record_status(process.index, process.get_status());
-            let heartbeat = process.build_heartbeat(self.incarnation, environment);
+            let heartbeat = process.take_heartbeat(self.incarnation, environment);
             let summary = ProcessSummary { heartbeat, ..ProcessSummary::default() };
             self.predecessors.record_summary(process.index, summary, environment.now());
             let should_exit = process.poll_exit(environment);

@@ -122,12 +122,13 @@ impl Process {
         }
     }
 
-    pub fn build_heartbeat(
-        &self,
+    /// Returns a heartbeat that the caller delivers.
+    pub fn take_heartbeat(
+        &mut self,
         incarnation: Incarnation,
         environment: &Environment,
     ) -> GatewayHeartbeat {
-        GatewayHeartbeat {
+        let heartbeat = GatewayHeartbeat {
             incarnation,
             applied_version: self.get_status().applied_version,
             holder_silences_ms: self
@@ -141,6 +142,8 @@ impl Process {
             relayed_refusals: self.services.fences.list_acknowledged_versions(),
             budget_limit_bytes: self.settings.budget.limit() as u64,
             ..GatewayHeartbeat::default()
-        }
+        };
+        self.services.confirm_heartbeat(environment.now());
+        heartbeat
     }
 }

@@ -62,6 +62,7 @@ impl Session {
     /// Returns what this replaced process would tell control.
     pub(in crate::control) fn take_summary(&self) -> ProcessSummary {
         let heartbeat = self.build_heartbeat().unwrap_or_default();
+        self.services.borrow_mut().confirm_heartbeat(Instant::now());
         let events = self.data_path.recorder.events.take_events().collect();
         ProcessSummary { heartbeat, traffic: self.take_traffic(), events }
     }
