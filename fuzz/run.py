@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Builds the fuzz targets and runs each on one core. Needs `cargo install cargo-fuzz`.
+"""Builds the fuzz targets and runs each on one core. Needs `cargo install --locked cargo-fuzz`.
 
 Corpora, logs and failing inputs are kept under fuzz/target/runs.
 """
@@ -103,6 +103,7 @@ def list_seeds() -> dict[str, list[bytes]]:
             struct.pack("<IBQI", len(RESPONSE_HEAD) + 4, 83, 4, len(RESPONSE_HEAD)) + RESPONSE_HEAD,
             *read_hexadecimal_column(ROOT / "sdk/conformance/golden/version-1.txt", "service", 2),
         ],
+        "signed_token": [bytes(8), bytes(9)],
         "text": [
             b"wss://[::1]:443/a/../%2f?server_name=*.a.test&alpn=http/1.1",
             b"192.0.2.1-192.0.2.9:1000-2000",
@@ -117,7 +118,16 @@ def list_seeds() -> dict[str, list[bytes]]:
             tunnel + responses[0]
             for tunnel in read_hexadecimal_column(UPGRADE_SAMPLES, "upgrade_tunnel", 1)
         ],
+        "upgrade_socket": [
+            # The type's index, the last packet's header and the format version.
+            chunk_len + bytes([index, 1, 1]) + message
+            for index, name in enumerate(["offer", "reply", "transfer", "report", "directive"])
+            for message in read_hexadecimal_column(UPGRADE_SAMPLES, f"upgrade_{name}", 1)
+        ],
         "webtransport": [chunk_len + QPACK_REQUEST, chunk_len + session],
+        "webtransport_session": [
+            bytes.fromhex("0c04 4054 00 61") + bytes([0, len(session)]) + session + b"\1\2\0a"
+        ],
     }
 
 

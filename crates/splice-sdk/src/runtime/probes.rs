@@ -117,7 +117,7 @@ fn encode_datagram(key: &hmac::Key, kind: u8, sequence: u64) -> [u8; DATAGRAM_BY
     datagram
 }
 
-fn decode_datagram(key: &hmac::Key, datagram: &[u8]) -> Option<(u8, u64)> {
+pub(super) fn decode_datagram(key: &hmac::Key, datagram: &[u8]) -> Option<(u8, u64)> {
     let (body, tag) = datagram.split_first_chunk::<BODY_BYTES>()?;
     hmac::verify(key, body, tag).ok()?;
     let [kind, sequence @ ..] = *body;

@@ -1,6 +1,7 @@
 //! The read-only dashboard. It needs an operator's or viewer's certificate, or a session of one.
 
 mod overview;
+mod token;
 
 use std::{sync::Arc, time::Duration};
 
@@ -35,7 +36,7 @@ const SECURITY_POLICY: &str =
 
 pub(super) async fn create_session(call: Call, _: NoBody) -> JsonResult<DashboardSession> {
     let expires_at_ms = get_unix_time_ms() + SESSION_LIFETIME.as_millis() as u64;
-    let token = sign_token(&derive_session_key(&call.node)?, expires_at_ms);
+    let token = token::sign_token(&derive_session_key(&call.node)?, expires_at_ms);
     let url =
         format!("https://{}{PAGE_PATH}?token={token}", call.node.config.get_advertised_address());
     Ok(Json::new(&DashboardSession { url, expires_at_ms }))
@@ -64,8 +65,9 @@ async fn authenticate_request(
     request: Request,
     next: Next,
 ) -> Response {
-    let key = derive_session_key(&node);
-    let is_valid = |token: &str| key.as_ref().is_ok_and(|key| is_token_valid(key, token));
+    let (key, now_ms) = (derive_session_key(&node), get_unix_time_ms());
+    let is_valid =
+        |token: &str| key.as_ref().is_ok_and(|key| token::is_token_valid(key, token, now_ms));
     if let Some(token) = request.uri().query().and_then(|query| query.strip_prefix("token="))
         && is_valid(token)
     {
@@ -109,39 +111,4 @@ fn derive_session_key(node: &Node) -> Result<hmac::Key, ApiError> {
     let count = keys.filter(|key| key.is_revoked && is_user(&key.subject)).count();
     let secret = hmac::sign(&node.certificates.get_session_key(), &count.to_le_bytes());
     Ok(hmac::Key::new(hmac::HMAC_SHA256, secret.as_ref()))
-}
-
-fn sign_token(key: &hmac::Key, expires_at_ms: u64) -> String {
-    let expiry = expires_at_ms.to_be_bytes();
-    hex::encode([&expiry, hmac::sign(key, &expiry).as_ref()].concat())
-}
-
-fn is_token_valid(key: &hmac::Key, token: &str) -> bool {
-    hex::decode(token).unwrap_or_default().split_first_chunk().is_some_and(|(expiry, tag)| {
-        hmac::verify(key, expiry, tag).is_ok() && u64::from_be_bytes(*expiry) > get_unix_time_ms()
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    fn create_key(secret: &str) -> hmac::Key {
-        hmac::Key::new(hmac::HMAC_SHA256, secret.as_bytes())
-    }
-
-    #[test]
-    fn token_needs_the_right_key_and_a_future_expiry() {
-        let key = create_key("own");
-        assert!(is_token_valid(&key, &sign_token(&key, u64::MAX)));
-        assert!(!is_token_valid(&key, &sign_token(&key, get_unix_time_ms() - 1)));
-        assert!(!is_token_valid(&key, &sign_token(&create_key("other"), u64::MAX)));
-    }
-
-    proptest::proptest! {
-        #[test]
-        fn arbitrary_token_is_refused(token in "[0-9a-f]{0,90}|.*") {
-            assert!(!is_token_valid(&create_key("own"), &token));
-        }
-    }
 }
