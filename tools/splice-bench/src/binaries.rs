@@ -40,24 +40,22 @@ impl Binaries {
             let status = command.status().with_context(|| format!("cannot start {command:?}"))?;
             ensure!(status.success(), "{command:?} failed ({status})");
         }
-        splice_init::initialize_cluster(directory, topology, Purpose::Test)?;
-        // Release 0.1.0 refuses this key. A later one confines its instances without it.
-        for agent in topology.list_nodes(Role::Agent).filter(|_| self.node_binary.is_some()) {
-            let config_file = splice_init::layout::get_config_file(directory, agent);
-            let mut config: toml::Table = toml::from_str(&fs::read_to_string(&config_file)?)?;
-            config.remove("isolate_instances");
-            fs::write(config_file, config.to_string())?;
-        }
-        Ok(())
+        splice_init::initialize_cluster(directory, topology, Purpose::Test).map(drop)
     }
 
     pub fn get_node_binary(&self) -> Result<String> {
         select_binary(self.node_binary.as_deref())
     }
 
-    pub fn get_service_binary(&self) -> Result<String> {
-        select_binary(self.service_binary.as_deref())
+    /// Returns the command `splice bench ARGUMENTS` of a service.
+    pub fn build_service_command(&self, arguments: &[&str]) -> Result<Vec<String>> {
+        build_command(self.service_binary.as_deref(), arguments)
     }
+}
+
+/// Returns the command `splice bench ARGUMENTS`, by default of this binary.
+pub fn build_command(binary: Option<&Path>, arguments: &[&str]) -> Result<Vec<String>> {
+    Ok([&select_binary(binary)?, "bench"].iter().chain(arguments).map(|&it| it.into()).collect())
 }
 
 fn select_binary(path: Option<&Path>) -> Result<String> {

@@ -8,14 +8,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use splice_init::setting::SettingArguments;
 use splice_lab::files;
 use splice_node::ShutdownSignal;
 
 use crate::{
     baseline::{BaselineArguments, run_baselines},
-    binaries::Binaries,
     capacity::{CapacityArguments, run_capacity},
+    cluster::ClusterArguments,
     demo,
     driver::{RunKind, Steering},
     fleet::{
@@ -92,9 +91,7 @@ pub struct RunArguments {
     #[arg(long, value_name = "SECONDS")]
     timeout: Option<u64>,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
     #[command(flatten)]
     work: WorkDirectory,
     #[command(flatten)]
@@ -165,11 +162,11 @@ fn run_workload(arguments: &RunArguments) -> Result<()> {
     let benchmark = LocalBenchmark {
         workload: Workload::load(&arguments.file)?,
         size_name: arguments.size,
-        settings: arguments.overrides.settings.clone(),
+        settings: arguments.cluster.overrides.settings.clone(),
         client_process_count: arguments.client_processes.map(usize::from),
         steering: arguments.steering,
         uses_lab: arguments.lab,
-        binaries: arguments.binaries.clone(),
+        binaries: arguments.cluster.binaries.clone(),
         gateway_cores: Vec::new(),
     };
     benchmark.workload.get_size(arguments.size)?;

@@ -17,14 +17,12 @@ use splice_lab::{
     cleanup::ClusterGuard,
     local_cluster::LocalCluster,
     namespace::wrap_command,
-    process::{
-        Signal, get_binary_path, is_member, raise_priority, read_log_tail, send_signal,
-        spawn_member,
-    },
+    process::{Signal, is_member, raise_priority, read_log_tail, send_signal, spawn_member},
 };
 use tokio::task::JoinHandle;
 
 use crate::{
+    binaries::build_command,
     driver::RESULT_FORMAT_VERSION,
     fault::GatewayNetwork,
     resources::{Cost, NodeUsage, ResourceMonitor, list_children},
@@ -100,15 +98,10 @@ impl Machine {
     /// Starts one client process.
     pub fn start_client(&mut self, coordinator: SocketAddr, namespace: Option<&str>) -> Result<()> {
         let (directory, clients) = (self.cluster.get_mut().directory(), self.clients.get_mut());
-        let command = vec![
-            "env".to_owned(),
-            HUGE_PAGE_HEAP.to_owned(),
-            get_binary_path()?,
-            "bench".to_owned(),
-            "client".to_owned(),
-            format!("--coordinator={coordinator}"),
-            format!("--min-turn-us={}", self.client_turn_us),
-        ];
+        let coordinator = format!("--coordinator={coordinator}");
+        let turn = format!("--min-turn-us={}", self.client_turn_us);
+        let mut command = vec!["env".to_owned(), HUGE_PAGE_HEAP.to_owned()];
+        command.extend(build_command(None, &["client", &coordinator, &turn])?);
         let log_file = directory.join(format!("client-{}.log", clients.len() + 1));
         let child = spawn_member(directory, &wrap_command(namespace, command), &log_file)?;
         // The generator keeps its schedule, and a CPU shortage shows as the cluster's lateness.

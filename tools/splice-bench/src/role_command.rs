@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Context, Result};
 
-use crate::baseline;
+use crate::{baseline, echo_service::EchoService};
 
 /// The roles that generate and answer a benchmark's traffic.
 #[derive(Debug, clap::Subcommand)]
@@ -69,8 +69,8 @@ pub fn run_role(command: RoleCommand) -> Result<()> {
         RoleCommand::BaselineBackend { directory, coordinator, index, has_preamble } => {
             baseline::backend::run_backend(&directory, coordinator, index, has_preamble)
         }
-        RoleCommand::MatchService => crate::matches::service::run_match_service(),
-        RoleCommand::WaveService => crate::wave::run_echo_service(),
+        RoleCommand::MatchService => Ok(splice_sdk::run(EchoService { is_match: true })?),
+        RoleCommand::WaveService => Ok(splice_sdk::run(EchoService { is_match: false })?),
         RoleCommand::WaveClients { load } => crate::wave::run_clients(&load),
         RoleCommand::Client { coordinator, min_turn_us } => {
             crate::client::run_client(coordinator, std::time::Duration::from_micros(min_turn_us))

@@ -19,6 +19,11 @@ const CLOSE_ALLOWANCE: Micros = 5 * SECOND;
 /// The most by which the delays and losses of a modelled path extend the drain of its session.
 const DRAIN_EXTENSION: Micros = 30 * SECOND;
 
+/// Returns the time of this machine, for a benchmark that has no coordinator.
+pub fn read_clock() -> Micros {
+    crate::telemetry::read_monotonic_clock() as Micros
+}
+
 pub fn from_seconds(seconds: f64) -> Micros {
     ((seconds * 1e6) as Micros).min(NEVER)
 }

@@ -9,14 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splice_lab::{
-    cleanup::ClusterGuard,
-    loopback::LoopbackBlock,
-    process::{get_binary_path, raise_priority},
-};
+use splice_lab::{cleanup::ClusterGuard, loopback::LoopbackBlock, process::raise_priority};
 use tempfile::TempDir;
 
 use crate::{
+    binaries::build_command,
     coordinator::{Coordinator, TrafficReport},
     plan::{Plan, RunSpec},
     proxy::{Certificates, Peer, TestbedProcess, haproxy},
@@ -153,9 +150,10 @@ impl Testbed {
         let mut address_lists = Vec::new();
         for (index, &ip) in layout.spec.gateway_ips.iter().enumerate() {
             processes.push(spawn_process(match baseline {
-                Baseline::Redial => {
-                    build_command(&["baseline-relay", &directory, &format!("--index={index}")])?
-                }
+                Baseline::Redial => build_command(
+                    None,
+                    &["baseline-relay", &directory, &format!("--index={index}")],
+                )?,
                 Baseline::Reconnect => layout.prepare_haproxy(index)?,
             })?);
             address_lists.push(layout.list_public_addresses(ip));
@@ -164,11 +162,11 @@ impl Testbed {
         for service in 0..layout.plan.services.len() {
             let index = format!("--index={service}");
             let arguments = ["baseline-backend", &directory, &coordinator, &preamble, &index];
-            processes.push(spawn_process(build_command(&arguments)?)?);
+            processes.push(spawn_process(build_command(None, &arguments)?)?);
             address_lists.push(vec![layout.get_backend_address(service)]);
         }
         for _ in 0..layout.spec.client_process_count {
-            processes.push(spawn_process(build_command(&["client", &coordinator])?)?);
+            processes.push(spawn_process(build_command(None, &["client", &coordinator])?)?);
         }
         // Proxies and clients get the priority that `bench run` gives gateways and clients.
         let (proxies, others) = processes.split_at(layout.spec.gateway_ips.len());
@@ -225,8 +223,4 @@ impl Testbed {
         }
         Ok(())
     }
-}
-
-fn build_command(arguments: &[&str]) -> Result<Vec<String>> {
-    Ok([&get_binary_path()?, "bench"].iter().chain(arguments).map(|&it| it.to_owned()).collect())
 }

@@ -15,10 +15,9 @@ use std::{
 use anyhow::{Result, ensure};
 use report::{CapacityReport, Limit, Step};
 use search::Search;
-use splice_init::setting::SettingArguments;
 
 use crate::{
-    binaries::Binaries,
+    cluster::ClusterArguments,
     command::{WorkDirectory, run_until_interrupted},
     driver::{RunKind, Steering},
     local_run::LocalBenchmark,
@@ -62,9 +61,7 @@ pub struct CapacityArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
     #[command(flatten)]
     work: WorkDirectory,
 }
@@ -112,11 +109,11 @@ async fn run_search(
         let benchmark = LocalBenchmark {
             workload: Workload { small: Some(size.clone()), ..workload.clone() },
             size_name: SizeName::Small,
-            settings: arguments.overrides.settings.clone(),
+            settings: arguments.cluster.overrides.settings.clone(),
             client_process_count: None,
             steering: arguments.steering,
             uses_lab: false,
-            binaries: arguments.binaries.clone(),
+            binaries: arguments.cluster.binaries.clone(),
             gateway_cores: gateway_cores.clone(),
         };
         let run_directory = directory.join(format!("run-{}", steps.len() + 1));

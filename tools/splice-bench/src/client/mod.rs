@@ -14,7 +14,7 @@ pub use quic_config::build_transport_config;
 use splice_io::Pacer;
 
 use crate::{
-    generator::{Connection, Generator, Traffic},
+    generator::{Connection, Generator, Traffic, run_traffic},
     plan::QUIC_ALPN,
     random::{Domain, Random},
     session::{Environment, Script},
@@ -48,22 +48,20 @@ pub fn run_client(coordinator: SocketAddr, min_turn_interval: Duration) -> Resul
     let server_ip = link.spec.gateway_ips[0];
     let network =
         Network::new(&link.spec.ca_pem, server_ip, Some(QUIC_ALPN), build_transport_config)?;
-    let (mut generator, mut traffic) =
-        (Generator::new(network, []), WorkloadTraffic::new(&link, &scripts));
-    generator.connections.reserve(traffic.population.get_slot_count() * 5 / 4);
+    let mut traffic = WorkloadTraffic::new(&link, &scripts, network);
+    traffic.generator.connections.reserve(traffic.population.get_slot_count() * 5 / 4);
     let mut pacer = Pacer::new(MAX_BATCHING_DELAY);
     pacer.request_interval(min_turn_interval);
-    generator.run_traffic(&mut traffic, Some(pacer))?;
+    run_traffic(&mut traffic, Some(pacer))?;
     link.send_message(&PeerMessage::MeasuredMessageCount(traffic.measured_message_count))?;
     let mut recorder = std::mem::take(&mut traffic.environment.recorder);
-    drop((generator, traffic));
+    drop(traffic);
     link.close(&mut recorder)
 }
 
-type WorkloadGenerator<'a> = Generator<Client<'a>>;
-
 struct WorkloadTraffic<'a> {
     link: &'a CoordinatorLink,
+    generator: Generator<Client<'a>>,
     phases: Phases,
     environment: Environment,
     population: Population<'a>,
@@ -77,38 +75,43 @@ struct WorkloadTraffic<'a> {
 impl<'a> Traffic for WorkloadTraffic<'a> {
     type Client = Client<'a>;
 
+    fn get_generator(&mut self) -> &mut Generator<Client<'a>> {
+        &mut self.generator
+    }
+
     fn read_clock(&self) -> Micros {
         self.link.get_time()
     }
 
-    fn start_turn(&mut self, generator: &mut WorkloadGenerator<'a>) -> Result<Option<Micros>> {
+    fn start_turn(&mut self) -> Result<Option<Micros>> {
         let now = self.update_time();
         for _ in 0..BATCH_LEN / 8 {
             let Some(dial) = self.population.pop_dial(now) else { break };
-            self.open_connection(dial, generator);
+            self.open_connection(dial);
         }
         self.silent_sockets.pop_front_if(|(deadline, _)| *deadline <= now);
-        self.fail_overdue_sessions(generator);
-        self.exchange_telemetry(generator)?;
+        self.fail_overdue_sessions();
+        self.exchange_telemetry()?;
         let deadline = match now {
             // The run time is 0 until the run starts.
             0 => MILLISECOND,
             _ => self.population.get_deadline().min(now + MAX_POLL_TIMEOUT),
         };
-        let is_finished = now >= self.phases.drain_start && generator.connections.is_empty();
+        let is_finished = now >= self.phases.drain_start && self.generator.connections.is_empty();
         Ok((!is_finished).then_some(deadline))
     }
 
-    fn advance_client(&mut self, key: usize, generator: &mut WorkloadGenerator<'a>) -> Result<()> {
-        self.advance_connection(key, generator);
+    fn advance_client(&mut self, key: usize) -> Result<()> {
+        self.advance_connection(key);
         Ok(())
     }
 }
 
 impl<'a> WorkloadTraffic<'a> {
-    fn new(link: &'a CoordinatorLink, scripts: &'a [Script]) -> Self {
+    fn new(link: &'a CoordinatorLink, scripts: &'a [Script], network: Network) -> Self {
         Self {
             link,
+            generator: Generator::new(network, []),
             phases: Phases::new(&link.spec.size),
             environment: Environment::default(),
             population: Population::new(&link.spec, &link.plan, scripts, link.process_index),
@@ -119,14 +122,14 @@ impl<'a> WorkloadTraffic<'a> {
     }
 
     /// Resets the sessions that outlast the drain. The time that their own path cost is deducted.
-    fn fail_overdue_sessions(&mut self, generator: &mut WorkloadGenerator) {
+    fn fail_overdue_sessions(&mut self) {
         let now = self.environment.now;
         if now < self.phases.drain_end {
             return;
         }
         let Phases { drain_end, .. } = self.phases;
         let latest_end = self.phases.get_extended_drain_end();
-        let overdue_keys: Vec<_> = (generator.connections.iter_mut())
+        let overdue_keys: Vec<_> = (self.generator.connections.iter_mut())
             .filter_map(|(key, connection)| {
                 let close_delay = connection.transport.as_mut()?.get_mut().get_close_delay(now);
                 (now >= latest_end.min(drain_end + close_delay)).then_some(key)
@@ -135,7 +138,7 @@ impl<'a> WorkloadTraffic<'a> {
         for key in overdue_keys {
             let cause =
                 ResetCause::Failure("the session did not finish within the drain".to_owned());
-            self.close_connection(key, Closure::Reset(cause), generator);
+            self.close_connection(key, Closure::Reset(cause));
         }
     }
 
@@ -144,14 +147,14 @@ impl<'a> WorkloadTraffic<'a> {
         self.environment.now
     }
 
-    fn open_connection(&mut self, dial: Dial<'a>, generator: &mut WorkloadGenerator<'a>) {
+    fn open_connection(&mut self, dial: Dial<'a>) {
         let (key, label, now) =
-            (generator.connections.vacant_key(), dial.client.label, self.update_time());
+            (self.generator.connections.vacant_key(), dial.client.label, self.update_time());
         let (slot, dial_due) = (dial.slot, dial.due);
-        match Client::open_connection(dial, key, &mut generator.network) {
+        match Client::open_connection(dial, key, &mut self.generator.network) {
             Ok(connection) => {
-                generator.connections.insert(connection);
-                self.advance_connection(key, generator);
+                self.generator.connections.insert(connection);
+                self.advance_connection(key);
             }
             Err(error) => {
                 let next_dial = self.population.schedule_redial(slot, label.id, now);
@@ -167,26 +170,21 @@ impl<'a> WorkloadTraffic<'a> {
         }
     }
 
-    fn advance_connection(&mut self, key: usize, generator: &mut WorkloadGenerator) {
+    fn advance_connection(&mut self, key: usize) {
         let now = self.update_time();
-        let result = generator.update_transport(key, |client, transport, network| {
+        let result = self.generator.update_transport(key, |client, transport, network| {
             client.advance(transport, &mut self.environment, network)
         });
         match result {
-            Ok(deadline) => generator.schedule_timer(key, deadline, now),
-            Err(closure) => self.close_connection(key, closure, generator),
+            Ok(deadline) => self.generator.schedule_timer(key, deadline, now),
+            Err(closure) => self.close_connection(key, closure),
         }
     }
 
-    fn close_connection(
-        &mut self,
-        key: usize,
-        closure: Closure,
-        generator: &mut WorkloadGenerator,
-    ) {
+    fn close_connection(&mut self, key: usize, closure: Closure) {
         let now = self.environment.now;
-        let silent_socket = generator.close_transport(key, &closure);
-        let client = generator.remove_client(key);
+        let silent_socket = self.generator.close_transport(key, &closure);
+        let client = self.generator.remove_client(key);
         if matches!(closure, Closure::Reset(_) | Closure::Violation(_)) {
             self.population.schedule_redial(client.slot, client.get_label().id, now);
         }
@@ -195,7 +193,7 @@ impl<'a> WorkloadTraffic<'a> {
         self.silent_sockets.extend(silent_socket.map(|socket| (now + silence, socket)));
     }
 
-    fn exchange_telemetry(&mut self, generator: &mut WorkloadGenerator) -> Result<()> {
+    fn exchange_telemetry(&mut self) -> Result<()> {
         let Environment { now, recorder, .. } = &mut self.environment;
         let measured_interval = self.phases.ramp_end..self.phases.drain_start;
         let was_measured = measured_interval.contains(&self.last_submission);
@@ -211,7 +209,7 @@ impl<'a> WorkloadTraffic<'a> {
         }
         while let Some(directive) = self.link.poll_directive()? {
             match directive {
-                Directive::Fault(fault) => self.handle_fault(&fault, generator),
+                Directive::Fault(fault) => self.handle_fault(&fault),
                 Directive::Endpoints { service, gateways } => {
                     self.population.set_endpoints(service, gateways)
                 }
@@ -221,21 +219,21 @@ impl<'a> WorkloadTraffic<'a> {
         Ok(())
     }
 
-    fn handle_fault(&mut self, fault: &FaultRecord, generator: &mut WorkloadGenerator) {
+    fn handle_fault(&mut self, fault: &FaultRecord) {
         match fault.scope.kind {
             FaultKind::GatewayCrash | FaultKind::GatewayPause => {
                 self.population.handle_outage(fault)
             }
             FaultKind::Rebind if fault.interval.end == NEVER => {
                 let mut keys = Vec::new();
-                for (key, Connection { client, .. }) in &mut generator.connections {
+                for (key, Connection { client, .. }) in &mut self.generator.connections {
                     let labels = [client.get_label().id, fault.id as u64];
                     let mut random = Random::new(self.link.spec.seed, Domain::Client, &labels);
                     if random.draw_bool(fault.scope.share) && client.request_rebind() {
                         keys.push(key);
                     }
                 }
-                keys.into_iter().for_each(|key| generator.schedule_timer(key, 0, 0));
+                keys.into_iter().for_each(|key| self.generator.schedule_timer(key, 0, 0));
             }
             _ => {}
         }

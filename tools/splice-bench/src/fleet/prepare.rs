@@ -11,14 +11,13 @@ use std::{
 use anyhow::{Result, ensure};
 use splice_init::{
     layout,
-    setting::SettingArguments,
     topology::{DEFAULT_CONTROL_PORT, NodeSpec, Role, Topology, create_port_pool},
 };
 use splice_lab::files;
 
 use super::{FLEET_PLAN_FILE, FLEET_PLAN_FORMAT_VERSION, FleetPlan};
 use crate::{
-    binaries::Binaries,
+    cluster::ClusterArguments,
     driver::Steering,
     fault::draw_gateways,
     scenario::{Scenario, configure_nodes, get_address_count},
@@ -69,9 +68,7 @@ pub struct PrepareArguments {
     #[arg(long, value_enum, default_value_t)]
     steering: Steering,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
 }
 
 /// At least one IP, without duplicates, in ascending order.
@@ -85,8 +82,8 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
     let workload = Workload::load(&arguments.file)?;
     let size = workload.get_size(arguments.size)?;
     let mut topology = assign_nodes(arguments, size)?;
-    configure_nodes(&mut topology, size, &arguments.overrides.settings)?;
-    arguments.binaries.initialize_cluster(directory, &topology)?;
+    configure_nodes(&mut topology, size, &arguments.cluster.overrides.settings)?;
+    arguments.cluster.binaries.initialize_cluster(directory, &topology)?;
 
     let scenario = Scenario::new(&workload, arguments.size, workload.seed, &topology, directory)?;
     let process_count =
@@ -97,7 +94,7 @@ pub fn prepare_directory(arguments: &PrepareArguments) -> Result<()> {
         size_name: arguments.size,
         topology,
         driver_ip: arguments.driver,
-        binaries: arguments.binaries.clone(),
+        binaries: arguments.cluster.binaries.clone(),
         steering: arguments.steering,
         client_process_ips: arguments
             .clients

@@ -14,7 +14,7 @@ use timers::{ConnectionTimers, Deadlines};
 
 use crate::{
     random::Random,
-    time::Micros,
+    time::{Micros, read_clock},
     transport::{AnyTransport, BATCH_LEN, Closure, ConnectOptions, Network, Transport},
 };
 
@@ -23,16 +23,40 @@ pub trait Traffic {
     /// The state of one client.
     type Client;
 
-    fn read_clock(&self) -> Micros;
+    fn get_generator(&mut self) -> &mut Generator<Self::Client>;
+
+    fn read_clock(&self) -> Micros {
+        read_clock()
+    }
 
     /// Does the due work that no connection's input or timer causes. Returns the latest time of
     /// the next call, or `None` to end the run.
-    fn start_turn(&mut self, generator: &mut Generator<Self::Client>) -> Result<Option<Micros>>;
+    fn start_turn(&mut self) -> Result<Option<Micros>>;
 
     /// Handles input for the connection `key`, or its timer, which may expire early. It must
     /// schedule the timer again or remove the connection.
-    fn advance_client(&mut self, key: usize, generator: &mut Generator<Self::Client>)
-    -> Result<()>;
+    fn advance_client(&mut self, key: usize) -> Result<()>;
+}
+
+/// Runs `traffic` to its end. With a `pacer`, turns with little work are spaced.
+pub fn run_traffic(traffic: &mut impl Traffic, mut pacer: Option<Pacer>) -> Result<()> {
+    let (mut turn_start, mut event_count, mut now) = (Instant::now(), 0, 0);
+    while let Some(deadline) = traffic.start_turn()? {
+        let Generator { network, timers, .. } = traffic.get_generator();
+        let deadline = deadline.min(timers.get_next_deadline());
+        if let Some(pacer) = &mut pacer {
+            pacer.record_turn(turn_start, event_count);
+            if event_count < BATCH_LEN && !network.has_queued_packets() && deadline > now {
+                pacer.wait_for_next_turn(turn_start);
+            }
+        }
+        let timeout = Duration::from_micros(deadline.saturating_sub(traffic.read_clock()));
+        event_count = traffic.get_generator().network.poll_events(timeout)?;
+        (turn_start, now) = (Instant::now(), traffic.read_clock());
+        handle_arrivals(traffic)?;
+        handle_timers(traffic)?;
+    }
+    Ok(())
 }
 
 /// The clients of one thread, each with the state `C`.
@@ -65,30 +89,6 @@ impl<C> Generator<C> {
         Self { network, connections: connections.enumerate().collect(), timers }
     }
 
-    /// Runs `traffic` to its end. With a `pacer`, turns with little work are spaced.
-    pub fn run_traffic(
-        &mut self,
-        traffic: &mut impl Traffic<Client = C>,
-        mut pacer: Option<Pacer>,
-    ) -> Result<()> {
-        let (mut turn_start, mut event_count, mut now) = (Instant::now(), 0, 0);
-        while let Some(deadline) = traffic.start_turn(self)? {
-            let deadline = deadline.min(self.timers.get_next_deadline());
-            if let Some(pacer) = &mut pacer {
-                pacer.record_turn(turn_start, event_count);
-                if event_count < BATCH_LEN && !self.network.has_queued_packets() && deadline > now {
-                    pacer.wait_for_next_turn(turn_start);
-                }
-            }
-            let timeout = Duration::from_micros(deadline.saturating_sub(traffic.read_clock()));
-            event_count = self.network.poll_events(timeout)?;
-            (turn_start, now) = (Instant::now(), traffic.read_clock());
-            self.handle_arrivals(traffic)?;
-            self.handle_timers(traffic)?;
-        }
-        Ok(())
-    }
-
     /// Starts connecting the client `key`. Fails only if this machine lacks a resource.
     pub fn open_transport(
         &mut self,
@@ -99,6 +99,23 @@ impl<C> Generator<C> {
         let transport = AnyTransport::connect(options, key, &mut self.network, random)?;
         self.connections[key].transport = Some(transport);
         Ok(())
+    }
+
+    /// Queues `data` on the first stream of the client `key`, and sends what it can. Returns the time at which
+    /// the transport next has work.
+    pub fn send_data(&mut self, key: usize, data: &[u8], now: Micros) -> Result<Micros, Closure> {
+        self.update_transport(key, |_, transport, network| {
+            transport.write_stream(0, data);
+            transport.transmit(network, now)
+        })
+    }
+
+    /// Ends the output of the TCP client `key`, so that its close is clean.
+    pub fn finish_output(&mut self, key: usize) -> Result<Micros, Closure> {
+        self.update_transport(key, |_, transport, network| {
+            transport.finish_stream(0);
+            transport.transmit(network, 0)
+        })
     }
 
     /// Calls `function` with the client `key` and its transport.
@@ -136,26 +153,27 @@ impl<C> Generator<C> {
     pub fn schedule_timer(&mut self, key: usize, deadline: Micros, now: Micros) {
         self.timers.schedule_timer(key, &mut self.connections[key].deadlines, deadline, now);
     }
+}
 
-    fn handle_arrivals(&mut self, traffic: &mut impl Traffic<Client = C>) -> Result<()> {
-        let mut arrivals = self.network.take_arrivals().into_iter().peekable();
-        while let Some((key, arrival)) = arrivals.next() {
-            let connection = self.connections.get_mut(key);
-            let Some(transport) = connection.and_then(|it| it.transport.as_mut()) else { continue };
-            transport.update(|transport| transport.handle_arrival(arrival, traffic.read_clock()));
-            if arrivals.peek().is_none_or(|(next_key, _)| *next_key != key) {
-                traffic.advance_client(key, self)?;
-            }
+fn handle_arrivals(traffic: &mut impl Traffic) -> Result<()> {
+    let mut arrivals = traffic.get_generator().network.take_arrivals().into_iter().peekable();
+    while let Some((key, arrival)) = arrivals.next() {
+        let (now, connection) =
+            (traffic.read_clock(), traffic.get_generator().connections.get_mut(key));
+        let Some(transport) = connection.and_then(|it| it.transport.as_mut()) else { continue };
+        transport.update(|transport| transport.handle_arrival(arrival, now));
+        if arrivals.peek().is_none_or(|(next_key, _)| *next_key != key) {
+            traffic.advance_client(key)?;
         }
-        Ok(())
     }
+    Ok(())
+}
 
-    fn handle_timers(&mut self, traffic: &mut impl Traffic<Client = C>) -> Result<()> {
-        let now = traffic.read_clock();
-        for _ in 0..BATCH_LEN {
-            let Some(key) = self.timers.find_expired(now) else { break };
-            traffic.advance_client(key, self)?;
-        }
-        Ok(())
+fn handle_timers(traffic: &mut impl Traffic) -> Result<()> {
+    let now = traffic.read_clock();
+    for _ in 0..BATCH_LEN {
+        let Some(key) = traffic.get_generator().timers.find_expired(now) else { break };
+        traffic.advance_client(key)?;
     }
+    Ok(())
 }

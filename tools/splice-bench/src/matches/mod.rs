@@ -4,34 +4,29 @@
 //! counted from its scheduled creation. Each then finishes, and must disappear from the map.
 
 mod player;
-pub mod service;
 
-use std::{net::SocketAddr, num::NonZeroU32, path::Path, sync::Arc, time::Duration};
+use std::{net::SocketAddr, num::NonZeroU32, path::Path, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use futures_util::future::try_join_all;
 use serde::Serialize;
-use splice_api::{Service, ServiceSpec, path};
+use splice_api::{Service, path};
 use splice_client::ControlClient;
-use splice_init::{
-    Purpose, create_operator_client, initialize_cluster, layout::DEVELOPMENT_CA_FILE,
-    setting::SettingArguments, topology::NodeCounts,
+use splice_init::{create_operator_client, layout::DEVELOPMENT_CA_FILE, topology::NodeCounts};
+use tokio::{
+    sync::oneshot,
+    time::{Instant, sleep, sleep_until, timeout_at},
 };
-use splice_lab::{
-    cleanup::ClusterGuard,
-    local_cluster::LocalCluster,
-    loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
-};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
-use tokio_rustls::TlsConnector;
 
-use self::player::Player;
+use self::player::{Order, Players};
 use crate::{
-    binaries::Binaries,
+    client::build_transport_config,
+    cluster::{ClusterArguments, build_spec, create_service, wait_for_start},
     command::WorkDirectory,
+    generator::{Generator, run_traffic},
     random::{Domain, Random},
     telemetry::{Histogram, Percentiles},
-    transport::tls::{SERVER_NAME, build_client_config},
+    transport::{Network, tls::SERVER_NAME},
 };
 
 const PUBLIC_PORT: u16 = 8443;
@@ -40,7 +35,7 @@ const TARGET_RATE: u32 = 200;
 const TARGET_P99_MS: f64 = 100.0;
 /// Bounds a match's start and finish together, and the removal of the last matches.
 const MATCH_TIMEOUT: Duration = Duration::from_secs(90);
-const RETRY_INTERVAL: Duration = Duration::from_millis(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Arguments of `splice bench matches`.
 #[derive(Debug, clap::Args)]
@@ -66,16 +61,15 @@ pub struct MatchesArguments {
     #[command(flatten)]
     counts: NodeCounts,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
     #[command(flatten)]
     pub(crate) work: WorkDirectory,
 }
 
 struct Matchmaker {
     client: ControlClient,
-    connector: TlsConnector,
+    orders: std::sync::mpsc::Sender<Order>,
+    waker: mio::Waker,
     gateway_addresses: Vec<SocketAddr>,
     command: Vec<String>,
 }
@@ -103,29 +97,28 @@ struct Report {
 
 /// Runs the benchmark in `directory`. Fails if a match gives a wrong byte or is not removed.
 pub async fn run_matches(arguments: &MatchesArguments, directory: &Path) -> Result<()> {
-    let (guard, block) = (ClusterGuard::acquire(directory)?, LoopbackBlock::reserve_any()?);
-    let mut topology = block.create_topology(arguments.counts, DEFAULT_POOL_SIZE)?;
-    topology.apply_settings(&arguments.overrides.settings)?;
-    initialize_cluster(directory, &topology, Purpose::Test)?;
-    let mut cluster =
-        LocalCluster::start(guard, &topology.nodes, &arguments.binaries.get_node_binary()?)?;
-    cluster.wait_until_ready().await?;
+    let (_block, cluster) =
+        arguments.cluster.start_cluster(directory, arguments.counts, &[]).await?;
+    let gateway_addresses: Vec<SocketAddr> = (cluster.list_running_nodes().iter())
+        .filter_map(|node| Some((node.public_ip?, PUBLIC_PORT).into()))
+        .collect();
+    let ip = gateway_addresses.first().context("--gateways must be at least 1")?.ip();
     let ca_pem = std::fs::read_to_string(directory.join(DEVELOPMENT_CA_FILE))?;
+    let network = Network::new(&ca_pem, ip, None, build_transport_config)?;
+    let (sender, orders) = std::sync::mpsc::channel();
     let matchmaker = Matchmaker {
         client: create_operator_client(directory)?.with_timeout(MATCH_TIMEOUT),
-        connector: Arc::new(build_client_config(&ca_pem)?).into(),
-        gateway_addresses: (cluster.list_running_nodes().iter())
-            .filter_map(|node| Some((node.public_ip?, PUBLIC_PORT).into()))
-            .collect(),
-        command: vec![
-            arguments.binaries.get_service_binary()?,
-            "bench".into(),
-            "match-service".into(),
-        ],
+        orders: sender,
+        waker: network.create_waker()?,
+        gateway_addresses,
+        command: arguments.cluster.binaries.build_service_command(&["match-service"])?,
     };
-    ensure!(!matchmaker.gateway_addresses.is_empty(), "--gateways must be at least 1");
+    let random = Random::new(arguments.seed, Domain::Client, &[]);
+    let mut players = Players { generator: Generator::new(network, []), orders, random };
+    std::thread::spawn(move || run_traffic(&mut players, None).expect("the poller works"));
     if arguments.lobby {
-        matchmaker.wait_for_start(matchmaker.create_service(LOBBY_NAME, "").await?).await?;
+        wait_for_start(&matchmaker.client, matchmaker.create_service(LOBBY_NAME, "").await?, 0)
+            .await?;
     }
     let mut random = Random::new(arguments.seed, Domain::Plan, &[]);
     let mut draw_exponential = |mean: Duration| mean.mul_f64(random.draw_standard_exponential());
@@ -152,52 +145,23 @@ impl Matchmaker {
         let name = format!("match-{index}");
         let address = self.gateway_addresses[index % self.gateway_addresses.len()];
         let steps = Box::pin(async {
-            let (player, sample) = self.start_match(&name, address, due_time).await?;
-            sleep(lifetime).await;
-            player.finish_match().await.map(|()| sample)
+            let service = self.create_service(&name, &name).await?;
+            let committed = due_time.elapsed();
+            wait_for_start(&self.client, service, 0).await?;
+            let (started, (result, receiver)) = (due_time.elapsed(), oneshot::channel());
+            let lifetime = lifetime.as_micros() as u64;
+            self.orders.send(Order { name: name.clone(), address, lifetime, result })?;
+            self.waker.wake()?;
+            let (greeted_at, refusal_count) = receiver.await??;
+            anyhow::Ok(Sample { committed, started, ready: greeted_at - due_time, refusal_count })
         });
         let result = timeout_at(due_time + lifetime + MATCH_TIMEOUT, steps).await;
         result.map_err(Into::into).flatten().with_context(|| format!("{name} failed"))
     }
 
-    async fn start_match(
-        &self,
-        name: &str,
-        address: SocketAddr,
-        due_time: Instant,
-    ) -> Result<(Player, Sample)> {
-        let service = self.create_service(name, name).await?;
-        let committed = due_time.elapsed();
-        self.wait_for_start(service).await?;
-        let (started, mut refusal_count) = (due_time.elapsed(), 0);
-        loop {
-            if let Some(player) = Player::join_match(&self.connector, address, name).await? {
-                let ready = due_time.elapsed();
-                return Ok((player, Sample { committed, started, ready, refusal_count }));
-            }
-            refusal_count += 1;
-            sleep(RETRY_INTERVAL).await;
-        }
-    }
-
     async fn create_service(&self, name: &str, url_path: &str) -> Result<Service> {
         let url = format!("wss://0.0.0.0:{PUBLIC_PORT}/{url_path}?server_name={SERVER_NAME}");
-        let spec = ServiceSpec {
-            name: name.to_owned(),
-            listen: vec![url.parse()?],
-            command: self.command.clone(),
-            ..ServiceSpec::default()
-        };
-        Ok(self.client.post(path::SERVICES).json(&spec).send().await?)
-    }
-
-    async fn wait_for_start(&self, mut service: Service) -> Result<()> {
-        while service.holder.is_none() || !service.pending_listen.is_empty() {
-            ensure!(service.failure_count == 0, "the start failed: {:?}", service.last_failure);
-            let request = self.client.get(path::fill_parameter(path::SERVICE, &service.name));
-            service = request.wait(Duration::from_secs(10)).send().await?;
-        }
-        Ok(())
+        create_service(&self.client, &build_spec(name, &[url], self.command.clone())?).await
     }
 
     async fn wait_for_removals(&self) -> Result<()> {
@@ -210,7 +174,7 @@ impl Matchmaker {
                 return Ok(());
             };
             ensure!(Instant::now() < deadline, "{name} remains, in generation {generation}");
-            sleep(RETRY_INTERVAL).await;
+            sleep(POLL_INTERVAL).await;
         }
     }
 }

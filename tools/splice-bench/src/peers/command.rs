@@ -4,7 +4,6 @@ use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ValueEnum, value_parser};
-use splice_init::setting::SettingArguments;
 use splice_lab::{cleanup::ClusterGuard, namespace::run_in_namespace};
 use tempfile::TempDir;
 
@@ -18,7 +17,7 @@ use super::{
     traffic::{Endpoint, Shards},
     usage::UsageReader,
 };
-use crate::{binaries::Binaries, proxy::run_relay, workload::Protocol};
+use crate::{cluster::ClusterArguments, proxy::run_relay, workload::Protocol};
 
 const DIRECTORY_PREFIX: &str = "splice-peers-";
 
@@ -62,9 +61,7 @@ pub struct PeersArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
     /// Run as a backend instance of Splice.
     #[arg(long, hide = true)]
     serve: bool,
@@ -183,12 +180,11 @@ struct Trial<'a> {
 impl Trial<'_> {
     /// Starts `subject` and its backends afresh, measures it, and stops them.
     fn measure_subject(&self, subject: Subject, guard: ClusterGuard) -> Result<Sample> {
-        let PeersArguments { binaries, overrides, .. } = self.arguments;
         if let Some((peer, has_backend_tls)) = subject.get_peer() {
             return self
                 .measure_proxy(&PeerProcess::start(peer, has_backend_tls, &self.testbed)?.proxy);
         }
-        let cluster = SpliceCluster::start(guard, &self.testbed, binaries, &overrides.settings)?;
+        let cluster = SpliceCluster::start(guard, &self.testbed, &self.arguments.cluster)?;
         self.measure_proxy(&cluster.proxy)
     }
 

@@ -3,7 +3,7 @@
 use anyhow::{Context, Result, ensure};
 
 use super::room_schedule::RoomSchedule;
-use crate::{random::Random, telemetry::read_monotonic_clock, time::Micros};
+use crate::{random::Random, time::Micros};
 
 const HEADER_BYTES: usize = 24;
 const MIN_BYTES: usize = HEADER_BYTES + 8;
@@ -38,7 +38,7 @@ pub struct Header {
     pub connection: u32,
     /// Counts a connection's messages in one direction, or a room's broadcasts.
     pub sequence: u32,
-    /// When the request was due, on the clock of [`read_clock`].
+    /// When the request was due, on the clock of [`crate::time::read_clock`].
     pub due: Micros,
 }
 
@@ -135,11 +135,6 @@ impl Decoder {
         self.partial.extend_from_slice(data);
         Ok(())
     }
-}
-
-/// Returns the time of this machine, on which the generator and all backends run.
-pub fn read_clock() -> Micros {
-    read_monotonic_clock() as Micros
 }
 
 /// Draws a length from 64 to 256 bytes.

@@ -5,10 +5,10 @@ use std::{collections::HashSet, net::SocketAddr};
 use anyhow::{Context, Result};
 use procfs::{CurrentSI, KernelStats, process::Process};
 
-use super::{message::read_clock, testbed::RunningProxy};
+use super::testbed::RunningProxy;
 use crate::{
     resources::{SOCKET_OVERHEAD_BYTES, SocketInspector, list_children},
-    time::{MILLISECOND, Micros},
+    time::{MILLISECOND, Micros, read_clock},
 };
 
 /// Reads the counters of one running proxy.

@@ -113,7 +113,8 @@ pub trait Input {
 }
 
 /// Why a connection closes.
-#[derive(Debug)]
+#[derive(Debug, thiserror::Error)]
+#[error("a connection closed: {self:?}")]
 pub enum Closure {
     Complete,
     Abort,

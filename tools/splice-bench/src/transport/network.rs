@@ -111,6 +111,12 @@ impl Network {
         }
     }
 
+    /// Returns a handle with which another thread ends [`Self::poll_events`].
+    pub fn create_waker(&self) -> io::Result<mio::Waker> {
+        // No connection has this key.
+        mio::Waker::new(self.poll.registry(), mio::Token(UDP_TOKEN_BASE - 1))
+    }
+
     pub fn has_queued_packets(&self) -> bool {
         !self.udp.readable_sockets.is_empty()
     }

@@ -77,7 +77,8 @@ impl TcpTransport {
         network.poll.registry().register(&mut stream, Token(key), interests)?;
         let mut unsent_output = BytesMut::new();
         let websocket = protocol.is_websocket().then(|| {
-            unsent_output.extend(websocket::encode_upgrade_request(options.server_name).bytes());
+            unsent_output
+                .extend(websocket::encode_upgrade_request(options.server_name, "").bytes());
             let mask = (random.draw_word() as u32).to_le_bytes();
             WebSocket { decoder: Decoder::default(), mask, has_close_frame: false }
         });

@@ -18,30 +18,22 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use splice_api::{Service, ServiceSpec, path};
 use splice_init::{
     create_operator_client,
     layout::DEVELOPMENT_CA_FILE,
-    setting::SettingArguments,
     topology::{NodeCounts, Role},
 };
-use splice_lab::{
-    cleanup::ClusterGuard,
-    local_cluster::LocalCluster,
-    loopback::{DEFAULT_POOL_SIZE, LoopbackBlock},
-    process::get_binary_path,
-};
-use splice_sdk::StreamId;
+use splice_lab::process::get_binary_path;
 
 use self::{
     report::{HandshakeRate, Report, Wave},
-    traffic::{Behavior, Load, Outcome, read_clock, run_load},
+    traffic::{Behavior, Load, Outcome, run_load},
 };
 use crate::{
-    binaries::Binaries,
+    cluster::{ClusterArguments, build_spec, create_service, wait_for_start},
     command::WorkDirectory,
     peers::sum_cpu_time,
-    time::{Interval, MILLISECOND, Micros, NEVER, SECOND},
+    time::{Interval, MILLISECOND, Micros, NEVER, SECOND, read_clock},
     workload::Protocol,
 };
 
@@ -86,27 +78,22 @@ pub struct WaveArguments {
     #[arg(long)]
     json: bool,
     #[command(flatten)]
-    overrides: SettingArguments,
-    #[command(flatten)]
-    binaries: Binaries,
+    cluster: ClusterArguments,
     #[command(flatten)]
     pub(crate) work: WorkDirectory,
 }
 
-struct EchoService;
-
 /// Runs the benchmark in `directory`. Fails on a wrong byte.
 pub async fn run_wave(arguments: &WaveArguments, directory: &Path) -> Result<()> {
-    let (guard, block) = (ClusterGuard::acquire(directory)?, LoopbackBlock::reserve_any()?);
     let counts = NodeCounts { gateways: 1, hosts: 1, control_nodes: 1 };
-    let mut topology = block.create_topology(counts, DEFAULT_POOL_SIZE)?;
-    topology.apply_settings(&["gateway.worker_count=1".parse()?])?;
-    topology.apply_settings(&arguments.overrides.settings)?;
-    arguments.binaries.initialize_cluster(directory, &topology)?;
-    let mut cluster =
-        LocalCluster::start(guard, &topology.nodes, &arguments.binaries.get_node_binary()?)?;
-    cluster.wait_until_ready().await?;
-    create_service(directory, arguments.binaries.get_service_binary()?).await?;
+    let (_block, cluster) = arguments
+        .cluster
+        .start_cluster(directory, counts, &["gateway.worker_count=1".parse()?])
+        .await?;
+    let urls = ["tls", "quic"].map(|scheme| format!("{scheme}://0.0.0.0:{PUBLIC_PORT}"));
+    let command = arguments.cluster.binaries.build_service_command(&["wave-service"])?;
+    let (client, spec) = (create_operator_client(directory)?, build_spec("echo", &urls, command)?);
+    wait_for_start(&client, create_service(&client, &spec).await?, 0).await?;
     let gateway = cluster.list_running_nodes().into_iter().find(|it| it.role == Role::Gateway);
     let gateway = gateway.context("the gateway exited")?;
     let load = Load {
@@ -141,28 +128,6 @@ pub fn run_clients(load: &str) -> Result<()> {
     splice_node::raise_descriptor_limit();
     let outcome = run_load(&serde_json::from_str(load)?, || false)?;
     Ok(serde_json::to_writer(std::io::stdout(), &outcome)?)
-}
-
-pub fn run_echo_service() -> Result<()> {
-    Ok(splice_sdk::run(EchoService)?)
-}
-
-async fn create_service(directory: &Path, binary: String) -> Result<()> {
-    let urls = ["tls", "quic"].map(|scheme| format!("{scheme}://0.0.0.0:{PUBLIC_PORT}").parse());
-    let spec = ServiceSpec {
-        name: "echo".into(),
-        listen: urls.into_iter().collect::<Result<_, _>>()?,
-        command: vec![binary, "bench".into(), "wave-service".into()],
-        ..ServiceSpec::default()
-    };
-    let client = create_operator_client(directory)?;
-    let mut service: Service = client.post(path::SERVICES).json(&spec).send().await?;
-    while service.holder.is_none() {
-        ensure!(service.failure_count == 0, "the start failed: {:?}", service.last_failure);
-        let request = client.get(path::fill_parameter(path::SERVICE, &spec.name));
-        service = request.wait(Duration::from_secs(1)).send().await?;
-    }
-    Ok(())
 }
 
 fn measure_rate(load: &Load, arguments: &WaveArguments, pid: u32) -> Result<HandshakeRate> {
@@ -249,18 +214,4 @@ fn run_processes(load: &Load, arguments: &WaveArguments) -> Result<Outcome> {
         total.failure_count += outcome.failure_count;
     }
     Ok(total)
-}
-
-impl splice_sdk::Service for EchoService {
-    fn handle_data(&mut self, context: &mut splice_sdk::Context, stream: StreamId, data: &[u8]) {
-        context.send(stream, data);
-    }
-
-    fn snapshot(&mut self) -> splice_sdk::Result<Vec<u8>> {
-        Ok(Vec::new())
-    }
-
-    fn restore(&mut self, _: &[u8]) -> splice_sdk::Result {
-        Ok(())
-    }
 }

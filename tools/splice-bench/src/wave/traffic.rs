@@ -1,19 +1,16 @@
 //! The traffic of clients that connect, verify an echo, and retry after a failure.
 
-use std::{
-    net::{Ipv4Addr, SocketAddr},
-    time::SystemTime,
-};
+use std::net::{Ipv4Addr, SocketAddr};
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     client::build_transport_config,
-    generator::{Connection, Generator, Traffic},
+    generator::{Connection, Generator, Traffic, run_traffic},
     random::{Domain, Random},
     telemetry::Histogram,
-    time::{Interval, MILLISECOND, Micros, NEVER},
+    time::{Interval, MILLISECOND, Micros, NEVER, read_clock},
     transport::{Closure, ConnectOptions, Input, Network, NetworkPath},
     workload::Protocol,
 };
@@ -76,14 +73,10 @@ struct Echo {
 struct WaveTraffic<'a> {
     load: &'a Load,
     should_stop: &'a dyn Fn() -> bool,
+    generator: Generator<Client>,
     random: Random,
     remaining_count: usize,
     outcome: Outcome,
-}
-
-/// Returns the Unix time, which the generator processes share.
-pub fn read_clock() -> Micros {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as Micros
 }
 
 /// Runs `load` until its clients have left, its window has ended or `should_stop` returns true.
@@ -108,91 +101,84 @@ pub fn run_load(load: &Load, should_stop: impl Fn() -> bool) -> Result<Outcome> 
     }
     let (should_stop, remaining_count, outcome) =
         (&should_stop, load.client_count, Outcome::default());
-    let mut traffic = WaveTraffic { load, should_stop, random, remaining_count, outcome };
-    generator.run_traffic(&mut traffic, None)?;
-    (0..load.client_count).for_each(|key| _ = generator.close_transport(key, &Closure::Abort));
+    let mut traffic =
+        WaveTraffic { load, should_stop, generator, random, remaining_count, outcome };
+    run_traffic(&mut traffic, None)?;
+    (0..load.client_count)
+        .for_each(|key| _ = traffic.generator.close_transport(key, &Closure::Abort));
     Ok(traffic.outcome)
 }
 
 impl Traffic for WaveTraffic<'_> {
     type Client = Client;
 
-    fn read_clock(&self) -> Micros {
-        read_clock()
+    fn get_generator(&mut self) -> &mut Generator<Client> {
+        &mut self.generator
     }
 
-    fn start_turn(&mut self, _: &mut Generator<Client>) -> Result<Option<Micros>> {
+    fn start_turn(&mut self) -> Result<Option<Micros>> {
         let now = read_clock();
         let is_running = self.remaining_count > 0 && now < self.load.window.end;
         Ok((is_running && !(self.should_stop)()).then_some(now + MAX_POLL_TIME))
     }
 
-    fn advance_client(&mut self, key: usize, generator: &mut Generator<Client>) -> Result<()> {
-        let (now, client) = (read_clock(), generator.get_client(key));
+    fn advance_client(&mut self, key: usize) -> Result<()> {
+        let (now, client) = (read_clock(), self.generator.get_client(key));
         if client.echo.start_time.is_none() && client.due_time <= now {
-            self.start_echo(key, now, generator)?;
+            self.start_echo(key, now)?;
         }
-        let deadline = match generator.is_connected(key) {
-            true => self.exchange_bytes(key, now, generator)?,
+        let deadline = match self.generator.is_connected(key) {
+            true => self.exchange_bytes(key, now)?,
             false => NEVER,
         };
-        let deadline = deadline.min(generator.get_client(key).due_time);
-        generator.schedule_timer(key, deadline, now);
+        let deadline = deadline.min(self.generator.get_client(key).due_time);
+        self.generator.schedule_timer(key, deadline, now);
         Ok(())
     }
 }
 
 impl WaveTraffic<'_> {
     /// Returns the time at which the transport next has work.
-    fn exchange_bytes(
-        &mut self,
-        key: usize,
-        now: Micros,
-        generator: &mut Generator<Client>,
-    ) -> Result<Micros> {
-        let result = generator.update_transport(key, |client, transport, network| {
+    fn exchange_bytes(&mut self, key: usize, now: Micros) -> Result<Micros> {
+        let result = self.generator.update_transport(key, |client, transport, network| {
             transport.receive(&mut client.echo, now)?;
             transport.transmit(network, now)
         });
-        let client = generator.get_client(key);
+        let client = self.generator.get_client(key);
         let should_close = if let Some(start_time) = client.echo.take_if_complete()? {
-            self.finish_echo(client, start_time, now);
+            self.finish_echo(key, start_time, now);
             self.load.behavior != Behavior::Stay
         } else if result.is_err() || client.due_time <= now {
-            self.fail_echo(client, now);
+            self.fail_echo(key, now);
             true
         } else {
             false
         };
         if should_close {
-            generator.close_transport(key, &Closure::Abort);
+            self.generator.close_transport(key, &Closure::Abort);
         }
         Ok(result.ok().filter(|_| !should_close).unwrap_or(NEVER))
     }
 
-    fn start_echo(
-        &mut self,
-        key: usize,
-        now: Micros,
-        generator: &mut Generator<Client>,
-    ) -> Result<()> {
+    fn start_echo(&mut self, key: usize, now: Micros) -> Result<()> {
         let Load { address, protocol, round_trip, attempt_timeout, .. } = *self.load;
-        if !generator.is_connected(key) {
+        if !self.generator.is_connected(key) {
             // rustls keeps a client's ticket under this name.
             let server_name = format!("client-{key}.localhost");
             let path = (round_trip > 0).then(|| NetworkPath::from_round_trip(round_trip));
             let options =
                 ConnectOptions { path, ..ConnectOptions::new(address, &server_name, protocol) };
-            generator.open_transport(key, options, &mut self.random)?;
+            self.generator.open_transport(key, options, &mut self.random)?;
         }
-        let Connection { client, transport, .. } = &mut generator.connections[key];
+        let Connection { client, transport, .. } = &mut self.generator.connections[key];
         let transport = transport.as_mut().expect("the client is connected");
         transport.get_mut().write_stream(0, &now.to_be_bytes());
         (client.echo.start_time, client.due_time) = (Some(now), now + attempt_timeout);
         Ok(())
     }
 
-    fn fail_echo(&mut self, client: &mut Client, now: Micros) {
+    fn fail_echo(&mut self, key: usize, now: Micros) {
+        let client = self.generator.get_client(key);
         // A client that stays is established only after its first echo.
         self.outcome.failure_count +=
             u64::from(client.was_served || self.load.behavior != Behavior::Stay);
@@ -200,7 +186,8 @@ impl WaveTraffic<'_> {
         client.due_time = now + self.load.backoff / 2 + self.random.draw_below(self.load.backoff);
     }
 
-    fn finish_echo(&mut self, client: &mut Client, start_time: Micros, now: Micros) {
+    fn finish_echo(&mut self, key: usize, start_time: Micros, now: Micros) {
+        let client = self.generator.get_client(key);
         client.was_served = true;
         if self.load.window.contains(now) {
             self.outcome.completion_times.push(now);

@@ -14,14 +14,13 @@ use splice_sdk::{CloseReason, StreamId};
 use crate::{
     peers::{
         message::{
-            Decoder, Header, Kind, check_sequence, decode_schedule, draw_message_len, read_clock,
-            take_sequence,
+            Decoder, Header, Kind, check_sequence, decode_schedule, draw_message_len, take_sequence,
         },
         room_schedule::RoomSchedule,
     },
     random::{Domain, Random},
     service::{Host, StreamHandler},
-    time::{Micros, NEVER, TimerQueue},
+    time::{Micros, NEVER, TimerQueue, read_clock},
 };
 
 /// Verifies and answers the messages of one service. A client's first message joins its room.

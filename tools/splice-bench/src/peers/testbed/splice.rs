@@ -1,27 +1,25 @@
 //! Runs a real Splice cluster with one gateway.
 
-use std::{
-    net::SocketAddr,
-    time::{Duration, Instant},
-};
+use std::net::SocketAddr;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use splice_api::{Service, ServiceSpec, path};
 use splice_init::{
     create_operator_client,
     layout::DEVELOPMENT_CA_FILE,
-    setting::Setting,
     topology::{NodeCounts, Role},
 };
 use splice_lab::{cleanup::ClusterGuard, local_cluster::LocalCluster};
 
 use super::{RunningProxy, Testbed};
-use crate::{binaries::Binaries, peers::cores::run_on_cores};
+use crate::{
+    binaries::Binaries,
+    cluster::{ClusterArguments, build_spec, create_service, wait_for_start},
+    peers::cores::run_on_cores,
+};
 
 const SERVICES_PER_HOST: usize = 250;
 const CREATE_CONCURRENCY: usize = 32;
-const START_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster whose gateway runs on the proxy cores, and all else on the backend cores.
 pub struct SpliceCluster {
@@ -34,8 +32,7 @@ impl SpliceCluster {
     pub fn start(
         guard: ClusterGuard,
         testbed: &Testbed,
-        binaries: &Binaries,
-        settings: &[Setting],
+        ClusterArguments { overrides, binaries }: &ClusterArguments,
     ) -> Result<Self> {
         let (cores, service_count) = (testbed.cores, testbed.population.service_count);
         let counts = NodeCounts {
@@ -48,7 +45,7 @@ impl SpliceCluster {
         let gateway = gateway.context("the topology has no gateway")?;
         gateway.config.insert("worker_count".into(), (cores.proxy.len() as i64).into());
         let gateway_name = gateway.name.clone();
-        topology.apply_settings(settings)?;
+        topology.apply_settings(&overrides.settings)?;
         binaries.initialize_cluster(guard.directory(), &topology)?;
         let mut cluster = run_on_cores(&cores.backends, || {
             LocalCluster::start(guard, &topology.nodes, &binaries.get_node_binary()?)
@@ -59,11 +56,7 @@ impl SpliceCluster {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         runtime.block_on(cluster.wait_until_ready())?;
         let addresses = testbed.network.list_public_addresses(service_count);
-        let backend_addresses = runtime.block_on(create_services(
-            testbed,
-            &binaries.get_service_binary()?,
-            &addresses,
-        ))?;
+        let backend_addresses = runtime.block_on(create_services(testbed, binaries, &addresses))?;
         let nodes = cluster.list_running_nodes();
         let list_pids =
             |role| nodes.iter().filter(move |node| node.role == role).map(|node| node.pid);
@@ -81,33 +74,20 @@ impl SpliceCluster {
 /// Creates a service on each of `addresses`, and returns the addresses of the instances.
 async fn create_services(
     testbed: &Testbed<'_>,
-    binary: &str,
+    binaries: &Binaries,
     addresses: &[SocketAddr],
 ) -> Result<Vec<SocketAddr>> {
     let (client, scheme) = (create_operator_client(testbed.directory)?, testbed.protocol.as_str());
-    let create_service = async |index: usize, address: &SocketAddr| {
-        let spec = ServiceSpec {
-            name: format!("service-{index}"),
-            listen: vec![format!("{scheme}://{address}").parse()?],
-            command: [binary, "bench", "peers", "--serve"].map(String::from).into(),
-            ..ServiceSpec::default()
-        };
-        let deadline = Instant::now() + START_TIMEOUT;
-        let mut service: Service = client.post(path::SERVICES).json(&spec).send().await?;
-        while service.holder.is_none() {
-            ensure!(
-                Instant::now() < deadline,
-                "{} did not start: {:?}",
-                spec.name,
-                service.last_failure
-            );
-            let request = client.get(path::fill_parameter(path::SERVICE, &spec.name));
-            service = request.wait(Duration::from_secs(1)).send().await?;
-        }
+    let start_service = async |index: usize, address: &SocketAddr| {
+        let command = binaries.build_service_command(&["peers", "--serve"])?;
+        let spec =
+            build_spec(&format!("service-{index}"), &[format!("{scheme}://{address}")], command)?;
+        let service =
+            wait_for_start(&client, create_service(&client, &spec).await?, u32::MAX).await?;
         Ok(service.holder.context("the service has no holder")?.private_address)
     };
     stream::iter(addresses.iter().enumerate())
-        .map(|(index, address)| create_service(index, address))
+        .map(|(index, address)| start_service(index, address))
         .buffer_unordered(CREATE_CONCURRENCY)
         .try_collect()
         .await

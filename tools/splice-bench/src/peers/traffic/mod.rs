@@ -19,13 +19,12 @@ use shard::Shard;
 use crate::{
     peers::{
         cores::{Cores, run_on_cores},
-        message::read_clock,
         population::Population,
         room_schedule::{RoomSchedule, get_room_weight},
     },
     random::{Domain, Random},
     telemetry::Histogram,
-    time::{MILLISECOND, Micros, from_seconds},
+    time::{MILLISECOND, Micros, from_seconds, read_clock},
     workload::Protocol,
 };
 

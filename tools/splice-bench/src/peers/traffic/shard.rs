@@ -8,18 +8,18 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use quinn_proto::TransportConfig;
 
 use super::{Endpoint, Load, Statistics, Step, client::Client};
 use crate::{
-    generator::{Generator, Traffic},
+    generator::{Generator, Traffic, run_traffic},
     peers::{
-        message::{Kind, SCHEDULE_MESSAGE_BYTES, draw_message_len, read_clock},
+        message::{Kind, SCHEDULE_MESSAGE_BYTES, draw_message_len},
         population::Membership,
     },
     random::{Domain, Random},
-    time::{MILLISECOND, Micros, SECOND},
+    time::{MILLISECOND, Micros, SECOND, read_clock},
     transport::{BATCH_LEN, Closure, ConnectOptions, Network, QuicLimits, tls::SERVER_NAME},
     workload::Protocol,
 };
@@ -50,6 +50,7 @@ pub(super) struct Shard {
 struct StepTraffic<'a> {
     step: &'a Step,
     settings: &'a Settings,
+    generator: &'a mut Generator<Client>,
     random: &'a mut Random,
     buffer: Vec<u8>,
     /// The due time of each client's next request.
@@ -91,11 +92,12 @@ impl Shard {
             schedule: BinaryHeap::new(),
             is_sending: true,
             unverified_count: generator.connections.len(),
+            generator,
             outstanding_delta: 0,
             statistics: Statistics::default(),
         };
-        traffic.start_step(generator)?;
-        generator.run_traffic(&mut traffic, None)?;
+        traffic.start_step()?;
+        run_traffic(&mut traffic, None)?;
         Ok(traffic.statistics)
     }
 }
@@ -103,23 +105,23 @@ impl Shard {
 impl Traffic for StepTraffic<'_> {
     type Client = Client;
 
-    fn read_clock(&self) -> Micros {
-        read_clock()
+    fn get_generator(&mut self) -> &mut Generator<Client> {
+        self.generator
     }
 
-    fn start_turn(&mut self, generator: &mut Generator<Client>) -> Result<Option<Micros>> {
+    fn start_turn(&mut self) -> Result<Option<Micros>> {
         if self.step.has_failed.load(SeqCst) || self.publish_progress()? {
             return Ok(None);
         }
-        self.send_due_requests(generator)?;
+        self.send_due_requests()?;
         Ok(Some(if self.settings.should_busy_poll { 0 } else { read_clock() + MILLISECOND }))
     }
 
-    fn advance_client(&mut self, index: usize, generator: &mut Generator<Client>) -> Result<()> {
-        generator
-            .update_transport(index, |client, transport, _| transport.receive(client, read_clock()))
-            .map_err(describe_closure)?;
-        let responses = generator.get_client(index).responses.drain(..);
+    fn advance_client(&mut self, index: usize) -> Result<()> {
+        self.generator.update_transport(index, |client, transport, _| {
+            transport.receive(client, read_clock())
+        })?;
+        let responses = self.generator.get_client(index).responses.drain(..);
         let (response_count, now) = (responses.len(), read_clock());
         for header in responses {
             let latency = now.saturating_sub(header.due);
@@ -132,12 +134,12 @@ impl Traffic for StepTraffic<'_> {
                 self.statistics.completed_bytes += u64::from(header.len);
             }
         }
-        self.flush_client(index, generator)?;
+        self.flush_client(index)?;
         self.statistics.message_count += response_count as u64;
         self.outstanding_delta -= response_count as i64;
         match response_count {
             0 => Ok(()),
-            _ => self.continue_loop(index, response_count, generator),
+            _ => self.continue_loop(index, response_count),
         }
     }
 }
@@ -163,55 +165,52 @@ impl StepTraffic<'_> {
         Ok(missing_count == 0)
     }
 
-    fn start_step(&mut self, generator: &mut Generator<Client>) -> Result<()> {
-        let client_count = generator.connections.len();
+    fn start_step(&mut self) -> Result<()> {
+        let client_count = self.generator.connections.len();
         match self.step.load {
-            Load::Verify => {
-                (0..VERIFY_CONCURRENCY).try_for_each(|_| self.verify_next_client(generator))
-            }
+            Load::Verify => (0..VERIFY_CONCURRENCY).try_for_each(|_| self.verify_next_client()),
             Load::Reconnect | Load::Bulk => {
                 std::thread::sleep(Duration::from_micros(
                     self.step.start.saturating_sub(read_clock()),
                 ));
-                (0..client_count)
-                    .try_for_each(|index| self.continue_loop(index, BULK_WINDOW_COUNT, generator))
+                (0..client_count).try_for_each(|index| self.continue_loop(index, BULK_WINDOW_COUNT))
             }
-            _ => (0..client_count).try_for_each(|index| self.start_open_loop(index, generator)),
+            _ => (0..client_count).try_for_each(|index| self.start_open_loop(index)),
         }
     }
 
-    fn start_open_loop(&mut self, index: usize, generator: &mut Generator<Client>) -> Result<()> {
-        let Membership { room, is_first_client, .. } = generator.get_client(index).membership;
+    fn start_open_loop(&mut self, index: usize) -> Result<()> {
+        let Membership { room, is_first_client, .. } = self.generator.get_client(index).membership;
         match self.step.room_schedule {
             Some(schedule) if !schedule.is_active(room) => return Ok(()),
             Some(schedule) if is_first_client => {
-                let header = generator.get_client(index).create_header(
+                let header = self.generator.get_client(index).create_header(
                     Kind::Schedule,
                     SCHEDULE_MESSAGE_BYTES,
                     0,
                 );
                 header.encode_with_arguments(&schedule.to_words(), &mut self.buffer);
                 self.statistics.message_count += 1;
-                self.flush_client(index, generator)?;
+                self.flush_client(index)?;
             }
             _ => {}
         }
         let is_periodic = matches!(self.step.load, Load::Ticks(_) | Load::Game(_));
         let phase = if is_periodic { self.random.draw_fraction() } else { 1.0 };
-        let delay_s = phase * self.draw_interval_s(index, generator);
+        let delay_s = phase * self.draw_interval_s(index);
         self.schedule_request(index, self.step.start, delay_s);
         Ok(())
     }
 
-    fn draw_interval_s(&mut self, index: usize, generator: &mut Generator<Client>) -> f64 {
+    fn draw_interval_s(&mut self, index: usize) -> f64 {
         let mut draw_poisson =
-            || self.random.draw_standard_exponential() / generator.get_client(index).weight;
+            || self.random.draw_standard_exponential() / self.generator.get_client(index).weight;
         let shard_interval_s = match self.step.load {
             Load::Echo(rate) => draw_poisson() * 2.0 / rate,
             Load::Broadcast(rate) | Load::Chat(rate) => {
                 draw_poisson() * (self.settings.room_size + 1) as f64 / rate
             }
-            Load::Ticks(rate) => generator.connections.len() as f64 * 2.0 / rate,
+            Load::Ticks(rate) => self.generator.connections.len() as f64 * 2.0 / rate,
             Load::Game(_) => {
                 return self.step.room_schedule.expect("a game has a schedule").interval as f64
                     / 1e6;
@@ -228,7 +227,7 @@ impl StepTraffic<'_> {
         }
     }
 
-    fn send_due_requests(&mut self, generator: &mut Generator<Client>) -> Result<()> {
+    fn send_due_requests(&mut self) -> Result<()> {
         if self.step.is_overloaded.load(SeqCst) {
             self.schedule.clear();
         }
@@ -241,27 +240,21 @@ impl StepTraffic<'_> {
             self.schedule.pop();
             let kind = match self.step.load {
                 Load::Broadcast(_) => Kind::Broadcast,
-                Load::Ticks(_) if generator.get_client(index).membership.is_first_member => {
+                Load::Ticks(_) if self.generator.get_client(index).membership.is_first_member => {
                     Kind::Tick
                 }
                 Load::Ticks(_) | Load::Chat(_) | Load::Game(_) => Kind::Input,
                 _ => Kind::Echo,
             };
             self.statistics.scheduling_lag.record(now - due);
-            self.send_request(index, kind, due, generator)?;
-            let delay_s = self.draw_interval_s(index, generator);
+            self.send_request(index, kind, due)?;
+            let delay_s = self.draw_interval_s(index);
             self.schedule_request(index, due, delay_s);
         }
         Ok(())
     }
 
-    fn send_request(
-        &mut self,
-        index: usize,
-        kind: Kind,
-        due: Micros,
-        generator: &mut Generator<Client>,
-    ) -> Result<()> {
+    fn send_request(&mut self, index: usize, kind: Kind, due: Micros) -> Result<()> {
         self.outstanding_delta += match kind {
             Kind::Input | Kind::Schedule => 0,
             Kind::Echo => 1,
@@ -269,82 +262,69 @@ impl StepTraffic<'_> {
         };
         self.statistics.message_count += 1;
         let len = draw_message_len(self.random);
-        generator.get_client(index).create_header(kind, len, due).encode_message(&mut self.buffer);
-        self.flush_client(index, generator)
+        self.generator
+            .get_client(index)
+            .create_header(kind, len, due)
+            .encode_message(&mut self.buffer);
+        self.flush_client(index)
     }
 
     /// Sends the contents of `self.buffer` from the client `index`, and sets that client's timer.
-    fn flush_client(&mut self, index: usize, generator: &mut Generator<Client>) -> Result<()> {
+    fn flush_client(&mut self, index: usize) -> Result<()> {
         let now = read_clock();
-        let deadline = generator.update_transport(index, |_, transport, network| {
-            transport.write_stream(0, &self.buffer);
-            transport.transmit(network, now)
-        });
+        let deadline = self.generator.send_data(index, &self.buffer, now)?;
         self.buffer.clear();
-        generator.schedule_timer(index, deadline.map_err(describe_closure)?, now);
+        self.generator.schedule_timer(index, deadline, now);
         Ok(())
     }
 
     /// Sends what a closed loop sends after `response_count` responses.
-    fn continue_loop(
-        &mut self,
-        index: usize,
-        response_count: usize,
-        generator: &mut Generator<Client>,
-    ) -> Result<()> {
+    fn continue_loop(&mut self, index: usize, response_count: usize) -> Result<()> {
         let now = read_clock();
         match self.step.load {
-            Load::Verify => self.verify_next_client(generator),
+            Load::Verify => self.verify_next_client(),
             Load::Reconnect if now < self.step.end => {
-                self.connect_client(index, generator)?;
-                self.send_request(index, Kind::Echo, now, generator)
+                self.connect_client(index)?;
+                self.send_request(index, Kind::Echo, now)
             }
             Load::Bulk if now < self.step.end => {
                 self.outstanding_delta += response_count as i64;
                 for _ in 0..response_count {
-                    let header = generator.get_client(index).create_header(
+                    let header = self.generator.get_client(index).create_header(
                         Kind::Echo,
                         BULK_MESSAGE_BYTES,
                         now,
                     );
                     header.encode_message(&mut self.buffer);
                 }
-                self.flush_client(index, generator)
+                self.flush_client(index)
             }
             _ => Ok(()),
         }
     }
 
-    fn verify_next_client(&mut self, generator: &mut Generator<Client>) -> Result<()> {
+    fn verify_next_client(&mut self) -> Result<()> {
         let Some(index) = self.unverified_count.checked_sub(1) else { return Ok(()) };
         self.unverified_count = index;
-        if !generator.is_connected(index) {
-            self.connect_client(index, generator)?;
+        if !self.generator.is_connected(index) {
+            self.connect_client(index)?;
         }
-        self.send_request(index, Kind::Echo, read_clock(), generator)
+        self.send_request(index, Kind::Echo, read_clock())
     }
 
     /// Closes the client's previous connection cleanly, if there is one, and starts a new one.
-    fn connect_client(&mut self, index: usize, generator: &mut Generator<Client>) -> Result<()> {
+    fn connect_client(&mut self, index: usize) -> Result<()> {
         let Endpoint { addresses, protocol, .. } = &*self.settings.endpoint;
-        if generator.is_connected(index) && *protocol != Protocol::Quic {
-            let result = generator.update_transport(index, |_, transport, network| {
-                transport.finish_stream(0);
-                transport.transmit(network, 0)
-            });
-            result.map_err(describe_closure)?;
+        if self.generator.is_connected(index) && *protocol != Protocol::Quic {
+            self.generator.finish_output(index)?;
         }
-        generator.close_transport(index, &Closure::Complete);
-        let client = generator.get_client(index);
+        self.generator.close_transport(index, &Closure::Complete);
+        let client = self.generator.get_client(index);
         client.reset_sequences();
         let address = addresses[client.membership.service_index];
         let options = ConnectOptions::new(address, SERVER_NAME, *protocol);
-        generator.open_transport(index, options, self.random)
+        self.generator.open_transport(index, options, self.random)
     }
-}
-
-fn describe_closure(closure: Closure) -> anyhow::Error {
-    anyhow!("a connection closed: {closure:?}")
 }
 
 /// Returns quinn's defaults without an idle timeout, since clients do not run between steps.
