@@ -4,7 +4,7 @@ use std::{
     collections::{HashMap, HashSet},
     io::ErrorKind,
     net::{IpAddr, SocketAddr},
-    sync::{Arc, MutexGuard, PoisonError},
+    sync::Arc,
     time::Duration,
 };
 
@@ -151,7 +151,7 @@ impl AddressManager {
 struct Interface {
     name: String,
     netlink: rtnetlink::Handle,
-    device: std::sync::Mutex<Device>,
+    device: parking_lot::Mutex<Device>,
 }
 
 /// The kernel's device behind an interface name. A network manager may replace it.
@@ -179,12 +179,8 @@ impl Interface {
         Ok(Self { name: name.to_owned(), netlink, device })
     }
 
-    fn lock_device(&self) -> MutexGuard<'_, Device> {
-        self.device.lock().unwrap_or_else(PoisonError::into_inner)
-    }
-
     fn get_index(&self) -> u32 {
-        self.lock_device().index
+        self.device.lock().index
     }
 
     fn is_device_current(&self) -> bool {
@@ -193,13 +189,13 @@ impl Interface {
 
     fn follow_device(&self) -> Result<()> {
         if !self.is_device_current() {
-            *self.lock_device() = Device::open(&self.name)?;
+            *self.device.lock() = Device::open(&self.name)?;
         }
         Ok(())
     }
 
     fn announce_ip(&self, ip: IpAddr) {
-        self.lock_device().announcer.announce_ip(ip);
+        self.device.lock().announcer.announce_ip(ip);
     }
 
     /// Returns false if the interface already had `ip`.

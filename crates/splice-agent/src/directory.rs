@@ -11,7 +11,7 @@ use std::{
 use anyhow::{Context, Result, bail};
 use splice_proto::id::InstanceId;
 
-use crate::syscalls::MARKER_DESCRIPTOR;
+use crate::{process::ProcessRecord, syscalls::MARKER_DESCRIPTOR};
 
 /// In an instance's directory: its `LaunchFile`.
 pub(crate) const LAUNCH_FILE_NAME: &str = "launch.json";
@@ -75,6 +75,10 @@ impl DataDirectory {
         self.instances_path().join(instance_id.to_string())
     }
 
+    pub fn load_record(&self, instance_id: InstanceId) -> Option<ProcessRecord> {
+        load_json(&self.instance_path(instance_id).join(RECORD_FILE_NAME))
+    }
+
     pub fn list_instances(&self) -> io::Result<Vec<InstanceId>> {
         let entries = fs::read_dir(self.instances_path())?.collect::<io::Result<Vec<_>>>()?;
         Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())
@@ -91,6 +95,11 @@ impl DataDirectory {
     fn instances_path(&self) -> PathBuf {
         self.0.join("instances")
     }
+}
+
+/// Returns `None` if the file is missing or incomplete.
+pub(crate) fn load_json<T: serde::de::DeserializeOwned>(path: &Path) -> Option<T> {
+    serde_json::from_slice(&fs::read(path).ok()?).ok()
 }
 
 pub(crate) fn create_private_directory(path: &Path) -> io::Result<()> {

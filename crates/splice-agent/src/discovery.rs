@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use splice_proto::id::InstanceId;
 
 use crate::{
-    directory::{DataDirectory, RECORD_FILE_NAME, read_marker},
+    directory::{DataDirectory, read_marker},
     process::{Process, ProcessRecord, iter_pids},
 };
 
@@ -22,8 +22,7 @@ pub(crate) fn find_instances(
 ) -> Result<HashMap<InstanceId, Option<Process>>> {
     let mut instances = HashMap::new();
     for instance_id in directory.list_instances()? {
-        let record =
-            ProcessRecord::load(&directory.instance_path(instance_id).join(RECORD_FILE_NAME));
+        let record = directory.load_record(instance_id);
         instances.insert(instance_id, record.map_or(Ok(None), Process::adopt)?);
     }
     let mut marked_processes = Vec::new();
@@ -54,6 +53,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::directory::RECORD_FILE_NAME;
     use crate::directory::{MARKER_FILE_NAME, create_private_directory};
 
     const INSTANCE_ID: InstanceId = InstanceId(7);

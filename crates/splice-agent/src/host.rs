@@ -1,10 +1,8 @@
 //! What the supervisors of all instances share, and its continual reconciliation.
 
-use std::{
-    sync::{Arc, Mutex, PoisonError},
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use splice_api::{AgentOrigin, AgentReport};
 use splice_client::Reporter;
 use tokio::{sync::watch, task::spawn_blocking};
@@ -63,13 +61,11 @@ impl Host {
     }
 
     pub fn record_retirement(&self, instance: ExitedInstance) {
-        self.retired_instances.lock().unwrap_or_else(PoisonError::into_inner).push(instance);
+        self.retired_instances.lock().push(instance);
     }
 
     fn reconcile_files_and_processes(&self) {
-        let retired = std::mem::take(
-            &mut *self.retired_instances.lock().unwrap_or_else(PoisonError::into_inner),
-        );
+        let retired = std::mem::take(&mut *self.retired_instances.lock());
         if !retired.is_empty() {
             kill_descendants(&retired);
         }

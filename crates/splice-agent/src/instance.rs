@@ -130,7 +130,7 @@ impl Supervisor {
         let (process, relay) =
             self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
         crate::inventory::save_assignment(&self.host.directory, self.assignment.borrow().clone());
-        self.host.metrics.launch_duration.observe(started_at.elapsed().as_secs_f64());
+        self.host.metrics.launch_duration_seconds.observe(started_at.elapsed().as_secs_f64());
         tracing::info!(pid = process.record().pid, "started the instance");
         Ok(Some((process, relay)))
     }
@@ -162,14 +162,14 @@ impl Supervisor {
     ) -> String {
         let (host, log, assignment) =
             (self.host.clone(), self.log.clone(), self.assignment.clone());
-        host.metrics.running_instances.inc();
+        host.metrics.instances.inc();
         tokio::select! {
             () = self.follow_addresses_until_exit(&process) => {}
             () = enforce_directive(&host, assignment, &process) => {}
             () = log.rotate_periodically(|| host.get_config().log_limit_bytes) => {}
         }
         let status = process.reap_group().await;
-        host.metrics.running_instances.dec();
+        host.metrics.instances.dec();
         let reason = status.map_or("the process exited".into(), |status| {
             format!("the process ended with {status}")
         });

@@ -3,16 +3,14 @@
 use std::{
     collections::{HashMap, HashSet},
     fs,
-    path::Path,
 };
 
 use anyhow::Result;
-use serde::de::DeserializeOwned;
 use splice_api::{AgentInstance, AgentInventory, Directive, InventoryInstance, Revocations};
 use splice_proto::id::InstanceId;
 use tokio::task::spawn_blocking;
 
-use crate::{directory::DataDirectory, discovery, host::Host};
+use crate::{directory::DataDirectory, directory::load_json, discovery, host::Host};
 
 /// In an instance's directory: its `AgentInstance` at the launch.
 const ASSIGNMENT_FILE_NAME: &str = "assignment.json";
@@ -87,8 +85,4 @@ fn describe_instance(
         epoch,
         program_digest,
     }
-}
-
-fn load_json<T: DeserializeOwned>(path: &Path) -> Option<T> {
-    serde_json::from_slice(&fs::read(path).ok()?).ok()
 }

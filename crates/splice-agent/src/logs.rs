@@ -9,10 +9,10 @@ use std::{
     fs::{self, File},
     io::{self, Read, Seek, SeekFrom},
     path::PathBuf,
-    sync::{Mutex, PoisonError},
     time::Duration,
 };
 
+use parking_lot::Mutex;
 use splice_api::AgentInstance;
 use tokio::{task::spawn_blocking, time::sleep};
 
@@ -71,7 +71,7 @@ impl Logs {
 
     /// Records that the instance of `log` has exited, and removes the oldest log past the limit.
     pub fn retire_log(&self, log: InstanceLog) {
-        let mut exited = self.exited.lock().unwrap_or_else(PoisonError::into_inner);
+        let mut exited = self.exited.lock();
         exited.push_back(log);
         if exited.len() as u64 > self.max_exited_count
             && let Some(oldest) = exited.pop_front()

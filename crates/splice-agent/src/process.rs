@@ -52,11 +52,6 @@ impl ProcessRecord {
         matches!(Self::read_from_proc(self.pid), Ok(Some(now)) if now.start_time != self.start_time)
     }
 
-    /// Returns `None` if the file is missing or incomplete.
-    pub fn load(path: &Path) -> Option<Self> {
-        serde_json::from_slice(&fs::read(path).ok()?).ok()
-    }
-
     /// Fails if `path` exists. The instance already runs, and could link it to a file of the agent.
     pub fn save(&self, path: &Path) -> io::Result<()> {
         fs::File::create_new(path)?.write_all(&serde_json::to_vec(self)?)

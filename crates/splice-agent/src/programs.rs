@@ -9,9 +9,10 @@ use std::{
     io::{self, BufRead, BufReader, Read},
     os::unix::fs::{MetadataExt, OpenOptionsExt},
     path::{Path, PathBuf},
-    sync::{Arc, Mutex, OnceLock, PoisonError},
+    sync::{Arc, OnceLock},
 };
 
+use parking_lot::Mutex;
 use rustix::fs::OFlags;
 use splice_api::AgentInstance;
 
@@ -80,8 +81,8 @@ impl ProgramDigests {
             metadata.ctime(),
             metadata.ctime_nsec(),
         );
-        let lock_summaries = || self.summaries.lock().unwrap_or_else(PoisonError::into_inner);
-        let mut summaries = lock_summaries();
+
+        let mut summaries = self.summaries.lock();
         if summaries.len() >= MAX_CACHED_FILES {
             summaries.clear();
         }
@@ -92,7 +93,7 @@ impl ProgramDigests {
             Some(FileSummary { checksum, imports: read_imports(path).unwrap_or_default().into() })
         });
         if summary.is_none() {
-            lock_summaries().remove(&version);
+            self.summaries.lock().remove(&version);
         }
         summary.clone()
     }

@@ -11,11 +11,7 @@ use tokio::{
     time::{Instant, sleep},
 };
 
-use crate::{
-    directory::{DataDirectory, RECORD_FILE_NAME},
-    host::Host,
-    process::{ProcessRecord, iter_pids},
-};
+use crate::{directory::DataDirectory, host::Host, process::iter_pids};
 
 const REPORT_INTERVAL: Duration = Duration::from_secs(2);
 
@@ -47,11 +43,7 @@ pub(crate) async fn send_load_reports(client: ControlClient, host: Arc<Host>) {
 
 /// Sums the CPU time of the processes in each instance's session, and of their exited children.
 fn read_cpu_ticks(directory: &DataDirectory) -> HashMap<InstanceId, u64> {
-    let read_session = |instance_id| {
-        let record =
-            ProcessRecord::load(&directory.instance_path(instance_id).join(RECORD_FILE_NAME))?;
-        Some((record.pid, instance_id))
-    };
+    let read_session = |instance_id| Some((directory.load_record(instance_id)?.pid, instance_id));
     let sessions: HashMap<_, _> =
         directory.list_instances().into_iter().flatten().filter_map(read_session).collect();
     let read_process = |pid| {

@@ -13,13 +13,14 @@ use std::{
     },
     path::{Path, PathBuf},
     sync::{
-        Arc, Mutex, MutexGuard, PoisonError,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::{Duration, UNIX_EPOCH},
 };
 
 use anyhow::Result;
+use parking_lot::Mutex;
 use rustix::{
     fs::{CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat_with},
     io::Errno,
@@ -70,7 +71,7 @@ impl WorkingDirectories {
         is_new: bool,
     ) -> WorkingDirectory {
         let path = self.root.join(format!("{}.{}", instance.service_name, instance.service_id));
-        let mut uses = self.lock_uses();
+        let mut uses = self.uses.lock();
         let directory_use = uses.entry(path.clone()).or_default();
         directory_use.instance_count += 1;
         if std::mem::take(&mut directory_use.is_outdated) && is_new {
@@ -121,15 +122,11 @@ impl WorkingDirectories {
         let mut unused = HashMap::<_, Vec<_>>::new();
         for path in fs::read_dir(&self.root)?.flatten().map(|entry| entry.path()) {
             let service_id = path.extension().and_then(|it| it.to_str()?.parse().ok());
-            if let Some(service_id) = service_id.filter(|_| !self.lock_uses().contains_key(&path)) {
+            if let Some(service_id) = service_id.filter(|_| !self.uses.lock().contains_key(&path)) {
                 unused.entry(service_id).or_default().push(path);
             }
         }
         Ok(unused)
-    }
-
-    fn lock_uses(&self) -> MutexGuard<'_, HashMap<PathBuf, DirectoryUse>> {
-        self.uses.lock().unwrap_or_else(PoisonError::into_inner)
     }
 }
 
@@ -141,7 +138,7 @@ impl WorkingDirectory {
     /// Records that the instance has released its service. A target on this host keeps the files.
     pub fn mark_departure(&self) {
         self.is_retired.store(true, Relaxed);
-        if let Some(directory_use) = self.directories.lock_uses().get_mut(&self.path) {
+        if let Some(directory_use) = self.directories.uses.lock().get_mut(&self.path) {
             directory_use.retired_count += 1;
             directory_use.is_outdated = directory_use.retired_count == directory_use.instance_count;
         }
@@ -150,7 +147,7 @@ impl WorkingDirectory {
 
 impl Drop for WorkingDirectory {
     fn drop(&mut self) {
-        let mut uses = self.directories.lock_uses();
+        let mut uses = self.directories.uses.lock();
         let Some(directory_use) = uses.get_mut(&self.path) else { return };
         directory_use.instance_count -= 1;
         directory_use.retired_count -= usize::from(self.is_retired.load(Relaxed));

@@ -3,15 +3,10 @@
 //! A paused or unreachable node gives no error, so a call that is slow is also sent to the next
 //! node. The first attempt keeps running: under overload, cancelling it would discard its work.
 
-use std::{
-    collections::BTreeMap,
-    net::SocketAddr,
-    pin::pin,
-    sync::{Mutex, MutexGuard},
-    time::Duration,
-};
+use std::{collections::BTreeMap, net::SocketAddr, pin::pin, time::Duration};
 
 use futures_util::{FutureExt, StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use splice_api::ApiError;
 use tokio::{sync::watch, time::sleep};
@@ -56,14 +51,14 @@ impl Nodes {
 
     /// Makes later calls try the node at `address` last.
     pub fn avoid_node(&self, address: SocketAddr) {
-        self.lock_order().sort_by_key(|&other| other == address);
+        self.order.lock().sort_by_key(|&other| other == address);
     }
 
     /// Returns the current nodes, and puts those that are new first in the order.
     fn begin_call(&self) -> NodeStates {
         let mut addresses = self.address_book.borrow().list_addresses();
         let states = addresses.iter().map(|&address| (address, NodeState::default())).collect();
-        let mut order = self.lock_order();
+        let mut order = self.order.lock();
         order.retain(|address| addresses.contains(address));
         addresses.retain(|address| !order.contains(address));
         addresses.shuffle(&mut rand::rng());
@@ -123,7 +118,7 @@ impl Nodes {
                 }
                 result => {
                     self.gate.record_reply();
-                    self.lock_order().sort_by_key(|&other| other != address);
+                    self.order.lock().sort_by_key(|&other| other != address);
                     return Ok((address, result?));
                 }
             }
@@ -132,7 +127,7 @@ impl Nodes {
 
     /// Returns the first node, among those without a running attempt, that failed the call least.
     fn select_node(&self, states: &NodeStates) -> Option<SocketAddr> {
-        let order = self.lock_order();
+        let order = self.order.lock();
         let idle_nodes = states.iter().filter(|(_, state)| !state.is_running);
         let find_rank =
             |address| order.iter().position(|other| other == address).unwrap_or(usize::MAX);
@@ -152,12 +147,9 @@ impl Nodes {
     }
 
     fn avoid_slow_nodes(&self, states: &NodeStates) {
-        self.lock_order()
+        self.order
+            .lock()
             .sort_by_key(|address| states.get(address).is_some_and(|state| state.is_running));
-    }
-
-    fn lock_order(&self) -> MutexGuard<'_, Vec<SocketAddr>> {
-        self.order.lock().expect("no thread panics with the lock")
     }
 
     fn build_timeout_error(&self, timeout: Duration, states: &NodeStates) -> Error {

@@ -3,8 +3,9 @@
 //! An attempt can cost a control node a TLS handshake. Without a limit that spans calls and nodes,
 //! the retries of a few thousand instances overload control, and the overload causes more retries.
 
-use std::{pin::pin, sync::Mutex, time::Duration};
+use std::{pin::pin, time::Duration};
 
+use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout_at},
@@ -46,18 +47,18 @@ impl RetryGate {
     }
 
     pub fn record_failure(&self) {
-        self.lock_closure().get_or_insert_with(|| self.draw_closure(0));
+        self.closure.lock().get_or_insert_with(|| self.draw_closure(0));
     }
 
     /// Passes every attempt for a while, but only once in an outage.
     pub fn expedite_attempts(&self) {
-        self.lock_urgent_since().get_or_insert_with(Instant::now);
+        self.urgent_since.lock().get_or_insert_with(Instant::now);
         self.opened.notify_waiters();
     }
 
     pub fn record_reply(&self) {
-        self.lock_urgent_since().take();
-        if self.lock_closure().take().is_some() {
+        self.urgent_since.lock().take();
+        if self.closure.lock().take().is_some() {
             self.opened.notify_waiters();
         }
     }
@@ -66,8 +67,8 @@ impl RetryGate {
     pub async fn wait_for_turn(&self) {
         loop {
             let opened = pin!(self.opened.notified());
-            let is_urgent = self.lock_urgent_since().is_some_and(|it| it.elapsed() < URGENT_PERIOD);
-            let next_attempt = match &mut *self.lock_closure() {
+            let is_urgent = self.urgent_since.lock().is_some_and(|it| it.elapsed() < URGENT_PERIOD);
+            let next_attempt = match &mut *self.closure.lock() {
                 None => return,
                 Some(_) if is_urgent => return,
                 Some(closure) if closure.next_attempt <= Instant::now() => {
@@ -86,13 +87,5 @@ impl RetryGate {
         let mean = self.max_interval / (1 << (DOUBLING_COUNT - attempt_count));
         let next_attempt = Instant::now() + mean.mul_f64(rand::random_range(0.5..1.5));
         Closure { attempt_count, next_attempt }
-    }
-
-    fn lock_urgent_since(&self) -> std::sync::MutexGuard<'_, Option<Instant>> {
-        self.urgent_since.lock().expect("no thread panics with the lock")
-    }
-
-    fn lock_closure(&self) -> std::sync::MutexGuard<'_, Option<Closure>> {
-        self.closure.lock().expect("no thread panics with the lock")
     }
 }

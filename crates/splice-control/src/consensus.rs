@@ -83,8 +83,7 @@ impl Consensus {
         let log = LogStore::start(database, mark, metrics.disk_commit_seconds.clone())?;
         let replica = Arc::new(Replica::default());
         let machine =
-            StateMachine::open(&config.data_directory, replica.clone(), metrics.moves.clone())
-                .await?;
+            StateMachine::open(&config.data_directory, replica.clone(), metrics.clone()).await?;
         let raft_config = Arc::new(build_raft_config(config));
         let raft =
             Raft::new(member_id, raft_config, connector.clone(), log.clone(), machine).await?;

@@ -8,7 +8,6 @@ use std::{
 use anyhow::{Context, bail};
 use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
-use prometheus_client::registry::Registry;
 use splice_node::{Readiness, ReloadSignal, retry_while_in_use, spawn_monitoring_server};
 use tokio::{
     runtime::{Builder, Handle, Runtime},
@@ -78,14 +77,14 @@ pub async fn run_node(
         .build()?;
     let raft_runtime = runtime.handle().clone();
     let _runtime = BackgroundRuntime(Some(runtime));
-    let mut registry = Registry::with_prefix("splice_control");
+
     let node = Arc::new(Node {
         connector: Connector::new(
             &certificates.credentials,
             config.listen_address.ip(),
             raft_runtime.clone(),
         ),
-        metrics: Metrics::register(&mut registry),
+        metrics: Metrics::default(),
         feeds: Feeds::default(),
         api_runtime: Handle::current(),
         raft_runtime,
@@ -106,7 +105,7 @@ pub async fn run_node(
     if let Some(address) = node.config.metrics_address {
         spawn_monitoring_server(
             address,
-            registry,
+            node.metrics.build_registry(),
             node.readiness.clone(),
             &node.certificates.credentials,
         )

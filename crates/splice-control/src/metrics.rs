@@ -1,13 +1,10 @@
 //! Prometheus metrics. None has a label per service, instance or address.
 
-use prometheus_client::{
-    metrics::{
-        counter::Counter,
-        family::Family,
-        gauge::Gauge,
-        histogram::{Histogram, exponential_buckets},
-    },
-    registry::{Metric, Registry},
+use prometheus_client::metrics::{
+    counter::Counter,
+    family::Family,
+    gauge::Gauge,
+    histogram::{Histogram, exponential_buckets},
 };
 
 use splice_api::{Move, MoveMode, Release, Severity, Status};
@@ -15,89 +12,83 @@ use splice_map::RouteMap;
 
 type Labels<const COUNT: usize> = [(&'static str, String); COUNT];
 
-type ReadFigure = fn(&Status) -> u64;
-
-/// Name, help text and source of the gauges that only the leader knows. They are 0 on other nodes.
-const STATUS_GAUGES: [(&str, &str, ReadFigure); 13] = [
-    ("critical_problems", "Critical problems in the status", |status| {
-        count_problems(status, Severity::Critical)
-    }),
-    ("warnings", "Other problems in the status", |status| {
-        count_problems(status, Severity::Warning)
-    }),
-    ("quorum_margin", "Voters that may fail without loss of the quorum", |status| {
-        status.quorum_margin.into()
-    }),
-    ("services", "Services in the map", |status| status.service_count.into()),
-    ("unavailable_services", "Services without a holder", |status| {
-        status.unavailable_service_count.into()
-    }),
-    ("replicated_services", "Services that ask for a replica", |status| {
-        status.replicated_service_count.into()
-    }),
-    ("unprotected_services", "Replicated services without a replica in sync", |status| {
-        status.unprotected_service_count.into()
-    }),
-    ("policy_halted", "1 while the reshuffle policy is halted", |status| {
-        status.reshuffle_policy.halt_reason.is_some().into()
-    }),
-    ("queued_moves", "Moves that wait for admission", |status| status.queued_move_count.into()),
-    ("active_moves", "Moves that are starting or granted", |status| {
-        status.active_move_count.into()
-    }),
-    ("silent_hosts", "Hosts without heartbeats", |status| {
-        status.hosts.iter().filter(|host| !host.is_live).count() as u64
-    }),
-    ("silent_gateways", "Undrained gateways without heartbeats", |status| {
-        status.gateways.iter().filter(|it| !it.is_live && !it.is_draining).count() as u64
-    }),
-    ("max_gateway_map_lag", "Map versions by which the slowest gateway trails", |status| {
-        status.gateways.iter().map(|gateway| gateway.map_lag).max().unwrap_or(0)
-    }),
-];
-
-/// Counts finished moves. Every node applies, and so counts, every move.
-#[derive(Clone)]
-pub(crate) struct MoveMetrics {
-    outcomes: Family<Labels<2>, Counter>,
-    stall_seconds: Histogram,
-}
-
-pub(crate) struct Metrics {
-    pub moves: MoveMetrics,
-    status_gauges: Vec<(Gauge, ReadFigure)>,
-    node_counts: Family<Labels<2>, Gauge>,
-    drained_gateways: Family<Labels<1>, Gauge>,
+splice_node::define_metrics! {
+    prefix = "splice_control";
+    /// Finished moves by mode and outcome.
+    moves: Family<Labels<2>, Counter>,
+    /// Time from freeze to release.
+    move_stall_seconds: Histogram = create_histogram(),
+    /// Critical problems in the status.
+    critical_problems: Gauge,
+    /// Other problems in the status.
+    warnings: Gauge,
+    /// Voters that may fail without loss of the quorum.
+    quorum_margin: Gauge,
+    /// Services in the map.
+    services: Gauge,
+    /// Services without a holder.
+    unavailable_services: Gauge,
+    /// Services that ask for a replica.
+    replicated_services: Gauge,
+    /// Replicated services without a replica in sync.
+    unprotected_services: Gauge,
+    /// 1 while the reshuffle policy is halted.
+    policy_halted: Gauge,
+    /// Moves that wait for admission.
+    queued_moves: Gauge,
+    /// Moves that are starting or granted.
+    active_moves: Gauge,
+    /// Hosts without heartbeats.
+    silent_hosts: Gauge,
+    /// Undrained gateways without heartbeats.
+    silent_gateways: Gauge,
+    /// Map versions by which the slowest gateway trails.
+    max_gateway_map_lag: Gauge,
+    /// Nodes by role and release.
+    nodes: Family<Labels<2>, Gauge>,
+    /// 1 for a draining gateway whose last heartbeat had no connection.
+    gateway_drained: Family<Labels<1>, Gauge>,
+    /// Promotions of a replica.
     failovers: Counter,
+    /// Holders that were lost with their state.
     takeovers: Counter,
-    pub is_leader: Gauge,
-    pub has_quorum: Gauge,
-    pub term: Gauge,
+    /// 1 on the Raft leader.
+    is_leader: Gauge,
+    /// 1 if the node serves the API.
+    has_quorum: Gauge,
+    /// The Raft term.
+    term: Gauge,
+    /// The applied map version.
     map_version: Gauge,
-    pub log_entries: Gauge,
-    pub watchers: Gauge,
-    pub connections: Gauge,
-    pub old_issuer_connections: Gauge,
-    pub shed_connections: Counter,
-    pub requests: Family<Labels<3>, Counter>,
-    pub write_seconds: Histogram,
-    pub disk_commit_seconds: Histogram,
-}
-
-impl MoveMetrics {
-    pub fn record_move(&self, record: &Move) {
-        let Some(outcome) = record.outcome else { return };
-        let labels = [("mode", format!("{:?}", record.mode)), ("outcome", format!("{outcome:?}"))];
-        self.outcomes
-            .get_or_create(&labels.map(|(name, value)| (name, value.to_lowercase())))
-            .inc();
-        if let (MoveMode::Move, Some(statistics)) = (record.mode, record.statistics) {
-            self.stall_seconds.observe(statistics.stall_us as f64 / 1e6);
-        }
-    }
+    /// Entries that the Raft log retains.
+    log_entries: Gauge,
+    /// Open watch streams.
+    watchers: Gauge,
+    /// Open API connections.
+    connections: Gauge,
+    /// Open connections whose certificate is not from this node's intermediate.
+    old_issuer_connections: Gauge,
+    /// Connections closed before their handshake under overload.
+    shed_connections: Counter,
+    /// API calls by method, path and status.
+    requests: Family<Labels<3>, Counter>,
+    /// Time to commit an API write.
+    write_seconds: Histogram = create_histogram(),
+    /// Time of one synced transaction.
+    disk_commit_seconds: Histogram = create_histogram(),
 }
 
 impl Metrics {
+    /// Every node applies, and so counts, every move.
+    pub fn record_move(&self, record: &Move) {
+        let Some(outcome) = record.outcome else { return };
+        let labels = [("mode", format!("{:?}", record.mode)), ("outcome", format!("{outcome:?}"))];
+        self.moves.get_or_create(&labels.map(|(name, value)| (name, value.to_lowercase()))).inc();
+        if let (MoveMode::Move, Some(statistics)) = (record.mode, record.statistics) {
+            self.move_stall_seconds.observe(statistics.stall_us as f64 / 1e6);
+        }
+    }
+
     /// Raises the counters that the map stores, so they are equal on all nodes and after a restart.
     pub fn record_map(&self, map: &RouteMap) {
         self.map_version.set(map.version().0 as i64);
@@ -108,71 +99,44 @@ impl Metrics {
         }
     }
 
+    /// Sets the gauges that only the leader knows. They are 0 on other nodes.
     pub fn record_status(&self, status: Option<&Status>) {
-        for (gauge, read_figure) in &self.status_gauges {
-            gauge.set(status.map_or(0, read_figure) as i64);
-        }
-        self.node_counts.clear();
+        let set_gauge = |gauge: &Gauge, read_figure: fn(&Status) -> u64| {
+            gauge.set(status.map_or(0, read_figure) as i64)
+        };
+        set_gauge(&self.critical_problems, |status| count_problems(status, Severity::Critical));
+        set_gauge(&self.warnings, |status| count_problems(status, Severity::Warning));
+        set_gauge(&self.quorum_margin, |status| status.quorum_margin.into());
+        set_gauge(&self.services, |status| status.service_count.into());
+        set_gauge(&self.unavailable_services, |status| status.unavailable_service_count.into());
+        set_gauge(&self.replicated_services, |status| status.replicated_service_count.into());
+        set_gauge(&self.unprotected_services, |status| status.unprotected_service_count.into());
+        set_gauge(&self.policy_halted, |status| {
+            status.reshuffle_policy.halt_reason.is_some().into()
+        });
+        set_gauge(&self.queued_moves, |status| status.queued_move_count.into());
+        set_gauge(&self.active_moves, |status| status.active_move_count.into());
+        set_gauge(&self.silent_hosts, |status| {
+            status.hosts.iter().filter(|host| !host.is_live).count() as u64
+        });
+        set_gauge(&self.silent_gateways, |status| {
+            status.gateways.iter().filter(|it| !it.is_live && !it.is_draining).count() as u64
+        });
+        set_gauge(&self.max_gateway_map_lag, |status| {
+            status.gateways.iter().map(|gateway| gateway.map_lag).max().unwrap_or(0)
+        });
+
+        self.nodes.clear();
         for (role, release) in status.into_iter().flat_map(iter_releases) {
             let release = release.map_or("unknown".to_owned(), String::from);
-            self.node_counts
-                .get_or_create(&[("role", role.to_owned()), ("release", release)])
-                .inc();
+            self.nodes.get_or_create(&[("role", role.to_owned()), ("release", release)]).inc();
         }
-        self.drained_gateways.clear();
+        self.gateway_drained.clear();
         for gateway in status.into_iter().flat_map(|status| &status.gateways) {
             let is_empty = gateway.load.as_ref().is_some_and(|load| load.connection_count == 0);
             if gateway.is_draining && is_empty {
-                self.drained_gateways.get_or_create(&[("name", gateway.name.clone())]).set(1);
+                self.gateway_drained.get_or_create(&[("name", gateway.name.clone())]).set(1);
             }
-        }
-    }
-
-    pub fn register(registry: &mut Registry) -> Self {
-        Self {
-            moves: MoveMetrics {
-                outcomes: add_metric(registry, "moves", "Finished moves by mode and outcome"),
-                stall_seconds: add_histogram(
-                    registry,
-                    "move_stall_seconds",
-                    "Time from freeze to release",
-                ),
-            },
-            status_gauges: STATUS_GAUGES
-                .map(|(name, help, read)| (add_metric(registry, name, help), read))
-                .into(),
-            node_counts: add_metric(registry, "nodes", "Nodes by role and release"),
-            drained_gateways: add_metric(
-                registry,
-                "gateway_drained",
-                "1 for a draining gateway whose last heartbeat had no connection",
-            ),
-            failovers: add_metric(registry, "failovers", "Promotions of a replica"),
-            takeovers: add_metric(registry, "takeovers", "Holders that were lost with their state"),
-            is_leader: add_metric(registry, "is_leader", "1 on the Raft leader"),
-            has_quorum: add_metric(registry, "has_quorum", "1 if the node serves the API"),
-            term: add_metric(registry, "term", "The Raft term"),
-            map_version: add_metric(registry, "map_version", "The applied map version"),
-            log_entries: add_metric(registry, "log_entries", "Entries that the Raft log retains"),
-            watchers: add_metric(registry, "watchers", "Open watch streams"),
-            connections: add_metric(registry, "connections", "Open API connections"),
-            old_issuer_connections: add_metric(
-                registry,
-                "old_issuer_connections",
-                "Open connections whose certificate is not from this node's intermediate",
-            ),
-            shed_connections: add_metric(
-                registry,
-                "shed_connections",
-                "Connections closed before their handshake under overload",
-            ),
-            requests: add_metric(registry, "requests", "API calls by method, path and status"),
-            write_seconds: add_histogram(registry, "write_seconds", "Time to commit an API write"),
-            disk_commit_seconds: add_histogram(
-                registry,
-                "disk_commit_seconds",
-                "Time of one synced transaction",
-            ),
         }
     }
 }
@@ -207,14 +171,6 @@ fn count_problems(status: &Status, severity: Severity) -> u64 {
     status.problems.iter().filter(|problem| problem.severity == severity).count() as u64
 }
 
-fn add_metric<T: Metric + Default + Clone>(registry: &mut Registry, name: &str, help: &str) -> T {
-    let metric = T::default();
-    registry.register(name, help, metric.clone());
-    metric
-}
-
-fn add_histogram(registry: &mut Registry, name: &str, help: &str) -> Histogram {
-    let histogram = Histogram::new(exponential_buckets(0.000_25, 2.0, 15));
-    registry.register(name, help, histogram.clone());
-    histogram
+fn create_histogram() -> Histogram {
+    Histogram::new(exponential_buckets(0.000_25, 2.0, 15))
 }

@@ -2,50 +2,18 @@
 
 use std::sync::atomic::AtomicU64;
 
-use prometheus_client::{
-    metrics::{
-        counter::Counter,
-        family::Family,
-        gauge::Gauge,
-        histogram::{Histogram, exponential_buckets},
-    },
-    registry::Registry,
+use prometheus_client::metrics::{
+    counter::Counter,
+    family::Family,
+    gauge::Gauge,
+    histogram::{Histogram, exponential_buckets},
 };
 
 /// Counters with one label.
 pub(crate) type LabelledCounter = Family<[(&'static str, &'static str); 1], Counter>;
 
-/// Defines [`Metrics`]. A field's name is the metric's name, and its doc comment the help text.
-macro_rules! define_metrics {
-    (@value) => { Default::default() };
-    (@value $value:expr) => { $value };
-    ($(#[doc = $help:literal] $name:ident: $kind:ty $(= $value:expr)?,)*) => {
-        /// Handles of all metrics.
-        pub(crate) struct Metrics {
-            $(#[doc = $help] pub(crate) $name: $kind,)*
-        }
-
-        impl Default for Metrics {
-            fn default() -> Self {
-                Self { $($name: define_metrics!(@value $($value)?),)* }
-            }
-        }
-
-        impl Metrics {
-            pub(crate) fn build_registry(&self) -> Registry {
-                let mut registry = Registry::with_prefix("splice_gateway");
-                $(registry.register(
-                    stringify!($name),
-                    $help.trim().trim_end_matches('.'),
-                    self.$name.clone(),
-                );)*
-                registry
-            }
-        }
-    };
-}
-
-define_metrics! {
+splice_node::define_metrics! {
+    prefix = "splice_gateway";
     /// Client connections that have finished their handshake.
     connections: Gauge,
     /// Client connections that were opened to a service, by protocol.

@@ -4,6 +4,7 @@ mod config;
 mod log_queue;
 mod logging;
 mod machine;
+mod metrics;
 mod monitoring;
 mod process;
 mod reactor;

@@ -19,7 +19,7 @@ use splice_map::{Applied, FormatVersion, Proposal, RouteMap, Topic};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    metrics::MoveMetrics,
+    metrics::Metrics,
     raft::{LogId, Snapshot, SnapshotMeta, StoredMembership, Types},
     record::{decode_record, decode_versioned_record, encode_record},
     replica::Replica,
@@ -35,7 +35,7 @@ const TYPICAL_ENTRY_BYTES: u64 = 128;
 
 pub(crate) struct StateMachine {
     replica: Arc<Replica>,
-    metrics: MoveMetrics,
+    metrics: Metrics,
     applied: SnapshotMeta,
     file: SnapshotFile,
     /// The index at which the log since the last snapshot is about as large as that snapshot.
@@ -105,7 +105,7 @@ impl StateMachine {
     pub async fn open(
         directory: &Path,
         replica: Arc<Replica>,
-        metrics: MoveMetrics,
+        metrics: Metrics,
     ) -> io::Result<Self> {
         let file = SnapshotFile::new(directory);
         let mut machine = Self {

@@ -7,7 +7,6 @@ use openraft::{
     storage::{IOFlushed, RaftLogStorage, RaftStateMachine},
     testing::log::{StoreBuilder, Suite},
 };
-use prometheus_client::registry::Registry;
 use proptest::prelude::*;
 use splice_identity::{Authority, Credentials, DEFAULT_LIFETIME};
 use splice_map::RouteMap;
@@ -37,11 +36,10 @@ struct TemporaryStore;
 impl StoreBuilder<Types, LogStore, StateMachine, TempDir> for TemporaryStore {
     async fn build(&self) -> Result<(TempDir, LogStore, StateMachine), StorageError<Types>> {
         let directory = tempfile::tempdir().unwrap();
-        let metrics = Metrics::register(&mut Registry::default());
+        let metrics = Metrics::default();
         let (database, mark) = create_database(directory.path());
-        let log = LogStore::start(database, mark, metrics.disk_commit_seconds).unwrap();
-        let machine =
-            StateMachine::open(directory.path(), Arc::default(), metrics.moves).await.unwrap();
+        let log = LogStore::start(database, mark, metrics.disk_commit_seconds.clone()).unwrap();
+        let machine = StateMachine::open(directory.path(), Arc::default(), metrics).await.unwrap();
         Ok((directory, log, machine))
     }
 }

@@ -1,13 +1,9 @@
 //! The coordinator's sockets.
 
-use std::{
-    collections::HashMap,
-    net::SocketAddr,
-    sync::{Arc, Mutex},
-    time::Duration,
-};
+use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
 
 use anyhow::{Result, bail};
+use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncReadExt, AsyncWriteExt, BufReader},
     net::{TcpListener, TcpSocket, TcpStream},
@@ -31,7 +27,7 @@ struct MachineClock(Mutex<Option<Estimate>>);
 
 impl MachineClock {
     fn merge_estimate(&self, estimate: Estimate, local_time: i64) -> Estimate {
-        let mut best = self.0.lock().expect("no thread panics while it holds the estimate");
+        let mut best = self.0.lock();
         let better = best.unwrap_or(estimate).select_better(estimate, local_time);
         *best.insert(better)
     }

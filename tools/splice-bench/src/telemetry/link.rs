@@ -4,7 +4,7 @@ use std::{
     io::{BufReader, Read, Write},
     net::{SocketAddr, TcpStream},
     sync::{
-        Arc, Mutex,
+        Arc,
         mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError},
     },
     thread::JoinHandle,
@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 
 use super::{
@@ -60,7 +61,7 @@ struct Writer(Arc<Mutex<Arc<TcpStream>>>);
 impl Writer {
     fn send_messages(&self, messages: &[&PeerMessage]) -> Result<()> {
         let frames: Vec<_> = messages.iter().map(wire::encode_frame).collect();
-        let socket = self.0.lock().expect("no thread panics while it writes");
+        let socket = self.0.lock();
         socket.as_ref().write_all(&frames.concat()).context("cannot write to the coordinator")
     }
 }
