@@ -120,12 +120,12 @@ pub fn format_table<const COLUMN_COUNT: usize>(
     String::from_utf8(bytes).expect("every cell is UTF-8")
 }
 
-/// Formats a table cell that may be empty.
 pub fn format_time(unix_time_ms: u64) -> String {
     let time = std::time::UNIX_EPOCH + std::time::Duration::from_millis(unix_time_ms);
     humantime::format_rfc3339_millis(time).to_string()
 }
 
+/// Formats a table cell that may be empty.
 pub fn format_optional(value: Option<impl Display>) -> String {
     value.map_or_else(|| "-".to_owned(), |value| value.to_string())
 }

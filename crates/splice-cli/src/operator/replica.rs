@@ -1,31 +1,20 @@
 //! Shows replicas and failovers, and waits for a replica.
 
 use anyhow::{Context, Result, bail};
-use splice_api::{Failover, Service, path, path::fill_parameter};
+use splice_api::{Failover, Service};
 
 use super::{
     output::{format_optional, format_table, format_time, format_variant},
-    session::{Progress, Session},
+    service::wait_for_service,
+    session::Session,
 };
 
 /// Returns the service once its replica is in sync, if it asks for one.
-pub async fn wait_for_replica(
-    session: &Session,
-    service: Service,
-    default_timeout: std::time::Duration,
-) -> Result<Service> {
+pub async fn wait_for_replica(session: &Session, service: Service) -> Result<Service> {
     if service.unprotected_reason.is_none() {
         return Ok(service);
     }
-    let request = session.client.get(fill_parameter(path::SERVICE, &service.name));
-    let poll = async || {
-        let service: Service = request.send().await?;
-        Ok(match check_replica(&service)? {
-            Some(reason) => Progress::WaitingFor(reason),
-            None => Progress::Done(service),
-        })
-    };
-    let result = session.wait_with_default_timeout(default_timeout, poll).await;
+    let result = wait_for_service(session, &service.name, check_replica).await;
     result.with_context(|| format!("service {} runs, but is unprotected", service.name))
 }
 

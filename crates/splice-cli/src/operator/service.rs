@@ -243,7 +243,7 @@ async fn finish_creation(
         delete_service(session, &service.name, Some(service.version)).await?;
     }
     check_started(&service)?;
-    let service = wait_for_replica(session, service, DEFAULT_START_TIMEOUT).await?;
+    let service = wait_for_replica(session, service).await?;
     print_when_served(session, &service, gateways_path).await
 }
 
@@ -284,7 +284,7 @@ async fn update_service(session: &Session, arguments: UpdateArguments) -> Result
     let request = session.client.patch(fill_parameter(path::SERVICE, definition.service.name));
     let mut service = request.json(&update).send().await?;
     if update.replicas.is_some() {
-        service = wait_for_replica(session, service, DEFAULT_START_TIMEOUT).await?;
+        service = wait_for_replica(session, service).await?;
     }
     print_when_served(session, &service, path::GATEWAYS).await
 }
@@ -326,21 +326,27 @@ async fn delete_service(
 
 /// Waits until the service has a holder, or its command has failed repeatedly.
 async fn wait_for_start(session: &Session, name: &str) -> Result<Service> {
+    let result = wait_for_service(session, name, |service| {
+        let has_only_pending_urls = service.holder.is_some() && !service.pending_listen.is_empty();
+        let is_starting = !has_only_pending_urls && service.failure_count < MAX_START_FAILURES;
+        Ok(service.waiting_for.clone().filter(|_| is_starting))
+    })
+    .await;
+    result.with_context(|| format!("service {name} is registered but has no holder"))
+}
+
+/// Polls the service `name` until `get_reason` names nothing to wait for.
+pub async fn wait_for_service(
+    session: &Session,
+    name: &str,
+    get_reason: impl Fn(&Service) -> Result<Option<String>>,
+) -> Result<Service> {
     let request = session.client.get(fill_parameter(path::SERVICE, name)).wait(LONG_POLL_WAIT);
     let poll = async || {
-        let service: Service = request.send().await?;
-        Ok(match &service.waiting_for {
-            Some(_) if service.holder.is_some() && !service.pending_listen.is_empty() => {
-                Progress::Done(service)
-            }
-            Some(reason) if service.failure_count < MAX_START_FAILURES => {
-                Progress::WaitingFor(reason.clone())
-            }
-            _ => Progress::Done(service),
-        })
+        let service = request.send().await?;
+        Ok(get_reason(&service)?.map_or(Progress::Done(service), Progress::WaitingFor))
     };
-    let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
-    result.with_context(|| format!("service {name} is registered but has no holder"))
+    session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await
 }
 
 pub fn check_started(service: &Service) -> Result<()> {
@@ -358,17 +364,9 @@ async fn wait_for_listen_urls(session: &Session, service: &Service) -> Result<Se
         return Ok(service.clone());
     }
     let name = &service.name;
-    let request = session.client.get(fill_parameter(path::SERVICE, name)).wait(LONG_POLL_WAIT);
-    let poll = async || {
-        let service: Service = request.send().await?;
-        Ok(match &service.waiting_for {
-            Some(reason) if !service.pending_listen.is_empty() => {
-                Progress::WaitingFor(reason.clone())
-            }
-            _ => Progress::Done(service),
-        })
-    };
-    let result = session.wait_with_default_timeout(DEFAULT_START_TIMEOUT, poll).await;
+    let get_reason =
+        |it: &Service| Ok(it.waiting_for.clone().filter(|_| !it.pending_listen.is_empty()));
+    let result = wait_for_service(session, name, get_reason).await;
     result
         .with_context(|| format!("a listen URL of service {name} is registered but still pending"))
 }

@@ -4,10 +4,9 @@ use std::{net::SocketAddr, path::Path, time::Duration};
 
 use anyhow::Result;
 use mio::Events;
-use splice_sdk::{CloseReason, StreamId};
 
 use super::testbed::Layout;
-use crate::service::{Host, SUBMIT_INTERVAL, Server, SocketServer, StreamHandler, register_server};
+use crate::service::{SUBMIT_INTERVAL, SocketServer, register_server};
 
 /// Serves service `index` until the coordinator closes. With `has_preamble`, each socket starts
 /// with the preamble of [`super::relay`].
@@ -44,22 +43,4 @@ pub fn run_backend(
         }
     }
     Ok(())
-}
-
-impl StreamHandler for Server {
-    fn handle_open(&mut self, host: &mut dyn Host, stream: StreamId) {
-        Server::handle_open(self, host, stream);
-    }
-
-    fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
-        Server::handle_data(self, host, stream, data);
-    }
-
-    fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
-        Server::handle_finish(self, host, stream);
-    }
-
-    fn handle_close(&mut self, host: &mut dyn Host, stream: StreamId, reason: CloseReason) {
-        Server::handle_close(self, host, stream, reason);
-    }
 }

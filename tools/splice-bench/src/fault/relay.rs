@@ -13,19 +13,19 @@ use rand::{SeedableRng, rngs::StdRng};
 use splice_api::AddressPool;
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader},
-    net::{TcpListener, TcpSocket, TcpStream},
+    net::{TcpListener, TcpStream},
     runtime::Runtime,
     sync::{Notify, Semaphore, mpsc, watch},
     time::{Instant, sleep_until, timeout},
 };
 
 use super::shaping::{Conditions, Delay};
+use crate::coordinator::bind_listener;
 
 const READ_BUFFER_BYTES: usize = 16 << 10;
 /// The most that one direction of one connection holds.
 const WINDOW_BYTES: usize = 4 << 20;
 const MAX_HEADER_BYTES: u64 = 64;
-const LISTEN_BACKLOG: u32 = 4096;
 
 /// Where the connections of one listener go.
 #[derive(Clone)]
@@ -63,11 +63,9 @@ impl Relay {
         let _guard = handle.enter();
         let mut addresses = Vec::new();
         for destination in destinations {
-            let socket = TcpSocket::new_v4()?;
-            socket.bind((Ipv4Addr::LOCALHOST, 0).into())?;
-            addresses.push(socket.local_addr()?);
-            let (listener, generator) =
-                (socket.listen(LISTEN_BACKLOG)?, StdRng::from_rng(generator));
+            let listener = bind_listener((Ipv4Addr::LOCALHOST, 0).into())?;
+            addresses.push(listener.local_addr()?);
+            let generator = StdRng::from_rng(generator);
             handle.spawn(accept_connections(listener, destination, relay.state.clone(), generator));
         }
         Ok((relay, addresses))

@@ -13,7 +13,7 @@ const MAX_BYTES: usize = 1 << 20;
 const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// What the backend does with a message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::FromRepr)]
 pub enum Kind {
     /// Returns it to the sender.
     Echo,
@@ -69,10 +69,9 @@ impl Header {
         let words: [u64; 3] = decode_words(bytes);
         let (len, kind_index) = (words[0] as u32, (words[0] >> 48) as usize);
         ensure!((MIN_BYTES..=MAX_BYTES).contains(&(len as usize)), "invalid message length {len}");
-        let kinds = [Kind::Echo, Kind::Input, Kind::Tick, Kind::Broadcast, Kind::Schedule];
+
         Ok(Self {
-            kind: *kinds
-                .get(kind_index)
+            kind: Kind::from_repr(kind_index)
                 .with_context(|| format!("invalid message kind {kind_index}"))?,
             len,
             room: (words[0] >> 32) as u16,

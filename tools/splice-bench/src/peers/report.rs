@@ -95,8 +95,7 @@ impl Report {
 
 impl CaseReport {
     pub fn new(case: Case, network: NetworkKind, runs: Runs) -> Self {
-        let get_median =
-            |subject| find_median(runs.get(&subject)?.iter().map(|sample| sample.value));
+        let get_median = |subject| find_median_value(&runs, subject);
         let list_costs = |get_cost: fn(StepFigures) -> f64| {
             let get_entry = |(&subject, samples): (_, &Vec<Sample>)| {
                 let costs = samples.iter().filter_map(|sample| sample.reference).map(get_cost);
@@ -144,16 +143,10 @@ impl fmt::Display for Report {
                 .map(String::from),
         )?;
         for case in &self.cases {
-            let figures = [
-                case.splice,
-                case.haproxy,
-                case.nginx,
-                case.quinn,
-                case.ratio,
-                case.haproxy_plaintext_backend,
-                case.nginx_plaintext_backend,
-            ];
-            write_row(&case.name, case.unit, figures.map(format_figure))?;
+            let get_figure = |column: Option<_>| {
+                column.map_or(case.ratio, |it| find_median_value(&case.runs, it))
+            };
+            write_row(&case.name, case.unit, COLUMN_SUBJECTS.map(get_figure).map(format_figure))?;
             let network = format!("  on {:?}", case.network).to_lowercase();
             for (unit, costs) in [
                 ("CPU µs/message", &case.cpu_us_per_message),
@@ -204,6 +197,10 @@ impl fmt::Display for StepFigures {
         self.instance_cpu_us_per_message
             .map_or(Ok(()), |time_us| write!(formatter, ", {time_us:.1} µs in instances"))
     }
+}
+
+fn find_median_value(runs: &Runs, subject: Subject) -> Option<f64> {
+    find_median(runs.get(&subject)?.iter().map(|sample| sample.value))
 }
 
 fn find_median(values: impl Iterator<Item = f64>) -> Option<f64> {

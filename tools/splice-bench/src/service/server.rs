@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use splice_sdk::{CloseReason, ConnectionId, Direction, StreamId};
 
 use super::{
-    Host,
+    Host, StreamHandler,
     members::{Member, MemberTable},
     rooms::{Room, SharedMessage},
     state::PagedState,
@@ -115,79 +115,11 @@ impl Server {
         environment.recorder.record_violation(violation, location);
     }
 
-    pub fn handle_open(&mut self, host: &mut dyn Host, stream: StreamId) {
-        let role = match host.get_quic_stream(stream) {
-            Some((connection, Direction::ReceiveOnly)) => {
-                let Some(key) = self.members.find_connection(connection) else { return };
-                let input = self.members[key].session.accept_own_stream(&self.script);
-                TransientStream::OneWay { connection, input }
-            }
-            _ => TransientStream::Unidentified(Vec::new()),
-        };
-        self.transient_streams.insert(stream, role);
-        if self.is_read_stopped {
-            host.set_reading(stream, false);
-        }
-    }
-
-    pub fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
-        let Self { members, environment, .. } = self;
-        if let Some((key, index)) = members.find_stream(stream) {
-            let result = members[key].session.handle_stream_data(index, data, environment);
-            return self.handle_input_result(host, key, result);
-        }
-        match self.transient_streams.get_mut(&stream) {
-            None => {}
-            Some(TransientStream::OneWay { connection, input }) => {
-                let Some(key) = members.find_connection(*connection) else { return };
-                let result = members[key].session.handle_own_stream_data(input, data, environment);
-                self.handle_input_result(host, key, result);
-            }
-            Some(TransientStream::Unidentified(prefix)) => {
-                prefix.extend_from_slice(data);
-                if let Some((&hello, remainder)) = prefix.split_first_chunk() {
-                    let remainder = remainder.to_vec();
-                    self.transient_streams.remove(&stream);
-                    self.handle_hello(host, stream, &hello);
-                    self.handle_data(host, stream, &remainder);
-                }
-            }
-        }
-    }
-
     pub fn handle_datagram(&mut self, host: &mut dyn Host, connection: ConnectionId, data: &[u8]) {
         let Some(key) = self.members.find_connection(connection) else { return };
         let session = &mut self.members[key].session;
         let result = session.handle_datagram(data, &self.script, &mut self.environment);
         self.handle_input_result(host, key, result);
-    }
-
-    pub fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
-        if let Some((key, index)) = self.members.find_stream(stream) {
-            let result = self.members[key].session.handle_stream_end(index);
-            return self.handle_input_result(host, key, result);
-        }
-        match self.transient_streams.remove(&stream) {
-            None => {}
-            Some(TransientStream::OneWay { connection, input }) => {
-                let Some(key) = self.members.find_connection(connection) else { return };
-                let result = self.members[key].session.handle_own_stream_end(&input);
-                self.handle_input_result(host, key, result);
-            }
-            Some(TransientStream::Unidentified(_)) => {
-                self.reject_stream(host, stream, Violation::Truncated)
-            }
-        }
-    }
-
-    pub fn handle_close(&mut self, host: &mut dyn Host, stream: StreamId, reason: CloseReason) {
-        // A lost one-way stream shows in the session's totals.
-        self.transient_streams.remove(&stream);
-        if let Some((key, _)) = self.members.find_stream(stream)
-            && (!reason.is_clean() || self.members[key].handles.connection.is_none())
-        {
-            self.handle_member_close(host, key, reason);
-        }
     }
 
     pub fn handle_connection_close(
@@ -391,6 +323,76 @@ impl Server {
             let silence = Interval { start: last_input, end: self.environment.now };
 
             self.environment.recorder.events.resets.push(session.describe_reset(silence, cause));
+        }
+    }
+}
+
+impl StreamHandler for Server {
+    fn handle_open(&mut self, host: &mut dyn Host, stream: StreamId) {
+        let role = match host.get_quic_stream(stream) {
+            Some((connection, Direction::ReceiveOnly)) => {
+                let Some(key) = self.members.find_connection(connection) else { return };
+                let input = self.members[key].session.accept_own_stream(&self.script);
+                TransientStream::OneWay { connection, input }
+            }
+            _ => TransientStream::Unidentified(Vec::new()),
+        };
+        self.transient_streams.insert(stream, role);
+        if self.is_read_stopped {
+            host.set_reading(stream, false);
+        }
+    }
+
+    fn handle_data(&mut self, host: &mut dyn Host, stream: StreamId, data: &[u8]) {
+        let Self { members, environment, .. } = self;
+        if let Some((key, index)) = members.find_stream(stream) {
+            let result = members[key].session.handle_stream_data(index, data, environment);
+            return self.handle_input_result(host, key, result);
+        }
+        match self.transient_streams.get_mut(&stream) {
+            None => {}
+            Some(TransientStream::OneWay { connection, input }) => {
+                let Some(key) = members.find_connection(*connection) else { return };
+                let result = members[key].session.handle_own_stream_data(input, data, environment);
+                self.handle_input_result(host, key, result);
+            }
+            Some(TransientStream::Unidentified(prefix)) => {
+                prefix.extend_from_slice(data);
+                if let Some((&hello, remainder)) = prefix.split_first_chunk() {
+                    let remainder = remainder.to_vec();
+                    self.transient_streams.remove(&stream);
+                    self.handle_hello(host, stream, &hello);
+                    self.handle_data(host, stream, &remainder);
+                }
+            }
+        }
+    }
+
+    fn handle_finish(&mut self, host: &mut dyn Host, stream: StreamId) {
+        if let Some((key, index)) = self.members.find_stream(stream) {
+            let result = self.members[key].session.handle_stream_end(index);
+            return self.handle_input_result(host, key, result);
+        }
+        match self.transient_streams.remove(&stream) {
+            None => {}
+            Some(TransientStream::OneWay { connection, input }) => {
+                let Some(key) = self.members.find_connection(connection) else { return };
+                let result = self.members[key].session.handle_own_stream_end(&input);
+                self.handle_input_result(host, key, result);
+            }
+            Some(TransientStream::Unidentified(_)) => {
+                self.reject_stream(host, stream, Violation::Truncated)
+            }
+        }
+    }
+
+    fn handle_close(&mut self, host: &mut dyn Host, stream: StreamId, reason: CloseReason) {
+        // A lost one-way stream shows in the session's totals.
+        self.transient_streams.remove(&stream);
+        if let Some((key, _)) = self.members.find_stream(stream)
+            && (!reason.is_clean() || self.members[key].handles.connection.is_none())
+        {
+            self.handle_member_close(host, key, reason);
         }
     }
 }

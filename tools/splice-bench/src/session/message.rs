@@ -17,7 +17,7 @@ use crate::{
 pub const HEADER_BYTES: usize = 32;
 
 /// The meaning of a message.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::FromRepr)]
 pub enum Kind {
     /// The service's first message, of `join_bytes`.
     Welcome,
@@ -38,18 +38,6 @@ pub enum Kind {
 }
 
 impl Kind {
-    const ALL: [Self; 9] = [
-        Self::Welcome,
-        Self::Data,
-        Self::EchoRequest,
-        Self::RoomPost,
-        Self::Relay,
-        Self::Broadcast,
-        Self::OwnStreamTotal,
-        Self::DatagramTotal,
-        Self::End,
-    ];
-
     pub fn is_shared(self) -> bool {
         matches!(self, Self::Relay | Self::Broadcast)
     }
@@ -110,7 +98,7 @@ impl Header {
         let header = Self {
             len: words[0] as u32,
             sequence: (words[0] >> 32) as u32,
-            kind: *Kind::ALL.get(usize::from(words[1] as u8))?,
+            kind: Kind::from_repr(usize::from(words[1] as u8))?,
             is_timed: words[1] >> 8 & 1 == 1,
             origin_gateway: ((words[1] >> 16) as u16).checked_sub(1),
             service: (words[1] >> 32) as u16,
