@@ -15,25 +15,34 @@ mod templates;
 /// Encodes a document in its stored layout: `#[serde(with = "As::<Option<Stored>>")]`.
 pub struct Stored;
 
-/// Makes [`Stored`] encode `$document` as `$layout`, which is its serde `remote` definition.
-macro_rules! register_layout {
-    ($document:ty, $layout:ty) => {
-        impl serde_with::SerializeAs<$document> for Stored {
-            fn serialize_as<S: serde::Serializer>(
-                document: &$document,
-                serializer: S,
-            ) -> Result<S::Ok, S::Error> {
-                <$layout>::serialize(document, serializer)
-            }
-        }
+/// Makes [`Stored`] encode each named API type with these fields or variants, in this order.
+macro_rules! define_layouts {
+    ($($(#[$attribute:meta])* $keyword:ident $document:ident $body:tt)*) => {$(
+        const _: () = {
+            type Document = $document;
 
-        impl<'de> serde_with::DeserializeAs<'de, $document> for Stored {
-            fn deserialize_as<D: serde::Deserializer<'de>>(
-                deserializer: D,
-            ) -> Result<$document, D::Error> {
-                <$layout>::deserialize(deserializer)
+            #[derive(serde::Serialize, serde::Deserialize)]
+            #[serde(remote = "Document")]
+            $(#[$attribute])*
+            $keyword Layout $body
+
+            impl serde_with::SerializeAs<Document> for Stored {
+                fn serialize_as<S: serde::Serializer>(
+                    document: &Document,
+                    serializer: S,
+                ) -> Result<S::Ok, S::Error> {
+                    Layout::serialize(document, serializer)
+                }
             }
-        }
-    };
+
+            impl<'de> serde_with::DeserializeAs<'de, Document> for Stored {
+                fn deserialize_as<D: serde::Deserializer<'de>>(
+                    deserializer: D,
+                ) -> Result<Document, D::Error> {
+                    Layout::deserialize(deserializer)
+                }
+            }
+        };
+    )*};
 }
-use register_layout;
+use define_layouts;

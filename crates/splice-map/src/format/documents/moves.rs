@@ -2,278 +2,216 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::*;
 use splice_proto::id::*;
 
-use super::{Stored, register_layout};
+use super::{Stored, define_layouts};
 use crate::{Since2, Since3};
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MoveMode")]
-enum StoredMoveMode {
-    Move,
-    Readdress,
-}
-register_layout!(MoveMode, StoredMoveMode);
+define_layouts! {
+    enum MoveMode {
+        Move,
+        Readdress,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AddressPolicy")]
-enum StoredAddressPolicy {
-    Random,
-    Fresh,
-    Reuse,
-    Return,
-}
-register_layout!(AddressPolicy, StoredAddressPolicy);
+    enum AddressPolicy {
+        Random,
+        Fresh,
+        Reuse,
+        Return,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MoveRequest")]
-struct StoredMoveRequest {
-    service: String,
-    #[serde(with = "As::<Stored>")]
-    mode: MoveMode,
-    to: Option<String>,
-    #[serde(with = "As::<Stored>")]
-    address: AddressPolicy,
-    force: bool,
-    expected_version: Option<MapVersion>,
-    queue_timeout_ms: Option<u64>,
-    max_attempts: Option<u32>,
-}
-register_layout!(MoveRequest, StoredMoveRequest);
+    struct MoveRequest {
+        service: String,
+        #[serde(with = "As::<Stored>")]
+        mode: MoveMode,
+        to: Option<String>,
+        #[serde(with = "As::<Stored>")]
+        address: AddressPolicy,
+        force: bool,
+        expected_version: Option<MapVersion>,
+        queue_timeout_ms: Option<u64>,
+        max_attempts: Option<u32>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MovePhase")]
-enum StoredMovePhase {
-    Queued,
-    Starting,
-    Granted,
-    Retiring,
-    Finished,
-}
-register_layout!(MovePhase, StoredMovePhase);
+    enum MovePhase {
+        Queued,
+        Starting,
+        Granted,
+        Retiring,
+        Finished,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MoveOutcome")]
-enum StoredMoveOutcome {
-    Completed,
-    Aborted,
-    Refused,
-    Cancelled,
-    Failed,
-}
-register_layout!(MoveOutcome, StoredMoveOutcome);
+    enum MoveOutcome {
+        Completed,
+        Aborted,
+        Refused,
+        Cancelled,
+        Failed,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "HandoverStatistics")]
-struct StoredHandoverStatistics {
-    stall_us: u64,
-    state_bytes: u64,
-    connection_count: u64,
-}
-register_layout!(HandoverStatistics, StoredHandoverStatistics);
+    struct HandoverStatistics {
+        stall_us: u64,
+        state_bytes: u64,
+        connection_count: u64,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Move")]
-struct StoredMove {
-    move_id: MoveId,
-    operation_id: Option<MapVersion>,
-    service: String,
-    #[serde(with = "As::<Stored>")]
-    mode: MoveMode,
-    #[serde(with = "As::<Stored>")]
-    phase: MovePhase,
-    #[serde(with = "As::<Option<Stored>>")]
-    outcome: Option<MoveOutcome>,
-    reason: Option<String>,
-    waiting_for: Option<String>,
-    attempt_count: u32,
-    #[serde(with = "As::<Option<Stored>>")]
-    source: Option<Instance>,
-    #[serde(with = "As::<Option<Stored>>")]
-    target: Option<Instance>,
-    epoch: Option<Epoch>,
-    committed_version: Option<MapVersion>,
-    #[serde(with = "As::<Option<Stored>>")]
-    statistics: Option<HandoverStatistics>,
-    is_source_freed: bool,
-    requested_at_ms: u64,
-    admitted_at_ms: Option<u64>,
-    granted_at_ms: Option<u64>,
-    committed_at_ms: Option<u64>,
-    finished_at_ms: Option<u64>,
-}
-register_layout!(Move, StoredMove);
+    struct Move {
+        move_id: MoveId,
+        operation_id: Option<MapVersion>,
+        service: String,
+        #[serde(with = "As::<Stored>")]
+        mode: MoveMode,
+        #[serde(with = "As::<Stored>")]
+        phase: MovePhase,
+        #[serde(with = "As::<Option<Stored>>")]
+        outcome: Option<MoveOutcome>,
+        reason: Option<String>,
+        waiting_for: Option<String>,
+        attempt_count: u32,
+        #[serde(with = "As::<Option<Stored>>")]
+        source: Option<Instance>,
+        #[serde(with = "As::<Option<Stored>>")]
+        target: Option<Instance>,
+        epoch: Option<Epoch>,
+        committed_version: Option<MapVersion>,
+        #[serde(with = "As::<Option<Stored>>")]
+        statistics: Option<HandoverStatistics>,
+        is_source_freed: bool,
+        requested_at_ms: u64,
+        admitted_at_ms: Option<u64>,
+        granted_at_ms: Option<u64>,
+        committed_at_ms: Option<u64>,
+        finished_at_ms: Option<u64>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MoveBatchRequest")]
-struct StoredMoveBatchRequest {
-    #[serde(with = "As::<Vec<Stored>>")]
-    moves: Vec<MoveRequest>,
-    dry_run: bool,
-}
-register_layout!(MoveBatchRequest, StoredMoveBatchRequest);
+    struct MoveBatchRequest {
+        #[serde(with = "As::<Vec<Stored>>")]
+        moves: Vec<MoveRequest>,
+        dry_run: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Selection")]
-struct StoredSelection {
-    services: Vec<String>,
-    host: Option<String>,
-    group: Option<String>,
-    labels: BTreeMap<String, String>,
-}
-register_layout!(Selection, StoredSelection);
+    struct Selection {
+        services: Vec<String>,
+        host: Option<String>,
+        group: Option<String>,
+        labels: BTreeMap<String, String>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ReshuffleRequest")]
-struct StoredReshuffleRequest {
-    #[serde(with = "As::<Stored>")]
-    mode: MoveMode,
-    #[serde(with = "As::<Stored>")]
-    selection: Selection,
-    #[serde(with = "As::<Stored>")]
-    address: AddressPolicy,
-    force: bool,
-    spread_ms: u64,
-    max_concurrent_moves: Option<u32>,
-    dry_run: bool,
-}
-register_layout!(ReshuffleRequest, StoredReshuffleRequest);
+    struct ReshuffleRequest {
+        #[serde(with = "As::<Stored>")]
+        mode: MoveMode,
+        #[serde(with = "As::<Stored>")]
+        selection: Selection,
+        #[serde(with = "As::<Stored>")]
+        address: AddressPolicy,
+        force: bool,
+        spread_ms: u64,
+        max_concurrent_moves: Option<u32>,
+        dry_run: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "EvacuateRequest")]
-struct StoredEvacuateRequest {
-    #[serde(with = "As::<Stored>")]
-    address: AddressPolicy,
-    force: bool,
-    max_concurrent_moves: Option<u32>,
-    dry_run: bool,
-}
-register_layout!(EvacuateRequest, StoredEvacuateRequest);
+    struct EvacuateRequest {
+        #[serde(with = "As::<Stored>")]
+        address: AddressPolicy,
+        force: bool,
+        max_concurrent_moves: Option<u32>,
+        dry_run: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "OperationPlan")]
-struct StoredOperationPlan {
-    operation_id: Option<MapVersion>,
-    #[serde(with = "As::<Vec<Stored>>")]
-    moves: Vec<PlannedMove>,
-}
-register_layout!(OperationPlan, StoredOperationPlan);
+    struct OperationPlan {
+        operation_id: Option<MapVersion>,
+        #[serde(with = "As::<Vec<Stored>>")]
+        moves: Vec<PlannedMove>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "PlannedMove")]
-struct StoredPlannedMove {
-    service: String,
-    source_host: Option<String>,
-    move_id: Option<MoveId>,
-    refusal: Option<String>,
-}
-register_layout!(PlannedMove, StoredPlannedMove);
+    struct PlannedMove {
+        service: String,
+        source_host: Option<String>,
+        move_id: Option<MoveId>,
+        refusal: Option<String>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "OperationKind")]
-enum StoredOperationKind {
-    Batch,
-    Reshuffle,
-    PolicyRound,
-    Evacuation,
-    Rollout,
-    Rollback,
-    Rebalance,
-}
-register_layout!(OperationKind, StoredOperationKind);
+    enum OperationKind {
+        Batch,
+        Reshuffle,
+        PolicyRound,
+        Evacuation,
+        Rollout,
+        Rollback,
+        Rebalance,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Operation")]
-struct StoredOperation {
-    operation_id: MapVersion,
-    #[serde(with = "As::<Stored>")]
-    kind: OperationKind,
-    host: Option<String>,
-    max_concurrent_moves: Option<u32>,
-    total_count: u32,
-    completed_count: u32,
-    failed_count: u32,
-    cancelled_count: u32,
-    #[serde(with = "As::<Vec<Stored>>")]
-    failures: Vec<MoveFailure>,
-    started_at_ms: u64,
-    finished_at_ms: Option<u64>,
-    #[serde(with = "As::<Since2>")]
-    lost_count: u32,
-    #[serde(with = "As::<Since2>")]
-    halt_reason: Option<String>,
-    #[serde(with = "As::<Since2>")]
-    rollback_id: Option<MapVersion>,
-}
-register_layout!(Operation, StoredOperation);
+    struct Operation {
+        operation_id: MapVersion,
+        #[serde(with = "As::<Stored>")]
+        kind: OperationKind,
+        host: Option<String>,
+        max_concurrent_moves: Option<u32>,
+        total_count: u32,
+        completed_count: u32,
+        failed_count: u32,
+        cancelled_count: u32,
+        #[serde(with = "As::<Vec<Stored>>")]
+        failures: Vec<MoveFailure>,
+        started_at_ms: u64,
+        finished_at_ms: Option<u64>,
+        #[serde(with = "As::<Since2>")]
+        lost_count: u32,
+        #[serde(with = "As::<Since2>")]
+        halt_reason: Option<String>,
+        #[serde(with = "As::<Since2>")]
+        rollback_id: Option<MapVersion>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "MoveFailure")]
-struct StoredMoveFailure {
-    service: String,
-    reason: String,
-}
-register_layout!(MoveFailure, StoredMoveFailure);
+    struct MoveFailure {
+        service: String,
+        reason: String,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ReshufflePolicy")]
-struct StoredReshufflePolicy {
-    #[serde(with = "As::<Stored>")]
-    mode: MoveMode,
-    interval_ms: u64,
-    #[serde(with = "As::<Stored>")]
-    selection: Selection,
-}
-register_layout!(ReshufflePolicy, StoredReshufflePolicy);
+    struct ReshufflePolicy {
+        #[serde(with = "As::<Stored>")]
+        mode: MoveMode,
+        interval_ms: u64,
+        #[serde(with = "As::<Stored>")]
+        selection: Selection,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "PolicyUpdate")]
-struct StoredPolicyUpdate {
-    #[serde(with = "As::<Option<Stored>>")]
-    policy: Option<ReshufflePolicy>,
-    expected_version: Option<MapVersion>,
-}
-register_layout!(PolicyUpdate, StoredPolicyUpdate);
+    struct PolicyUpdate {
+        #[serde(with = "As::<Option<Stored>>")]
+        policy: Option<ReshufflePolicy>,
+        expected_version: Option<MapVersion>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "PolicyStatus")]
-struct StoredPolicyStatus {
-    #[serde(with = "As::<Option<Stored>>")]
-    policy: Option<ReshufflePolicy>,
-    version: MapVersion,
-    operation_id: Option<MapVersion>,
-    next_round_at_ms: Option<u64>,
-    #[serde(with = "As::<Since2>")]
-    halt_reason: Option<String>,
-}
-register_layout!(PolicyStatus, StoredPolicyStatus);
+    struct PolicyStatus {
+        #[serde(with = "As::<Option<Stored>>")]
+        policy: Option<ReshufflePolicy>,
+        version: MapVersion,
+        operation_id: Option<MapVersion>,
+        next_round_at_ms: Option<u64>,
+        #[serde(with = "As::<Since2>")]
+        halt_reason: Option<String>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "RolloutRequest")]
-struct StoredRolloutRequest {
-    #[serde(with = "As::<Stored>")]
-    selection: Selection,
-    canary_count: Option<u32>,
-    min_healthy_ms: Option<u64>,
-    max_concurrent_moves: Option<u32>,
-    skip_rollback: bool,
-    force: bool,
-    dry_run: bool,
-}
-register_layout!(RolloutRequest, StoredRolloutRequest);
+    struct RolloutRequest {
+        #[serde(with = "As::<Stored>")]
+        selection: Selection,
+        canary_count: Option<u32>,
+        min_healthy_ms: Option<u64>,
+        max_concurrent_moves: Option<u32>,
+        skip_rollback: bool,
+        force: bool,
+        dry_run: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "RollbackRequest")]
-struct StoredRollbackRequest {
-    #[serde(with = "As::<Stored>")]
-    selection: Selection,
-    max_concurrent_moves: Option<u32>,
-    force: bool,
-    dry_run: bool,
-    #[serde(with = "As::<Since3>")]
-    to_revision: Option<u32>,
+    struct RollbackRequest {
+        #[serde(with = "As::<Stored>")]
+        selection: Selection,
+        max_concurrent_moves: Option<u32>,
+        force: bool,
+        dry_run: bool,
+        #[serde(with = "As::<Since3>")]
+        to_revision: Option<u32>,
+    }
 }
-register_layout!(RollbackRequest, StoredRollbackRequest);

@@ -2,195 +2,166 @@
 
 use std::net::SocketAddr;
 
-use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::*;
 use splice_proto::id::*;
 
-use super::{Stored, register_layout};
+use super::{Stored, define_layouts};
 use crate::{Since2, Since3};
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "HostRegistration")]
-struct StoredHostRegistration {
-    pool: AddressPool,
-    max_instances: Option<u32>,
-    failure_domain: Option<String>,
-    #[serde(with = "As::<Since2<Option<Stored>>>")]
-    origin: Option<AgentOrigin>,
-}
-register_layout!(HostRegistration, StoredHostRegistration);
+define_layouts! {
+    struct HostRegistration {
+        pool: AddressPool,
+        max_instances: Option<u32>,
+        failure_domain: Option<String>,
+        #[serde(with = "As::<Since2<Option<Stored>>>")]
+        origin: Option<AgentOrigin>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AgentOrigin")]
-struct StoredAgentOrigin {
-    machine_id: u64,
-    lock_id: u64,
-}
-register_layout!(AgentOrigin, StoredAgentOrigin);
+    struct AgentOrigin {
+        machine_id: u64,
+        lock_id: u64,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "GatewayRegistration")]
-struct StoredGatewayRegistration {
-    group: Option<String>,
-    lock_id: Option<u64>,
-    forwarding_address: Option<SocketAddr>,
-    #[serde(with = "As::<Since2>")]
-    machine_id: Option<u64>,
-}
-register_layout!(GatewayRegistration, StoredGatewayRegistration);
+    struct GatewayRegistration {
+        group: Option<String>,
+        lock_id: Option<u64>,
+        forwarding_address: Option<SocketAddr>,
+        #[serde(with = "As::<Since2>")]
+        machine_id: Option<u64>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "GatewayPeer")]
-struct StoredGatewayPeer {
-    name: String,
-    incarnation: Incarnation,
-    forwarding_address: Option<SocketAddr>,
-    is_draining: bool,
-    #[serde(with = "As::<crate::Since3>")]
-    close_over_ms: Option<u64>,
-}
-register_layout!(GatewayPeer, StoredGatewayPeer);
+    struct GatewayPeer {
+        name: String,
+        incarnation: Incarnation,
+        forwarding_address: Option<SocketAddr>,
+        is_draining: bool,
+        #[serde(with = "As::<crate::Since3>")]
+        close_over_ms: Option<u64>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AgentReport")]
-enum StoredAgentReport {
-    AddressAdded { instance_id: InstanceId, epoch: Epoch },
-    AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
-    AddressRemoved { instance_id: InstanceId, epoch: Epoch },
-    Exited { instance_id: InstanceId, reason: String },
-    ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
-    Finished { instance_id: InstanceId },
-}
-register_layout!(AgentReport, StoredAgentReport);
+    enum AgentReport {
+        AddressAdded { instance_id: InstanceId, epoch: Epoch },
+        AddressFailed { instance_id: InstanceId, epoch: Epoch, reason: String },
+        AddressRemoved { instance_id: InstanceId, epoch: Epoch },
+        Exited { instance_id: InstanceId, reason: String },
+        ProgramDiffers { instance_id: InstanceId, program_digest: u64 },
+        Finished { instance_id: InstanceId },
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "InstanceReport")]
-enum StoredInstanceReport {
-    Ready {
-        pid: u32,
-    },
-    Released {
-        epoch: Epoch,
-        #[serde(with = "As::<Stored>")]
-        statistics: HandoverStatistics,
-    },
-    Aborted {
-        epoch: Epoch,
-        reason: String,
-        is_retryable: bool,
-    },
-    Active {
-        epoch: Epoch,
-    },
-    Inactive {
-        query: MapVersion,
-    },
-    Unbound {
-        epoch: Epoch,
-    },
-    RosterApplied {
-        version: MapVersion,
-    },
-    MoveRequested,
-    Stopped {
-        reason: String,
-    },
-    RefusesMoves {
-        reason: String,
-    },
-    RefusalsApplied {
-        version: MapVersion,
-    },
-    Finished,
-    ReplicaSupport {
-        refusal: Option<String>,
-    },
-    ReplicaInSync {
-        epoch: Epoch,
-    },
-    ReplicaLost {
-        epoch: Epoch,
-        reason: String,
-    },
-    HolderLost {
-        epoch: Epoch,
-    },
-    ReplicaQueryAnswered {
-        query: MapVersion,
-    },
-}
-register_layout!(InstanceReport, StoredInstanceReport);
+    enum InstanceReport {
+        Ready {
+            pid: u32,
+        },
+        Released {
+            epoch: Epoch,
+            #[serde(with = "As::<Stored>")]
+            statistics: HandoverStatistics,
+        },
+        Aborted {
+            epoch: Epoch,
+            reason: String,
+            is_retryable: bool,
+        },
+        Active {
+            epoch: Epoch,
+        },
+        Inactive {
+            query: MapVersion,
+        },
+        Unbound {
+            epoch: Epoch,
+        },
+        RosterApplied {
+            version: MapVersion,
+        },
+        MoveRequested,
+        Stopped {
+            reason: String,
+        },
+        RefusesMoves {
+            reason: String,
+        },
+        RefusalsApplied {
+            version: MapVersion,
+        },
+        Finished,
+        ReplicaSupport {
+            refusal: Option<String>,
+        },
+        ReplicaInSync {
+            epoch: Epoch,
+        },
+        ReplicaLost {
+            epoch: Epoch,
+            reason: String,
+        },
+        HolderLost {
+            epoch: Epoch,
+        },
+        ReplicaQueryAnswered {
+            query: MapVersion,
+        },
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AgentHeartbeat")]
-struct StoredAgentHeartbeat {
-    cpu_percent: u32,
-    available_memory_bytes: Option<u64>,
-    #[serde(with = "As::<Since2>")]
-    missing_address_count: u32,
-    #[serde(with = "As::<Since2>")]
-    has_data_directory_failed: bool,
-    #[serde(with = "As::<Since3>")]
-    release: Option<Release>,
-}
-register_layout!(AgentHeartbeat, StoredAgentHeartbeat);
+    struct AgentHeartbeat {
+        cpu_percent: u32,
+        available_memory_bytes: Option<u64>,
+        #[serde(with = "As::<Since2>")]
+        missing_address_count: u32,
+        #[serde(with = "As::<Since2>")]
+        has_data_directory_failed: bool,
+        #[serde(with = "As::<Since3>")]
+        release: Option<Release>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "GatewayHeartbeat")]
-struct StoredGatewayHeartbeat {
-    incarnation: Incarnation,
-    applied_version: MapVersion,
-    connection_count: u64,
-    link_count: u64,
-    available_link_count: Option<u64>,
-    budget_used_bytes: u64,
-    budget_limit_bytes: u64,
-    pressure_percent: u64,
-    #[serde(with = "As::<Vec<Stored>>")]
-    listen_errors: Vec<ListenError>,
-    reachable_suspects: Vec<ServiceId>,
-    is_delayed: bool,
-    #[serde(with = "As::<Since2>")]
-    silent_services: Vec<ServiceId>,
-    #[serde(skip)]
-    holder_silences_ms: std::collections::BTreeMap<InstanceId, u64>,
-    #[serde(with = "As::<Since2>")]
-    supports_extended_urls: bool,
-    #[serde(with = "As::<Since2>")]
-    relayed_refusals: std::collections::BTreeMap<InstanceId, MapVersion>,
-    #[serde(with = "As::<Since2<Stored>>")]
-    profile: GatewayProfile,
-    #[serde(with = "As::<Since3>")]
-    release: Option<Release>,
-    #[serde(with = "As::<Since3>")]
-    supports_replicas: bool,
-}
-register_layout!(GatewayHeartbeat, StoredGatewayHeartbeat);
+    struct GatewayHeartbeat {
+        incarnation: Incarnation,
+        applied_version: MapVersion,
+        connection_count: u64,
+        link_count: u64,
+        available_link_count: Option<u64>,
+        budget_used_bytes: u64,
+        budget_limit_bytes: u64,
+        pressure_percent: u64,
+        #[serde(with = "As::<Vec<Stored>>")]
+        listen_errors: Vec<ListenError>,
+        reachable_suspects: Vec<ServiceId>,
+        is_delayed: bool,
+        #[serde(with = "As::<Since2>")]
+        silent_services: Vec<ServiceId>,
+        #[serde(skip)]
+        holder_silences_ms: std::collections::BTreeMap<InstanceId, u64>,
+        #[serde(with = "As::<Since2>")]
+        supports_extended_urls: bool,
+        #[serde(with = "As::<Since2>")]
+        relayed_refusals: std::collections::BTreeMap<InstanceId, MapVersion>,
+        #[serde(with = "As::<Since2<Stored>>")]
+        profile: GatewayProfile,
+        #[serde(with = "As::<Since3>")]
+        release: Option<Release>,
+        #[serde(with = "As::<Since3>")]
+        supports_replicas: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ListenError")]
-struct StoredListenError {
-    service_id: ServiceId,
-    message: String,
-}
-register_layout!(ListenError, StoredListenError);
+    struct ListenError {
+        service_id: ServiceId,
+        message: String,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "InstanceHeartbeat")]
-struct StoredInstanceHeartbeat {
-    state_bytes: Option<u64>,
-    #[serde(with = "As::<Since2>")]
-    linked_gateways: Vec<Incarnation>,
-    #[serde(with = "As::<Since2>")]
-    unresponsive_ms: Option<u64>,
-    #[serde(with = "As::<Since3>")]
-    checkpoint_interval_ms: Option<u64>,
-    #[serde(with = "As::<Since3>")]
-    failed_connection_count: u64,
-    #[serde(with = "As::<Since3>")]
-    failed_request_count: u64,
-    #[serde(with = "As::<Since3>")]
-    move_blocker: Option<String>,
+    struct InstanceHeartbeat {
+        state_bytes: Option<u64>,
+        #[serde(with = "As::<Since2>")]
+        linked_gateways: Vec<Incarnation>,
+        #[serde(with = "As::<Since2>")]
+        unresponsive_ms: Option<u64>,
+        #[serde(with = "As::<Since3>")]
+        checkpoint_interval_ms: Option<u64>,
+        #[serde(with = "As::<Since3>")]
+        failed_connection_count: u64,
+        #[serde(with = "As::<Since3>")]
+        failed_request_count: u64,
+        #[serde(with = "As::<Since3>")]
+        move_blocker: Option<String>,
+    }
 }
-register_layout!(InstanceHeartbeat, StoredInstanceHeartbeat);

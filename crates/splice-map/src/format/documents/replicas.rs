@@ -1,41 +1,33 @@
 //! The stored layouts of replicas and failovers.
 
-use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::*;
 use splice_proto::id::*;
 
-use super::{Stored, register_layout};
+use super::{Stored, define_layouts};
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Replica")]
-struct StoredReplica {
-    instance_id: InstanceId,
-    host: String,
-    pid: Option<u32>,
-    #[serde(with = "As::<Stored>")]
-    state: ReplicaState,
-}
-register_layout!(Replica, StoredReplica);
+define_layouts! {
+    struct Replica {
+        instance_id: InstanceId,
+        host: String,
+        pid: Option<u32>,
+        #[serde(with = "As::<Stored>")]
+        state: ReplicaState,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ReplicaState")]
-enum StoredReplicaState {
-    Starting,
-    Syncing,
-    InSync,
-}
-register_layout!(ReplicaState, StoredReplicaState);
+    enum ReplicaState {
+        Starting,
+        Syncing,
+        InSync,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Failover")]
-struct StoredFailover {
-    service: String,
-    epoch: Epoch,
-    source_host: String,
-    target_host: String,
-    reason: String,
-    promoted_at_ms: u64,
-    activated_at_ms: Option<u64>,
+    struct Failover {
+        service: String,
+        epoch: Epoch,
+        source_host: String,
+        target_host: String,
+        reason: String,
+        promoted_at_ms: u64,
+        activated_at_ms: Option<u64>,
+    }
 }
-register_layout!(Failover, StoredFailover);

@@ -2,190 +2,155 @@
 
 use std::{collections::BTreeMap, net::SocketAddr};
 
-use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::*;
 use splice_proto::{id::*, route::*};
 
-use super::{Stored, register_layout};
+use super::{Stored, define_layouts};
 use crate::{Since2, Since3};
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Route")]
-struct StoredRoute {
-    service_id: ServiceId,
-    version: MapVersion,
-    generation: Generation,
-    #[serde(with = "As::<Option<Stored>>")]
-    holder: Option<Placement>,
-    #[serde(with = "As::<Option<Stored>>")]
-    pending: Option<Grant>,
-}
-register_layout!(Route, StoredRoute);
+define_layouts! {
+    struct Route {
+        service_id: ServiceId,
+        version: MapVersion,
+        generation: Generation,
+        #[serde(with = "As::<Option<Stored>>")]
+        holder: Option<Placement>,
+        #[serde(with = "As::<Option<Stored>>")]
+        pending: Option<Grant>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Placement")]
-struct StoredPlacement {
-    epoch: Epoch,
-    instance_id: InstanceId,
-    private_address: SocketAddr,
-    link_secret: LinkSecret,
-}
-register_layout!(Placement, StoredPlacement);
+    struct Placement {
+        epoch: Epoch,
+        instance_id: InstanceId,
+        private_address: SocketAddr,
+        link_secret: LinkSecret,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Grant")]
-struct StoredGrant {
-    move_id: MoveId,
-    #[serde(with = "As::<Stored>")]
-    target: Placement,
-    force: bool,
-    cancel_requested: bool,
-}
-register_layout!(Grant, StoredGrant);
+    struct Grant {
+        move_id: MoveId,
+        #[serde(with = "As::<Stored>")]
+        target: Placement,
+        force: bool,
+        cancel_requested: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "GatewayRoster")]
-struct StoredGatewayRoster {
-    version: MapVersion,
-    incarnations: Vec<Incarnation>,
-}
-register_layout!(GatewayRoster, StoredGatewayRoster);
+    struct GatewayRoster {
+        version: MapVersion,
+        incarnations: Vec<Incarnation>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ServiceSpec")]
-struct StoredServiceSpec {
-    name: String,
-    listen: Vec<ListenUrl>,
-    command: Vec<String>,
-    environment: BTreeMap<String, String>,
-    labels: BTreeMap<String, String>,
-    group: Option<String>,
-    host: Option<String>,
-    #[serde(with = "As::<Since2>")]
-    working_directory: Option<String>,
-    #[serde(with = "As::<Since3>")]
-    replicas: u32,
-}
-register_layout!(ServiceSpec, StoredServiceSpec);
+    struct ServiceSpec {
+        name: String,
+        listen: Vec<ListenUrl>,
+        command: Vec<String>,
+        environment: BTreeMap<String, String>,
+        labels: BTreeMap<String, String>,
+        group: Option<String>,
+        host: Option<String>,
+        #[serde(with = "As::<Since2>")]
+        working_directory: Option<String>,
+        #[serde(with = "As::<Since3>")]
+        replicas: u32,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "ServiceUpdate")]
-struct StoredServiceUpdate {
-    listen: Option<Vec<ListenUrl>>,
-    command: Option<Vec<String>>,
-    environment: Option<BTreeMap<String, String>>,
-    labels: Option<BTreeMap<String, String>>,
-    expected_version: Option<MapVersion>,
-    #[serde(with = "As::<Since2>")]
-    working_directory: Option<String>,
-    #[serde(with = "As::<Since2>")]
-    set_environment: BTreeMap<String, String>,
-    #[serde(with = "As::<Since2>")]
-    unset_environment: Vec<String>,
-    #[serde(with = "As::<Since3>")]
-    replicas: Option<u32>,
-}
-register_layout!(ServiceUpdate, StoredServiceUpdate);
+    struct ServiceUpdate {
+        listen: Option<Vec<ListenUrl>>,
+        command: Option<Vec<String>>,
+        environment: Option<BTreeMap<String, String>>,
+        labels: Option<BTreeMap<String, String>>,
+        expected_version: Option<MapVersion>,
+        #[serde(with = "As::<Since2>")]
+        working_directory: Option<String>,
+        #[serde(with = "As::<Since2>")]
+        set_environment: BTreeMap<String, String>,
+        #[serde(with = "As::<Since2>")]
+        unset_environment: Vec<String>,
+        #[serde(with = "As::<Since3>")]
+        replicas: Option<u32>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Service")]
-struct StoredService {
-    name: String,
-    service_id: ServiceId,
-    version: MapVersion,
-    generation: Generation,
-    epoch: Epoch,
-    #[serde(with = "As::<Option<Stored>>")]
-    holder: Option<Instance>,
-    #[serde(with = "As::<Option<Stored>>")]
-    target: Option<Instance>,
-    move_id: Option<MoveId>,
-    waiting_for: Option<String>,
-    failure_count: u32,
-    last_failure: Option<String>,
-    listen: Vec<ListenUrl>,
-    command: Vec<String>,
-    labels: BTreeMap<String, String>,
-    group: String,
-    #[serde(with = "As::<Since2>")]
-    working_directory: Option<String>,
-    #[serde(with = "As::<Since2>")]
-    pending_listen: Vec<ListenUrl>,
-    #[serde(with = "As::<Since2>")]
-    listen_version: MapVersion,
-    #[serde(with = "As::<Since2>")]
-    revision: u32,
-    #[serde(with = "As::<Since2>")]
-    pending_revision: Option<u32>,
-    #[serde(with = "As::<Since2>")]
-    is_on_trial: bool,
-    #[serde(with = "As::<Since3>")]
-    replica_count: u32,
-    #[serde(with = "As::<Since3<Vec<Stored>>>")]
-    replicas: Vec<Replica>,
-    #[serde(with = "As::<Since3>")]
-    unprotected_reason: Option<String>,
-    #[serde(with = "As::<Since3>")]
-    replica_refusal: Option<String>,
-    #[serde(with = "As::<Since3>")]
-    failover_count: u32,
-    #[serde(with = "As::<Since3>")]
-    is_pending_revision_failed: bool,
-}
-register_layout!(Service, StoredService);
+    struct Service {
+        name: String,
+        service_id: ServiceId,
+        version: MapVersion,
+        generation: Generation,
+        epoch: Epoch,
+        #[serde(with = "As::<Option<Stored>>")]
+        holder: Option<Instance>,
+        #[serde(with = "As::<Option<Stored>>")]
+        target: Option<Instance>,
+        move_id: Option<MoveId>,
+        waiting_for: Option<String>,
+        failure_count: u32,
+        last_failure: Option<String>,
+        listen: Vec<ListenUrl>,
+        command: Vec<String>,
+        labels: BTreeMap<String, String>,
+        group: String,
+        #[serde(with = "As::<Since2>")]
+        working_directory: Option<String>,
+        #[serde(with = "As::<Since2>")]
+        pending_listen: Vec<ListenUrl>,
+        #[serde(with = "As::<Since2>")]
+        listen_version: MapVersion,
+        #[serde(with = "As::<Since2>")]
+        revision: u32,
+        #[serde(with = "As::<Since2>")]
+        pending_revision: Option<u32>,
+        #[serde(with = "As::<Since2>")]
+        is_on_trial: bool,
+        #[serde(with = "As::<Since3>")]
+        replica_count: u32,
+        #[serde(with = "As::<Since3<Vec<Stored>>>")]
+        replicas: Vec<Replica>,
+        #[serde(with = "As::<Since3>")]
+        unprotected_reason: Option<String>,
+        #[serde(with = "As::<Since3>")]
+        replica_refusal: Option<String>,
+        #[serde(with = "As::<Since3>")]
+        failover_count: u32,
+        #[serde(with = "As::<Since3>")]
+        is_pending_revision_failed: bool,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Instance")]
-struct StoredInstance {
-    instance_id: InstanceId,
-    host: String,
-    private_address: SocketAddr,
-    pid: Option<u32>,
-}
-register_layout!(Instance, StoredInstance);
+    struct Instance {
+        instance_id: InstanceId,
+        host: String,
+        private_address: SocketAddr,
+        pid: Option<u32>,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Directive")]
-enum StoredDirective {
-    Run,
-    Retire,
-    Stop,
-}
-register_layout!(Directive, StoredDirective);
+    enum Directive {
+        Run,
+        Retire,
+        Stop,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AssignedAddress")]
-struct StoredAssignedAddress {
-    epoch: Epoch,
-    address: SocketAddr,
-    #[serde(with = "As::<Stored>")]
-    state: AddressState,
-}
-register_layout!(AssignedAddress, StoredAssignedAddress);
+    struct AssignedAddress {
+        epoch: Epoch,
+        address: SocketAddr,
+        #[serde(with = "As::<Stored>")]
+        state: AddressState,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "AddressState")]
-enum StoredAddressState {
-    Adding,
-    Assigned,
-    Removing,
-}
-register_layout!(AddressState, StoredAddressState);
+    enum AddressState {
+        Adding,
+        Assigned,
+        Removing,
+    }
 
-#[derive(Serialize, Deserialize)]
-#[serde(remote = "Launch")]
-struct StoredLaunch {
-    service_name: String,
-    service_id: ServiceId,
-    host: String,
-    generation: Generation,
-    #[serde(with = "As::<Stored>")]
-    placement: Placement,
-    is_move_target: bool,
-    #[serde(with = "As::<Stored>")]
-    roster: GatewayRoster,
-    #[serde(with = "As::<Since3>")]
-    is_replica: bool,
+    struct Launch {
+        service_name: String,
+        service_id: ServiceId,
+        host: String,
+        generation: Generation,
+        #[serde(with = "As::<Stored>")]
+        placement: Placement,
+        is_move_target: bool,
+        #[serde(with = "As::<Stored>")]
+        roster: GatewayRoster,
+        #[serde(with = "As::<Since3>")]
+        is_replica: bool,
+    }
 }
-register_layout!(Launch, StoredLaunch);
