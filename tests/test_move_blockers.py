@@ -14,7 +14,7 @@ import redis
 from websockets import ConnectionClosed
 from websockets.sync.client import ClientConnection, connect
 
-from cluster import Cluster, run_dev_cluster, wait_until
+from cluster import LEDGER_COMMAND, Cluster, run_dev_cluster, wait_until
 from differential.driver import run_redis
 from sidecar_commands import build_python_command, wrap_in_sidecar
 
@@ -152,6 +152,18 @@ def test_evacuation_discards_state_only_on_request(isolated_cluster: Cluster) ->
         with pytest.raises(ConnectionClosed):
             failing_client.recv(TIMEOUT_S)
         assert query_state(healthy_client)["departure_count"] == 0
+
+
+def test_evacuation_discards_no_state_for_the_text_of_a_failure(isolated_cluster: Cluster) -> None:
+    cluster, text = isolated_cluster, "the service's snapshot failed"
+    marker = cluster.directory / "started"
+    script = f'[ -e {marker} ] && echo "{text}" >&2 && exit 1; exec "$@"'
+    cluster.create_service("echo", "tcp", command=["sh", "-c", script, "sh", *LEDGER_COMMAND])
+    marker.touch()
+    holder = cluster.get_holder("echo")
+    arguments = ("host", "evacuate", holder["host"], "--force", "--discard-state")
+    assert text in cluster.run_command(*arguments, check=False).stderr
+    assert cluster.get_holder("echo") == holder
 
 
 def test_evacuation_restarts_a_holder_whose_hang_is_found_meanwhile(tmp_path: Path) -> None:

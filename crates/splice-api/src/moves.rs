@@ -113,6 +113,9 @@ pub struct Move {
     pub outcome: Option<MoveOutcome>,
     /// Why the move, or its latest failed attempt, did not complete.
     pub reason: Option<String>,
+    /// `reason` is a refusal of the service, or a failure of its snapshot or restore.
+    #[serde(default)]
+    pub is_service_fault: bool,
     /// What an unfinished move waits for.
     pub waiting_for: Option<String>,
     pub attempt_count: u32,
@@ -289,6 +292,9 @@ impl Operation {
 pub struct MoveFailure {
     pub service: String,
     pub reason: String,
+    /// The value of `Move::is_service_fault`.
+    #[serde(default)]
+    pub is_service_fault: bool,
 }
 
 /// Moves each selected service once in every interval, at a random time, to a random address.

@@ -26,7 +26,14 @@ pub enum InstanceReport {
     /// The source released the service to the grant with the target epoch `epoch`.
     Released { epoch: Epoch, statistics: HandoverStatistics },
     /// The source will never release to the target epoch `epoch`.
-    Aborted { epoch: Epoch, reason: String, is_retryable: bool },
+    Aborted {
+        epoch: Epoch,
+        reason: String,
+        is_retryable: bool,
+        /// The value of `Move::is_service_fault`.
+        #[serde(default)]
+        is_service_fault: bool,
+    },
     /// It holds the service at `epoch`. A promoted replica reports this once it has restored.
     Active { epoch: Epoch },
     /// Answers `InstanceView::activity_query`: it does not hold the service.

@@ -112,6 +112,9 @@ pub struct Service {
     /// The running revision or program has not yet been healthy for its minimum time.
     #[serde(default)]
     pub is_on_trial: bool,
+    /// The holder does not answer its health check.
+    #[serde(default)]
+    pub is_hung: bool,
     /// The value of `ServiceSpec::replicas`.
     #[serde(default)]
     pub replica_count: u32,

@@ -203,6 +203,7 @@ pub(crate) fn describe_service(service: &ServiceRecord) -> Service {
         working_directory: service.spec.working_directory.clone(),
         revision: service.revisions.running.revision_index + 1,
         pending_revision: service.revisions.get_pending_index().map(|index| index + 1),
+        is_hung: service.recovery.is_holder_hung(),
         is_on_trial: service.get_open_trial().is_some(),
         replica_count: service.spec.replicas,
         replicas: describe_replica(service).into_iter().collect(),

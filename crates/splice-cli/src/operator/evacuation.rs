@@ -2,20 +2,9 @@
 
 use anyhow::{Context, Result, bail};
 use serde_json::json;
-use splice_api::{MoveFailure, Operation, Service, path, path::fill_parameter};
+use splice_api::{ErrorCode, MoveFailure, Operation, Service, path, path::fill_parameter};
 
 use super::{operation::format_operation, service::restart_service, session::Session};
-
-/// Parts of the reasons for which no other target would do better. After any other failure, such as
-/// a lack of capacity, a restart would lose state that can still move. That includes timeouts, which a
-/// paused or partitioned target causes too.
-const STATE_FAILURE_TEXTS: [&str; 5] = [
-    "the service's snapshot failed",
-    "the service refused the move",
-    "the target cannot restore the checkpoint",
-    "is hung; only a restart",
-    "waiting for the hung holder",
-];
 
 /// Prints the finished `operation`, and fails unless each service has moved or was restarted.
 pub async fn finish_forced_evacuation(
@@ -25,13 +14,17 @@ pub async fn finish_forced_evacuation(
 ) -> Result<()> {
     let mut text = format_operation(&operation);
     let mut restarted_names = Vec::new();
-    for MoveFailure { service: name, reason, .. } in &operation.failures {
-        if !STATE_FAILURE_TEXTS.iter().any(|part| reason.contains(part)) {
-            continue;
-        }
+    for MoveFailure { service: name, is_service_fault, .. } in &operation.failures {
         let request = session.client.get(fill_parameter(path::SERVICE, name));
-        let service: Service = request.send().await.with_context(|| text.clone())?;
-        if service.holder.map(|holder| holder.host) != operation.host {
+        let service: Service = match request.send().await {
+            Ok(service) => service,
+            Err(error) if error.code() == Some(ErrorCode::NotFound) => continue,
+            Err(error) => return Err(error).context(text),
+        };
+        // After any other failure, such as a lack of capacity or a timeout, which a lost target
+        // causes too, a restart would lose state that can still move.
+        let is_unmovable = *is_service_fault || service.is_hung;
+        if !is_unmovable || service.holder.map(|holder| holder.host) != operation.host {
             continue;
         }
         if discards_state && operation.cancelled_count == 0 {

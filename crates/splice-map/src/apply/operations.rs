@@ -153,7 +153,7 @@ impl RouteMap {
             && let Some(operation) = self.cluster.operations.get_mut(&id)
         {
             for refused in moves.iter().filter(|planned| planned.move_id.is_none()) {
-                count_failure(operation, &refused.service, refused.refusal.as_deref());
+                count_failure(operation, &refused.service, refused.refusal.as_deref(), false);
             }
             self.cluster.finish_unwatched_operation(id);
         }

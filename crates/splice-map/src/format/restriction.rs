@@ -1,7 +1,7 @@
 //! Keeps what version 2 lacks out of a log in that version. No leader writes version 1.
 
 use serde::Serialize;
-use splice_api::{ApiError, ErrorCode};
+use splice_api::{ApiError, ErrorCode, InstanceReport};
 
 use super::FormatVersion;
 use crate::{Command, Decision, snapshot::read_version_number};
@@ -21,6 +21,11 @@ impl Command {
             }
             Self::InstanceReports { reports, .. } => {
                 reports.retain(|report| has_variant(report, 12));
+                for report in reports {
+                    if let InstanceReport::Aborted { is_service_fault, .. } = report {
+                        *is_service_fault = false;
+                    }
+                }
                 true
             }
             Self::RegisterHost { .. } | Self::RegisterGateway { .. } | Self::Join { .. } => true,

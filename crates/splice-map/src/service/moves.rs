@@ -70,6 +70,20 @@ pub(crate) struct Position {
     pub move_count: u64,
 }
 
+/// Why an attempt has ended without a release.
+pub(crate) struct AttemptFailure {
+    pub reason: String,
+    pub is_retryable: bool,
+    pub is_service_fault: bool,
+}
+
+impl AttemptFailure {
+    /// A failure that control has seen, and that another attempt may avoid.
+    pub fn from_reason(reason: String) -> Self {
+        Self { reason, is_retryable: true, is_service_fault: false }
+    }
+}
+
 impl MoveRecord {
     pub fn id(&self) -> MoveId {
         self.status.move_id
@@ -97,6 +111,7 @@ impl MoveRecord {
             phase: MovePhase::Queued,
             outcome: None,
             reason: None,
+            is_service_fault: false,
             waiting_for: None,
             attempt_count: 0,
             source: None,
@@ -274,15 +289,9 @@ impl ServiceRecord {
     }
 
     /// Clears the pending grant, which its source will never release to.
-    pub fn abort_grant(
-        &mut self,
-        epoch: Epoch,
-        reason: String,
-        is_retryable: bool,
-        cluster: &mut Cluster,
-    ) {
+    pub fn abort_grant(&mut self, epoch: Epoch, failure: AttemptFailure, cluster: &mut Cluster) {
         if self.route.pending.take_if(|grant| grant.target.epoch == epoch).is_some() {
-            self.end_attempt(epoch, reason, is_retryable, cluster);
+            self.end_attempt(epoch, failure, cluster);
         }
     }
 
@@ -306,7 +315,7 @@ impl ServiceRecord {
             let instance_id = attempt.target.instance_id;
             self.set_address_state(instance_id, epoch, AddressState::Removing);
         }
-        self.end_attempt(epoch, reason, true, cluster)
+        self.end_attempt(epoch, AttemptFailure::from_reason(reason), cluster)
     }
 
     /// Returns a move whose target has no process yet to the queue. The attempt does not count.
@@ -364,8 +373,9 @@ impl ServiceRecord {
         if status.attempt_count > 0 && outcome != MoveOutcome::Completed {
             self.recovery.start_failure_hosts.clear();
         }
+        let is_service_fault = status.is_service_fault && reason.is_none();
         let reason = reason.or(status.reason);
-        cluster.archive_move(Move { outcome: Some(outcome), reason, ..status });
+        cluster.archive_move(Move { outcome: Some(outcome), reason, is_service_fault, ..status });
         Some(())
     }
 
@@ -421,10 +431,10 @@ impl ServiceRecord {
     fn end_attempt(
         &mut self,
         epoch: Epoch,
-        reason: String,
-        is_retryable: bool,
+        failure: AttemptFailure,
         cluster: &mut Cluster,
     ) -> Option<()> {
+        let AttemptFailure { reason, is_retryable, is_service_fault } = failure;
         let record = self.find_move_by_epoch(epoch)?;
         let (move_id, attempt) = (record.id(), record.attempt.take()?);
         if record.request.mode == MoveMode::Move {
@@ -448,6 +458,7 @@ impl ServiceRecord {
         let should_retry = should_readdress
             || (is_retryable || attempt.target_failure.is_some())
                 && attempt_count < record.request.max_attempts.unwrap_or(DEFAULT_MAX_ATTEMPTS);
+        record.status.is_service_fault = is_service_fault && attempt.target_failure.is_none();
         record.status.reason = attempt.target_failure.or(Some(reason));
         record.status.phase = MovePhase::Queued;
         record.due_at_ms = cluster.time_ms + RETRY_DELAY_MS * u64::from(attempt_count);

@@ -6,6 +6,7 @@ use splice_api::{
 use splice_proto::id::{Epoch, InstanceId};
 
 use super::ServiceRecord;
+use super::moves::AttemptFailure;
 use crate::state::Cluster;
 
 const MAX_REASON_BYTES: usize = 512;
@@ -27,9 +28,11 @@ impl ServiceRecord {
             InstanceReport::Released { epoch, statistics } => {
                 self.handle_released(instance_id, epoch, statistics, cluster);
             }
-            InstanceReport::Aborted { epoch, reason, is_retryable } => {
+            InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault } => {
                 if self.is_holder(instance_id) {
-                    self.abort_grant(epoch, truncate_reason(reason), is_retryable, cluster);
+                    let reason = truncate_reason(reason);
+                    let failure = AttemptFailure { reason, is_retryable, is_service_fault };
+                    self.abort_grant(epoch, failure, cluster);
                 }
             }
             InstanceReport::Active { epoch } => self.handle_active(instance_id, epoch, cluster),
@@ -253,7 +256,8 @@ impl ServiceRecord {
             if epoch == self.holder_epoch {
                 self.complete_move(grant.target.epoch, cluster);
             } else {
-                self.abort_grant(epoch, "the holder unbound the address".to_owned(), true, cluster);
+                let reason = "the holder unbound the address".to_owned();
+                self.abort_grant(epoch, AttemptFailure::from_reason(reason), cluster);
             }
         }
         if self.route.holder.is_none_or(|holder| holder.epoch != epoch) {

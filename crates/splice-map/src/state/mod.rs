@@ -196,7 +196,12 @@ impl Cluster {
             match status.outcome {
                 Some(MoveOutcome::Completed) => operation.completed_count += 1,
                 Some(MoveOutcome::Cancelled) => operation.cancelled_count += 1,
-                _ => count_failure(operation, &status.service, status.reason.as_deref()),
+                _ => count_failure(
+                    operation,
+                    &status.service,
+                    status.reason.as_deref(),
+                    status.is_service_fault,
+                ),
             }
             let operation_id = operation.operation_id;
             self.finish_unwatched_operation(operation_id);

@@ -232,7 +232,7 @@ impl Cluster {
         let operation = (self.operations.get_mut(&id))
             .filter(|it| is_watching || (is_automatic(it.kind) && !is_version_1))?;
         operation.lost_count += 1;
-        list_failure(operation, service, strip_process_output(reason));
+        list_failure(operation, service, strip_process_output(reason), false);
         self.topics.push(Topic::Operation(id));
         Some(operation.kind)
     }
@@ -254,15 +254,22 @@ fn is_automatic(kind: OperationKind) -> bool {
     matches!(kind, OperationKind::PolicyRound | OperationKind::Rebalance)
 }
 
-pub(crate) fn count_failure(operation: &mut Operation, service: &str, reason: Option<&str>) {
+pub(crate) fn count_failure(
+    operation: &mut Operation,
+    service: &str,
+    reason: Option<&str>,
+    is_service_fault: bool,
+) {
     operation.failed_count += 1;
-    list_failure(operation, service, reason.unwrap_or_default());
+    list_failure(operation, service, reason.unwrap_or_default(), is_service_fault);
 }
 
-fn list_failure(operation: &mut Operation, service: &str, reason: &str) {
+fn list_failure(operation: &mut Operation, service: &str, reason: &str, is_service_fault: bool) {
     if operation.failures.len() < MAX_LISTED_FAILURES {
-        operation
-            .failures
-            .push(MoveFailure { service: service.to_owned(), reason: reason.to_owned() });
+        operation.failures.push(MoveFailure {
+            service: service.to_owned(),
+            reason: reason.to_owned(),
+            is_service_fault,
+        });
     }
 }

@@ -388,7 +388,12 @@ pub fn build_release(grant: &Grant, state_bytes: u64) -> InstanceReport {
 }
 
 pub fn build_abort(grant: &Grant, is_retryable: bool) -> InstanceReport {
-    InstanceReport::Aborted { epoch: grant.target.epoch, reason: "deadline".into(), is_retryable }
+    InstanceReport::Aborted {
+        epoch: grant.target.epoch,
+        reason: "deadline".into(),
+        is_retryable,
+        is_service_fault: false,
+    }
 }
 
 pub fn unwrap_snapshot<View>(event: Result<WatchEvent<View>, ApiError>) -> View {

@@ -53,15 +53,23 @@ pub enum MoveFailure {
     Vetoed { gateway_name: String },
     #[error("the target did not stage the checkpoint within the freeze timeout of {0:?}")]
     FreezeTimeout(Duration),
-    /// The transfer, the restore or the bind failed. Another target may succeed.
+    /// The transfer or the bind failed. Another target may succeed.
     #[error("{0}")]
     Failed(String),
+    /// The service's own snapshot or restore failed. Another attempt may succeed.
+    #[error("{0}")]
+    ServiceFailed(String),
     /// The service cannot move to any target.
     #[error("{0}")]
     Refused(String),
 }
 
 impl MoveFailure {
+    /// Returns whether the service's own code has failed or refused, whatever the target.
+    pub fn is_service_fault(&self) -> bool {
+        matches!(self, Self::ServiceFailed(_) | Self::Refused(_))
+    }
+
     /// Returns whether a move to another target may succeed.
     pub fn is_retryable(&self) -> bool {
         !matches!(self, Self::Refused(_) | Self::Cancelled)

@@ -113,7 +113,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
             self.end_transfer();
         }
         let (reason, is_retryable) = (failure.to_string(), failure.is_retryable());
-        InstanceReport::Aborted { epoch, reason, is_retryable }
+        let is_service_fault = failure.is_service_fault();
+        InstanceReport::Aborted { epoch, reason, is_retryable, is_service_fault }
     }
 
     pub(super) fn handle_released(
@@ -158,6 +159,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
             TransferError::Refused(cause) => {
                 self.context.record_target_refusal(&cause);
                 self.context.holder.abort_move(source.epoch, MoveFailure::Refused(cause));
+            }
+            TransferError::Snapshot(_) | TransferError::Rejected(_) => {
+                let failure = MoveFailure::ServiceFailed(error.to_string());
+                self.context.holder.abort_move(source.epoch, failure);
             }
             error => self.fail_move(source.epoch, error),
         }

@@ -84,6 +84,8 @@ define_layouts! {
         granted_at_ms: Option<u64>,
         committed_at_ms: Option<u64>,
         finished_at_ms: Option<u64>,
+        #[serde(with = "As::<Since3>")]
+        is_service_fault: bool,
     }
 
     struct MoveBatchRequest {
@@ -168,6 +170,8 @@ define_layouts! {
     struct MoveFailure {
         service: String,
         reason: String,
+        #[serde(with = "As::<Since3>")]
+        is_service_fault: bool,
     }
 
     struct ReshufflePolicy {

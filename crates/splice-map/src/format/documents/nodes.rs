@@ -62,6 +62,8 @@ define_layouts! {
             epoch: Epoch,
             reason: String,
             is_retryable: bool,
+            #[serde(with = "As::<Since3>")]
+            is_service_fault: bool,
         },
         Active {
             epoch: Epoch,

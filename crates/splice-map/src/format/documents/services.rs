@@ -101,6 +101,8 @@ define_layouts! {
         #[serde(with = "As::<Since2>")]
         is_on_trial: bool,
         #[serde(with = "As::<Since3>")]
+        is_hung: bool,
+        #[serde(with = "As::<Since3>")]
         replica_count: u32,
         #[serde(with = "As::<Since3<Vec<Stored>>>")]
         replicas: Vec<Replica>,
