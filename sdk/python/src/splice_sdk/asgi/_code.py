@@ -7,7 +7,7 @@ import os
 import sys
 import sysconfig
 import zlib
-from types import AsyncGeneratorType, CodeType, FrameType
+from types import AsyncGeneratorType, CodeType, CoroutineType, FrameType, GeneratorType
 from typing import Any, NamedTuple
 
 PACKAGE_DIRECTORY = os.path.dirname(os.path.dirname(__file__)) + os.sep
@@ -70,29 +70,38 @@ def find_application_code(coroutine: Any) -> CodeType | None:
     return code if code and is_application_file(code.co_filename) else None
 
 
-def list_frames(awaitable: Any) -> list[FrameType]:
-    """Return the frames of a suspended coroutine, innermost last."""
+def list_frames(awaitable: Any, skips_libraries: bool = False) -> list[FrameType]:
+    """Return the frames of a suspended coroutine, innermost last. Each costs an allocation."""
     frames: list[FrameType] = []
     while True:
-        if frame := getattr(awaitable, "cr_frame", None):
+        frame: FrameType | None = None
+        if (awaitable_type := type(awaitable)) is CoroutineType:
+            if not skips_libraries or has_application_variables(awaitable.cr_code):
+                frame = awaitable.cr_frame
             awaitable = awaitable.cr_await
-        elif frame := getattr(awaitable, "gi_frame", None):
+        # This and `coroutine_wrapper` have no attribute for what they wrap.
+        elif awaitable_type.__name__ == "async_generator_asend":
+            generator: AsyncGeneratorType[Any, Any] = gc.get_referents(awaitable)[0]
+            if not skips_libraries or has_application_variables(generator.ag_code):
+                frame = generator.ag_frame
+            awaitable = generator.ag_await
+        elif awaitable_type.__name__ == "coroutine_wrapper":
+            awaitable = gc.get_referents(awaitable)[0]
+        elif awaitable_type is GeneratorType and (frame := awaitable.gi_frame):
             # `Tasks.drive_coroutine` steps its coroutine, and does not delegate to it.
             is_driver = frame.f_code.co_qualname == "Tasks.drive_coroutine"
             awaitable = frame.f_locals["coroutine"] if is_driver else awaitable.gi_yieldfrom
-        # These two have no attribute for what they wrap.
-        elif type(awaitable).__name__ == "coroutine_wrapper":
-            return frames + list_frames(gc.get_referents(awaitable)[0])
-        elif type(awaitable).__name__ == "async_generator_asend":
-            generator: AsyncGeneratorType[Any, Any] = gc.get_referents(awaitable)[0]
-            frame, awaitable = generator.ag_frame, generator.ag_await
-        if not frame:
+            if skips_libraries and not has_application_variables(frame.f_code):
+                continue
+        elif awaitable_type.__name__ != "FutureIter" and hasattr(awaitable, "cr_frame"):
+            frame, awaitable = awaitable.cr_frame, awaitable.cr_await
+        else:
             return frames
-        frames.append(frame)
+        if frame:
+            frames.append(frame)
 
 
-def has_application_variables(frame: FrameType) -> bool:
-    code = frame.f_code
+def has_application_variables(code: CodeType) -> bool:
     return is_application_file(code.co_filename) or code.co_qualname == "WebSocketEndpoint.dispatch"
 
 
@@ -100,7 +109,7 @@ def find_position(frames: list[FrameType]) -> Position | None:
     """Return the innermost position in the application's code."""
     for frame in reversed(frames):
         if is_application_file(frame.f_code.co_filename):
-            return describe_position(frame.f_code, frame.f_lasti, frame.f_lineno)
+            return describe_position(frame.f_code, frame.f_lasti)
     return None
 
 
@@ -120,6 +129,7 @@ def list_for_loops(code: CodeType) -> list[range]:
 
 
 @functools.cache
-def describe_position(code: CodeType, instruction_index: int, line_number: int) -> Position:
+def describe_position(code: CodeType, instruction_index: int) -> Position:
+    line_number = next(line for _, end, line in code.co_lines() if instruction_index < end)
     description = f"{os.path.basename(code.co_filename)}:{line_number}"
     return Position(code.co_qualname, zlib.crc32(code.co_code), instruction_index, description)

@@ -47,6 +47,8 @@ class Await(NamedTuple):
     initial_values: dict[str, list[object]]
     # Parameters and variables, each after its name with that of the function.
     live_names: tuple[tuple[str, str], ...]
+    # Whether each of those is a parameter that the function never assigns.
+    reads_only_parameters: bool
     # The attributes and globals that the code after the loop names.
     cleanup_names: frozenset[str]
     # Those that all code outside the loop names, that the loop names, and that the loop assigns.
@@ -216,6 +218,12 @@ def analyze_await(code: CodeType, offset: int) -> Await:
                 object_names[name] = is_literal
         if constants and all(constants):
             initial_values[name] = [it[0] for it in constants]
+    live_names = [
+        name
+        for name in dict.fromkeys(code.co_varnames + code.co_cellvars)
+        if graph.is_live(name, position)
+        or (name in code.co_cellvars and not loop & {*stores.get(name, ())})
+    ]
     return Await(
         is_in_loop=any(
             graph.instructions[it].opname in ("GET_AWAITABLE", "GET_ANEXT") for it in loop
@@ -226,12 +234,8 @@ def analyze_await(code: CodeType, offset: int) -> Await:
         changing_names=tuple(changing_names),
         object_names=object_names,
         initial_values=initial_values,
-        live_names=tuple(
-            (f"{code.co_name} {name}", name)
-            for name in dict.fromkeys(code.co_varnames + code.co_cellvars)
-            if graph.is_live(name, position)
-            or (name in code.co_cellvars and not loop & {*stores.get(name, ())})
-        ),
+        live_names=tuple((f"{code.co_name} {name}", name) for name in live_names),
+        reads_only_parameters=not nonlocal_names and stores.keys().isdisjoint(live_names),
         cleanup_names=frozenset().union(*map(graph.get_line_names, later - loop if loop else ())),
         outer_names=frozenset().union(
             *map(graph.get_line_names, set(range(len(graph.instructions))) - loop)

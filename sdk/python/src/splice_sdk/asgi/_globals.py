@@ -39,6 +39,7 @@ from ._waits import is_in_loop, list_awaits
 from ._websocket import WebSocket
 
 TOKEN_PATTERN = re.compile(r"[0-9a-f]{6}|[\w-]{11}")
+ADDRESS_PATTERN = re.compile(rb"\bid\(")
 WORDS_PATTERN = re.compile(r"(?:[A-Z]?[a-z]++(?![A-Z])|[\W_])*+|[A-Z_]*")
 # An integer this close to the current Unix time is a timestamp.
 MAX_RESTART_AGE_S = 60
@@ -88,6 +89,8 @@ class Globals:
             for key, value in self._initial_values.items()
             if self._tracker.is_small(key)
         }
+        # With `id(websocket)` as a key, even a parameter has another value after a restart.
+        self._uses_addresses = any(ADDRESS_PATTERN.search(it) for it in namespaces.sources)
         self._counters: dict[Key, Any] = {}
         self._senders: list[WebSocket] = []
         self._program_checksum = compute_program_checksum(namespaces)
@@ -127,6 +130,9 @@ class Globals:
         bindings = {
             stream: encode_bindings(websocket, encoder, self._anchor_names)
             for stream, websocket in self._host.websockets.items()
+            if self._uses_addresses
+            or not websocket.reads_only_parameters()
+            or has_identifier(websocket.state)
         }
         senders = (it for it in self._host.websockets.values() if not it.is_reader)
         awaits = {
@@ -359,6 +365,10 @@ def is_identifier(value: object) -> bool:
     if type(value) is str:
         return bool(TOKEN_PATTERN.search(value))
     return type(value) is uuid.UUID or (type(value) is int and value > MAX_COUNTER)
+
+
+def has_identifier(state: dict[str, Any]) -> bool:
+    return any(map(is_identifier, state.values()))
 
 
 def is_regenerated(old_value: object, new_value: object) -> bool:

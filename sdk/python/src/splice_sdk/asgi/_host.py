@@ -41,6 +41,8 @@ def encode_part_key(key: int) -> int:
 class Host:
     def __init__(self, context: Context, app: Application) -> None:
         self.app = app
+        # Before Python 3.12, each `get_running_loop` makes a system call.
+        self.loop = asyncio.get_running_loop()
         self.instance = context._state
         self.library_context = context
         self.tasks = Tasks(self.instance)

@@ -110,8 +110,10 @@ class Recovery:
                 faults.append(
                     (stream, f"the endpoint of {websocket.describe()} ends if it restarts")
                 )
-            elif (expected := self._positions.get(stream)) and not expected.matches(
-                actual := websocket.find_position() or expected
+            elif (
+                (expected := self._positions.get(stream))
+                and not websocket.is_waiting_at(expected)
+                and not expected.matches(actual := websocket.find_position() or expected)
             ):
                 cause = (
                     f"the endpoint of {websocket.describe()} waits at {expected.description}, "

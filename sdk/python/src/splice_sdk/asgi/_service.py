@@ -133,7 +133,10 @@ class AsgiService(Service):
         websocket = self._websockets.get(key)
         if not websocket or not websocket.is_accepted or websocket.is_interrupted:
             return None
-        websocket.find_position()  # Fills its cache ahead of the pause.
+        websocket.has_plain_parameters = can_route_ahead(self._host.app, websocket.scope)
+        # These fill their caches ahead of the pause.
+        websocket.find_position()
+        websocket.reads_only_parameters()
         early_state = websocket.get_own_state() if self._restarts_ahead else {}
         return pickle.dumps((websocket.request, websocket.is_reader, early_state))
 
@@ -231,7 +234,9 @@ class AsgiService(Service):
             "variables": {
                 it.stream: checksums
                 for it in websockets
-                if it.is_reader and (checksums := compute_checksums(it.list_frames()))
+                if it.is_reader
+                and not it.reads_only_parameters()
+                and (checksums := compute_checksums(it.list_frames()))
             },
             "pending_work": pending_work,
             "task_names": {record.name for record in host.tasks.records.values()},

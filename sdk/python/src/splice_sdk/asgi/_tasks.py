@@ -46,6 +46,16 @@ class TaskRecord:
     is_between_steps: bool = False
 
 
+@dataclass
+class Delegation:
+    """Awaiting it has the driver step `coroutine` itself, so no step resumes its callers."""
+
+    coroutine: Coroutine[Any, Any, Any]
+
+    def __await__(self) -> Generator["Delegation", None, None]:
+        yield self
+
+
 class Tasks:
     def __init__(self, instance: InstanceState) -> None:
         self.records: dict[asyncio.Task[Any], TaskRecord] = {}
@@ -178,7 +188,10 @@ class Tasks:
                 self.update_hold(coroutine, record)
             error = None
             try:
-                yield future
+                if type(future) is Delegation:
+                    yield from self.drive_coroutine(future.coroutine, record)
+                else:
+                    yield future
             except GeneratorExit:
                 raise
             except BaseException as thrown:

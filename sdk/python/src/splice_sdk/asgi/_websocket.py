@@ -12,7 +12,13 @@ from .._awaiting import SERVICE_ERRORS, raise_if_cancelled
 from .._blockers import CLEANUP_WAIT_S
 from .._state import Hold, logger
 from .._types import HttpRequest, Message
-from ._code import Position, find_position, has_application_variables, list_frames
+from ._code import (
+    Position,
+    describe_position,
+    find_position,
+    has_application_variables,
+    list_frames,
+)
 from ._flow import analyze_await
 from ._host import Host, HostedOwner
 from ._response import Response
@@ -24,7 +30,7 @@ from ._scope import (
     ClientDisconnectedError,
     build_scope,
 )
-from ._tasks import TaskRecord
+from ._tasks import Delegation, TaskRecord
 from ._waits import is_in_loop, is_waiting_for_other_process, list_awaited_tasks
 from ._window import REQUEST_BYTES, SendWindow
 
@@ -54,6 +60,8 @@ class WebSocket(HostedOwner):
         self.is_staged = is_recovered
         # Whether the endpoint has ever asked for a message. One that only sends never does.
         self.is_reader = False
+        # Whether the request alone decides the endpoint's arguments.
+        self.has_plain_parameters = False
         self.is_closed = False
         self.is_interrupted = False
         self.task: asyncio.Task[None] | None = None
@@ -83,6 +91,7 @@ class WebSocket(HostedOwner):
         # Valid while the endpoint's own task waits for the same message.
         self._position: Position | None = None
         self._frames: list[FrameType] | None = None
+        self._reads_only_parameters: bool | None = None
         self._refusal: Response | None = None
         self._sent_status: tuple[int, str] | None = None
         # When a send was first discarded since the endpoint's last message, and how many were.
@@ -111,10 +120,13 @@ class WebSocket(HostedOwner):
 
     def route_ahead(self) -> None:
         """Run the framework up to `call_endpoint`."""
-        self._gate = asyncio.get_running_loop().create_future()
+        self._gate = self.host.loop.create_future()
         self._create_task()
 
-    async def call_endpoint(self, endpoint: Callable[[], Awaitable[None]]) -> None:
+    def call_endpoint(self, endpoint: Callable[[], Awaitable[None]]) -> Awaitable[None]:
+        return Delegation(self._call_after_gate(endpoint))
+
+    async def _call_after_gate(self, endpoint: Callable[[], Awaitable[None]]) -> None:
         if self._gate:
             await self._gate
         self._coroutine = coroutine = endpoint()
@@ -122,16 +134,20 @@ class WebSocket(HostedOwner):
 
     def find_position(self) -> Position | None:
         """Return where the endpoint's own task waits for a message, if it does."""
-        if not self._waiter or self._receiver is not self.task:
-            return None
-        self._position = self._position or find_position(self.list_frames())
+        if not self._position and self._waiter and self._receiver is self.task:
+            self._position = find_position(self.list_frames())
         return self._position
+
+    def is_waiting_at(self, position: Position) -> bool:
+        """Return True only if the endpoint's outermost function is there, which is fast to find."""
+        frame = getattr(self._coroutine, "cr_frame", None)
+        return frame is not None and describe_position(frame.f_code, frame.f_lasti) == position
 
     def list_frames(self) -> list[FrameType]:
         """Return the frames of the endpoint, and of its task that waits for a message."""
         if self._waiter and self._receiver is self.task:
             if self._frames is None:
-                self._frames = list(filter(has_application_variables, self.list_all_frames()))
+                self._frames = list_frames(self._coroutine, skips_libraries=True)
             return self._frames
         frames = self.list_all_frames()
         if self._record.is_tracked and is_in_loop(frames):
@@ -148,12 +164,22 @@ class WebSocket(HostedOwner):
         variables = {}
         is_send_loop = self._record.is_tracked
         for frame in self.list_all_frames() if is_send_loop else self.list_frames():
-            if has_application_variables(frame):
+            if has_application_variables(frame.f_code):
                 analysis, values = analyze_await(frame.f_code, frame.f_lasti), frame.f_locals
                 for key, name in analysis.live_names:
                     if name in values and not (is_send_loop and name in analysis.changing_names):
                         variables[key] = values[name]
         return variables
+
+    def reads_only_parameters(self) -> bool:
+        """Return whether a restart is certain to give each live variable the same value."""
+        if self._reads_only_parameters is None:
+            if not self.has_plain_parameters or not self.find_position():
+                return False
+            frame, *inner_frames = self.list_frames()
+            analysis = analyze_await(frame.f_code, frame.f_lasti)
+            self._reads_only_parameters = analysis.reads_only_parameters and not inner_frames
+        return self._reads_only_parameters
 
     def is_racing_feed(self) -> bool:
         """Return whether `asyncio.wait` awaits both a message and input that cannot move."""
@@ -184,7 +210,7 @@ class WebSocket(HostedOwner):
         self.handle_close(SERVICE_RESTART_CODE, "")
         if self.task and not self.task.done():
             self._hold.acquire()
-            asyncio.get_running_loop().call_later(CLEANUP_WAIT_S / 2, self.task.cancel)
+            self.host.loop.call_later(CLEANUP_WAIT_S / 2, self.task.cancel)
 
     def get_own_state(self) -> dict[str, Any]:
         """Return `state` without the resources of the lifespan."""
@@ -306,9 +332,8 @@ class WebSocket(HostedOwner):
         while not self._inbox or (self.instance.withholds_input and self._can_leave_input()):
             if self._waiter:
                 raise RuntimeError(f"another task is already receiving on stream {self.stream}")
-            self._waiter = asyncio.get_running_loop().create_future()
-            self._position = self._frames = None
-            if (receiver := current_task()) is not self._receiver:
+            self._waiter = self.host.loop.create_future()
+            if (receiver := current_task(self.host.loop)) is not self._receiver:
                 self._set_receiver(receiver)
             if self.input_holds and (hold := self.input_holds.get(self._receiver)):
                 hold.release()
@@ -316,7 +341,7 @@ class WebSocket(HostedOwner):
             try:
                 await self._waiter
             finally:
-                self._waiter = None
+                self._waiter = self._position = self._frames = self._reads_only_parameters = None
                 if self.task and not self.task.done():
                     self._hold.acquire()
         return self._take_event()
@@ -344,7 +369,7 @@ class WebSocket(HostedOwner):
         event_type = event["type"]
         if self.is_recovered and event_type == "websocket.accept":
             if not self.is_reader:
-                asyncio.get_running_loop().call_soon(self._stop_holding_unless_reader)
+                self.host.loop.call_soon(self._stop_holding_unless_reader)
         elif self.is_staged:
             return
         elif self.is_closed:
@@ -353,7 +378,7 @@ class WebSocket(HostedOwner):
             message = text if (text := event.get("text")) is not None else event["bytes"]
             self._context.send(self.stream, message)
             tasks, window = self.host.tasks, self.window
-            if (task := current_task()) not in tasks.known_senders and task:
+            if (task := current_task(self.host.loop)) not in tasks.known_senders and task:
                 tasks.record_sender(task)
             window.unconfirmed_bytes += len(message) + MESSAGE_OVERHEAD_BYTES
             if window.unconfirmed_bytes >= REQUEST_BYTES:
@@ -367,8 +392,7 @@ class WebSocket(HostedOwner):
             self._context.accept_websocket(self.stream, event.get("subprotocol"), headers)
             self._mark_dirty()
             self.is_accepted = True
-            loop = asyncio.get_running_loop()
-            loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding_unless_reader)
+            self.host.loop.call_later(PENDING_WORK_TIMEOUT_S, self._stop_holding_unless_reader)
         else:
             self._refusal = self._refusal or Response(self._context, self.stream, self.window)
             await self._refusal.send_event(event)
