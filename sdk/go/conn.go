@@ -86,7 +86,7 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 	if !isFirst {
 		c.trackReadSite()
 	}
-	for {
+	for hasWaited := false; ; hasWaited = true {
 		mustWait := false
 		err = c.callService(func() error {
 			mustWait = !c.isReadable()
@@ -94,7 +94,7 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 			if c.readableBytes == 0 {
 				return c.getReadError()
 			}
-			if holds := c.table.context.instance.holds; c.isBusy {
+			if holds := c.table.context.instance.holds; c.isBusy && !hasWaited {
 				holds[&c.hold] = time.Now() // Each request is new work.
 			}
 			byteCount = copy(buffer, c.record.Input[:c.readableBytes])

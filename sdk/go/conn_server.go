@@ -108,7 +108,13 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 		HandleActivate: t.handleActivate,
 		HandleOpen:     t.handleOpen,
 		HandleData: func(stream StreamID, data []byte) error {
-			return t.updateConn(stream, func(r *connRecord) { r.Input = append(r.Input, data...) })
+			return t.updateConn(stream, func(r *connRecord) {
+				if len(r.Input) == 0 {
+					r.Input = data
+				} else {
+					r.Input = append(r.Input, data...)
+				}
+			})
 		},
 		HandleFinish: func(stream StreamID) error {
 			return t.updateConn(stream, func(r *connRecord) { r.IsFinished = true })

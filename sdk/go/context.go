@@ -20,6 +20,8 @@ const maxControlPayloadBytes = 125
 // ErrNotActive means that this process does not hold the service, or has taken its snapshot.
 var ErrNotActive = errors.New("the service is not active")
 
+var callerPool = sync.Pool{New: func() any { return &task{hold: hold{cause: "a function in Context.Call"}} }}
+
 // Context has the operations of a service on its clients, timers and state. They need the service
 // lock, which handlers hold outside [Context.Await]. Other goroutines take it with [Context.Call].
 //
@@ -41,7 +43,8 @@ func (c *Context) Await(work func()) {
 // that lock. Call returns [ErrNotActive], without running function, if the service has stopped.
 func (c *Context) Call(function func() error) error {
 	i := c.instance
-	caller := &task{hold: hold{cause: "a function in Context.Call"}}
+	caller := callerPool.Get().(*task)
+	defer callerPool.Put(caller)
 	i.lockService(caller)
 	defer i.unlockService()
 	defer i.releaseTaskHold(caller)

@@ -129,6 +129,12 @@ func (i *instance) readEvents() {
 		} else {
 			err = i.dispatchEvent(event)
 		}
+		// The handlers that these events wake would otherwise compete for the lock with each one.
+		for err == nil && reader.isReader && i.phase != stopped && frame.IsBuffered(i.input) {
+			if event, err = frame.Read(i.input); err == nil {
+				err = i.dispatchEvent(event)
+			}
+		}
 		if reader.isReader && (err != nil || i.phase == stopped) {
 			reader.isReader = false
 			i.setPhase(stopped)

@@ -2,10 +2,14 @@ package splice
 
 import (
 	"io"
+	"runtime"
 	"sync"
 
 	"splice/internal/frame"
 )
+
+// The writer waits for no more frames once it has this much.
+const batchBytes = 16 << 10
 
 // output writes frames from a goroutine of its own, so that a full socket never stops the reader,
 // and the frames that accumulate during one write share the next.
@@ -46,6 +50,13 @@ func (o *output) writeUntilClosed(socket io.Writer) {
 		o.mutex.Lock()
 		for len(o.pending) == 0 && !o.isClosed {
 			o.changed.Wait()
+		}
+		// The writer would otherwise run next, ahead of the other handlers of this batch of events.
+		for length := 0; length < len(o.pending) && len(o.pending) < batchBytes; {
+			length = len(o.pending)
+			o.mutex.Unlock()
+			runtime.Gosched()
+			o.mutex.Lock()
 		}
 		batch, o.pending = o.pending, batch[:0]
 		o.mutex.Unlock()

@@ -2,6 +2,7 @@
 package frame
 
 import (
+	"bufio"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -139,6 +140,15 @@ func Read(reader io.Reader) (Frame, error) {
 	result := Frame{Type(header[4]), binary.LittleEndian.Uint64(header[5:]), make([]byte, length)}
 	_, err := io.ReadFull(reader, result.Payload)
 	return result, err
+}
+
+// IsBuffered returns whether Read would not block.
+func IsBuffered(reader *bufio.Reader) bool {
+	if reader.Buffered() < headerBytes {
+		return false
+	}
+	header, _ := reader.Peek(headerBytes)
+	return int64(reader.Buffered()) >= headerBytes+int64(binary.LittleEndian.Uint32(header))
 }
 
 // EncodeUint64 returns value in little-endian order.
