@@ -208,19 +208,25 @@ impl State {
 
     /// Sends `directive` to all clients, and to the instances of the services that it concerns.
     pub fn publish_directive(&mut self, directive: Directive) {
-        let services = match directive {
-            Directive::Move(window) => &mut self.services[window.service.into()..][..1],
-            Directive::Pause { service, .. } => &mut self.services[service.into()..][..1],
-            Directive::Endpoints { .. } => &mut [],
-            _ => &mut self.services[..],
+        let service_indices: Vec<usize> = match &directive {
+            Directive::Move(window) => vec![window.service.into()],
+            Directive::Pause { service, .. } => vec![(*service).into()],
+            Directive::Endpoints { .. } => Vec::new(),
+            // The loss of a host is one fault for each of its services.
+            Directive::Fault(fault) if fault.scope.gateways.is_empty() => {
+                fault.scope.services.clone()
+            }
+            _ => (0..self.services.len()).collect(),
         };
-        for audience in services.iter_mut().chain([&mut self.clients]) {
+        let publish = |audience: &mut Audience| {
             audience.log.push(directive.clone());
             for id in &audience.members {
                 // The peer is being removed if its receiver is gone.
                 let _ = self.peers[id].sender.send(directive.clone());
             }
-        }
+        };
+        service_indices.into_iter().for_each(|index| publish(&mut self.services[index]));
+        publish(&mut self.clients);
     }
 
     fn get_audience(&mut self, role: &Role) -> Option<&mut Audience> {

@@ -107,6 +107,23 @@ fn stall_is_the_worst_lateness_of_both_directions_in_the_window() {
 }
 
 #[test]
+fn fault_reaches_only_the_services_that_it_can_affect() {
+    let shared_state = super::state::SharedState::new(&create_move_spec()).unwrap();
+    let mut state = shared_state.lock();
+    for (gateways, services) in [(vec![], vec![1]), (vec![0], vec![])] {
+        let kind = FaultKind::HostCrash;
+        let id = state.begin_fault(FaultScope { kind, gateways, services, share: 0.0 });
+        state.end_fault(id);
+    }
+    let roles = [Role::Client, SERVICE, Role::Service { service: 1, pid: 2 }];
+    let directive_counts = roles.map(|role| {
+        let sender = tokio::sync::mpsc::unbounded_channel().0;
+        state.add_peer(role, sender).unwrap().1.directives.len()
+    });
+    assert_eq!(directive_counts, [4, 2, 4]);
+}
+
+#[test]
 fn bystanders_are_probes_of_other_services_in_the_same_window() {
     let mut scenario = Scenario::new();
     for (due_ms, lateness_ms) in [(9_000, 90), (10_500, 6), (12_000, 4), (15_000, 90)] {
