@@ -6,7 +6,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{Holder, Owner, Phase, checkpoint::Header};
 use crate::{
-    budget::{Budget, Reservation},
+    budget::{Budget, Pool},
     frame::append_encoded,
     id::{LinkId, MapVersion, TunnelId},
     route::Placement,
@@ -65,12 +65,10 @@ impl<T> Holder<T> {
         self.tunnels.iter_mut().for_each(|(_, owned)| owned.tunnel.stop_tracking());
     }
 
-    /// Charges a copy of frames that waits for the replica to the pool of the logs, whose limits
-    /// shrink accordingly.
-    pub fn reserve_held_output(&self, byte_count: usize) -> Reservation {
-        let mut reservation = self.settings.budget.logs.create_reservation();
-        reservation.grow(byte_count);
-        reservation
+    /// Returns the pool of the logs. Copies of frames that wait for the replica are charged to it,
+    /// and the logs' limits shrink accordingly.
+    pub fn get_log_pool(&self) -> &Pool {
+        &self.settings.budget.logs
     }
 
     /// Restarts the timeouts of all links, for a driver that reads none while it waits for its

@@ -115,7 +115,8 @@ impl<K: Socket> Links<K> {
             while holder.has_output(link) {
                 let mut output = Vec::new();
                 holder.write_output(link, &mut output, BATCH_BYTES);
-                let reservation = holder.reserve_held_output(output.capacity());
+                let mut reservation = holder.get_log_pool().create_reservation();
+                reservation.grow(output.capacity());
                 socket.held_output.push_back((self.sequence, output, reservation));
             }
         }
@@ -212,3 +213,6 @@ impl<K: Socket> LinkSocket<K> {
         Ok(false)
     }
 }
+
+#[cfg(test)]
+mod tests;

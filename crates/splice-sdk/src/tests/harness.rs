@@ -21,7 +21,7 @@ pub(super) const POISON: &[u8] = b"poison";
 
 /// Echoes its input, and records what else happens.
 #[derive(Default, Serialize, Deserialize)]
-pub(super) struct Echo {
+pub(crate) struct Echo {
     pub(super) events: Vec<String>,
     pub(super) received_bytes: usize,
     /// What each close handler found as the client's code and reason.
@@ -98,10 +98,10 @@ impl Service for Echo {
     }
 }
 
-pub(super) type Harness = harness::Harness<Echo>;
+pub(crate) type Harness = harness::Harness<Echo>;
 
 impl Harness {
-    pub(super) fn new(options: Options) -> Self {
+    pub(crate) fn new(options: Options) -> Self {
         let mut harness = Self::start(Echo::default(), options);
         harness.context.clock = Some(Instant::now);
         harness

@@ -4,7 +4,7 @@ mod benchmarks;
 mod checkpoints;
 mod damaged_checkpoint;
 mod endings;
-mod harness;
+pub(crate) mod harness;
 mod http;
 mod isolation;
 mod pings;

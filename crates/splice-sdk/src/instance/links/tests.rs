@@ -1,0 +1,76 @@
+//! Output that waits for a replica counts toward the memory budget.
+
+use std::io;
+
+use splice_proto::frame::Protocol;
+
+use super::{Links, Socket};
+use crate::{Options, StreamId, tests::harness::Harness};
+
+#[derive(Default)]
+struct OutputSocket {
+    is_full: bool,
+    written_bytes: usize,
+}
+
+impl Socket for OutputSocket {
+    type Buffer = ();
+
+    fn is_readable(&self) -> bool {
+        false
+    }
+
+    fn is_writable(&self) -> bool {
+        !self.is_full
+    }
+
+    fn read<'a>(&mut self, _: &'a mut (), _: usize) -> io::Result<&'a [u8]> {
+        Ok(&[])
+    }
+
+    fn flush(&mut self) -> io::Result<bool> {
+        Ok(true)
+    }
+
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.written_bytes += data.len();
+        Ok(data.len())
+    }
+}
+
+#[test]
+fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
+    const PAYLOAD_BYTES: usize = 2_000;
+    let endings: [fn(&mut Links<OutputSocket>, _); 3] = [
+        |links, _| links.release_output(1),
+        |links, _| links.open_gate(),
+        |links, link| links.remove(link),
+    ];
+    for end_hold in endings {
+        let mut harness = Harness::new(Options::default());
+        harness.connect_client(Protocol::Tcp);
+        let Harness { mut context, link: (_, link), .. } = harness;
+        let pool = context.holder.get_log_pool().clone();
+        let mut links = Links::new();
+        links.insert(link, OutputSocket::default());
+        context.send(StreamId(1), &[7; PAYLOAD_BYTES]);
+        let log_bytes = pool.used();
+
+        links.hold_output(&mut context.holder);
+        links.write_output(&mut context.holder);
+        let socket = links.socket_mut(link).unwrap();
+        assert_eq!(socket.written_bytes, 0);
+        socket.is_full = true;
+        assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "{} bytes are charged", pool.used());
+
+        end_hold(&mut links, link);
+        links.write_output(&mut context.holder);
+        if let Some(socket) = links.socket_mut(link) {
+            assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "a full socket ends the charge");
+            socket.is_full = false;
+            links.write_output(&mut context.holder);
+            assert!(links.socket_mut(link).unwrap().written_bytes > PAYLOAD_BYTES);
+        }
+        assert_eq!(pool.used(), log_bytes);
+    }
+}
