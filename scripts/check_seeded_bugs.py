@@ -305,6 +305,14 @@ BUGS = [
         ("--replicas",),
     ),
     Bug(
+        "answer probes for a hung replica",
+        "splice-sdk/src/instance/promotion.rs",
+        "ProbeResponder::EventLoop",
+        "if IS_ENABLED { ProbeResponder::Thread } else { ProbeResponder::EventLoop }",
+        "P9",
+        ("--replicas",),
+    ),
+    Bug(
         "keep fixed timeouts under delay spikes",
         "splice-sdk/src/transfer/delay.rs",
         "if !delay.is_zero()",

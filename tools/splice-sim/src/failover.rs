@@ -23,6 +23,8 @@ const SETTLE_TIME_MS: u64 = 300;
 const FAILOVER_TIMEOUT_MS: u64 = 1_500;
 /// A replica that answers only probes is dropped within this time after a checkpoint.
 const STALL_TIMEOUT_MS: u64 = 2_800;
+/// The same for a replica whose event loop is blocked.
+const HANG_TIMEOUT_MS: u64 = FAILOVER_TIMEOUT_MS;
 /// A holder without acknowledgements handles events for at most this long.
 const MAX_UNACKNOWLEDGED_MS: u64 = 350;
 
@@ -266,11 +268,15 @@ impl World {
         self.environment.count_event("series of lost segments");
     }
 
-    /// Hangs the event loop of a replica, which still answers probes.
+    /// Hangs the event loop of a replica, or loses every segment of its connection but no probe.
     fn stall_checkpoints(&mut self, service: &Service) {
         let (replica_id, start_ms) = (service.replicas[0].instance_id, self.environment.now_ms);
-        self.instances.get_mut(&replica_id).expect("the replica runs").health.busy_until_ms =
-            u64::MAX;
+        let health = &mut self.instances.get_mut(&replica_id).expect("the replica runs").health;
+        let (end_time_ms, timeout_ms) = match start_ms % 2 {
+            0 => (&mut health.busy_until_ms, HANG_TIMEOUT_MS),
+            _ => (&mut health.retransmission_time_ms, STALL_TIMEOUT_MS),
+        };
+        *end_time_ms = u64::MAX;
         let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
         while !self.instances[&holder_id].is_awaiting_replica() {
             if self.environment.now_ms > start_ms + FAILOVER_TIMEOUT_MS {
@@ -279,7 +285,7 @@ impl World {
             self.run_step(MAX_STEP_MS);
         }
         let extension_ms = self.instances[&holder_id].get_timeout_extension().as_millis() as u64;
-        self.run_until(self.environment.now_ms + STALL_TIMEOUT_MS + 2 * extension_ms);
+        self.run_until(self.environment.now_ms + timeout_ms + 2 * extension_ms);
         // The awaited acknowledgement may have been in flight.
         let is_idle = self.instances.get(&holder_id).is_some_and(|it| !it.is_awaiting_replica());
         assert!(

@@ -13,6 +13,15 @@ use splice_proto::{
 
 use super::ProbePath;
 
+/// What answers an instance's probes.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum ProbeResponder {
+    /// A holder answers even while a turn blocks, because a slow handler is no failure.
+    Thread,
+    /// A replica runs no handler, so a blocked turn must count as its failure.
+    EventLoop,
+}
+
 /// Opens sockets for an instance, and carries its reports to control.
 pub trait Driver {
     type Socket: Socket;
@@ -25,8 +34,8 @@ pub trait Driver {
     /// Returns a socket that carries bytes only once it has authenticated `target`.
     fn connect_target(&mut self, target: &Placement) -> io::Result<Self::Socket>;
 
-    /// Answers the probes that arrive on `path`, even while a turn blocks.
-    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()>;
+    /// Answers the probes that arrive on `path`.
+    fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()>;
 
     fn stop_probes(&mut self);
 

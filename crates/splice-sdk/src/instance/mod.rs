@@ -10,7 +10,7 @@ mod replication;
 
 use std::{sync::Arc, task::Poll, time::Instant};
 
-pub use driver::{Driver, Socket};
+pub use driver::{Driver, ProbeResponder, Socket};
 use finish::FinishProgress;
 use lifecycle::Lifecycle;
 use links::Links;

@@ -4,7 +4,7 @@ use std::time::Instant;
 
 use splice_api::InstanceReport;
 
-use super::{Driver, Instance, Socket};
+use super::{Driver, Instance, ProbeResponder, Socket};
 use crate::{
     Service,
     transfer::{Result, TransferError, target::Target},
@@ -45,7 +45,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             }
         }
         if let Some(path) = replica.take_probe_path() {
-            driver.start_probes(&path)?;
+            driver.start_probes(&path, ProbeResponder::EventLoop)?;
         }
         if replica.poll_promotion_request(driver, now) {
             tracing::warn!(%epoch, "the holder is silent; asking control for the promotion");

@@ -22,7 +22,7 @@ use super::{
 };
 use crate::{
     Service, StopReason,
-    instance::{Driver, Instance, ProbePath},
+    instance::{Driver, Instance, ProbePath, ProbeResponder},
 };
 
 const EVENT_CAPACITY: usize = 256;
@@ -153,6 +153,7 @@ impl EventLoop {
                     .acceptor
                     .accept_connections(self.poll.registry(), instance.context.now);
             }
+            EventSource::Probes => return self.probes.iter().for_each(Probes::receive_datagrams),
             EventSource::Waker => None,
         };
         if let Some(socket) = socket {
@@ -207,8 +208,8 @@ impl Driver for EventLoop {
         Ok(TlsSocket { stream, is_established: false })
     }
 
-    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()> {
-        self.probes = Some(Probes::start(path)?);
+    fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()> {
+        self.probes = Some(Probes::start(path, responder, self.poll.registry())?);
         Ok(())
     }
 

@@ -1,21 +1,23 @@
-//! Exchanges UDP probes with the other instance of a replicated service. A thread of its own answers
-//! them, so that a slow handler is no failure.
+//! Exchanges UDP probes with the other instance of a replicated service.
 
 use std::{
     io,
     net::{Shutdown, SocketAddr, UdpSocket},
+    os::fd::AsRawFd,
     sync::{
         Arc, Mutex, PoisonError,
-        atomic::{AtomicBool, Ordering},
+        atomic::{AtomicBool, AtomicU64, Ordering},
     },
     thread::{self, JoinHandle},
     time::Instant,
 };
 
 use aws_lc_rs::hmac;
+use mio::{Interest, Registry, unix::SourceFd};
 use socket2::SockRef;
 
-use crate::instance::ProbePath;
+use super::token::EventSource;
+use crate::instance::{ProbePath, ProbeResponder};
 
 const PROBE_KIND: u8 = 0;
 const ANSWER_KIND: u8 = 1;
@@ -35,11 +37,16 @@ struct Endpoint {
     send_key: hmac::Key,
     receive_key: hmac::Key,
     answer_time: Mutex<Option<Instant>>,
+    answered_sequence: AtomicU64,
     is_stopped: AtomicBool,
 }
 
 impl Probes {
-    pub(super) fn start(path: &ProbePath) -> io::Result<Self> {
+    pub(super) fn start(
+        path: &ProbePath,
+        responder: ProbeResponder,
+        registry: &Registry,
+    ) -> io::Result<Self> {
         let socket = UdpSocket::bind(path.local_address).map_err(|error| {
             io::Error::other(format!("cannot bind the UDP address {}: {error}", path.local_address))
         })?;
@@ -49,12 +56,30 @@ impl Probes {
             send_key: derive_key(path, path.local_address),
             receive_key: derive_key(path, path.peer_address),
             answer_time: Mutex::default(),
+            answered_sequence: AtomicU64::default(),
             is_stopped: AtomicBool::default(),
         });
-        let receiver = Arc::clone(&endpoint);
-        let builder = thread::Builder::new().name("splice-probes".into());
-        let thread = Some(builder.spawn(move || receiver.receive_datagrams())?);
+        let thread = match responder {
+            ProbeResponder::Thread => {
+                let receiver = Arc::clone(&endpoint);
+                let builder = thread::Builder::new().name("splice-probes".into());
+                Some(builder.spawn(move || receiver.receive_datagrams())?)
+            }
+            ProbeResponder::EventLoop => {
+                endpoint.socket.set_nonblocking(true)?;
+                let source = &mut SourceFd(&endpoint.socket.as_raw_fd());
+                registry.register(source, EventSource::Probes.into(), Interest::READABLE)?;
+                None
+            }
+        };
         Ok(Self { endpoint, sequence: 0, thread })
+    }
+
+    /// Handles the datagrams that have arrived, unless a thread does.
+    pub(super) fn receive_datagrams(&self) {
+        if self.thread.is_none() {
+            self.endpoint.receive_datagrams();
+        }
     }
 
     pub(super) fn send_probe(&mut self) {
@@ -78,15 +103,21 @@ impl Drop for Probes {
 }
 
 impl Endpoint {
+    /// Returns once `is_stopped` is set, or the socket would block.
     fn receive_datagrams(&self) {
-        let (mut buffer, mut answered_sequence) = ([0; DATAGRAM_BYTES], 0);
+        let mut buffer = [0; DATAGRAM_BYTES];
         while !self.is_stopped.load(Ordering::SeqCst) {
-            // An error reports one ICMP message, which is not authenticated.
-            let Ok(length) = self.socket.recv(&mut buffer) else { continue };
+            let length = match self.socket.recv(&mut buffer) {
+                Ok(length) => length,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return,
+                // It reports one ICMP message, which is not authenticated.
+                Err(_) => continue,
+            };
             match decode_datagram(&self.receive_key, &buffer[..length]) {
                 Some((PROBE_KIND, sequence)) => self.send_datagram(ANSWER_KIND, sequence),
-                Some((ANSWER_KIND, sequence)) if sequence > answered_sequence => {
-                    answered_sequence = sequence;
+                Some((ANSWER_KIND, sequence))
+                    if sequence > self.answered_sequence.fetch_max(sequence, Ordering::Relaxed) =>
+                {
                     *self.answer_time.lock().unwrap_or_else(PoisonError::into_inner) =
                         Some(Instant::now());
                 }
@@ -131,8 +162,11 @@ fn only_authentic_new_answers_count_and_the_address_is_reusable() {
     let path = ProbePath { local_address, peer_address, key: [7; 32] };
     let [peer_key, local_key] = [peer_address, local_address].map(|it| derive_key(&path, it));
     drop(local);
-    drop(Probes::start(&path).unwrap());
-    let probes = Probes::start(&path).unwrap();
+    let poll = mio::Poll::new().unwrap();
+    let start_probes = |responder| Probes::start(&path, responder, poll.registry()).unwrap();
+    drop(start_probes(ProbeResponder::Thread));
+    drop(start_probes(ProbeResponder::EventLoop));
+    let probes = start_probes(ProbeResponder::Thread);
     let answer = encode_datagram(&peer_key, ANSWER_KIND, 1);
     let reflected_answer = encode_datagram(&local_key, ANSWER_KIND, 2);
     let cases: [(&[u8], bool); 5] = [

@@ -13,6 +13,7 @@ pub(crate) enum EventSource {
     Handshake(u64),
     Listener,
     Waker,
+    Probes,
 }
 
 impl From<EventSource> for Token {
@@ -24,6 +25,7 @@ impl From<EventSource> for Token {
             EventSource::Handshake(key) => (3, key),
             EventSource::Listener => (4, 0),
             EventSource::Waker => (5, 0),
+            EventSource::Probes => (6, 0),
         };
         Self((number as usize) << KIND_BITS | kind)
     }
@@ -38,6 +40,7 @@ impl From<Token> for EventSource {
             2 => Self::Service(number as u32),
             3 => Self::Handshake(number),
             4 => Self::Listener,
+            6 => Self::Probes,
             _ => Self::Waker,
         }
     }

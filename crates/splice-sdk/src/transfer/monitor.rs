@@ -24,7 +24,7 @@ pub(crate) struct ReplicaMonitor {
     has_committed: bool,
     /// A checkpoint is unacknowledged.
     is_waiting: bool,
-    /// How long the replica has answered probes while its connection or event loop made no progress.
+    /// How long the replica has answered probes while its connection made no progress.
     stall_duration: Duration,
 }
 

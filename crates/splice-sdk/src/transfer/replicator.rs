@@ -20,7 +20,7 @@ use super::{
 };
 use crate::{
     Context, Service,
-    instance::{Driver, Socket},
+    instance::{Driver, ProbeResponder, Socket},
 };
 
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
@@ -282,7 +282,8 @@ fn start_probes(replica: &Placement, context: &mut Context, driver: &mut impl Dr
     let (holder_address, mut key) = (context.holder.placement().private_address, [0; 32]);
     aws_lc_rs::rand::fill(&mut key).map_err(io::Error::other)?;
     let build_path = |local_address, peer_address| ProbePath { local_address, peer_address, key };
-    driver.start_probes(&build_path(holder_address, replica.private_address))?;
+    let own_path = build_path(holder_address, replica.private_address);
+    driver.start_probes(&own_path, ProbeResponder::Thread)?;
     let path = postcard::to_vec(&build_path(replica.private_address, holder_address))?;
     context.record_writer.push(Kind::ProbePath, 0, &path);
     Ok(())

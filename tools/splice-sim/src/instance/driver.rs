@@ -7,7 +7,7 @@ use splice_proto::{
     id::{Incarnation, TunnelId},
     route::Placement,
 };
-use splice_sdk::instance::{self, Driver, ProbePath};
+use splice_sdk::instance::{self, Driver, ProbePath, ProbeResponder};
 
 use super::{Outbox, probes::Probes};
 use crate::{
@@ -53,8 +53,8 @@ impl Driver for InstanceDriver<'_> {
         Ok(listener.ok_or(io::ErrorKind::ConnectionRefused)?.connect_socket(None).into())
     }
 
-    fn start_probes(&mut self, path: &ProbePath) -> io::Result<()> {
-        self.outbox.probes = Some(Probes::new(*path));
+    fn start_probes(&mut self, path: &ProbePath, responder: ProbeResponder) -> io::Result<()> {
+        self.outbox.probes = Some(Probes::new(*path, responder));
         Ok(())
     }
 

@@ -1,8 +1,8 @@
-//! The thread that exchanges datagrams between a holder and its replica.
+//! The datagrams between a holder and its replica.
 
 use std::time::Instant;
 
-use splice_sdk::instance::ProbePath;
+use splice_sdk::instance::{ProbePath, ProbeResponder};
 
 use crate::{
     environment::Environment,
@@ -15,14 +15,19 @@ pub(super) struct Probes {
     pub is_probe_due: bool,
     pub answer_time: Option<Instant>,
     path: ProbePath,
+    responder: ProbeResponder,
 }
 
 impl Probes {
-    pub fn new(path: ProbePath) -> Self {
-        Self { is_probe_due: false, answer_time: None, path }
+    pub fn new(path: ProbePath, responder: ProbeResponder) -> Self {
+        Self { is_probe_due: false, answer_time: None, path, responder }
     }
 
     pub fn exchange_datagrams(&mut self, health: &Health, environment: &mut Environment) {
+        if self.responder == ProbeResponder::EventLoop && environment.now_ms < health.busy_until_ms
+        {
+            return;
+        }
         let listener = environment.network.get_mut(&self.path.local_address);
         let datagrams: Vec<_> = (listener.into_iter())
             .flat_map(|it| it.probe_queue.extract_if(.., |(key, _)| *key == self.path.key))
