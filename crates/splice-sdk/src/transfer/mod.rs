@@ -14,6 +14,7 @@ pub(crate) mod record;
 pub(crate) mod replica;
 pub(crate) mod replicator;
 mod rounds;
+mod snapshot_change;
 pub(crate) mod source;
 pub(crate) mod target;
 

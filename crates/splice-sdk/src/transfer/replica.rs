@@ -16,6 +16,7 @@ use super::{
     delay::PeakDelay,
     detector::{FailureDetector, ProbePath, REQUEST_INTERVAL},
     record::{FORMAT_VERSION, Kind, OwnedRecord, Record, RecordWriter},
+    snapshot_change::apply_change,
 };
 use crate::{
     context::StreamCopies,
@@ -221,7 +222,7 @@ impl CheckpointStore {
             Kind::StreamChanges => self.streams.apply_changes(&payload, now)?,
             Kind::Part => drop(self.parts.insert(key, payload)),
             Kind::PartRemoved => drop(self.parts.remove(&key)),
-            Kind::Snapshot => self.snapshot = payload,
+            Kind::Snapshot => apply_change(&mut self.snapshot, key, payload)?,
             _ => return Err(TransferError::UnexpectedRecord(kind)),
         }
         Ok(())

@@ -16,6 +16,7 @@ use super::{
     monitor::ReplicaMonitor,
     parts::{PartCopier, SLICE_BYTES},
     record::{FORMAT_VERSION, Kind, RecordWriter},
+    snapshot_change::write_change,
     source::read_service_state,
 };
 use crate::{
@@ -26,7 +27,7 @@ use crate::{
 const MIN_INTERVAL: Duration = Duration::from_millis(2);
 /// The interval is at least this many times the duration of a snapshot.
 const SNAPSHOT_DURATION_MULTIPLE: u32 = 5;
-/// The interval is at least the time to send a snapshot and the stream table's changes at this rate.
+/// The interval is at least the time to send the changes of the snapshot and streams at this rate.
 const SNAPSHOT_BYTES_PER_SECOND: f64 = 25e6;
 /// The interval while the service changes its state and no output waits.
 const LAZY_INTERVAL: Duration = Duration::from_millis(100);
@@ -222,10 +223,9 @@ impl Replicator {
             let snapshot = read_service_state(|| service.snapshot())?;
             self.snapshot_durations.rotate_right(1);
             self.snapshot_durations[0] = context.read_clock() - pause_time;
-            if self.snapshot.as_ref() != Some(&snapshot) {
-                snapshot_bytes = snapshot.len();
-                context.record_writer.push(Kind::Snapshot, 0, self.snapshot.insert(snapshot));
-            }
+            let previous = self.snapshot.as_deref().unwrap_or_default();
+            snapshot_bytes = write_change(previous, &snapshot, &mut context.record_writer);
+            self.snapshot = Some(snapshot);
             if let Some(copier) = &mut context.part_copier {
                 while copier.copy_next_part(service, &mut context.record_writer)? {
                     if context.record_writer.backlog_bytes() >= SLICE_BYTES {
