@@ -313,6 +313,14 @@ BUGS = [
         ("--replicas",),
     ),
     Bug(
+        "replace an instance although both reach control",
+        "splice-map/src/service/replica.rs",
+        "get_or_insert(instance_id) != instance_id",
+        "get_or_insert(instance_id) != instance_id && !IS_ENABLED",
+        "P9",
+        ("--replicas",),
+    ),
+    Bug(
         "keep fixed timeouts under delay spikes",
         "splice-sdk/src/transfer/delay.rs",
         "if !delay.is_zero()",

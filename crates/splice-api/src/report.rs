@@ -63,8 +63,10 @@ pub enum InstanceReport {
     ReplicaLost { epoch: Epoch, reason: String },
     /// The replica of `epoch` does not hear the holder, and asks for its promotion.
     HolderLost { epoch: Epoch },
-    /// Answers `InstanceView::replica_query`.
+    /// Answers `InstanceView::replica_query`: control may keep this instance alone.
     ReplicaQueryAnswered { query: MapVersion },
+    /// It has received `InstanceView::replica_query`. If both instances have, control keeps both.
+    ReplicaQueryAcknowledged { query: MapVersion },
 }
 
 /// A fact about an instance on the host that the caller's certificate names.

@@ -255,7 +255,8 @@ pub struct InstanceView {
     #[serde(default)]
     pub dropped_replica_epoch: Epoch,
     /// Control must choose between the holder and the replica, and keeps one that it can reach.
-    /// Both answer each new value at once with `InstanceReport::ReplicaQueryAnswered`.
+    /// Each sends `InstanceReport::ReplicaQueryAcknowledged` for a new value, and
+    /// `InstanceReport::ReplicaQueryAnswered` if it stays open or the peer is certainly lost.
     #[serde(default)]
     pub replica_query: Option<MapVersion>,
 }

@@ -65,10 +65,18 @@ impl ControlClient {
     /// Spawns an instance's reporter. The reports of a failover bypass the limit on retries, and
     /// make the client's watch leave a silent node early.
     pub fn spawn_instance_reporter(&self) -> Reporter<InstanceReport> {
-        use InstanceReport::{HolderLost, ReplicaLost, ReplicaQueryAnswered};
+        use InstanceReport::{
+            HolderLost, ReplicaLost, ReplicaQueryAcknowledged, ReplicaQueryAnswered,
+        };
         Reporter {
             is_urgent: |it| {
-                matches!(it, HolderLost { .. } | ReplicaLost { .. } | ReplicaQueryAnswered { .. })
+                matches!(
+                    it,
+                    HolderLost { .. }
+                        | ReplicaLost { .. }
+                        | ReplicaQueryAcknowledged { .. }
+                        | ReplicaQueryAnswered { .. }
+                )
             },
             ..self.spawn_reporter(splice_api::path::INSTANCE_REPORTS)
         }

@@ -231,21 +231,28 @@ impl World {
         }
     }
 
-    /// Stalls a service's private connections again and again, as a congested network does.
+    /// Stalls a service's private connections again and again, as a congested network does. In half
+    /// of the series the holder does not reach control either.
     fn inject_delay_spikes(&mut self, service_id: ServiceId) {
-        let mut instance_ids = BTreeSet::new();
+        let (mut instance_ids, should_cut_control) =
+            (BTreeSet::new(), self.environment.now_ms.is_multiple_of(2));
         for _ in 0..SPIKE_COUNT {
             let until_ms = self.environment.now_ms + 100 + self.environment.draw_index(900) as u64;
             for (id, instance) in &mut self.instances {
                 if instance.launch.service_id == service_id {
                     instance.health.data_cut_until_ms = until_ms;
+                    if should_cut_control && instance.is_active() {
+                        instance.health.control_cut_until_ms = until_ms;
+                    }
                     instance_ids.insert(*id);
                 }
             }
             self.run_until(until_ms + 300);
         }
         let replacement_count = instance_ids.len().saturating_sub(2);
-        assert!(replacement_count <= MAX_SPIKE_REPLACEMENT_COUNT, "P9: replicas flap under delays");
+        // Even without a cut, a report to control can be late.
+        let max_count = if should_cut_control { MAX_SPIKE_REPLACEMENT_COUNT } else { 1 };
+        assert!(replacement_count <= max_count, "P9: replicas flap under delays");
         self.environment.count_event("series of delay spikes");
     }
 

@@ -64,6 +64,10 @@ pub(crate) struct ReplicaQuery {
     drop_reason: Option<String>,
     is_promotion_requested: bool,
     pub has_replica_answered: bool,
+    /// The instance that has acknowledged it.
+    acknowledging_id: Option<InstanceId>,
+    /// The replica is dropped even if both instances are healthy.
+    is_release_requested: bool,
 }
 
 impl ReplicaQuery {
@@ -74,6 +78,8 @@ impl ReplicaQuery {
             drop_reason: None,
             is_promotion_requested: false,
             has_replica_answered: false,
+            acknowledging_id: None,
+            is_release_requested: false,
         }
     }
 
@@ -264,8 +270,10 @@ impl ServiceRecord {
         let replica = self.replication.find_replica(epoch)?;
         (replica.state == ReplicaState::InSync).then(|| {
             // An answer from before the report of a loss proves nothing.
-            replica.query.take_if(|query| query.is_for_release());
-            replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster))
+            let is_release_requested = replica.query.take_if(|it| it.is_for_release()).is_some();
+            let create_query =
+                || ReplicaQuery { is_release_requested, ..ReplicaQuery::new(cluster) };
+            replica.query.get_or_insert_with(create_query)
         })
     }
 
@@ -273,7 +281,10 @@ impl ServiceRecord {
     /// answered a query, because the holder may have died unnoticed.
     pub fn release_replica(&mut self, cluster: &Cluster) {
         match self.replication.replica.as_mut().filter(|it| it.state == ReplicaState::InSync) {
-            Some(replica) => _ = replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster)),
+            Some(replica) => {
+                let query = replica.query.get_or_insert_with(|| ReplicaQuery::new(cluster));
+                query.is_release_requested = true;
+            }
             None => self.drop_replica(),
         }
     }
@@ -284,6 +295,24 @@ impl ServiceRecord {
         let instance = self.get_instance(target.instance_id)?;
         let is_assigned = instance.get_address(target.epoch)?.state == AddressState::Assigned;
         (instance.pid.is_some() && is_assigned).then_some(target)
+    }
+
+    /// Closes the query of `version` once both instances have acknowledged it, and keeps both. A
+    /// release needs only the holder.
+    pub(super) fn handle_query_acknowledgement(
+        &mut self,
+        instance_id: InstanceId,
+        version: MapVersion,
+    ) -> Option<()> {
+        let (is_holder, is_replica) = (self.is_holder(instance_id), self.is_replica(instance_id));
+        let replica = self.replication.replica.as_mut().filter(|_| is_holder || is_replica)?;
+        let query = replica.query.as_mut().filter(|query| query.version == version)?;
+        if query.is_release_requested {
+            is_holder.then(|| self.drop_replica())?;
+        } else if *query.acknowledging_id.get_or_insert(instance_id) != instance_id {
+            replica.query = None;
+        }
+        Some(())
     }
 
     pub(super) fn handle_replica_answer(

@@ -82,6 +82,9 @@ impl ServiceRecord {
             InstanceReport::ReplicaQueryAnswered { query } => {
                 self.handle_replica_answer(instance_id, query, cluster);
             }
+            InstanceReport::ReplicaQueryAcknowledged { query } => {
+                self.handle_query_acknowledgement(instance_id, query);
+            }
             InstanceReport::Stopped { reason } if self.has_agent() => {
                 self.handle_stop(instance_id, reason, cluster);
             }

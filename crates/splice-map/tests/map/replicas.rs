@@ -57,6 +57,11 @@ fn answer_query(fleet: &mut Fleet, instance_id: InstanceId) {
     fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
 }
 
+fn acknowledge_query(fleet: &mut Fleet, instance_id: InstanceId) {
+    let query = fleet.get_instance_view(instance_id).replica_query.unwrap();
+    fleet.report(instance_id, InstanceReport::ReplicaQueryAcknowledged { query });
+}
+
 fn request_drop(fleet: &mut Fleet, holder_id: InstanceId, replica: Placement) {
     let reason = "no acknowledgement".to_owned();
     fleet.report(holder_id, InstanceReport::ReplicaLost { epoch: replica.epoch, reason });
@@ -130,6 +135,45 @@ fn first_answer_decides_and_later_reports_change_nothing() {
         assert_eq!(fleet.get_holder("s0").instance_id, order[0]);
         let dropped_epoch = fleet.get_instance_view(holder_id).dropped_replica_epoch;
         assert_eq!(dropped_epoch == replica.epoch, should_drop);
+    }
+}
+
+#[test]
+fn instances_that_both_acknowledge_a_query_are_both_kept() {
+    let mut fleet = create_fleet();
+    let (holder_id, replica) = get_pair(&fleet, "s0");
+    for order in [[holder_id, replica.instance_id], [replica.instance_id, holder_id]] {
+        request_drop(&mut fleet, holder_id, replica);
+        fleet.report(replica.instance_id, InstanceReport::HolderLost { epoch: replica.epoch });
+        let query = fleet.get_instance_view(holder_id).replica_query.unwrap();
+        // A repeated report is not the peer's.
+        [order[0], order[0], order[1]].into_iter().for_each(|it| acknowledge_query(&mut fleet, it));
+        for instance_id in order {
+            fleet.report(instance_id, InstanceReport::ReplicaQueryAnswered { query });
+        }
+        fleet.tick_for(2_000);
+        assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+        assert_eq!(fleet.get_instance_view(holder_id).replica_query, None);
+    }
+}
+
+#[test]
+fn acknowledgements_do_not_cancel_a_release_before_or_after_a_request() {
+    for request_index in 0..2 {
+        let mut fleet = create_fleet();
+        let ((holder_id, replica), host) = (get_pair(&fleet, "s0"), get_replica_host(&fleet, "s0"));
+        for index in 0..2 {
+            if index == request_index {
+                request_drop(&mut fleet, holder_id, replica);
+            } else {
+                let host = host.clone();
+                fleet.start_operation(Command::Evacuate { host, request: Default::default() });
+            }
+        }
+        acknowledge_query(&mut fleet, replica.instance_id);
+        assert_eq!(get_pair(&fleet, "s0"), (holder_id, replica));
+        acknowledge_query(&mut fleet, holder_id);
+        assert_eq!(fleet.get_instance_view(holder_id).dropped_replica_epoch, replica.epoch);
     }
 }
 

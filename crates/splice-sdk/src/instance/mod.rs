@@ -6,6 +6,7 @@ mod handover;
 mod lifecycle;
 mod links;
 mod promotion;
+mod replica_query;
 mod replication;
 
 use std::{sync::Arc, task::Poll, time::Instant};
@@ -14,6 +15,7 @@ pub use driver::{Driver, ProbeResponder, Socket};
 use finish::FinishProgress;
 use lifecycle::Lifecycle;
 use links::Links;
+use replica_query::QueryResponder;
 use replication::Replication;
 use splice_api::{InstanceReport, Launch};
 use splice_proto::{
@@ -49,6 +51,7 @@ pub struct Instance<S, K: Socket> {
     /// Set from the start of a replica until its promotion.
     replica: Option<Replica>,
     replication: Replication,
+    query_responder: QueryResponder,
     /// The connection to the other instance of `source`, `target`, `replica` or `replication`.
     channel: Option<Channel<K>>,
     lifecycle: Lifecycle,
@@ -73,6 +76,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             target: (launch.is_move_target && !launch.is_replica).then(Target::default),
             replica: launch.is_replica.then(|| Replica::new(now)),
             replication: Replication::default(),
+            query_responder: QueryResponder::default(),
             channel: None,
             lifecycle: Lifecycle::new(launch.roster.version),
             finish: FinishProgress::default(),

@@ -6,16 +6,14 @@
 use std::time::{Duration, Instant};
 
 use splice_api::{InstanceReport, InstanceView, SLOW_CHECKPOINT_INTERVAL_MS};
-use splice_proto::{
-    id::{Epoch, MapVersion},
-    route::Placement,
-};
+use splice_proto::{id::Epoch, route::Placement};
 
 use super::{Driver, Instance, Socket};
 use crate::{
     Service,
     transfer::{
-        Channel, Result, TransferError, detector::REQUEST_INTERVAL, replicator::Replicator,
+        Channel, Result, TransferError, detector::REQUEST_INTERVAL, replica::Replica,
+        replicator::Replicator,
     },
 };
 
@@ -44,7 +42,6 @@ pub(super) struct Replication {
     next_interval_report_time: Option<Instant>,
     /// The last view asked whether the service supports replicas.
     is_support_requested: bool,
-    answered_query: Option<MapVersion>,
     /// Control has queried the holder since replication to the replica of `epoch` started.
     was_queried: bool,
 }
@@ -85,18 +82,25 @@ impl<S: Service, K: Socket> Instance<S, K> {
         }
     }
 
+    /// Returns whether this holder or replica is asking control to replace the other.
+    pub(super) fn is_peer_lost(&self) -> bool {
+        self.replication.next_request_time.is_some()
+            || self.replica.as_ref().is_some_and(Replica::has_requested_promotion)
+    }
+
+    /// Returns whether this holder has lost its replica for another reason than silence.
+    pub(super) fn has_replica_connection_failed(&self) -> bool {
+        let Replication { replicator, next_request_time, .. } = &self.replication;
+        next_request_time.is_some() && replicator.as_ref().is_none_or(|it| !it.monitor.is_silent())
+    }
+
     pub(super) fn is_checkpoint_pending(&self) -> bool {
         self.replication.replicator.as_ref().is_some_and(Replicator::is_quiescing)
     }
 
     /// Call it before the view's route, whose move needs the gate open.
     pub(super) fn handle_replica_view(&mut self, view: &InstanceView, driver: &mut impl Driver) {
-        if let Some(query) = view.replica_query
-            && self.replication.answered_query.replace(query) != Some(query)
-        {
-            self.replication.was_queried = true;
-            driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
-        }
+        self.replication.was_queried |= self.handle_replica_query(view.replica_query, driver);
         let was_requested = self.replication.is_support_requested;
         self.replication.is_support_requested = view.should_report_replica_support;
         if view.should_report_replica_support && !was_requested {
@@ -162,6 +166,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
             driver.queue_report(InstanceReport::ReplicaLost { epoch: *epoch, reason });
         }
 
+        self.advance_replica_query(driver);
+
         if !self.is_blocked() && !self.is_checkpoint_pending() {
             self.replication.keepalive_time = None;
         } else if *self.replication.keepalive_time.get_or_insert(now) + KEEPALIVE_INTERVAL <= now {
@@ -176,7 +182,10 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let deadline =
             channel.map(|(it, channel)| it.next_deadline(&channel.socket, &self.context));
         let keepalive_time = keepalive_time.map(|time| time + KEEPALIVE_INTERVAL);
-        [deadline, *next_request_time, keepalive_time].into_iter().flatten().min()
+        [deadline, *next_request_time, keepalive_time, self.query_responder.answer_time]
+            .into_iter()
+            .flatten()
+            .min()
     }
 
     /// Returns whether a move or readdress must wait, because a replica could still be promoted.

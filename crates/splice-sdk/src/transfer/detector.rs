@@ -15,6 +15,8 @@ use serde::{Deserialize, Serialize};
 pub(crate) const REQUEST_INTERVAL: Duration = Duration::from_secs(1);
 /// The number of probes in the second half of a timeout.
 const PROBE_COUNT: u32 = 6;
+/// After the timeout, an answer still withdraws the request before it is repeated.
+const EXPIRED_PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A probe that is at most this late does not postpone the following ones.
 const TIMER_SLACK: Duration = Duration::from_millis(8);
 
@@ -61,8 +63,12 @@ impl FailureDetector {
     }
 
     pub(super) fn next_deadline(&self, timeout: Duration) -> Instant {
-        let is_probing = (1..=PROBE_COUNT).contains(&self.probe_count);
-        self.step_time + timeout / if is_probing { 2 * PROBE_COUNT } else { 2 }
+        self.step_time
+            + match self.probe_count {
+                0 => timeout / 2,
+                1..=PROBE_COUNT => timeout / (2 * PROBE_COUNT),
+                _ => EXPIRED_PROBE_INTERVAL,
+            }
     }
 }
 

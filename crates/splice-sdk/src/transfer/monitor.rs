@@ -59,9 +59,13 @@ impl ReplicaMonitor {
         !self.detector.delay().is_zero()
     }
 
+    pub(crate) fn is_silent(&self) -> bool {
+        self.detector.is_expired()
+    }
+
     /// Returns why the replica must be dropped, if it must. It may still recover.
     pub(crate) fn describe_failure(&self, context: &Context) -> Option<String> {
-        if self.detector.is_expired() {
+        if self.is_silent() {
             return Some(format!("the replica was silent for {:.0?}", self.detector.delay()));
         }
         let (duration, timeout) =

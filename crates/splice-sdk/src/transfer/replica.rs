@@ -26,8 +26,8 @@ use crate::{
 /// The replica probes a holder that has sent nothing for this long. It exceeds the interval of
 /// checkpoints without output, so a service that changes its state needs no probes.
 const IDLE_PROBE_DELAY: Duration = Duration::from_millis(125);
-/// The replica waits this much longer than the holder, so a holder that can reach control wins.
-const PROMOTION_MARGIN: Duration = Duration::from_millis(100);
+/// The replica waits this much longer than the holder, because its first probe is that late.
+const PROMOTION_MARGIN: Duration = Duration::from_millis(50);
 /// The replica answers this often while a large checkpoint arrives.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -72,6 +72,10 @@ impl Replica {
     /// Returns whether no holder has sent a record yet.
     pub(crate) fn is_empty(&self) -> bool {
         !self.store.has_hello
+    }
+
+    pub(crate) fn has_requested_promotion(&self) -> bool {
+        self.next_request_time.is_some()
     }
 
     pub(crate) fn take_probe_path(&mut self) -> Option<ProbePath> {
@@ -146,7 +150,7 @@ impl Replica {
     pub(crate) fn get_inherited_delay(&self, now: Instant) -> PeakDelay {
         let mut delay = self.store.own_delay;
         delay.merge_delay(&self.store.holder_delay, now);
-        if self.next_request_time.is_some() {
+        if self.has_requested_promotion() {
             delay.record_expiry(now);
         }
         delay

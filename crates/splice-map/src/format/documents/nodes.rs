@@ -104,6 +104,9 @@ define_layouts! {
         ReplicaQueryAnswered {
             query: MapVersion,
         },
+        ReplicaQueryAcknowledged {
+            query: MapVersion,
+        },
     }
 
     struct AgentHeartbeat {
