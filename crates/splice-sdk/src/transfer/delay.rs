@@ -5,8 +5,8 @@
 use std::time::{Duration, Instant};
 
 const MIN_TIMEOUT: Duration = Duration::from_millis(200);
-/// Below the timeouts of links and of a takeover.
-const MAX_TIMEOUT: Duration = Duration::from_secs(3);
+/// It bounds the stall of a real failure. Longer delays are left to the query of control.
+const MAX_TIMEOUT: Duration = Duration::from_secs(1);
 /// The timeout is this many times the peak delay.
 const DELAY_MULTIPLE: f64 = 1.6;
 /// Each expiry multiplies the peak delay by this.
@@ -65,12 +65,12 @@ impl PeakDelay {
 fn timeout_follows_delays_and_expiries_and_then_returns_to_the_minimum() {
     let (mut peak, now) = (PeakDelay::default(), Instant::now());
     peak.record_delay(Duration::from_millis(40), now);
-    for expected_ms in [200, 200, 600, 1800, 3000] {
+    for expected_ms in [200, 200, 600, 1000, 1000] {
         assert_eq!(peak.get_timeout(now), Duration::from_millis(expected_ms));
         peak.record_expiry(now);
     }
     let now = now + 6 * HALF_LIFE;
     assert_eq!(peak.get_timeout(now), MIN_TIMEOUT);
-    peak.record_delay(Duration::from_millis(625), now);
-    assert_eq!(peak.get_timeout(now), Duration::from_secs(1));
+    peak.record_delay(Duration::from_millis(500), now);
+    assert_eq!(peak.get_timeout(now), Duration::from_millis(800));
 }
