@@ -256,11 +256,12 @@ impl World {
         self.environment.count_event("series of delay spikes");
     }
 
-    /// Delays checkpoints or acknowledgements by one or two retransmissions, again and again.
+    /// Delays checkpoints or acknowledgements by one to three retransmissions, again and again.
     fn lose_segments(&mut self) {
         let instance_ids = self.list_protected_instances();
         for _ in 0..SPIKE_COUNT / 3 {
-            let until_ms = self.environment.now_ms + [200, 600][self.environment.draw_index(2)];
+            let until_ms =
+                self.environment.now_ms + [200, 600, 1_400][self.environment.draw_index(3)];
             for instance in self.instances.values_mut().filter(|_| self.environment.draw_bool(0.5))
             {
                 instance.health.retransmission_time_ms = until_ms;
