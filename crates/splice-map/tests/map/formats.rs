@@ -122,3 +122,15 @@ fn cluster_in_an_earlier_version_refuses_a_newer_backup() {
         assert_contains(Some(error.message), &format!("reads up to version {}", version as u8));
     }
 }
+
+/// A follower forwards heartbeats to the leader in this format.
+#[test]
+fn forwarded_heartbeat_keeps_the_silence_of_holders() {
+    let holder_silences_ms = [(splice_proto::id::InstanceId(1), 6_000)].into();
+    let heartbeat = GatewayHeartbeat { holder_silences_ms, ..GatewayHeartbeat::default() };
+    let encoded = FormatVersion::CURRENT.encode_value(&Forwarded(heartbeat.clone()));
+    assert_eq!(FormatVersion::CURRENT.decode_value::<Forwarded>(&encoded).unwrap().0, heartbeat);
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Forwarded(#[serde(with = "serde_with::As::<splice_map::Stored>")] GatewayHeartbeat);

@@ -135,7 +135,7 @@ define_layouts! {
         is_delayed: bool,
         #[serde(with = "As::<Since2>")]
         silent_services: Vec<ServiceId>,
-        #[serde(skip)]
+        #[serde(with = "As::<Since3>")]
         holder_silences_ms: std::collections::BTreeMap<InstanceId, u64>,
         #[serde(with = "As::<Since2>")]
         supports_extended_urls: bool,
