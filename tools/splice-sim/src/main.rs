@@ -161,7 +161,7 @@ mod tests {
     #[test]
     fn old_gateway_process_leaves_no_frames_at_an_instance() {
         let options = Options { has_operations: true, ..Options::default() };
-        for seed in [85_001_261, 85_016_618, 85_031_525, 95_015_120] {
+        for seed in [206_587, 85_001_261, 85_016_618, 85_031_525, 95_015_120] {
             run_simulation(seed, options);
         }
         run_simulation(59, Options { has_route_changes: true, ..options });

@@ -7,16 +7,18 @@ use std::time::Instant;
 
 use super::Upstream;
 
-/// The first may only empty the gateway's log. The second answers a ping and may precede the
-/// holder's delayed frames. The third shows that there were none.
+/// An answer to a ping looks like any other acknowledgement, so the first may be an older one. The
+/// second may precede the holder's delayed frames. The third shows that there were none.
 const FINAL_ACKNOWLEDGEMENT_COUNT: u8 = 3;
 
-/// Counts the holder's acknowledgements since the last frame in either direction.
+/// Counts the answered pings since the last frame in either direction, or the last attach.
 #[derive(Debug, Default)]
 pub(super) struct FlushProgress {
     /// The ends of the holder's log and of the gateway's.
     positions: (u64, u64),
     acknowledgement_count: u8,
+    /// Only one acknowledgement counts for each round trip.
+    pub is_ping_outstanding: bool,
 }
 
 impl<T> Upstream<T> {
@@ -32,24 +34,27 @@ impl<T> Upstream<T> {
     /// Asks the holder for an acknowledgement that [`Self::is_flushed`] needs, unless a request is
     /// unanswered. Returns whether it did.
     pub fn request_flush(&mut self, now: Instant) -> bool {
-        let is_due = !self.is_flushed() && self.standby.is_none();
+        let is_due =
+            !self.is_flushed() && self.standby.is_none() && !self.flush.is_ping_outstanding;
         let link = self.holder.as_mut().and_then(|holder| holder.link_mut());
-        let Some(link) = link.filter(|link| is_due && link.probe_time.is_none()) else {
+        let Some(link) = link.filter(|link| is_due && link.receive_cursor.is_some()) else {
             return false;
         };
         link.send_acknowledgement(self.tunnel.as_mut());
         link.send_ping(now);
+        self.flush.is_ping_outstanding = true;
         true
     }
 
     pub(super) fn count_acknowledgement(&mut self, position: u64) {
+        let is_answer = std::mem::take(&mut self.flush.is_ping_outstanding);
         let Some(tunnel) = self.tunnel.as_ref().filter(|it| it.is_idle()) else { return };
         let positions = (tunnel.received_position(), tunnel.log_end());
         // The source of a move also answers after it has taken its checkpoint.
         if positions != self.flush.positions || self.standby.is_some() {
-            self.flush = FlushProgress { positions, acknowledgement_count: 0 };
+            self.flush = FlushProgress { positions, ..FlushProgress::default() };
         }
         let count = &mut self.flush.acknowledgement_count;
-        *count = count.saturating_add((position == tunnel.log_end()).into());
+        *count = count.saturating_add((is_answer && position == tunnel.log_end()).into());
     }
 }

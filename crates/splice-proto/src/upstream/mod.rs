@@ -261,6 +261,8 @@ impl<T> Upstream<T> {
             tunnel.handle_timeout(now);
         }
         self.run_dialers(now);
+        let link = self.holder.as_ref().and_then(Dialer::link);
+        self.flush.is_ping_outstanding |= link.is_some_and(|link| link.probe_time.is_some());
     }
 
     fn expire_tunnel(&mut self, now: Instant) {
@@ -304,6 +306,7 @@ impl<T> Upstream<T> {
         }
         let standby = self.standby.take_if(|standby| standby.placement == placement);
         self.drop_standby();
+        self.flush = FlushProgress::default();
         let holder = standby.unwrap_or_else(|| Dialer::new(placement, now));
         if let Some(previous) = self.holder.replace(holder) {
             self.drop_dialer(previous);

@@ -1,5 +1,7 @@
 //! A gateway that exits must leave no frame in a holder's log.
 
+use std::time::Duration;
+
 use splice_proto::{frame::AbortReason, id::Epoch};
 
 use crate::fixture::Fixture;
@@ -33,6 +35,15 @@ fn flush_ends_only_when_the_holder_has_freed_its_log() {
             "with {byte_count} bytes in each turn"
         );
     }
+}
+
+#[test]
+fn idle_tunnel_is_flushed_by_its_periodic_pings() {
+    let mut fixture = create_crossing_close();
+    fixture.advance_time(Duration::from_secs(1));
+    assert!(!fixture.upstream.is_flushed());
+    fixture.advance_time(Duration::from_secs(9));
+    assert!(fixture.upstream.is_flushed());
 }
 
 #[test]
