@@ -286,20 +286,21 @@ impl World {
         };
         *end_time_ms = u64::MAX;
         let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
-        while !self.instances[&holder_id].is_awaiting_replica() {
-            if self.environment.now_ms > start_ms + FAILOVER_TIMEOUT_MS {
+        // An acknowledgement in flight can end one wait, so each wait has its own deadline.
+        let (mut deadline_ms, mut idle_since_ms) = (None, start_ms);
+        while self.instances.contains_key(&replica_id) {
+            let (holder, now_ms) = (&self.instances[&holder_id], self.environment.now_ms);
+            if holder.is_awaiting_replica() {
+                let extension_ms = holder.get_timeout_extension().as_millis() as u64;
+                let deadline_ms = deadline_ms.get_or_insert(now_ms + timeout_ms + 2 * extension_ms);
+                assert!(now_ms < *deadline_ms, "P9: a hung replica is not dropped");
+            } else if deadline_ms.take().is_some() {
+                idle_since_ms = now_ms;
+            } else if now_ms > idle_since_ms + FAILOVER_TIMEOUT_MS {
                 return self.heal_faults();
             }
             self.run_step(MAX_STEP_MS);
         }
-        let extension_ms = self.instances[&holder_id].get_timeout_extension().as_millis() as u64;
-        self.run_until(self.environment.now_ms + timeout_ms + 2 * extension_ms);
-        // The awaited acknowledgement may have been in flight.
-        let is_idle = self.instances.get(&holder_id).is_some_and(|it| !it.is_awaiting_replica());
-        assert!(
-            is_idle || !self.instances.contains_key(&replica_id),
-            "P9: a hung replica is not dropped"
-        );
         self.heal_faults();
         self.environment.count_event("hung replicas");
     }
