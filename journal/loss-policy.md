@@ -108,12 +108,39 @@ and again for a gateway's restart.
 | Store each timer in the map, and pause it | Not built. It has the same fault for a timer that had nearly expired. |
 | Each gateway times a holder's silence, but only while another holder answers and none returns | Chosen. See `silence_timers.rs`. |
 
-The leader's own timer is unchanged. The gateways' timers replace it if half of them show both timeouts, every other has dialled for 1 s,
-there is no outage, and no node has just returned. A new gateway process is no return. A host that fell silent together with the quorum
-still gets 3 s under the new leader, and one that the old leader had marked silent gets 0.5 s.
+The leader's own timer is unchanged. The gateways' timers replace it if half of them show both timeouts, no other has heard the holder for
+`holder_timeout_ms`, the leader has observed for that long, there is no outage, and no node has just returned. A new gateway process is no return.
 
-In the map's tests, with the quorum lost 0 to 5.9 s after the death, the service has a new holder within 7 s of quorum. After a gateway's restart
-it takes at most 2 s. 10,000 seeds of the simulator pass its unchanged P7 oracle. We did not repeat the run with real processes.
+The first version met the 7 s in every test of the map, and passed 10,000 seeds, but a review of the code found that it broke P7.
+
+| defect | correction |
+|---|---|
+| A host that the old leader had marked silent got 0.5 s under the new one. The old leader may have heard the holder itself until the election. | Always 3 s. Storing the last heartbeat in the map was not built: the last one before an election cannot commit. |
+| 1 s of silence sufficed at a gateway that had just heard the holder, if half of them showed 6 s. | Its own timer, or its reports to this leader, must cover 3 s. |
+| Older than that: an answer between two accepted heartbeats was never reported if its link had failed, or 2.5 s had passed. | The gateway lists the holder until a control node accepts such a heartbeat. |
+
+Real processes then showed that the timers rarely counted. A follower dropped the field when it forwarded a heartbeat, so every gateway had to
+talk to the leader. Neither the map's tests nor the simulator forward heartbeats.
+
+The replay had 100 agents, 4 gateways and 12 services with a client on each gateway, in the dev profile at a load average of 30 to 95. Hosts died at 0, 10
+and 20 s, two control nodes were down for 12 s, and a gateway from 11 to 16 s. Each figure is the time from a death to the first reply, less the time
+without a quorum or that gateway, for three runs. No other service was replaced, and no host was quarantined.
+
+| quorum lost at | forwarded | first host, s | second host, s | third host, s |
+|---|---|---|---|---|
+| 2 s | No | 5.4, 7.2, 7.4 | 3.4, 5.2, 5.5 | 6.9, 5.9, 7.0 |
+| 2 s | Yes | 5.9, 5.6, 5.9 | 4.0, 3.6, 3.9 | 6.8, 6.9, 6.8 |
+| 5 s | No | 8.1, 8.3, 8.3 | 3.8, 6.8, 6.8 | 6.7, 6.3, 6.3 |
+| 5 s | Yes | **8.1, 8.3, 8.1** | 3.3, 3.4, 3.9 | 6.3, 6.4, 6.9 |
+
+So the 7 s are missed if the quorum is lost about 3.5 to 6 s after the death. By that sum the worst case is about 9.5 s, which we accept for P7.
 
 The old delays remain if the dead host had a gateway's only holders with clients, during a gateway's upgrade, and with a gateway of release 0.2.0.
-They also remain for a service that had clients on fewer than half of the gateways, unless its host was marked silent before the election.
+They also remain for a service that had clients on fewer than half of the gateways.
+
+## A promotion that could become a takeover
+
+With a replica in sync, the scheduler skipped the checks of gateways and capacity, and proposed the holder's loss, which the map turned into a promotion.
+If the replica's exit committed first, the same proposal fenced a holder that might return, although no replacement could start. The simulator's oracle
+objected to the proposal (`--replicas --seed 7000584`). A promotion is now a decision of its own, which does nothing without that replica. For it the oracle
+checks the silence, the outage and that the replica is live.

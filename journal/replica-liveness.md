@@ -21,7 +21,7 @@ The timeout is now 1.6 times the peak delay, not 4, and a first expiry does not 
 - A holder that won against its replica's request recorded no expiry.
 - A late checkpoint of a holder that receives nothing restarted the replica's timeout. Only an answer ends the probing now.
 
-## Open failures of the simulator
+## Failures of the simulator
 
 20,000 seeds passed in each mode without replicas. With `--replicas`, alone and with each other mode, 60 batches of 1,000 seeds each
 stopped at their first failure, and 28 passed.
@@ -30,9 +30,5 @@ stopped at their first failure, and 28 passed.
 |---|---|---|
 | Replicas flap under delays | 27 | More than five replacements in twelve cuts. An idle holder sends no probes, so it missed its replica's expiries. Control's query now counts as one: 0 of 8,000 seeds flap, against 6 before and 2 with heartbeats. |
 | A request reached its former owner | 2 | Seed 410008278 with `--change-routes`: the simulated gateway took a blocked holder's keepalive for its confirmation of the refusals. The real one compares the answer. The seed passes now that the simulator does too. |
-| A silent gateway cannot confirm the fence | 2 | Not traced. |
-| A hung replica is not dropped | 1 | Not traced. |
-
-Three of the four `--operations` seeds in [the fault matrix](fault-matrix.md) were a tunnel without a link, which rightly waits for
-its timeout. 95015120 still keeps 256 bytes of a log.
-`--replicas --seed 7000584` also failed, with "no host can start a replacement", and is not traced.
+| A silent gateway cannot confirm the fence | 2 | See the promotion in [loss-policy.md](loss-policy.md). |
+| A hung replica is not dropped | 1 | See [simulation.md](simulation.md). |

@@ -38,4 +38,23 @@ themselves. 2,000 seeds passed, and each of six seeded bugs was caught.
 One acceptor serves all workers and processes of a simulated gateway. So the drivers in `tcp/handshakes.rs` and `quic/attempts.rs`,
 PROXY sources, idle HTTP connections and permits across an upgrade are not simulated.
 
-`--change-routes --operations --seed 59` fails the recovery bound, also without floods. It was not traced.
+## Failures in combined modes
+
+| seeds | symptom | cause |
+|---|---|---|
+| `--operations` 95015120 and three more, and 59 with `--change-routes` | An instance keeps a log for 60 s | A replaced gateway process exited when its own tunnels were idle. The holder had not read its last acknowledgement, or had sent frames that crossed a close. |
+| `--change-routes --operations` 811 | A rollout never finishes | Its deleted canary kept an open trial, and its record waited for a dead host. |
+| `--replicas` 7000584 | No host can start a replacement | See [loss-policy.md](loss-policy.md). |
+| `--replicas --floods` 100870 | A hung replica is not dropped | The oracle's fault. An acknowledgement in flight ended the wait, and the next began 0.9 s later. Each wait now has its own deadline. |
+
+**Wrong guess:** that the first row was a lost acknowledgement, which no instance can tell from a partition. The check was relaxed to 85 s for that, and the
+simulated process also waited 3 s, which the real one never did. Both are undone.
+
+| way to exit | result |
+|---|---|
+| A message that closes the tunnel | Not built. It needs a new wire version, and rules for a frozen or replicated holder. |
+| Three acknowledgements without a frame, with a ping after any input | 2 of 60,000 seeds failed. Pings piled up on a new link, and their answers arrived together. |
+| One counted acknowledgement for each round trip | Chosen. A real gateway stopped in 24 ms instead of 21, in one run each. |
+
+An acknowledgement does not name its ping, so this is no proof. A holder that does not answer within the link timeout, and a replica that is promoted
+after the exit, still keep those frames until the tunnel timeout.
