@@ -25,6 +25,8 @@ const (
 	orderedRecoveryTimeout = time.Second
 	collectionDelay        = 50 * time.Millisecond
 	backlogLimitBytes      = 64 << 20
+	// With fewer restarts, changing GOMAXPROCS costs more than it saves.
+	minSingleThreadCount = 200
 	// snapshotPrefix cannot start the gob stream that release 0.2.0 wrote.
 	snapshotPrefix = "\x00splice-conns-2"
 	// connCountPart tells the target how many handlers it will start.
@@ -134,7 +136,9 @@ type connTable[ConnState any] struct {
 	hasRestarted  bool
 	// gcPercent is the setting to restore after the activation.
 	gcPercent int
-	checks    processChecks
+	// threadCount is the GOMAXPROCS to restore after the restarts, or 0.
+	threadCount int
+	checks      processChecks
 	// interruptsAtFreeze has what a forced move has found before its pause.
 	interruptsAtFreeze []loss
 	// After a move, each handler starts once startingConn has called Read.
@@ -242,6 +246,10 @@ func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
 func (t *connTable[ConnState]) restartHandlers() {
 	if !t.hasRestarted {
 		t.hasRestarted, t.unstartedConns = true, t.listConns()
+		// Handlers restart one by one, so further threads would only be woken and put to sleep.
+		if t.checks.isEnabled && len(t.unstartedConns) >= minSingleThreadCount {
+			t.threadCount = runtime.GOMAXPROCS(1)
+		}
 		t.startNextHandler()
 	}
 }
@@ -333,6 +341,7 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 func (t *connTable[ConnState]) startNextHandler() {
 	if len(t.unstartedConns) == 0 {
 		t.startingConn = nil
+		runtime.GOMAXPROCS(t.threadCount)
 		t.context.instance.changed.Broadcast()
 		return
 	}

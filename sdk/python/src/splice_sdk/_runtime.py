@@ -16,6 +16,7 @@ from ._frames import (
     CHECKPOINTS_FLAG,
     GETS_PINGS_FLAG,
     HEADER,
+    MAX_PAYLOAD_BYTES,
     PROTOCOL_VERSION,
     Reply,
 )
@@ -124,6 +125,10 @@ class Connection(asyncio.BufferedProtocol):
         rest = data[offset:]
         self._chunks = [rest] if rest else []
         payload_bytes = HEADER.unpack_from(rest)[0] if len(rest) >= HEADER.size else 0
+        if payload_bytes > MAX_PAYLOAD_BYTES:
+            self._set_result(
+                ValueError(f"payload length {payload_bytes} exceeds {MAX_PAYLOAD_BYTES}")
+            )
         self._missing_bytes = HEADER.size + payload_bytes - len(rest)
         if step is not None:
             self._blocking_task = asyncio.Task(self._finish_step(step))  # Never starts eagerly.
