@@ -3,9 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use aws_lc_rs::{hkdf, hmac};
-use quinn_proto::{
-    Endpoint, EndpointConfig, MtuDiscoveryConfig, ServerConfig, TransportConfig, VarInt,
-};
+use quinn_proto::{Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarInt};
 
 use super::{
     QUIC_VERSION,
@@ -32,8 +30,6 @@ const MIN_RESET_INTERVAL: Duration = Duration::from_micros(100);
 const RETRY_TOKEN_LIFETIME: Duration = Duration::from_secs(60);
 /// Half of the shortest UDP mapping lifetime that is common in NATs (RFC 9308 section 3.2).
 const MAX_KEEPALIVE_INTERVAL: Duration = Duration::from_secs(15);
-/// Makes quinn probe 1,452 bytes at once instead of in four steps. A narrower path keeps 1,200.
-const MIN_MTU_CHANGE: u16 = 128;
 
 /// One worker's configuration.
 pub(super) struct Settings {
@@ -121,10 +117,7 @@ impl Settings {
 pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
     let idle_timeout = 2 * Duration::from_millis(config.timeouts.keepalive_ms);
     let mut transport = TransportConfig::default();
-    let mut mtu_discovery = MtuDiscoveryConfig::default();
-    mtu_discovery.minimum_change(MIN_MTU_CHANGE);
     transport
-        .mtu_discovery_config(Some(mtu_discovery))
         .max_concurrent_bidi_streams(
             config.quic.max_bidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
         )
@@ -161,5 +154,23 @@ mod tests {
             }
         }
         assert!(!server.get_connection().is_handshaking());
+    }
+
+    /// The limits are those of IPv6's minimum, WireGuard, PPPoE over IPv6, and Ethernet.
+    #[test]
+    fn mtu_search_ends_near_the_limit_of_the_path() {
+        for max_len in [1252, 1392, 1444, 1452] {
+            let mut now = Instant::now();
+            let [mut client, mut server] = connect_peers(&Config::new(Vec::new()), now);
+            for _ in 0..1000 {
+                now += Duration::from_millis(10);
+                client.poll_packets(now).iter().for_each(|it| server.handle_packet(it, now));
+                let replies = server.poll_packets(now);
+                let replies = replies.iter().filter(|packet| packet.len() <= max_len);
+                replies.for_each(|packet| client.handle_packet(packet, now));
+            }
+            let mtu = usize::from(server.get_connection().current_mtu());
+            assert!((max_len - 40..=max_len).contains(&mtu), "{mtu} for a limit of {max_len}");
+        }
     }
 }

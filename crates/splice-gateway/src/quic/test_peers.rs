@@ -64,7 +64,7 @@ pub(super) fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
     server_config.transport_config(Arc::new(build_transport_config(config)));
     let address = "127.0.0.1:1".parse().unwrap();
     let mut peers = [None, Some(Arc::new(server_config))].map(|server_config| Peer {
-        endpoint: Endpoint::new(Arc::default(), server_config, false, None),
+        endpoint: Endpoint::new(Arc::default(), server_config, true, None),
         connection: None,
         remote_address: address,
     });
