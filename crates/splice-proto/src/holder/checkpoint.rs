@@ -57,6 +57,27 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         self.received_buffers.read_buffers(input, &self.settings.budget.backlogs)
     }
 
+    /// Selects the long logs for [`Self::write_logs`], and returns the size of their frames that the
+    /// target of the current move has no copy of. Release 0.2.0 cannot be that target.
+    pub fn select_logs(&mut self) -> usize {
+        let Phase::Holding(Some(handover)) = &mut self.phase else { return 0 };
+        self.tunnels.values().map(|owned| handover.sent_logs.select_log(&owned.tunnel)).sum()
+    }
+
+    /// Appends about `limit_bytes` bytes of selected logs to `output`. The checkpoint then omits
+    /// them, so each output must reach the target's [`Self::restore_logs`], in order.
+    pub fn write_logs(&mut self, output: &mut Vec<u8>, limit_bytes: usize) {
+        if let Phase::Holding(Some(handover)) = &mut self.phase {
+            let find_tunnel = |id| self.tunnels.get(&id).map(|owned| &owned.tunnel);
+            handover.sent_logs.write_logs(find_tunnel, output, limit_bytes);
+        }
+    }
+
+    /// Keeps one output of the source's [`Self::write_logs`] for the checkpoint.
+    pub fn restore_logs(&mut self, input: &[u8]) -> Result<(), CheckpointError> {
+        self.received_logs.read_logs(input, &self.settings.budget.logs)
+    }
+
     /// Stops delivering events and appends the checkpoint to `output`. Call it between two events.
     ///
     /// Returns false, and does nothing, unless the move to `epoch` is prepared and every
@@ -75,11 +96,15 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
             _ => return false,
         };
         let copies = std::mem::take(&mut handover.sent_buffers);
+        let logs = std::mem::take(&mut handover.sent_logs);
         let target = handover.grant.target;
         append_encoded(&(CHECKPOINT_VERSION, self.build_header(&target)), output);
         for owned in self.tunnels.values() {
             append_encoded(&owned.owner, output);
-            owned.tunnel.write_checkpoint(&copies, output);
+            owned.tunnel.write_checkpoint(&copies, &logs, output);
+        }
+        if !logs.is_empty() {
+            append_encoded(&self.sum_log_ends(), output);
         }
         true
     }
@@ -100,18 +125,28 @@ impl<T: Serialize + DeserializeOwned> Holder<T> {
         Ok(())
     }
 
+    /// Ends a checkpoint that omits copied logs, so that a target which lacks a copy refuses it.
+    fn sum_log_ends(&self) -> u64 {
+        self.tunnels().map(Tunnel::log_end).fold(0, u64::wrapping_add)
+    }
+
     fn read_tunnels(&mut self, mut input: &[u8]) -> Result<Header, CheckpointError> {
         let header: Header = take_decoded(&mut input)?;
         if header.target != (self.generation, self.placement.epoch, self.placement.instance_id) {
             return Err(CheckpointError::WrongTarget);
         }
         let copies = std::mem::take(&mut self.received_buffers);
+        let mut logs = std::mem::take(&mut self.received_logs);
+        let has_copied_logs = !logs.is_empty();
         for _ in 0..header.tunnel_count {
             let owner = take_decoded(&mut input)?;
-            let tunnel = Tunnel::read_checkpoint(&mut input, &copies, &self.settings, self.now)?;
+            let tunnel =
+                Tunnel::read_checkpoint(&mut input, &copies, &mut logs, &self.settings, self.now)?;
             self.tunnels.insert(tunnel.id(), OwnedTunnel { tunnel, owner, link_id: None });
         }
-        if !input.is_empty() {
+        if has_copied_logs && take_decoded::<u64>(&mut input)? != self.sum_log_ends()
+            || !input.is_empty()
+        {
             return Err(CheckpointError::Malformed);
         }
         drop(copies);

@@ -8,7 +8,7 @@ use crate::{
     id::{Epoch, LinkId},
     link::CloseReason,
     route::{Grant, Route},
-    tunnel::SentBuffers,
+    tunnel::{SentBuffers, SentLogs},
 };
 
 /// A gateway whose link broke dials again within this time. It may be cut off from control, and then
@@ -25,6 +25,7 @@ pub(super) struct Handover {
     pub step: HandoverStep,
     pub freeze_timeout: Duration,
     pub sent_buffers: SentBuffers,
+    pub sent_logs: SentLogs,
     /// Links that have not answered `Prepare`.
     pub unanswered: Vec<LinkId>,
     /// The gateway whose veto `force` has overridden.
@@ -277,6 +278,7 @@ impl<T> Holder<T> {
             freeze_timeout,
             step: HandoverStep::Binding,
             sent_buffers: SentBuffers::default(),
+            sent_logs: SentLogs::default(),
             unanswered: Vec::new(),
             overridden_gateway: None,
         }));

@@ -31,7 +31,7 @@ use crate::{
     route::{GatewayRoster, Placement},
     settings::Settings,
     tracked_map::TrackedMap,
-    tunnel::{Event, ReceivedBuffers, Tunnel},
+    tunnel::{Event, ReceivedBuffers, ReceivedLogs, Tunnel},
 };
 
 /// The protocol state of one instance, from its start to its exit.
@@ -62,6 +62,7 @@ pub struct Holder<T> {
     /// No clean tunnel has a timeout before this.
     tunnel_timeout: Option<Instant>,
     received_buffers: ReceivedBuffers,
+    received_logs: ReceivedLogs,
     /// `Some` in a replica, until it activates.
     promotion: Option<Promotion>,
     /// Identifies the header that this holder's replica has.
@@ -173,6 +174,7 @@ impl<T> Holder<T> {
             tunnels: TrackedMap::default(),
             tunnel_timeout: None,
             received_buffers: ReceivedBuffers::default(),
+            received_logs: ReceivedLogs::default(),
             promotion: None,
             copied_header_version: None,
             are_datagrams_paused: false,

@@ -11,7 +11,7 @@ use crate::{
     id::{LinkId, MapVersion, TunnelId},
     route::Placement,
     settings::Settings,
-    tunnel::{CheckpointError, SentBuffers, Side, Tunnel, take_decoded},
+    tunnel::{CheckpointError, SentBuffers, SentLogs, Side, Tunnel, take_decoded},
     version::CHECKPOINT_VERSION,
 };
 
@@ -131,7 +131,7 @@ impl<T: Serialize + DeserializeOwned> TunnelCopies<T> {
         append_encoded(&(CHECKPOINT_VERSION, header), &mut output);
         for (owner, tunnel) in self.tunnels.into_values() {
             append_encoded(&owner, &mut output);
-            tunnel.write_checkpoint(&SentBuffers::default(), &mut output);
+            tunnel.write_checkpoint(&SentBuffers::default(), &SentLogs::default(), &mut output);
         }
         Ok(output)
     }

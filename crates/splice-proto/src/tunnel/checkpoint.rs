@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_bytes::Bytes;
 
 use super::{
-    ReceivedBuffers, SentBuffers, Side, Tunnel,
+    ReceivedBuffers, ReceivedLogs, SentBuffers, SentLogs, Side, Tunnel,
     backlog::{Backlog, Buffer},
+    log::Log,
     send::MIN_SHARED_BYTES,
     stream::Stream,
     writer::Writer,
@@ -42,6 +43,7 @@ pub(super) struct Header<'a> {
     pub received: u64,
     pub broadcast_cursor: usize,
     pub log_start: u64,
+    /// They follow the frames that were copied ahead.
     #[serde(borrow)]
     pub log_chunks: Vec<&'a Bytes>,
     /// The number of buffers that were copied ahead. Their indexes precede `backlog_buffers`.
@@ -63,8 +65,13 @@ pub(super) struct SegmentRun {
 }
 
 impl<T: Serialize> Tunnel<T> {
-    pub(crate) fn write_checkpoint(&self, copies: &SentBuffers, output: &mut Vec<u8>) {
-        append_encoded(&(self.build_header(copies), &*self.streams), output);
+    pub(crate) fn write_checkpoint(
+        &self,
+        copies: &SentBuffers,
+        logs: &SentLogs,
+        output: &mut Vec<u8>,
+    ) {
+        append_encoded(&(self.build_header(copies, logs), &*self.streams), output);
     }
 }
 
@@ -72,10 +79,13 @@ impl<T: DeserializeOwned> Tunnel<T> {
     pub(crate) fn read_checkpoint(
         input: &mut &[u8],
         copies: &ReceivedBuffers,
+        logs: &mut ReceivedLogs,
         settings: &Arc<Settings>,
         now: Instant,
     ) -> Result<Self, CheckpointError> {
-        Self::restore_state(take_decoded(input)?, take_decoded(input)?, copies, settings, now)
+        let header: Header = take_decoded(input)?;
+        let copied_log = logs.take_log(header.id, header.log_start)?;
+        Self::restore_state(header, take_decoded(input)?, copies, copied_log, settings, now)
     }
 }
 
@@ -84,7 +94,8 @@ impl<T> Tunnel<T> {
     pub(crate) fn export_state(&self) -> Vec<u8> {
         let streams = self.streams.iter().map(|(id, stream)| (id, stream.copy_state::<()>()));
         let (streams, mut output) = (streams.collect::<Vec<_>>(), Vec::new());
-        append_encoded(&(self.build_header(&SentBuffers::default()), streams), &mut output);
+        let header = self.build_header(&SentBuffers::default(), &SentLogs::default());
+        append_encoded(&(header, streams), &mut output);
         output
     }
 
@@ -96,14 +107,14 @@ impl<T> Tunnel<T> {
     ) -> Result<Self, CheckpointError> {
         let (header, streams): (_, Vec<(StreamId, Stream<()>)>) = take_decoded(&mut input)?;
         let streams = streams.iter().map(|(id, stream)| (*id, stream.copy_state())).collect();
-        Self::restore_state(header, streams, &ReceivedBuffers::default(), settings, now)
+        Self::restore_state(header, streams, &ReceivedBuffers::default(), None, settings, now)
     }
 
-    fn build_header(&self, copies: &SentBuffers) -> Header<'_> {
+    fn build_header(&self, copies: &SentBuffers, logs: &SentLogs) -> Header<'_> {
         let backlogs = self.streams.iter().filter_map(|(id, stream)| {
             Some((*id, stream.backlog.as_ref()?.iter_tail(stream.backlog_bytes())))
         });
-        self.build_partial_header(copies, self.writer.log.start(), backlogs)
+        self.build_partial_header(copies, logs.get_uncopied_position(self), backlogs)
     }
 
     /// Returns a header with the frames from `log_position` on, and the segments of `backlogs`.
@@ -160,6 +171,7 @@ impl<T> Tunnel<T> {
         header: Header,
         streams: FxHashMap<StreamId, Stream<T>>,
         copies: &ReceivedBuffers,
+        copied_log: Option<Log>,
         settings: &Arc<Settings>,
         now: Instant,
     ) -> Result<Self, CheckpointError> {
@@ -179,6 +191,9 @@ impl<T> Tunnel<T> {
             broadcast_cursor: header.broadcast_cursor,
             ..Self::new(header.id, Side::Instance, Arc::clone(settings), now)
         };
+        if let Some(log) = copied_log {
+            tunnel.writer.log = log;
+        }
         for frames in header.log_chunks {
             tunnel.writer.send_encoded(frames);
         }
@@ -209,7 +224,7 @@ impl<T> Tunnel<T> {
                 let backlog = stream.backlog.get_or_insert_with(|| Backlog::new(pool, now));
                 let start_index = std::mem::take(&mut start_index);
                 // A replica gets a growing buffer in many small pieces.
-                if buffer.bytes.len() < MIN_SHARED_BYTES {
+                if buffer.bytes.len() < MIN_SHARED_BYTES && index >= copies.0.len() {
                     backlog.push_bytes(&buffer.bytes[start_index..], pool);
                 } else {
                     backlog.push_buffer(Arc::clone(buffer), start_index);

@@ -11,7 +11,7 @@ use serde_bytes::Bytes;
 use super::{CheckpointError, Tunnel, backlog::Buffer, take_decoded};
 use crate::{budget::Pool, frame::append_encoded};
 
-/// The target may hold this many times its backlog pool, because copies become obsolete.
+/// The target may hold this many times a pool, because copies become obsolete.
 const MAX_POOL_MULTIPLE: usize = 4;
 
 /// The source's record of the copies.
@@ -63,13 +63,16 @@ impl SentBuffers {
 
 impl ReceivedBuffers {
     pub fn read_buffers(&mut self, mut input: &[u8], pool: &Pool) -> Result<(), CheckpointError> {
-        let (required, limit) = (pool.used() + input.len(), MAX_POOL_MULTIPLE * pool.limit());
-        if required > limit {
-            return Err(CheckpointError::BudgetExceeded { required, limit });
-        }
+        check_copy_size(input.len(), pool)?;
         while !input.is_empty() {
             self.0.push(Buffer::new(take_decoded::<&Bytes>(&mut input)?, pool));
         }
         Ok(())
     }
+}
+
+/// Fails unless the target may keep `size` more bytes of copies in `pool`.
+pub(super) fn check_copy_size(size: usize, pool: &Pool) -> Result<(), CheckpointError> {
+    let (required, limit) = (pool.used() + size, MAX_POOL_MULTIPLE * pool.limit());
+    if required > limit { Err(CheckpointError::BudgetExceeded { required, limit }) } else { Ok(()) }
 }

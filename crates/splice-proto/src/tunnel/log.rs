@@ -47,6 +47,11 @@ impl Log {
         self.end
     }
 
+    /// Returns a position before which no frame changes. [`Self::extend_last_frame`] changes the last.
+    pub fn get_immutable_end(&self) -> u64 {
+        self.chunks.back().map_or(self.end, |chunk| chunk.position)
+    }
+
     /// Returns the allocated bytes, which is 0 once everything is acknowledged.
     pub fn memory_bytes(&self) -> usize {
         self.reservation.size()

@@ -1,6 +1,7 @@
 //! Tests of the state machines on a fake clock and in-memory links.
 
 mod codec;
+mod copied_logs;
 mod fixture;
 mod flow_control;
 mod flush;

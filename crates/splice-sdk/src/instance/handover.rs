@@ -58,7 +58,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let Self { service, context, read_buffer, channel: Some(channel), .. } = self else {
             return;
         };
-        let result = match (&self.source, &mut self.target) {
+        let result = match (&mut self.source, &mut self.target) {
             (Some(source), _) => {
                 channel.read_records(read_buffer, |record| source.handle_record(record, context))
             }

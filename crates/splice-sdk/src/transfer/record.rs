@@ -6,6 +6,8 @@ use serde::{Deserialize, Serialize};
 
 /// The key of `Hello`.
 pub(crate) const FORMAT_VERSION: u64 = splice_proto::version::CHECKPOINT_VERSION as u64;
+/// A bit of the key of `Synced`. Release 0.2.0 does not set it, and fails on a `Logs` record.
+pub(crate) const ACCEPTS_LOGS: u64 = 1;
 pub(crate) const MAX_PAYLOAD_BYTES: usize = 2 << 30;
 
 /// Kind (1 byte), key (8), payload length (4), and the CRC-32 of those fields and the payload (4).
@@ -61,6 +63,8 @@ pub(crate) enum Kind {
     Committed,
     /// For a replica: its `ProbePath`.
     ProbePath,
+    /// Frames that a gateway has not acknowledged, ahead of the pause. See [`ACCEPTS_LOGS`].
+    Logs,
 }
 
 /// The kind, key and payload of a record.

@@ -15,7 +15,7 @@ use super::{
     Channel, Result, TransferError,
     difference::BaseSnapshot,
     parts::{PartCopier, SLICE_BYTES},
-    record::{FORMAT_VERSION, Kind, Record},
+    record::{ACCEPTS_LOGS, FORMAT_VERSION, Kind, Record},
 };
 use crate::{
     Context, Service,
@@ -24,7 +24,7 @@ use crate::{
 };
 
 const STREAMS_PER_SLICE: usize = 512;
-/// Backlogs get another round of copying while this much of them has no copy.
+/// Backlogs and logs get another round of copying while this much of them has no copy.
 const MIN_BACKLOG_ROUND_BYTES: usize = 128 * 1024;
 const MAX_BACKLOG_ROUND_COUNT: u32 = 3;
 /// Copying ahead fails if the channel carries nothing for this long, or for a longer freeze timeout.
@@ -39,6 +39,7 @@ pub(crate) struct Source {
     /// The entries of the stream table that are still to be copied ahead.
     uncopied_ids: Vec<u64>,
     backlog_round_count: u32,
+    target_accepts_logs: bool,
     idle_timeout: Duration,
     progress_time: Instant,
 }
@@ -70,6 +71,7 @@ impl Source {
             base: None,
             uncopied_ids,
             backlog_round_count: 0,
+            target_accepts_logs: false,
             idle_timeout: min_idle_timeout.max(context.options.freeze_timeout),
             progress_time: context.read_clock(),
         })
@@ -89,10 +91,13 @@ impl Source {
         )
     }
 
-    pub(crate) fn handle_record(&self, record: Record<'_>, context: &mut Context) -> Result {
+    pub(crate) fn handle_record(&mut self, record: Record<'_>, context: &mut Context) -> Result {
         let now = context.read_clock();
         match (record.kind, &mut context.part_copier) {
-            (Kind::Synced, Some(copier)) => copier.handle_synced(now),
+            (Kind::Synced, Some(copier)) => {
+                self.target_accepts_logs = record.key & ACCEPTS_LOGS != 0;
+                copier.handle_synced(now);
+            }
             (Kind::Staged, None) => context.holder.handle_staged(self.epoch),
             (Kind::Failed, _) => {
                 let reason = String::from_utf8_lossy(record.payload).into();
@@ -207,7 +212,9 @@ impl Source {
         if !copier.is_ready() || step != Some(HandoverStep::Prepared) {
             copier.copy_slice(service, &mut context.record_writer, read_clock)?;
         } else if self.backlog_round_count < MAX_BACKLOG_ROUND_COUNT
-            && context.holder.select_backlogs() >= MIN_BACKLOG_ROUND_BYTES
+            && context.holder.select_backlogs()
+                + if self.target_accepts_logs { context.holder.select_logs() } else { 0 }
+                >= MIN_BACKLOG_ROUND_BYTES
         {
             self.backlog_round_count += 1;
             copier.start_round();
@@ -222,7 +229,7 @@ impl Source {
         Ok(())
     }
 
-    /// Copies a slice of the stream table, the base snapshot or the backlogs, if any is left.
+    /// Copies a slice of the stream table, the base snapshot, the backlogs or the logs, if any is left.
     fn copy_own_state(&mut self, context: &mut Context) -> Result<bool> {
         if !self.uncopied_ids.is_empty() {
             let start = self.uncopied_ids.len().saturating_sub(STREAMS_PER_SLICE);
@@ -232,12 +239,16 @@ impl Source {
         } else if let Some(base) = self.base.as_mut().filter(|base| !base.is_sent()) {
             base.copy_slice(&mut context.record_writer);
         } else {
-            let mut record = Vec::new();
+            let (mut kind, mut record) = (Kind::Backlogs, Vec::new());
             context.holder.write_backlogs(&mut record, SLICE_BYTES);
+            if record.is_empty() {
+                kind = Kind::Logs;
+                context.holder.write_logs(&mut record, SLICE_BYTES);
+            }
             if record.is_empty() {
                 return Ok(false);
             }
-            context.record_writer.push(Kind::Backlogs, 0, &record);
+            context.record_writer.push(kind, 0, &record);
         }
         Ok(true)
     }

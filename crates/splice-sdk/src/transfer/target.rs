@@ -10,7 +10,7 @@ use super::{
     heap::prefault_heap,
     parts::SLICE_BYTES,
     queue_probe::PROBE_KEY,
-    record::{Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
+    record::{ACCEPTS_LOGS, Kind, MAX_PAYLOAD_BYTES, OwnedRecord, Record},
 };
 use crate::{Activation, Context, MoveRefusal, Service, context::Resumption, instance::Socket};
 
@@ -120,7 +120,7 @@ impl Target {
             {
                 self.heap_anchor = prefault_heap(stream_count);
             }
-            context.record_writer.push(Kind::Synced, 0, &[]);
+            context.record_writer.push(Kind::Synced, ACCEPTS_LOGS, &[]);
         }
         Ok(())
     }
@@ -178,6 +178,7 @@ impl Target {
                 context.restore_steady_streams(payload)?
             }
             (Kind::Backlogs, Step::AwaitingTunnels) => context.holder.restore_backlogs(payload)?,
+            (Kind::Logs, Step::AwaitingTunnels) => context.holder.restore_logs(payload)?,
             (Kind::Sync, Step::AwaitingTunnels) => {
                 self.is_sync_pending = true;
                 self.has_complete_round |= key != PROBE_KEY;
