@@ -256,9 +256,13 @@ impl QuicDriver {
         );
         let (listener, client_address) = (attempt.listener.clone(), attempt.path.client_address);
         match self.endpoint.accept(incoming, now, &mut self.send_buffer, Some(config)) {
-            Ok((ConnectionHandle(index), quic)) => {
-                let flow_control = FlowControl::new(&self.resources.buffer_pool, now);
+            Ok((ConnectionHandle(index), mut quic)) => {
+                let mut flow_control = FlowControl::new(&self.resources.buffer_pool, now);
                 let is_webtransport = attempt.destination.scheme == Scheme::WebTransport;
+                if is_webtransport {
+                    // Streams that precede its request are not read yet.
+                    flow_control.release_credit(&mut quic);
+                }
                 let session =
                     Session::new(Connection::new(quic, now), flow_control, is_webtransport);
                 let client = Client::new(index as u32, session, attempt, core);

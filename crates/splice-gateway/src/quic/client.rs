@@ -130,6 +130,9 @@ impl Client {
             Phase::Open(stream) => (!self.relay_queues(stream.id, core)).then_some(stream.tunnel),
             _ => None,
         };
+        if blocking_tunnel.is_some() {
+            self.session.flow_control.release_credit(&mut self.session.quic);
+        }
         let is_complete = blocking_tunnel.is_none() && !matches!(self.phase, Phase::Waiting);
         self.enforce_memory_limit(is_complete, &resources.buffer_pool, core);
         if self.deadline.is_some_and(|deadline| deadline <= core.now()) {

@@ -41,6 +41,7 @@ mod timers;
 mod tls;
 mod webtransport;
 mod window;
+mod withheld_credit;
 #[cfg_attr(not(feature = "xdp"), path = "xdp/disabled.rs")]
 mod xdp;
 

@@ -11,6 +11,7 @@ use super::{
     hmac_key::HmacKey,
     tls::TlsConfig,
     window::{BASE_WINDOW, STREAM_WINDOW},
+    withheld_credit::INITIAL_CREDIT,
 };
 use crate::{
     config::Config,
@@ -125,7 +126,7 @@ pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
             config.quic.max_unidirectional_streams.min(INITIAL_STREAM_LIMIT).into(),
         )
         .stream_receive_window(VarInt::from_u32(STREAM_WINDOW as u32))
-        .receive_window(VarInt::from_u32(BASE_WINDOW as u32))
+        .receive_window(VarInt::from_u32(INITIAL_CREDIT as u32))
         .send_window(BASE_WINDOW as u64)
         .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))
         .datagram_send_buffer_size(DATAGRAM_QUEUE_LEN)

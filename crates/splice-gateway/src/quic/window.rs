@@ -8,6 +8,8 @@ use std::{
 use quinn_proto::{Connection, VarInt};
 use splice_proto::budget::{Pool, Reservation};
 
+use super::withheld_credit::WithheldCredit;
+
 /// The window that every connection has in each direction without drawing on the pool.
 pub(super) const BASE_WINDOW: usize = 32 * 1024;
 /// quinn cannot change a stream's window, so the connection's window is the effective limit.
@@ -24,6 +26,7 @@ const MIN_ROUND_TRIP: Duration = Duration::from_millis(2);
 /// The windows of one connection, and its traffic since the last [`Self::adjust_windows`].
 pub(super) struct FlowControl {
     receive_window: Window,
+    withheld_credit: WithheldCredit,
     send_window: Window,
     pub(super) read_len: usize,
     pub(super) written_len: usize,
@@ -34,7 +37,15 @@ pub(super) struct FlowControl {
 impl FlowControl {
     pub(super) fn new(pool: &Pool, now: Instant) -> Self {
         let [receive_window, send_window] = [(); 2].map(|()| Window::new(pool, now));
-        Self { receive_window, send_window, read_len: 0, written_len: 0, unread_len: 0 }
+        let withheld_credit = WithheldCredit::new(now);
+        Self {
+            receive_window,
+            withheld_credit,
+            send_window,
+            read_len: 0,
+            written_len: 0,
+            unread_len: 0,
+        }
     }
 
     pub(super) fn get_receive_window(&self) -> usize {
@@ -61,10 +72,27 @@ impl FlowControl {
             // Blocked streams must not take the credit of the connection's other streams.
             is_resized |= window.grow(blocked_count * STREAM_WINDOW + STREAM_WINDOW / 2);
         }
+        if blocked_count > 0 || window.reservation.size() > 0 {
+            is_resized |= self.withheld_credit.release();
+        } else if read_len > 0 {
+            is_resized |= self.withheld_credit.record_read(read_len, now, quic.rtt());
+        }
         if is_resized {
-            quic.set_receive_window(VarInt::from_u32(window.size as u32));
+            self.apply_receive_window(quic);
         }
         read_len + written_len > 0
+    }
+
+    /// Grants the whole window, so that input which is not read does not stop the other streams.
+    pub(super) fn release_credit(&mut self, quic: &mut Connection) {
+        if self.withheld_credit.release() {
+            self.apply_receive_window(quic);
+        }
+    }
+
+    fn apply_receive_window(&self, quic: &mut Connection) {
+        let size = self.receive_window.size - self.withheld_credit.len;
+        quic.set_receive_window(VarInt::from_u32(size as u32));
     }
 }
 
