@@ -211,30 +211,22 @@ impl ServiceTable {
         self.report_time = self.report_time.max(Some(build_time));
     }
 
-    /// Returns the services that the gateway dials, and whose holder does not answer.
-    pub fn list_silent_services(&self, ping_interval: Duration, now: Instant) -> Vec<ServiceId> {
-        self.iter_dialled_services()
-            .filter(|service| !is_answering(service, ping_interval, now))
-            .map(|service| service.id)
-            .collect()
-    }
-
-    /// Returns `GatewayHeartbeat::holder_silences_ms`. Call it for each heartbeat.
-    pub fn measure_holder_silences(
+    /// Returns `silent_services` and `holder_silences_ms` of a `GatewayHeartbeat`. Call it for each.
+    pub fn measure_silences(
         &self,
         ping_interval: Duration,
         now: Instant,
-    ) -> BTreeMap<InstanceId, u64> {
-        let samples = self.iter_dialled_services().filter_map(|service| {
-            let holder = service.get_initial_route()?.holder?;
-            Some((holder.instance_id, is_answering(service, ping_interval, now)))
+    ) -> (Vec<ServiceId>, BTreeMap<InstanceId, u64>) {
+        let mut silent_ids = Vec::new();
+        let dialled_services = (self.iter_services())
+            .filter(|service| service.has_connections() || self.suspects.contains(&service.id));
+        let samples = dialled_services.filter_map(|service| {
+            let has_answered = is_answering(service, ping_interval, now);
+            silent_ids.extend((!has_answered).then_some(service.id));
+            Some((service.get_initial_route()?.holder?.instance_id, has_answered))
         });
-        self.silence_timers.lock().record_samples(samples, now)
-    }
-
-    fn iter_dialled_services(&self) -> impl Iterator<Item = &Service> {
-        self.iter_services()
-            .filter(|service| service.has_connections() || self.suspects.contains(&service.id))
+        let silences_ms = self.silence_timers.lock().record_samples(samples, now);
+        (silent_ids, silences_ms)
     }
 
     fn remove_service(&mut self, id: ServiceId, entries: &mut Entries) {

@@ -348,8 +348,11 @@ impl Session {
     fn build_heartbeat(&self) -> Option<GatewayHeartbeat> {
         let (data_path, services) = (&self.data_path, self.services.borrow());
         let settings = &data_path.settings.tunnel;
+        let incarnation = self.incarnation.get()?;
+        let (silent_services, holder_silences_ms) =
+            services.measure_silences(settings.ping_interval, Instant::now());
         let mut heartbeat = GatewayHeartbeat {
-            incarnation: self.incarnation.get()?,
+            incarnation,
             applied_version: data_path.applied_versions.get_lowest(),
             connection_count: data_path.balancer.count_connections() as u64,
             link_count: data_path.admission.links.get_count() as u64,
@@ -358,9 +361,8 @@ impl Session {
             budget_limit_bytes: settings.budget.limit() as u64,
             pressure_percent: compute_pressure_percent(&settings.budget),
             listen_errors: self.listeners.borrow().list_errors(),
-            silent_services: services.list_silent_services(settings.ping_interval, Instant::now()),
-            holder_silences_ms: services
-                .measure_holder_silences(settings.ping_interval, Instant::now()),
+            silent_services,
+            holder_silences_ms,
             reachable_suspects: services
                 .list_reachable_suspects(settings.ping_interval, Instant::now()),
             supports_extended_urls: true,

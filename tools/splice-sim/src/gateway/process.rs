@@ -133,7 +133,8 @@ impl Process {
             applied_version: self.get_status().applied_version,
             holder_silences_ms: self
                 .services
-                .measure_holder_silences(self.settings.ping_interval, environment.now()),
+                .measure_silences(self.settings.ping_interval, environment.now())
+                .1,
             reachable_suspects: self
                 .services
                 .list_reachable_suspects(self.settings.ping_interval, environment.now()),
