@@ -2,6 +2,7 @@
 
 mod benchmarks;
 mod checkpoints;
+mod copied_logs;
 mod damaged_checkpoint;
 mod endings;
 pub(crate) mod harness;

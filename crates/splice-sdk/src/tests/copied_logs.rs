@@ -1,0 +1,91 @@
+//! The source of a move, while a gateway acknowledges nothing.
+
+use std::io;
+
+use splice_proto::{
+    frame::Protocol,
+    holder::HandoverStep,
+    id::{Epoch, InstanceId, MoveId},
+    route::{Grant, Placement},
+};
+
+use super::harness::Harness;
+use crate::{
+    ConnectionId, Options,
+    instance::Socket,
+    transfer::{
+        Channel,
+        record::{ACCEPTS_LOGS, Kind, Record, RecordReader},
+        source::Source,
+    },
+};
+
+const LOG_BYTES: usize = 1 << 20;
+
+#[derive(Default)]
+struct RecordingSocket(Vec<u8>);
+
+impl Socket for RecordingSocket {
+    type Buffer = ();
+
+    fn is_readable(&self) -> bool {
+        false
+    }
+
+    fn is_writable(&self) -> bool {
+        true
+    }
+
+    fn read<'a>(&mut self, (): &'a mut (), _: usize) -> io::Result<&'a [u8]> {
+        Ok(&[])
+    }
+
+    fn flush(&mut self) -> io::Result<bool> {
+        Ok(true)
+    }
+
+    fn write(&mut self, data: &[u8]) -> io::Result<usize> {
+        self.0.extend_from_slice(data);
+        Ok(data.len())
+    }
+}
+
+/// Returns the bytes of the `Logs` records and of `Tunnels`, if each `Synced` has `synced_key`.
+fn measure_transfer(synced_key: u64) -> (usize, usize) {
+    let mut harness = Harness::new(Options::default());
+    harness.connect_client(Protocol::Quic);
+    let Harness { service, context, route, link, .. } = &mut harness;
+    context.holder.handle_link_closed(link.1);
+    for _ in 0..LOG_BYTES / 1024 {
+        assert!(context.send_datagram(ConnectionId(1), &[0; 1024]));
+    }
+    let (epoch, instance_id) = (Epoch(2), InstanceId(2));
+    let target = Placement { epoch, instance_id, ..*context.holder.placement() };
+    route.pending =
+        Some(Grant { move_id: MoveId(1), target, force: false, cancel_requested: false });
+    context.holder.handle_route(route);
+    let mut source = Source::start(epoch, false, service, context).unwrap();
+    let (mut channel, mut log_bytes) = (Channel::new(RecordingSocket::default()), 0);
+    while context.holder.handover_step(epoch) == Some(HandoverStep::Prepared) {
+        source.copy_ahead(&mut channel, service, context).unwrap();
+        let output = std::mem::take(&mut channel.socket.0);
+        let (mut reader, mut input) = (RecordReader::default(), &output[..]);
+        while let Some(record) = reader.read_record(&mut input).unwrap() {
+            let answer = Record { kind: Kind::Synced, key: synced_key, payload: &[] };
+            match record.kind {
+                Kind::Sync => source.handle_record(answer, context).unwrap(),
+                Kind::Logs => log_bytes += record.payload.len(),
+                _ => {}
+            }
+        }
+    }
+    (log_bytes, context.freeze_holder(epoch).unwrap().len())
+}
+
+#[test]
+fn long_log_is_copied_ahead_only_to_a_target_that_accepts_it() {
+    let (log_bytes, checkpoint_bytes) = measure_transfer(ACCEPTS_LOGS);
+    assert!(log_bytes + checkpoint_bytes > LOG_BYTES && checkpoint_bytes < LOG_BYTES / 32);
+    let (log_bytes, checkpoint_bytes) = measure_transfer(0);
+    assert!(log_bytes == 0 && checkpoint_bytes > LOG_BYTES);
+}
