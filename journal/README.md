@@ -24,6 +24,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The gateway's event loop](gateway-event-loop.md)
 - [Sharing a gateway's capacity](gateway-admission.md)
 - [Reconnect waves](reconnect-waves.md)
+- [Moves after a gateway's loss](gateway-loss.md)
 - [Upgrading a gateway with its connections](gateway-upgrade.md)
 - [Closing a drained gateway's clients](paced-drain.md)
 - [Choosing a service's gateways](gateway-affinity.md)

@@ -111,7 +111,7 @@ The gateway cannot reach the first kind, so it must prevent them.
 | Suspend a connection's timers until its address from the backlog answers, for at most 3 s | Chosen. Alone it left 9,943 late messages against 8,885, all of the first kind. |
 | A shorter probe timeout | Not built. The intervals double, so the last one is as long whatever the first was. |
 | 2 KiB of connection credit for everyone | Passed gate 5 in one run, but limits a client to 2 KiB for each round trip. |
-| 3 KiB while a client sends small messages slowly, and the whole window at its first burst | Passed gate 5 together with the first row, and was then removed. See below. |
+| 3 KiB while a client sends small messages slowly, and the whole window at its first burst | Passed gate 5 together with the first row, but broke two tests. See below. |
 
 Late messages for seeds 1, 2 and 3, with the builds in alternation on an 8-core virtual machine:
 
@@ -132,6 +132,26 @@ connection's first or follows 29 KiB of small messages. These clients can still 
 - A client that does not notice its new address, as behind a NAT. It sends only at its next keepalive or probe, and its probes now start to back off
   earlier. The benchmark's clients send a ping when they rebind.
 
-**Withheld credit was removed, so gate 5 still fails with rebinding.** Two existing tests failed with it. A client that
-receives nothing could no longer send 5,000 bytes, and a flood of small packets for a paused stream no longer reached the limit that drops them.
-It also charged every client a round trip for a burst, to help the few that rebind during a pause. `experiments/quic-withheld-credit.patch` has it.
+**That version was removed.** Two existing tests failed with it, and each showed a real cost.
+
+| test | cause |
+|---|---|
+| A client that receives nothing could no longer send 5,000 bytes. | Every client started with 3 KiB, so an ordinary first request took two round trips. |
+| A flood of small packets for a paused stream missed the limit that drops them, in 1 run of 5. | It sends 1,000 bytes every 20 ms, which counted as slow. We infer that it then overran its 3 KiB whenever the gateway was 60 ms late. An honest client at that rate would have stalled. |
+
+## Withholding credit from fewer clients
+
+Both tests pass unchanged with these rules, the flood in 10 runs of 10.
+
+| rule | reason |
+|---|---|
+| A client starts with 6 KiB. | Credit cannot be withdrawn. A client of 1.3 kB/s is down to 3 KiB after 2.4 s. From 12 KiB, the initial congestion window, it would take 7 s. |
+| Above 20 kB/s, or 512 bytes for each round trip, it gets the whole window. | 3 KiB then covers a delay of at least 150 ms. The threshold was 50 kB/s. |
+| Below 256 bytes a second it gets the whole window too. | It would not use 3 KiB in 12 s. So a chat client pays for a burst only within its first KiB. |
+| A stream that waits for its service releases the credit at once. | It must not stop the connection's other streams. |
+
+With a pause of 12 s, seeds 1, 2 and 3 had no late message and passed every gate, on a machine at a load average of 60. The build before had 7,728 with seed 1.
+One run of each build was invalid, with a generator lag of 5.2 and 5.3 ms.
+
+The three kinds of client above can still stall, and so can one that has sent less than 29 KiB since it last had the whole window. No gateway can
+reach a client that has sent nothing from its new address, and QUIC has no credit for datagrams.

@@ -133,12 +133,15 @@ Each cell has three runs.
 
 Most single effects are within the noise. `MSG_MORE` lowered `sendto` from 29% to 23% of a profile. Two changes have no row: the `hmac` crate, whose
 context is small, for the key schedule and connection IDs, and trimming an Initial's padding, which quinn parsed byte by byte for about 3%.
-The single MTU probe costs a path below 1,452 bytes its larger packets. jemalloc by `LD_PRELOAD` gave 0.86 to 1.15 times the rate in four pairs, so the allocator stays.
+The single MTU probe was removed again: a path below 1,452 bytes, as through PPPoE or a VPN, kept 1,200 for good. quinn has no setting that tries the
+largest size first and searches after a failure. jemalloc by `LD_PRELOAD` gave 0.86 to 1.15 times the rate in four pairs, so the allocator stays.
 
 What remains on TLS is 41% kernel (sends 23%, receives 6%, close 4%, `epoll_ctl` 3%) and 8% libc. On QUIC it is 25% kernel and 17% libc. In both,
 10% is waking the clients, which only loopback charges to the gateway.
 
 ## Results after both
+
+This build still had the single MTU probe.
 
 Three alternating runs on an idle 32-core machine. Connections a second for each core:
 
