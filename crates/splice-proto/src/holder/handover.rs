@@ -170,11 +170,11 @@ impl<T> Holder<T> {
     }
 
     pub(super) fn handover(&self) -> Option<&Handover> {
-        if let Phase::Holding(handover) = &self.phase { handover.as_ref() } else { None }
+        if let Phase::Holding(handover) = &self.phase { handover.as_deref() } else { None }
     }
 
     pub(super) fn handover_mut(&mut self) -> Option<&mut Handover> {
-        if let Phase::Holding(handover) = &mut self.phase { handover.as_mut() } else { None }
+        if let Phase::Holding(handover) = &mut self.phase { handover.as_deref_mut() } else { None }
     }
 
     pub(super) fn find_handover(&mut self, epoch: Epoch) -> Option<&mut Handover> {
@@ -273,7 +273,7 @@ impl<T> Holder<T> {
         if grant.force && self.timed_out_move == Some(grant.move_id) {
             freeze_timeout = freeze_timeout.max(FORCED_RETRY_FREEZE_TIMEOUT);
         }
-        self.phase = Phase::Holding(Some(Handover {
+        self.phase = Phase::Holding(Some(Box::new(Handover {
             grant,
             freeze_timeout,
             step: HandoverStep::Binding,
@@ -281,7 +281,7 @@ impl<T> Holder<T> {
             sent_logs: SentLogs::default(),
             unanswered: Vec::new(),
             overridden_gateway: None,
-        }));
+        })));
         if self.is_readdress(&grant) {
             self.actions.push_back(Action::Bind(grant.target));
         } else {

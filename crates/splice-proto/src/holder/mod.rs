@@ -86,7 +86,7 @@ enum Phase {
     /// Has its state, and waits for evidence that it holds the service.
     Staged,
     /// Holds the service. It runs unless the handover has frozen it.
-    Holding(Option<Handover>),
+    Holding(Option<Box<Handover>>),
     Released {
         target: Placement,
         freeze_duration: Duration,
@@ -193,7 +193,7 @@ impl<T> Holder<T> {
     #[inline]
     pub fn is_running(&self) -> bool {
         matches!(&self.phase, Phase::Holding(handover)
-            if !handover.as_ref().is_some_and(Handover::is_frozen))
+            if !handover.as_deref().is_some_and(Handover::is_frozen))
     }
 
     /// Returns this instance's current placement.
