@@ -14,6 +14,7 @@ import time
 import tomllib
 from collections import Counter, defaultdict
 from contextlib import suppress
+from itertools import pairwise
 from pathlib import Path
 
 ROLES = ("client", "service", "gateway", "control", "agent")
@@ -61,7 +62,7 @@ def find_storm_start(samples, ramp_s):
     start_time = next(t for t, threads in samples if any(key[0] == "client" for key in threads))
     return next(
         t
-        for (t, before), (_, after) in zip(samples, samples[1:], strict=False)
+        for (t, before), (_, after) in pairwise(samples)
         if t > start_time + ramp_s and sum(key[0] == "service" for key in after.keys() - before) > 4
     )
 
