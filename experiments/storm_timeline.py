@@ -16,12 +16,16 @@ from collections import Counter, defaultdict
 from contextlib import suppress
 from itertools import pairwise
 from pathlib import Path
+from typing import Any
 
 ROLES = ("client", "service", "gateway", "control", "agent")
 COLUMN_OFFSETS_S = range(-1, 8)
 
+Threads = dict[tuple[str | None, str], list[int]]
+Samples = list[tuple[float, Threads]]
 
-def list_descendants(root_pid):
+
+def list_descendants(root_pid: int) -> list[str]:
     children = defaultdict(list)
     for path in Path("/proc").glob("[0-9]*/stat"):
         with suppress(OSError):
@@ -32,7 +36,7 @@ def list_descendants(root_pid):
     return pids
 
 
-def sample_threads(root_pid):
+def sample_threads(root_pid: int) -> Threads:
     """Returns the run time, wait time and timeslice count of each thread, by role and ID."""
     threads = {}
     for pid in list_descendants(root_pid):
@@ -44,7 +48,7 @@ def sample_threads(root_pid):
     return threads
 
 
-def run_workload(binary, workload, options):
+def run_workload(binary: str, workload: str, options: list[str]) -> tuple[Any, Samples]:
     """Returns the run's report, and the samples of its threads with their times."""
     samples = []
     with tempfile.TemporaryFile() as output:
@@ -57,7 +61,7 @@ def run_workload(binary, workload, options):
         return json.load(output)["runs"][0], samples
 
 
-def find_storm_start(samples, ramp_s):
+def find_storm_start(samples: Samples, ramp_s: float) -> float:
     """Returns the time of the last sample before the first move's instance was launched."""
     start_time = next(t for t, threads in samples if any(key[0] == "client" for key in threads))
     return next(
@@ -67,11 +71,11 @@ def find_storm_start(samples, ramp_s):
     )
 
 
-def format_usage(samples, role, start_time):
+def format_usage(samples: Samples, role: str, start_time: float) -> str:
     (first_time, before), (last_time, after) = (
         min(samples, key=lambda sample: abs(sample[0] - start_time - offset)) for offset in (0, 1)
     )
-    totals = Counter()
+    totals = Counter[int]()
     for key in filter(lambda key: key[0] == role, after):
         for index, value in enumerate(after[key]):
             totals[index] += value - before.get(key, [0, 0, 0])[index]
@@ -79,7 +83,7 @@ def format_usage(samples, role, start_time):
     return f"{cores:.1f}/{totals[1] / 1e3 / max(totals[2], 1):.0f}"
 
 
-def print_run(run, samples, size):
+def print_run(run: Any, samples: Samples, size: Any) -> None:
     traffic, storm_s = run["traffic"], size["moves"][0]["at_s"]
     failures = [failure for gate in run["gates"] for failure in gate["failures"]]
     stalls = [f"{entry['stall']['p99_ms']:.0f}" for entry in traffic["entries"]]
@@ -91,7 +95,7 @@ def print_run(run, samples, size):
         *run["invalid_reasons"],
     )
     for kind in ("moving", "stationary"):
-        maxima = Counter()
+        maxima = defaultdict[int, float](float)
         for point in traffic["timeline"]:
             second = int(point["time_s"] - storm_s + 1) - 1
             maxima[second] = max(maxima[second], point[kind]["p99_ms"])
@@ -101,13 +105,14 @@ def print_run(run, samples, size):
         print(role, *(format_usage(samples, role, start_time + it) for it in COLUMN_OFFSETS_S))
 
 
-def main():
+def main() -> None:
     arguments = sys.argv[1:] if "--" in sys.argv else [*sys.argv[1:], "--"]
     separator = arguments.index("--")
     binary, *workloads = arguments[:separator]
     for workload in workloads:
         size = tomllib.loads(Path(workload).read_text())["small"]
-        print_run(*run_workload(binary, workload, arguments[separator + 1 :]), size)
+        run, samples = run_workload(binary, workload, arguments[separator + 1 :])
+        print_run(run, samples, size)
 
 
 if __name__ == "__main__":
