@@ -128,6 +128,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Exact moves under the Node adapters](node-exactness.md)
 - [Exact adapters: the sidecar, ASGI and Go](adapter-parity.md)
 - [Undeclared state in ASGI and Go, and forced evacuations](undeclared-state.md)
+- [Bounded checks of undeclared state in Python and Go](bounded-checks.md)
 - [Undeclared state in Node](node-variables.md)
 - [The Node adapters' pause](node-pause.md)
 - [The Go library](go-library.md)

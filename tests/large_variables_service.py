@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import os
 import threading
 import time
@@ -31,6 +32,7 @@ latencies: list[float] = []
 languages = [f"language {REVISION}"]
 subscribers: list[tuple[WebSocket, Callable[[], str]]] = []
 archive: list[int] = []
+words: dict[str, list[int]] | None = None
 settings = {"refresh_time": 0.0}
 
 
@@ -57,6 +59,18 @@ def get_price(number: int) -> int:
     return price_cache[number][1]
 
 
+def get_words() -> dict[str, list[int]]:
+    global words
+    if words is None:
+        words = {str(index): [index] for index in range(PRODUCT_COUNT)}
+    return words
+
+
+@functools.cache
+def get_squares() -> list[int]:
+    return [index * index for index in range(500_000)]
+
+
 def refresh_settings() -> None:
     while True:
         settings["refresh_time"] = time.time()
@@ -79,6 +93,8 @@ def run_command(websocket: WebSocket, command: str) -> object:
             return [translate_number(it) for it in range(200_000)][7]
         case "translate":
             return [translate_number(7), get_formatter("a")(), get_price(0) == os.getpid()]
+        case "look up":
+            return [get_words()["3"], get_squares()[3]]
         case "learn":
             languages.append("learned")
             return languages

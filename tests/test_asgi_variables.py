@@ -116,6 +116,7 @@ def test_constants_caches_and_metrics_stay_out_of_the_snapshot(large_service: Se
     service = large_service
     assert service.query_variable("fill") == "7"
     for _ in range(2):
+        assert service.query_variable("look up") == [[3], 9]
         assert service.query_variable("translate") == ["7", "a 1", True]
         move = service.cluster.run_json("move", service.name)
         assert move["statistics"]["state_bytes"] < 20_000

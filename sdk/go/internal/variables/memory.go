@@ -60,3 +60,10 @@ func findField(valueType dwarf.Type, name string) *dwarf.StructField {
 	}
 	return nil
 }
+
+func removeNames(valueType dwarf.Type) dwarf.Type {
+	if typedef, ok := valueType.(*dwarf.TypedefType); ok {
+		return removeNames(typedef.Type)
+	}
+	return valueType
+}

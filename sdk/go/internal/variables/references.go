@@ -9,8 +9,6 @@ const (
 	// The search for connections may cost this much, and more for each connection.
 	baseSearchCost          = 20_000
 	searchCostPerConnection = 40
-	// minTopHash marks a used slot of a map's bucket, before Go 1.24.
-	minTopHash = 5
 )
 
 // References is what one variable holds.
@@ -79,7 +77,8 @@ func reachesConnection(valueType dwarf.Type, visited map[dwarf.Type]bool) bool {
 
 // isOpaque is true for a channel, and for a library's struct other than a buffer or a list.
 func isOpaque(structName string) bool {
-	for _, prefix := range []string{"[]", "hash<", "bucket<", "struct {", "bufio.", "container/list."} {
+	for _, prefix := range []string{"[]", "hash<", "bucket<", "map<", "table<", "groupReference<", "noalg.",
+		"struct {", "bufio.", "container/list."} {
 		if strings.HasPrefix(structName, prefix) {
 			return false
 		}
@@ -133,7 +132,9 @@ func (w *referenceWalker) searchValue(valueType dwarf.Type, address uintptr) {
 			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
 			w.searchElements(elementType, readWord(address), readWord(address+wordBytes))
 		case strings.HasPrefix(valueType.StructName, "hash<"):
-			w.searchMap(valueType, address)
+			w.searchBuckets(valueType, address)
+		case strings.HasPrefix(valueType.StructName, "map<"):
+			w.searchTables(valueType, address)
 		case !strings.HasPrefix(valueType.StructName, libraryPath+"."):
 			for _, field := range valueType.Field {
 				if w.canHoldConnection(field.Type) && !w.IsIgnored(field.Name) {
@@ -148,41 +149,5 @@ func (w *referenceWalker) searchElements(elementType dwarf.Type, first, length u
 	for index := uintptr(0); index < length && w.remainingCost > 0; index++ {
 		w.remainingCost--
 		w.searchValue(elementType, first+index*uintptr(elementType.Size()))
-	}
-}
-
-// searchMap reads the buckets itself, because iterating beside a writer would end the process.
-func (w *referenceWalker) searchMap(mapType *dwarf.StructType, address uintptr) {
-	bucketCount := uintptr(1) << readByte(address+uintptr(findField(mapType, "B").ByteOffset))
-	// The same-size growth of a map, which has as many old buckets, has this flag.
-	isSameSize := readByte(address+uintptr(findField(mapType, "flags").ByteOffset))&8 != 0
-	for _, name := range []string{"buckets", "oldbuckets"} {
-		field := findField(mapType, name)
-		first, bucketType := readWord(address+uintptr(field.ByteOffset)), field.Type.(*dwarf.PtrType).Type
-		for index := uintptr(0); first != 0 && index < bucketCount && w.remainingCost > 0; index++ {
-			w.searchBucket(bucketType, first+index*uintptr(bucketType.Size()))
-		}
-		if !isSameSize {
-			bucketCount /= 2
-		}
-	}
-}
-
-func (w *referenceWalker) searchBucket(bucketType dwarf.Type, address uintptr) {
-	overflowOffset := uintptr(findField(bucketType, "overflow").ByteOffset)
-	for ; address != 0 && w.remainingCost > 0; address = readWord(address + overflowOffset) {
-		for _, name := range []string{"keys", "values"} {
-			field := findField(bucketType, name)
-			slots := field.Type.(*dwarf.ArrayType)
-			w.remainingCost--
-			if !w.canHoldConnection(slots.Type) {
-				continue
-			}
-			for index := uintptr(0); index < uintptr(slots.Count); index++ {
-				if readByte(address+index) >= minTopHash {
-					w.searchElements(slots.Type, address+uintptr(field.ByteOffset)+index*uintptr(slots.Type.Size()), 1)
-				}
-			}
-		}
 	}
 }

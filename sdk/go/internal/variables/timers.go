@@ -1,37 +1,35 @@
 package variables
 
 import (
+	"debug/dwarf"
 	"runtime"
 )
 
-const maxTimerCount = 20_000
+const (
+	maxTimerCount = 20_000
+	// stoppedTimerFlag is timerZombie, from Go 1.23.
+	stoppedTimerFlag = 4
+)
 
-// pendingStatuses are timerWaiting, timerModifiedEarlier and timerModifiedLater.
-var pendingStatuses = map[uint64]bool{1: true, 7: true, 8: true}
+// pendingStatuses are timerWaiting, timerModifiedEarlier and timerModifiedLater, before Go 1.23.
+var pendingStatuses = map[uint32]bool{1: true, 7: true, 8: true}
 
 // CountTimers returns how many calls of time.AfterFunc are pending for each of the application's
-// functions. It finds none from Go 1.23, whose runtime has another layout.
+// functions.
 func (s *Set) CountTimers() map[string]int {
-	counts, remainingCount := map[uintptr]int{}, maxTimerCount
+	counts, isAfterFunc := map[uintptr]int{}, map[uintptr]bool{}
 	ignoreFaults(func() {
-		timers := findField(findField(s.processors.valueType, "array").Type, "timers")
-		timerType := findField(timers.Type, "array").Type
-		readField := func(timer uintptr, name string, offset uintptr) uintptr {
-			return readWord(timer + uintptr(findField(timerType, name).ByteOffset) + offset)
-		}
-		isAfterFunc := map[uintptr]bool{}
-		for _, processor := range readPointers(s.processors.address, maxTimerCount) {
-			for _, timer := range readPointers(processor+uintptr(timers.ByteOffset), remainingCount) {
-				if remainingCount--; timer == 0 || !pendingStatuses[uint64(uint32(readField(timer, "status", 0)))] {
-					continue
-				}
-				callback := readWord(readField(timer, "f", 0))
-				if _, isKnown := isAfterFunc[callback]; !isKnown {
-					isAfterFunc[callback] = runtime.FuncForPC(callback).Name() == "time.goFunc"
-				}
-				if isAfterFunc[callback] {
-					counts[readWord(readField(timer, "arg", wordBytes))]++
-				}
+		timerType, timers := s.listTimers()
+		for _, timer := range timers {
+			if timer == 0 || !isPending(timerType, timer) {
+				continue
+			}
+			callback := readWord(readWord(findFieldAddress(timerType, timer, "f")))
+			if _, isKnown := isAfterFunc[callback]; !isKnown {
+				isAfterFunc[callback] = runtime.FuncForPC(callback).Name() == "time.goFunc"
+			}
+			if isAfterFunc[callback] {
+				counts[readWord(readWord(findFieldAddress(timerType, timer, "arg")+wordBytes))]++
 			}
 		}
 	})
@@ -44,10 +42,36 @@ func (s *Set) CountTimers() map[string]int {
 	return result
 }
 
-func readPointers(slice uintptr, maxCount int) (pointers []uintptr) {
+// listTimers reads the heap of each processor.
+func (s *Set) listTimers() (timerType dwarf.Type, timers []uintptr) {
+	heap := findField(findField(s.processors.valueType, "array").Type, "timers")
+	offset := uintptr(heap.ByteOffset)
+	if inner := findField(heap.Type, "heap"); inner != nil {
+		heap, offset = inner, offset+uintptr(inner.ByteOffset)
+	}
+	// From Go 1.23, an entry is a struct that starts with the pointer.
+	entryType := findField(heap.Type, "array").Type.(*dwarf.PtrType).Type
+	if timerType = entryType; findField(entryType, "timer") != nil {
+		timerType = findField(entryType, "timer").Type
+	}
+	for _, processor := range readPointers(s.processors.address, wordBytes, maxTimerCount) {
+		timers = append(timers, readPointers(processor+offset, uintptr(entryType.Size()), maxTimerCount-len(timers))...)
+	}
+	return timerType, timers
+}
+
+func isPending(timerType dwarf.Type, timer uintptr) bool {
+	if status := findField(timerType, "status"); status != nil {
+		return pendingStatuses[uint32(readNumber(timer+uintptr(status.ByteOffset), 4))]
+	}
+	isStopped := readByte(findFieldAddress(timerType, timer, "state"))&stoppedTimerFlag != 0
+	return !isStopped && readWord(findFieldAddress(timerType, timer, "when")) != 0
+}
+
+func readPointers(slice, entryBytes uintptr, maxCount int) (pointers []uintptr) {
 	first, length := readWord(slice), int(readWord(slice+wordBytes))
 	for index := 0; index < length && index < maxCount; index++ {
-		pointers = append(pointers, readWord(first+uintptr(index)*wordBytes))
+		pointers = append(pointers, readWord(first+uintptr(index)*entryBytes))
 	}
 	return pointers
 }

@@ -49,8 +49,12 @@ func (n Names) IsIgnored(name string) bool {
 
 // HasFunction is true for the closures inside a function of the set too.
 func (n Names) HasFunction(name string) bool {
-	outerName, _, _ := strings.Cut(strings.TrimSuffix(name, "-fm"), ".func")
-	return n[name] || n.IsIgnored(outerName)
+	for _, part := range strings.Split(strings.TrimSuffix(name, "-fm"), ".")[1:] {
+		if n[part] {
+			return true
+		}
+	}
+	return n[name]
 }
 
 // Set has the variables of package main, and of the other packages of its module.

@@ -87,6 +87,11 @@ func main() {
 				addNote("note")
 			case "subscribe":
 				topics["news"] = map[net.Conn]bool{conn: true}
+			case "subscribe among many":
+				for index := 0; index < 3000; index++ {
+					topics[fmt.Sprint(index)] = nil
+				}
+				topics["news"] = map[net.Conn]bool{conn: true}
 			case "remind":
 				go sendReminder(conn)
 			case "timeout":

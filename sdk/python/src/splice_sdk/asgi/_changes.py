@@ -40,30 +40,26 @@ class ChangeTracker:
         namespaces: Namespaces,
         list_variables: Callable[[], Iterable[tuple[Key, Any]]],
         leaf_ids: set[int],
+        is_lazy: Callable[[Key], bool],
     ) -> None:
         self._list_variables = list_variables
         self._leaf_ids = leaf_ids
+        self._is_lazy = is_lazy
+        # The variables that were empty at the startup, and have since been set.
+        self._loaded_keys: set[Key] = set()
         usage = Usage(namespaces.sources, namespaces.expand_names)
         self._baselines: dict[Key, Baseline] = {}
         # Caches whose entries a new revision may compute differently.
         self.memo_keys: set[Key] = set()
-        self._declared_cache_keys: set[Key] = set()
+        # Caches and metrics, which move only if that is cheap.
+        self._disposable_keys: set[Key] = set()
         self._local_keys: set[Key] = set()
         variables = dict(list_variables())
         for key, value in variables.items():
             self._classify_variable(key, value, usage, namespaces)
-        # An alias can read what its other name only writes.
-        read_ids = {id(it) for key, it in variables.items() if key not in self._local_keys}
-        self._local_keys = {
-            key
-            for key in self._local_keys
-            if type(variables[key]) in SCALAR_TYPES or id(variables[key]) not in read_ids
-        }
         for key, value in variables.items():
             if key not in self._local_keys:
-                self._baselines[key] = baseline = Baseline(value, leaf_ids)
-                for _ in baseline.record_slices():
-                    pass
+                self._baselines[key] = record_baseline(value, leaf_ids)
         # From the last scan: the cost of each changed variable.
         self._costs: dict[Key, int] = {}
         # What the last pause has not compared.
@@ -75,14 +71,27 @@ class ChangeTracker:
 
     def is_cache(self, key: Key, value: Any) -> bool:
         """An unnamed memo with mutable entries may be a table of lazily created state."""
-        if key in self._declared_cache_keys:
+        if key in self._disposable_keys:
             return True
         is_memo = key in self.memo_keys and isinstance(value, dict)
         entries = itertools.islice(value.values(), SAMPLE_COUNT) if is_memo else [[]]
         return all(type(it) in SCALAR_TYPES or type(it) is tuple for it in entries)
 
+    def record_lazy_tables(self) -> None:
+        """A value that is large as soon as its getter has loaded it counts as an initial one."""
+        for key, value in self._list_variables():
+            initial = self._baselines.get(key)
+            if value is None or (initial and initial.value is not None) or key in self._loaded_keys:
+                continue
+            self._loaded_keys.add(key)
+            if self._is_lazy(key):
+                baseline = record_baseline(value, self._leaf_ids)
+                if baseline.cost > MAX_MOVED_COST:
+                    self._baselines[key] = baseline
+
     async def scan_variables(self, connection_count: int) -> list[Key]:
         """Compare everything while clients are served. Return what is too large to move."""
+        self.record_lazy_tables()
         costs: dict[Key, int] = {}
         deadline = monotonic() + SLICE_DURATION_S
         for _ in self._scan_slices(costs, compute_max_cost(connection_count)):
@@ -114,7 +123,7 @@ class ChangeTracker:
                 else baseline.has_other_length()
             ):
                 values[key] = baseline.value
-            elif cost > MOVED_COST_PER_CONNECTION:
+            elif cost > MOVED_COST_PER_CONNECTION and key not in self._loaded_keys:
                 constant_ids.add(id(baseline.value))
         leaf_ids, max_cost = self._leaf_ids | constant_ids, compute_max_cost(connection_count)
         for key in values.keys() - self._costs.keys():
@@ -141,14 +150,14 @@ class ChangeTracker:
         is_data = type(value) in SCALAR_TYPES or kind in ("mapping", "list", "set")
         is_global = isinstance(namespaces.holders[path], ModuleType)
         if is_data and is_global and usage.is_write_only(name):
-            self._local_keys.add(key)
+            self._disposable_keys.add(key)
         elif kind == "library" and CACHE_PATTERN.search(type(value).__name__):
-            self._declared_cache_keys.add(key)
+            self._disposable_keys.add(key)
             if "TTL" in type(value).__name__:
                 self._local_keys.add(key)
         elif kind == "mapping":
             if is_declared := usage.is_declared_cache(name):
-                self._declared_cache_keys.add(key)
+                self._disposable_keys.add(key)
             if usage.is_memo(name, is_pure=not is_declared):
                 self.memo_keys.add(key)
                 # Its deadlines would be meaningless on another host.
@@ -177,7 +186,7 @@ class ChangeTracker:
                     break
                 yield
             else:
-                leaf_ids.add(id(value))
+                leaf_ids.update(() if key in self._loaded_keys else [id(value)])
         for key, value in changed.items():
             yield from measure_slices(key, value, costs, leaf_ids, max_cost)
 
@@ -200,6 +209,13 @@ class ChangeTracker:
 
 def compute_max_cost(connection_count: int) -> int:
     return MAX_MOVED_COST + MOVED_COST_PER_CONNECTION * connection_count
+
+
+def record_baseline(value: object, leaf_ids: Container[int]) -> Baseline:
+    baseline = Baseline(value, leaf_ids)
+    for _ in baseline.record_slices():
+        pass
+    return baseline
 
 
 def measure_slices(

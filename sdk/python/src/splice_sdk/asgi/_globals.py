@@ -83,7 +83,9 @@ class Globals:
             if type(value) not in SCALAR_TYPES and id(value) not in self._anchor_names:
                 self._add_anchor(":".join(key) + ":", value)
         self._initial_values = dict(self._list_variables())
-        self._tracker = ChangeTracker(namespaces, self._list_variables, self._reference_ids)
+        self._tracker = ChangeTracker(
+            namespaces, self._list_variables, self._reference_ids, self._is_lazy_table
+        )
         self._initial_dumps = {
             key: dump_value(value, self._create_encoder())
             for key, value in self._initial_values.items()
@@ -98,6 +100,9 @@ class Globals:
     async def prepare_capture(self) -> None:
         """Call it before the pause."""
         self._check_lost_keys(await self._tracker.scan_variables(len(self._host.websockets)))
+
+    def record_lazy_tables(self) -> None:
+        self._tracker.record_lazy_tables()
 
     def report_late_changes(self) -> None:
         self._tracker.report_late_changes()
@@ -243,6 +248,14 @@ class Globals:
             and not it.co_flags & inspect.CO_COROUTINE
             and {"environ", "getenv"} & set(it.co_names)
             for it in codes
+        )
+
+    def _is_lazy_table(self, key: Key) -> bool:
+        """Return whether only getters without parameters set it, and they set no flag beside it."""
+        codes = self._list_storing_codes(key[1])
+        return key[1] == "()" or (
+            bool(codes)
+            and all(not it.co_argcount and list_stored_names(it) == {key[1]} for it in codes)
         )
 
     def _get_plain_dump(self, key: Key) -> bytes:

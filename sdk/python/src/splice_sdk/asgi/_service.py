@@ -164,6 +164,8 @@ class AsgiService(Service):
 
     def find_move_blocker(self) -> str | None:
         feeds = self._host.tasks.feeds
+        if self._globals and not self._host.instance.withholds_input:
+            self._globals.record_lazy_tables()
         codes = feeds.list_feeds() if feeds else []
         return _engine_io.find_blocker() or (describe_feed(codes[0]) if codes else None)
 
