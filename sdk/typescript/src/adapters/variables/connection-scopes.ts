@@ -18,6 +18,8 @@ import { getValueKind, isObject, isProcessResource, listFields } from "./value-k
 const MAX_METHOD_COUNT = 64;
 
 const largeObjects = new WeakSet<object>();
+/** The texts of the functions that capture only their socket. Other connections' need no reading. */
+const statelessSources = new Set<string>();
 
 export class ConnectionScopes {
   /** Without functions, handles and the connection's own socket. */
@@ -80,8 +82,10 @@ export class ConnectionScopes {
       if (receiverClass && listApplicationListeners(this.owner, isInputEvent).includes(callback))
         this.receivers.push([callback, receiverClass]);
       // A scope also has the variables of functions that have run only in the setup.
-      const names = new Set(listUsedNames(getSource(callback)));
+      const source = getSource(callback);
+      const names = new Set(listUsedNames(source));
       for (const name of this.localNames) names.delete(name);
+      let isStateless = !receiverClass;
       for (const { description, object } of this.modules.listNewScopes(closure)) {
         // These differ between the source and the target by definition.
         const isRecoveryFlag = (name: string) =>
@@ -91,12 +95,16 @@ export class ConnectionScopes {
         );
         const scope = { description, object: Object.fromEntries(entries) };
         for (const [name] of entries) addValue(this.scripts, name, script);
+        isStateless &&= entries.every(([, value]) => value === socket);
         if (isMutableScope(scope, script, socket)) {
           this.isMutable = true;
           this.#capturingFunctions.add(callback);
         }
         this.#addScope(callback, scope);
       }
+      if (isStateless && this.modules.isUniqueSource(source)) statelessSources.add(source);
+    } else if (script.origin === "library" || (script.origin === "node" && closure.location)) {
+      statelessSources.add(getSource(callback));
     } else if (script.origin === "package") {
       // A package's flags, such as that of a heartbeat, are not the application's data.
       for (const scope of listInnerScopes(closure)) this.#addScope(callback, scope, false);
@@ -122,6 +130,7 @@ export class ConnectionScopes {
 
   #addFunction(value: unknown): void {
     if (typeof value !== "function" || this.modules.hasFunction(value)) return;
+    if (statelessSources.has(getSource(value))) return;
     if (!this.#functions.includes(value)) this.#functions.push(value);
   }
 }

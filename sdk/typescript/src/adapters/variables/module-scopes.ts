@@ -104,6 +104,12 @@ export class ModuleScopes {
       : undefined;
   }
 
+  /** Returns whether one definition in the application has the text `functionSource`. */
+  isUniqueSource(functionSource: string): boolean {
+    const index = this.source.indexOf(functionSource);
+    return index >= 0 && !this.source.includes(functionSource, index + 1);
+  }
+
   hasFunction(callback: object): boolean {
     return this.#initialFunctions.has(callback);
   }
