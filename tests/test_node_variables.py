@@ -67,6 +67,7 @@ def test_pause_reads_no_table_and_few_connections(cluster: Cluster) -> None:
         ("entry", "players", True),
         ("room", "rooms", True),
         ("global", "globalCount", False),
+        ("factory", "tickCount", False),
         ("table", "products", False),
         ("growth", "orders", False),
     ],

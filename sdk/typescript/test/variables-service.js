@@ -33,6 +33,10 @@ const orders = new Table();
 const players = new Map();
 const rooms = new Map();
 let globalCount = 0;
+const counters = Array.from({ length: 300 }, () => {
+  let tickCount = 0;
+  return () => ++tickCount;
+});
 
 const sockets = new WebSocketServer({ server: createServer() });
 sockets.on("connection", (socket, request) => {
@@ -45,6 +49,7 @@ sockets.on("connection", (socket, request) => {
     entry: () => ++players.get(socket).score,
     room: () => rooms.set("game", new Set([socket])).size,
     global: () => ++globalCount,
+    factory: () => counters[250](),
     table: () => ++products.get("12345").price,
     growth: () => fillTable(orders, 20_000).size,
     reads: () => JSON.stringify([probe.recordCount, probe.inspectorCallCount]),

@@ -22,7 +22,13 @@ import { Output } from "./output.js";
 import { FIRST_APPLICATION_KEY } from "./part-keys.js";
 import type { Parts } from "./parts.js";
 import type { SendWindow, WindowRecord } from "./send-window.js";
-import { checkValue, deserializeValue, findProblem, serializeValue } from "./serialization.js";
+import {
+  checkValue,
+  deserializeValue,
+  findProblem,
+  serializeValue,
+  warmUpSerialization,
+} from "./serialization.js";
 import { VariableCheck } from "./variables/variable-check.js";
 import { ignoreCurrentInput } from "./work/feed-sockets.js";
 import { MoveGate } from "./work/move-gate.js";
@@ -174,6 +180,7 @@ export abstract class AdapterService<Connections> implements Service {
   /** Records the initial values of the application's variables, once its main module has run. */
   async observeVariables(): Promise<this> {
     await setImmediate();
+    warmUpSerialization();
     const { state, snapshot, localVariables = [] } = this.options;
     const hooks = [snapshot, ...(this.#parts?.listSnapshotHooks() ?? [])];
     this.#variableCheck = new VariableCheck(state, hooks, localVariables, () => this.listOwners());

@@ -5,6 +5,7 @@ import { deserialize, serialize } from "node:v8";
 import { MoveRefusedError } from "../holds.js";
 
 const CONTAINER_CLASSES = [Object, Array, Map, Set];
+const CONTAINER_PROTOTYPES = new Set<unknown>(CONTAINER_CLASSES.map((it) => it.prototype));
 const LEAF_CLASSES = [Date, RegExp, ArrayBuffer];
 /** V8's serializer is recursive, and a client can send a value that overflows its stack. */
 const MAX_DIRECT_DEPTH = 256;
@@ -13,9 +14,19 @@ const MAX_SHALLOW_DEPTH = 16;
 const MIN_REMEMBERED_COUNT = 32;
 /** Precedes a flattened value. V8's own output starts with 0xff. */
 const FLAT_TAG = 0;
+const WARM_UP_ROUND_COUNT = 20;
 
 /** A container whose child containers are replaced by `[index]`, an index among the nodes. */
 type FlatNode = object;
+
+/** Shows V8 each kind of value, or the first snapshot would deoptimize the check of values. */
+export function warmUpSerialization(): void {
+  const numbers = Array.from({ length: MIN_REMEMBERED_COUNT }, (_, index) => index);
+  const leaves = [0.5, "", undefined, null, true, new Date(), Buffer.alloc(0)];
+  const containers = [new Map([[1, 1]]), new Set([1]), [], [0.5], Array(1), Object.create(null)];
+  const value = { numbers, leaves, containers, alias: numbers };
+  for (let round = 0; round < WARM_UP_ROUND_COUNT; round++) deserializeValue(serializeValue(value));
+}
 
 /** Throws for a function or a class instance, whose methods the target would lack. */
 export function serializeValue(value: unknown, name?: string): Buffer {
@@ -123,23 +134,25 @@ function countShallowValues(value: unknown, maxDepth: number, checked: Set<objec
     return typeof value === "function" || typeof value === "symbol" ? 0 : 1;
   if (value === null || (checked.size > 0 && checked.has(value))) return 1;
   if (maxDepth === 0) return 0;
-  const valueClass = getClass(value);
-  if (ArrayBuffer.isView(value) || valueClass === Date) return 1;
-  if (valueClass !== Object && !isContainer(value)) return 0;
-  const children =
-    valueClass === Object
-      ? Object.values(value)
-      : Array.isArray(value)
-        ? value
-        : [...(value as Iterable<unknown>)];
+  // Comparing prototypes reads no property, so V8 does not deoptimize this for a new kind of value.
+  const prototype = Object.getPrototypeOf(value);
   let totalCount = 1;
-  for (let index = 0; index < children.length; index++) {
-    const child = children[index];
-    const isPrimitive = typeof child === "string" || typeof child === "number";
-    const count = isPrimitive ? 1 : countShallowValues(child, maxDepth - 1, checked);
-    if (count === 0) return 0;
-    totalCount += count;
-  }
+  if (prototype === Object.prototype || prototype === null) {
+    for (const key in value) {
+      const child = (value as Record<string, unknown>)[key];
+      const count = countShallowValues(child, maxDepth - 1, checked);
+      if (count === 0) return 0;
+      totalCount += count;
+    }
+  } else if (CONTAINER_PROTOTYPES.has(prototype)) {
+    const children =
+      prototype === Array.prototype ? (value as unknown[]) : Array.from(value as Iterable<unknown>);
+    for (let index = 0; index < children.length; index++) {
+      const count = countShallowValues(children[index], maxDepth - 1, checked);
+      if (count === 0) return 0;
+      totalCount += count;
+    }
+  } else if (prototype !== Date.prototype && !ArrayBuffer.isView(value)) return 0;
   if (totalCount >= MIN_REMEMBERED_COUNT) checked.add(value);
   return totalCount;
 }

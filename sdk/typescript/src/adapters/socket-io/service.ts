@@ -380,7 +380,9 @@ function createSocket(
   client.sockets.set(part.id, socket);
   client.nsps.set(namespace.name, socket);
   clearTimeout(client.connectTimeout);
-  prepareRecovery(getOwner(socket), part.setup);
+  // The first call changes the shape of the socket, and V8 must see the final one too.
+  getOwner(socket);
+  prepareRecovery(getOwner(socket), part.setup, namespace);
   return socket;
 }
 

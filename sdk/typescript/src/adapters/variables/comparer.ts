@@ -2,7 +2,7 @@
 
 import type { Owner } from "../work/owner.js";
 import { type Digest, type DigestOptions, digestValues } from "./digest.js";
-import { DisposableFinder, type DisposableKind } from "./disposable.js";
+import { classifyName, DisposableFinder, type DisposableKind } from "./disposable.js";
 import type { Script } from "./inspector.js";
 import type { Features } from "./sample.js";
 import { runSteps, type Steps } from "./steps.js";
@@ -37,6 +37,7 @@ export class Comparer {
 
   /** Returns the kind on which all `scripts` with a variable `name` agree. */
   findDisposableKind(scripts: Iterable<Script>, name: string, values: Iterable<unknown>) {
+    if (classifyName(name)) return classifyName(name);
     const kinds = Array.from(scripts, (script) => {
       const finder = this.#finders.get(script) ?? new DisposableFinder(script.source);
       this.#finders.set(script, finder);

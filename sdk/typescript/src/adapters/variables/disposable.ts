@@ -182,7 +182,7 @@ export class DisposableFinder {
   }
 }
 
-function classifyName(name: string): DisposableKind | undefined {
+export function classifyName(name: string): DisposableKind | undefined {
   const words = name.replace(/(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])|_/g, " ").toLowerCase();
   return KIND_WORDS.find(([, pattern]) => pattern.test(words))?.[0];
 }

@@ -33,7 +33,7 @@ interface Properties extends Runtime.GetPropertiesReturnType {
 
 const NATIVE_SCRIPT: Script = { origin: "node", url: "", source: "" };
 /** How many functions with one source text are read. A table may have one in each record. */
-const MAX_INSTANCE_COUNT = 32;
+export const MAX_INSTANCE_COUNT = 1024;
 const OBJECT_GROUP = "splice";
 const EXCHANGE_NAME = "splice.inspectorExchange";
 

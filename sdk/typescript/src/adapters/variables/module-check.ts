@@ -12,6 +12,7 @@ import {
   type Summary,
 } from "./comparer.js";
 import { countEntries, type Digest, getSocketKey, type OwnerKey } from "./digest.js";
+import { classifyName } from "./disposable.js";
 import { readClosures } from "./inspector.js";
 import { listInnerScopes, type ModuleScopes, type Variables } from "./module-scopes.js";
 import { type Features, selectSample } from "./sample.js";
@@ -108,20 +109,10 @@ export class ModuleCheck {
   /** Digests all variables and tables ahead of the pause. */
   *scanVariables(isForced: boolean): Steps {
     this.forgetScan();
+    yield* this.modules.refreshScopes();
+    if (this.modules.hasUnreadScopes)
+      this.comparer.notices.add("compares only some of a factory's closures");
     const variables = this.#readVariables();
-    for (const [name, values] of variables) {
-      const scripts = this.modules.scripts.get(name) ?? [];
-      const kind = this.comparer.findDisposableKind(scripts, name, values);
-      yield;
-      if (!kind) continue;
-      this.#disposableNames.add(name);
-      // A cache may be too large to read in one step.
-      if (
-        kind === "cache" ||
-        this.comparer.summarizeValues(values)[0] !== this.#initialHashes.get(name)
-      )
-        this.comparer.addResetNotice(name, kind);
-    }
     const findOwnerKey = isForced ? this.#createOwnerFinder(true) : undefined;
     const visitObject = (object: object) =>
       Boolean(this.scannedPrototypes.add(Object.getPrototypeOf(object)));
@@ -130,19 +121,22 @@ export class ModuleCheck {
       for (const [name, values] of variables) {
         if (this.#disposableNames.has(name) || this.#scanResults.get(name)?.hash !== undefined)
           continue;
+        if (classifyName(name) === "cache" && this.#checkDisposable(name, values)) continue;
         const options = { maxValueCount, findOwnerKey, visitObject };
         const digest: ScanResult = yield* this.comparer.digestValues(values, options);
-        this.#scanResults.set(name, digest);
-        const isChanged =
-          digest.hash !== undefined && digest.hash !== this.#initialHashes.get(name);
-        if (isChanged && digest.valueCount > MAX_SMALL_VALUE_COUNT)
-          digest.sampledKeys = yield* this.#sampleEntries(values);
+        const isChanged = this.#isChanged(name, digest);
         yield;
+        if (isChanged && this.#checkDisposable(name, values)) continue;
+        this.#scanResults.set(name, digest);
+        if (isChanged && digest.hash !== undefined && digest.valueCount > MAX_SMALL_VALUE_COUNT)
+          digest.sampledKeys = yield* this.#sampleEntries(values);
       }
     }
     for (const table of this.#tables.values()) {
       if (this.#disposableNames.has(table.name)) continue;
-      if ((yield* this.#digestTable(table)) !== table.hash) this.#changedTableNames.add(table.name);
+      if ((yield* this.#digestTable(table)) === table.hash) continue;
+      if (!this.#checkDisposable(table.name, [table.object]))
+        this.#changedTableNames.add(table.name);
     }
   }
 
@@ -172,15 +166,15 @@ export class ModuleCheck {
   /** Digests each small variable, `PAUSE_VALUE_COUNT` values of larger ones, and samples of the rest. */
   snapshotVariables(isForced: boolean): ModuleVariable[] {
     const records: ModuleVariable[] = Array.from(this.#changedTableNames, (name) => ({ name }));
-    const variables = this.#readVariables();
+    const changedResults = [...this.#scanResults].filter(([name, it]) => this.#isChanged(name, it));
+    const variables = this.#readVariables(changedResults.map(([name]) => name));
     const findOwnerKey = isForced ? this.#createOwnerFinder(false) : undefined;
-    const isChanged = (name: string, { hash }: Digest) => hash !== this.#initialHashes.get(name);
     const results = [...this.#scanResults].sort(
       (first, second) => first[1].valueCount - second[1].valueCount,
     );
     let maxValueCount = PAUSE_VALUE_COUNT;
     for (const [name, result] of results) {
-      if (result.valueCount > MAX_SMALL_VALUE_COUNT && !isChanged(name, result)) continue;
+      if (result.valueCount > MAX_SMALL_VALUE_COUNT && !this.#isChanged(name, result)) continue;
       const values = variables.get(name) ?? new Set();
       let digest: Digest = { ...result, hash: undefined };
       if (result.hash !== undefined && result.valueCount <= maxValueCount) {
@@ -194,7 +188,7 @@ export class ModuleCheck {
             findOwnerKey,
           }),
         );
-      if (!isChanged(name, digest)) continue;
+      if (!this.#isChanged(name, digest) || this.#checkDisposable(name, values)) continue;
       const record: ModuleVariable = { name, summary: [digest.hash, digest.valueCount] };
       if (isForced) record.ownerHashes = (digest.hash === undefined ? result : digest).ownerHashes;
       records.push(record);
@@ -212,7 +206,8 @@ export class ModuleCheck {
   /** A new revision may drop variables. */
   findDifferences(records: ModuleVariable[], getOwner: (key: OwnerKey) => Owner | undefined) {
     const differences: Difference[] = [];
-    const variables = records.length > 0 ? this.#readVariables() : undefined;
+    const variables =
+      records.length > 0 ? this.#readVariables(records.map(({ name }) => name)) : undefined;
     for (const { name, summary, entries = [], ownerHashes } of records) {
       const values = variables?.get(name);
       if (!values) continue;
@@ -247,13 +242,33 @@ export class ModuleCheck {
     this.scannedPrototypes.clear();
   }
 
-  #readVariables(): Variables {
-    const variables = this.modules.readVariables();
+  #isChanged(name: string, { hash }: Digest): boolean {
+    return hash !== this.#initialHashes.get(name);
+  }
+
+  /** Returns whether a changed variable may start anew, and notes that for the log. */
+  #checkDisposable(name: string, values: Iterable<unknown>): boolean {
+    const kind = this.comparer.findDisposableKind(
+      this.modules.scripts.get(name) ?? [],
+      name,
+      values,
+    );
+    if (!kind) return false;
+    this.#disposableNames.add(name);
+    this.#scanResults.delete(name);
+    this.comparer.addResetNotice(name, kind);
+    return true;
+  }
+
+  #readVariables(changedNames?: string[]): Variables {
+    const variables = this.modules.readVariables(changedNames);
+    const { skippedObjects } = this.comparer;
     for (const name of this.#skippedNames) {
-      for (const value of variables.get(name) ?? []) {
-        if (isObject(value)) this.comparer.skippedObjects.add(value);
-      }
+      const values = variables.get(name);
       variables.delete(name);
+      // The instances of a class are the same set each time, and may be many.
+      if (!values || skippedObjects.has(values)) continue;
+      for (const value of [values, ...values]) if (isObject(value)) skippedObjects.add(value);
     }
     return variables;
   }

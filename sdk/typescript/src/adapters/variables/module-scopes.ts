@@ -6,6 +6,7 @@ import {
   type Closure,
   findInstances,
   getSource,
+  MAX_INSTANCE_COUNT,
   readClosures,
   type Scope,
   type Script,
@@ -17,7 +18,11 @@ import {
   listAssignedFields,
   listUsedNames,
 } from "./source-text.js";
+import type { Steps } from "./steps.js";
 import { getField, isProcessResource } from "./value-kinds.js";
+
+/** How many instances of a scope are read at once. */
+const SCOPES_PER_STEP = 8;
 
 /** By name, the distinct values of all variables with that name. */
 export type Variables = Map<string, Set<unknown>>;
@@ -69,9 +74,17 @@ export class ModuleScopes {
         const candidateKey = `${location} ${index}`;
         const group = candidates.get(candidateKey) ?? { script, index, functions: [], scopes: [] };
         candidates.set(candidateKey, group);
+        // A module has one instance.
+        if (index === closure.scopes.length - 1 && group.functions.length > 0) return;
         group.scopes.push(scope);
+        group.functions.push(callback);
         const key = getScopeKey(closure, scope);
-        if (group.functions.push(callback) <= (this.#groups.get(key)?.functions.length ?? 0))
+        // A function of an inner scope may have several copies for one instance of this scope.
+        const { index: bestIndex = Infinity, functions = [] } = this.#groups.get(key) ?? {};
+        if (
+          index > bestIndex ||
+          (index === bestIndex && group.functions.length <= functions.length)
+        )
           return;
         this.#groups.set(key, group);
         for (const name in scope.object) addValue(this.scripts, name, script);
@@ -121,12 +134,34 @@ export class ModuleScopes {
     return closure.scopes.filter((scope) => !this.#groups.has(getScopeKey(closure, scope)));
   }
 
-  readVariables(): Variables {
+  get hasUnreadScopes(): boolean {
+    return [...this.#groups.values()].some(
+      ({ functions }) => functions.length >= MAX_INSTANCE_COUNT,
+    );
+  }
+
+  /** Updates the copies of the scopes with many instances. */
+  *refreshScopes(): Steps {
+    for (const { script, functions, index, scopes } of this.#groups.values()) {
+      if (functions.length <= SCOPES_PER_STEP || !isMutableScope(scopes[0], script)) continue;
+      for (let start = 0; start < functions.length; start += SCOPES_PER_STEP) {
+        const closures = readClosures(functions.slice(start, start + SCOPES_PER_STEP));
+        scopes.splice(start, closures.length, ...closures.map((it) => it.scopes[index]));
+        yield;
+      }
+    }
+  }
+
+  /** A scope with many instances is that of `refreshScopes`, unless it has one of `changedNames`. */
+  readVariables(changedNames: string[] = []): Variables {
     const variables: Variables = new Map();
     for (const { script, functions, index, scopes } of this.#groups.values()) {
-      const currentScopes = isMutableScope(scopes[0], script)
-        ? readClosures(functions).map((closure) => closure.scopes[index])
-        : scopes;
+      const isRead =
+        functions.length <= SCOPES_PER_STEP || changedNames.some((it) => it in scopes[0].object);
+      const currentScopes =
+        isRead && isMutableScope(scopes[0], script)
+          ? readClosures(functions).map((closure) => closure.scopes[index])
+          : scopes;
       for (const { object } of currentScopes) {
         for (const name in object) addValue(variables, name, object[name]);
       }

@@ -1,6 +1,6 @@
 /** Attributes timers and promises to the connection whose listener has started them. */
 
-import { executionAsyncResource } from "node:async_hooks";
+import { executionAsyncId, executionAsyncResource } from "node:async_hooks";
 
 import type { ListenerEntry, ListenerSet, SetupRecord } from "./listeners.js";
 import type { Operation, PendingWork } from "./pending-work.js";
@@ -26,6 +26,12 @@ export interface Connection {
   interrupt(): void;
   markDirty?(): unknown;
 }
+
+/**
+ * The innermost `callFunction`. A property of the current asynchronous resource would do too, but
+ * V8 deoptimizes the callers for each new type of resource, as at the start of a restore.
+ */
+const currentCall: { owner?: Owner; asyncId: number } = { owner: undefined, asyncId: 0 };
 
 export class Owner {
   /** Whether a listener has had input. Until then, all that happens counts as the setup. */
@@ -69,17 +75,19 @@ export class Owner {
 
   /** Calls `listener`, and owns the asynchronous resources that descend from that call. */
   callFunction<T>(listener: (...values: never[]) => T, self?: unknown, values: unknown[] = []): T {
-    const resource: Owned = executionAsyncResource();
-    const previousOwner = resource[OWNER];
-    resource[OWNER] = this;
+    const { owner, asyncId } = currentCall;
+    currentCall.owner = this;
+    currentCall.asyncId = executionAsyncId();
     try {
       return Reflect.apply(listener, self, values);
     } finally {
-      resource[OWNER] = previousOwner;
+      currentCall.owner = owner;
+      currentCall.asyncId = asyncId;
     }
   }
 }
 
 export function getCurrentOwner(): Owner | undefined {
+  if (currentCall.owner && currentCall.asyncId === executionAsyncId()) return currentCall.owner;
   return (executionAsyncResource() as Owned)[OWNER];
 }

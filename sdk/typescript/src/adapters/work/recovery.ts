@@ -29,22 +29,32 @@ export interface RecoveryRecord {
 const RESTORE_TIMEOUT_MS = 400;
 const RECOVERY_TIMEOUT_MS = 5000;
 
-const REHEARSAL_COUNT = 4;
-const REHEARSAL_EVENT = "message";
-const rehearsalEmitter = new EventEmitter().on("connection", (socket: EventEmitter) => {
-  const listener = () => {};
-  socket.on(REHEARSAL_EVENT, listener);
-  // The socket's own method would record a change of the setup.
-  EventEmitter.prototype.removeListener.call(socket, REHEARSAL_EVENT, listener);
-});
+const REHEARSAL_EVENT = "splice:rehearsal";
+/** With two targets of a call, V8 does not specialize it for one. */
+const REHEARSAL_LISTENERS = [rehearseListeners, () => {}];
 
 /** Also runs the code of a connection's recovery, so that V8 optimizes it ahead of the pause. */
-export function prepareRecovery(owner: Owner, setup?: SetupRecord): void {
+export function prepareRecovery(owner: Owner, setup?: SetupRecord, server?: EventEmitter): void {
   owner.sourceSetup = setup;
-  for (let index = 0; index < REHEARSAL_COUNT; index++) {
-    owner.work.emitEvent(rehearsalEmitter, "connection", [owner.connection.socket], owner, "setup");
-    findMissingListener(owner, false);
+  if (!server) return;
+  const emitEvent = () => owner.work.emitEvent(server, REHEARSAL_EVENT, [owner], owner, "setup");
+  emitEvent();
+  for (const listener of REHEARSAL_LISTENERS) {
+    server.on(REHEARSAL_EVENT, listener);
+    emitEvent();
   }
+  server.removeAllListeners(REHEARSAL_EVENT);
+}
+
+function rehearseListeners(owner: Owner): void {
+  const socket = owner.connection.socket as EventEmitter;
+  const events = owner.sourceSetup?.events ?? [];
+  const ignoreEvent = () => {};
+  for (const event of events) socket.on(event, ignoreEvent);
+  findMissingListener(owner, false);
+  // The socket's own method would record a change of the setup.
+  for (const event of events)
+    EventEmitter.prototype.removeListener.call(socket, event, ignoreEvent);
 }
 
 export class Recovery {

@@ -118,7 +118,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     Object.assign(connection.message, { recovered: true });
     // `completeUpgrade` has given the source's socket such a listener.
     if (server?.clients) socket[OWNER].callFunction(() => socket.on("close", () => {}));
-    prepareRecovery(socket[OWNER], part.setup);
+    prepareRecovery(socket[OWNER], part.setup, server);
     this.#entries.set(stream, { socket, server, needsReplay: !server });
   }
 
