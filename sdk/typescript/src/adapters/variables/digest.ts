@@ -13,6 +13,7 @@ import { getField, getValueKind, isObject, isProcessResource, listFields } from 
 const MIN_NATIVE_LENGTH = 64;
 /** This many bytes of a string or buffer count as one value. */
 const BYTES_PER_VALUE = 512;
+const MAX_RECORD_VALUE_COUNT = 64;
 const VALUES_PER_STEP = 256;
 const BYTES_PER_STEP = BYTES_PER_VALUE * VALUES_PER_STEP;
 
@@ -28,6 +29,8 @@ export interface DigestOptions {
   /** The keys to look up in a `WeakMap` or `WeakSet`. */
   listSockets(): object[];
   maxValueCount?: number;
+  /** Whether the value is a large collection, whose digest only this process compares. */
+  isTable?: boolean;
   /** Receives each object with its keys. It returns whether to visit the contents. */
   visitObject?(object: object, keys: string[]): boolean;
   /** Receives the hash of each value, and that of the path to it. */
@@ -76,14 +79,29 @@ class Digester {
   /** Yields after each entry, so that no step grows with the size of a collection. */
   *addValues(values: Iterable<unknown>): Steps {
     for (const value of values) yield this.#addValue(value, 0);
-    for (const [object, path, ownerKey] of this.#queue) {
-      const hasKeys = !Array.isArray(object) && !ArrayBuffer.isView(object);
-      const keys = hasKeys ? (this.options.getKnownKeys(object) ?? Object.keys(object)) : [];
-      if (this.options.visitObject?.(object, keys) === false) continue;
-      if (ArrayBuffer.isView(object)) yield* this.#addBytes(object, path, ownerKey);
-      else if (Array.isArray(object)) yield* this.#addItems(object, path, ownerKey);
-      else yield* this.#addContents(object, keys, path, ownerKey);
+    for (const entry of this.options.isTable ? this.#queue.splice(0) : []) {
+      for (const _ of this.#addObject(...entry)) yield* this.#addRecords();
     }
+    for (const entry of this.#queue) yield* this.#addObject(...entry);
+  }
+
+  /** Empties the queue, and forgets small records. Remembering all of a table's would stall clients. */
+  *#addRecords(): Steps {
+    const maxValueCount = this.valueCount + MAX_RECORD_VALUE_COUNT * this.#queue.length;
+    for (const entry of this.#queue) yield* this.#addObject(...entry);
+    if (this.valueCount <= maxValueCount)
+      for (const [object] of this.#queue) this.#paths.delete(object);
+    this.#queue = [];
+    yield;
+  }
+
+  *#addObject(object: object, path: number, ownerKey?: OwnerKey): Steps {
+    const hasKeys = !Array.isArray(object) && !ArrayBuffer.isView(object);
+    const keys = hasKeys ? (this.options.getKnownKeys(object) ?? Object.keys(object)) : [];
+    if (this.options.visitObject?.(object, keys) === false) return;
+    if (ArrayBuffer.isView(object)) yield* this.#addBytes(object, path, ownerKey);
+    else if (Array.isArray(object)) yield* this.#addItems(object, path, ownerKey);
+    else yield* this.#addContents(object, keys, path, ownerKey);
   }
 
   #addValue(value: unknown, path: number, ownerKey?: OwnerKey): undefined {

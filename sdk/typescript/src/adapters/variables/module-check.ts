@@ -303,6 +303,7 @@ export class ModuleCheck {
     );
     const hasFixedKeys = keys.length > 0 && !write.test(this.modules.source);
     const { hash } = yield* this.comparer.digestValues([object], {
+      isTable: true,
       isSkipped: (it) => it !== object && skippedObjects.has(it),
       getKnownKeys: (it) => (it === object && hasFixedKeys ? keys : undefined),
     });

@@ -13,8 +13,10 @@ import { ModuleCheck, type ModuleVariable } from "./module-check.js";
 import { ModuleScopes } from "./module-scopes.js";
 import { runInSlices, type Steps } from "./steps.js";
 
-/** For each of the three scans. The sidecar allows 20 s for them and the wait for work. */
-const SCAN_TIMEOUT_MS = 3000;
+/** The sidecar allows 20 s for the scans and the wait for work. */
+const MODULE_TIMEOUT_MS = 6000;
+const CONNECTION_TIMEOUT_MS = 3000;
+const SAMPLE_TIMEOUT_MS = 1000;
 
 export interface VariablesRecord {
   /** Only those that have changed since the start. The others may differ between processes. */
@@ -52,15 +54,13 @@ export class VariableCheck {
   async scanVariables({ isForced, signal }: MoveInfo): Promise<void> {
     await this.#moduleCheck.waitForInitialValues();
     this.#comparer.forgetMove();
-    const scans = {
-      module: this.#moduleCheck.scanVariables(isForced),
-      connection: this.#connectionCheck.scanConnections(),
+    const runScan = async (subject: string, steps: Steps, timeoutMs: number) => {
+      if (await runInSlices(steps, timeoutMs, signal)) return;
+      this.#comparer.notices.add(`has not finished the scan of ${subject} in ${timeoutMs} ms`);
     };
-    for (const [kind, steps] of Object.entries(scans)) {
-      if (await runInSlices(steps, SCAN_TIMEOUT_MS, signal)) continue;
-      this.#comparer.notices.add(`has not scanned all ${kind} variables in ${SCAN_TIMEOUT_MS} ms`);
-    }
-    await runInSlices(this.#connectionCheck.chooseSample(), SCAN_TIMEOUT_MS, signal);
+    await runScan("modules", this.#moduleCheck.scanVariables(isForced), MODULE_TIMEOUT_MS);
+    await runScan("connections", this.#connectionCheck.scanConnections(), CONNECTION_TIMEOUT_MS);
+    await runScan("samples", this.#connectionCheck.chooseSample(), SAMPLE_TIMEOUT_MS);
   }
 
   findUnreadableVariable(owner: Owner): string | undefined {

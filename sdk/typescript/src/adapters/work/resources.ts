@@ -3,10 +3,11 @@
 import { createHook, executionAsyncResource } from "node:async_hooks";
 
 import { getFileOrigin } from "../origin.js";
+import { getSource } from "../variables/inspector.js";
 import { describeCaller, isInApplication, listCallers } from "./callers.js";
 import { observeFeedListeners } from "./feed-listeners.js";
 import { countRequest, observeReads } from "./feed-sockets.js";
-import { getFunctionKey } from "./function-key.js";
+import { getFunctionKey, NATIVE_KEY } from "./function-key.js";
 import { finishIo, trackIo } from "./io.js";
 import { getCurrentOwner, OWNER, type Owned, type Owner } from "./owner.js";
 import { observeWrites, trackWrite } from "./queries.js";
@@ -19,11 +20,15 @@ const ITERATOR_MODULES = ["node:events", "node:internal/streams/readable"];
 /** These packages delay a call of the application's function. */
 const DELAYING_CALLER = /debounce|throttle/i;
 const MAX_TIMER_FRAME_COUNT = 32;
+/** A package may have a callback with the same shorter text. */
+const MIN_DISTINCT_SOURCE_LENGTH = 40;
 const MIN_PURGE_COUNT = 1024;
 
 /** By asynchronous id, oldest first. */
 export const pendingPromises = new Map<number, { owner: Owner; startTime: number }>();
 const timers = new Map<InternalTimeout, TrackedTimer>();
+/** By the key of a callback, where the application first started a timer with it. */
+const applicationLocations = new Map<number, string>();
 let nextPurgeCount = MIN_PURGE_COUNT;
 let isObserving = false;
 
@@ -97,14 +102,34 @@ function isCalledByApplication(): boolean {
 }
 
 function trackTimer(timer: InternalTimeout, owner?: Owner): void {
+  const key = getFunctionKey(timer._onTimeout);
+  const previous = timers.get(executionAsyncResource() as InternalTimeout);
+  const isRestart = previous?.key === key;
+  const location = applicationLocations.get(key);
+  const tracked = location
+    ? new TrackedTimer(timer, key, location, timer._repeat !== null || isRestart, owner)
+    : classifyTimer(timer, key, previous, owner);
+  if (!tracked) return;
+  timers.set(timer, tracked);
+  if (timers.size > nextPurgeCount) listPendingTimers();
+  if (!owner || owner.hasInput || owner.setupTimers?.has(key)) return;
+  owner.setupTimers = (owner.setupTimers ?? new Map()).set(key, timer);
+  owner.connection.markDirty?.();
+}
+
+/** Reads the call stack. Returns undefined for a timer that no move concerns. */
+function classifyTimer(
+  timer: InternalTimeout,
+  key: number,
+  previous?: TrackedTimer,
+  owner?: Owner,
+) {
   const callers = listCallers(handleResource, TIMER_INTERNALS, MAX_TIMER_FRAME_COUNT);
   const [caller] = callers;
   const origin = getFileOrigin(caller?.getFileName() ?? "node:");
   if (origin === "node" || origin === "library") return;
   const isApplication = origin === "application";
   if (!owner && !isApplication) return;
-  const key = getFunctionKey(timer._onTimeout);
-  const previous = timers.get(executionAsyncResource() as InternalTimeout);
   const isRestart = previous?.key === key;
   const isDelayedCall =
     !isApplication &&
@@ -112,17 +137,19 @@ function trackTimer(timer: InternalTimeout, owner?: Owner): void {
     (isRestart ? previous.location !== "" : callers.slice(0, 3).some(isDelayingCaller));
   const isRepeating = timer._repeat !== null || (isRestart && !isDelayedCall);
   const location = isApplication || isDelayedCall ? describeCaller(caller) : "";
+  if (
+    isApplication &&
+    key !== NATIVE_KEY &&
+    getSource(timer._onTimeout).length >= MIN_DISTINCT_SOURCE_LENGTH
+  )
+    applicationLocations.set(key, location);
   const tracked = new TrackedTimer(timer, key, location, isRepeating, owner);
   // Housekeeping is mostly started by the package's own events, and has no caller in the application.
   const hasApplicationCaller = () => callers.some((it) => !it.isAsync() && isInApplication(it));
   if (!location && (previous?.packageLocation || hasApplicationCaller())) {
     tracked.packageLocation = describeCaller(caller);
   }
-  timers.set(timer, tracked);
-  if (timers.size > nextPurgeCount) listPendingTimers();
-  if (!owner || owner.hasInput || owner.setupTimers?.has(key)) return;
-  owner.setupTimers = (owner.setupTimers ?? new Map()).set(key, timer);
-  owner.connection.markDirty?.();
+  return tracked;
 }
 
 function isDelayingCaller(caller: NodeJS.CallSite): boolean {
