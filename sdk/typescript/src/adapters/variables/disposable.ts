@@ -17,15 +17,20 @@ import { getField, getValueKind, isObject, listFields } from "./value-kinds.js";
 export type DisposableKind = "cache" | "metric" | "heartbeat";
 
 const KIND_WORDS: [DisposableKind, RegExp][] = [
-  ["cache", /\b(cache[sd]?|memoi[sz]ed|lru)\b/],
+  ["cache", /\b(cache[sd]?|memoi[sz]ed|lru|scratch)\b/],
   ["metric", /\bmetrics?\b/],
 ];
 const COMMENTS = /(?<=^|\s)\/\/.*|^\s*\/\*[\s\S]*?\*\//gm;
-const LOG_CALL = String.raw`\b(?:console|log|logger)\.(?:log|trace|debug|info|warn|error|table)\(`;
+const LOG_CALL = String.raw`(?:\b(?:console|log|logger)\.(?:log|error|table)|\.(?:trace|debug|info|warn))\(`;
 const CLOCK = String.raw`(?:(?:Date|performance)\.now\(\)|new Date\(\))`;
 /** The start of a listener or branch for a Pong, up to one of its statements. */
-const PONG_HANDLER = String.raw`(?:["'\x60](?:pong|heartbeat)["'\x60]\s*[,):]|\b(?:heartbeat|\w*[pP]ong)\s*(?:=|\(\w*\)\s*(?=\{)))(?:[^;{}\n]{0,60}|[^;{}\n]{0,60}\{[^{}]{0,160}|\s*)`;
+const PONG_HANDLER = String.raw`(?:["'\x60](?:p[io]ng|heartbeat)["'\x60]\s*[,):]|\b(?:heartbeat|\w*[pP]ong)\s*(?:=|\(\w*\)\s*(?=\{)))(?:[^;{}\n]{0,60}|[^;{}\n]{0,60}\{[^{}]{0,160}|\s*)`;
 const UNREPEATABLE = /random|uuid|nanoid|\bDate\b|performance|\+\+|--/i;
+/** The text of strings, without the expressions of a template. */
+const STRING_TEXT = /"[^"\n]*"|'[^'\n]*'|[`}][^`$(){};]*(?:`|\$\{)/g;
+const KEYWORDS = /^(await|new|true|false|null|undefined|typeof|process)$/;
+const NEW_ID =
+  /random|uuid|nanoid|\+\+\w+\.|\.\w+\+\+|(?:id|count|number)\+\+|\+\+\w*(?:id|count|number)/i;
 const MAX_INSPECTED_ENTRY_COUNT = 16;
 
 /** The findings for one source text. Each takes several passes over it, so they are kept. */
@@ -89,8 +94,12 @@ export class DisposableFinder {
   #isHeartbeat(name: string, pattern: string): boolean {
     const reset = String.raw`\s*=\s*(?:true|false|0|${CLOCK})|\.(?:set|add|delete)\(`;
     if (listMatches(this.#code, `${PONG_HANDLER}${pattern}(?:${reset})`).length > 0) return true;
-    // The time of the latest input, for an idle timeout.
     const values = this.#listAssignedValues(pattern);
+    // A flag that any input sets, and without which a tick closes the connection.
+    const closing = String.raw`\bif \(!${pattern}[^;]{0,60}\.(?:terminate|close|disconnect)\(`;
+    const isFlag = /^true(,false)+(,true)+$|^true(,true)+(,false)+$/.test(values.join());
+    if (isFlag && listMatches(this.#code, closing).length > 0) return true;
+    // The time of the latest input, for an idle timeout.
     const isClock = (value: string) => new RegExp(`^${CLOCK}$`).test(value);
     return /^last/.test(name) && values.length > 1 && values.every(isClock);
   }
@@ -115,7 +124,7 @@ export class DisposableFinder {
     const code = this.#codeWithoutLogs;
     const writes = listMatches(
       code,
-      String.raw`${pattern}(?:\.set\(([\w$.]+),|\[([\w$.]+)\]\s*(\?\?|\|\|)?=(?!=))\s*`,
+      String.raw`${pattern}(?:\.set\(([^,\n]+),|\[([^\]\n]+)\]\s*(\?\?|\|\|)?=(?!=))\s*`,
     );
     const lookup = String.raw`${pattern}(?:\.(?:get|has|set|delete|clear)\(|\.keys\(\)\.next|\.size [<>=]|\[|\s*=\s*(?:new |\{\}|Object\.create))|(?<=\bin )${pattern}`;
     if (writes.length !== 1 || listMatches(code, lookup).length < listMatches(code, pattern).length)
@@ -130,18 +139,34 @@ export class DisposableFinder {
       (readIndex === undefined || !/\bif\b|\?\?/.test(prefix.slice(Math.max(0, readIndex - 24))))
     )
       return false;
-    const expressions = [readExpression(code, index + text.length)];
+    const listExpressions = (expression: string) => [
+      expression,
+      ...listVariables(expression).flatMap((it) =>
+        this.#listAssignedValues(buildNamePattern(it), prefix),
+      ),
+    ];
+    const keyNames = listExpressions(key).flatMap(listVariables);
     // The value may be a variable, or a record with one.
-    for (const variable of new Set(listUsedNames(expressions[0]))) {
-      if (variable === key) continue;
-      expressions.push(...this.#listAssignedValues(buildNamePattern(variable), prefix));
-    }
+    const value = readExpression(code, index + text.length).trim();
     const isLookup = (it: string) => new RegExp(`^(?:${read})$`).test(it);
-    const results = expressions.filter((it) => !isLookup(it));
-    const call = String.raw`\([^]*${buildNamePattern(key)}|${buildNamePattern(key)}\.\w+\(`;
+    const localNames = listVariables(value).filter(
+      (it) =>
+        !keyNames.includes(it) && this.#listAssignedValues(buildNamePattern(it), prefix).length > 0,
+    );
+    const results = [value, ...localNames.flatMap((it) => listExpressions(it).slice(1))].filter(
+      (it) => !isLookup(it),
+    );
+    const names = results.flatMap(listVariables);
+    const isDetermined = (it: string) =>
+      it !== name &&
+      (keyNames.includes(it) || localNames.includes(it) || this.#isProcessConstant(it));
     return (
-      results.some((it) => new RegExp(call).test(it)) &&
-      !results.some((it) => /random|uuid|nanoid|\+\+/i.test(it) || listUsedNames(it).includes(name))
+      value !== key &&
+      names.some((it) => keyNames.includes(it)) &&
+      names.every(isDetermined) &&
+      ![...results, ...results.flatMap((it) => this.#listCalleeTexts(it))].some((it) =>
+        NEW_ID.test(it),
+      )
     );
   }
 
@@ -151,12 +176,24 @@ export class DisposableFinder {
     const guard = String.raw`${pattern}\s*(?:\?\?|\|\|)=|\bif \(!?${pattern}(?: [!=]==? (?:null|undefined))?\)`;
     if (values.length !== 1 || listMatches(this.#code, guard).length === 0) return false;
     const [value] = values;
-    const withoutCalls = value.replace(
-      /"[^"]*"|'[^']*'|\b(await|new)\b|process\.env\.\w+|[\w$.]+\(/g,
-      "",
+    const isConstant = listVariables(value).every((it) => this.#isProcessConstant(it));
+    return value.includes("(") && !UNREPEATABLE.test(value) && isConstant;
+  }
+
+  #listCalleeTexts(expression: string): string[] {
+    return listMatches(expression, String.raw`([\w$]+)\(`).flatMap(([, callee]) =>
+      listMatches(this.#code, String.raw`\b(?:function|const) ${buildNamePattern(callee)}`).map(
+        ({ index }) => readExpression(this.#code, index),
+      ),
     );
-    const hasVariables = listUsedNames(withoutCalls).some((it) => it !== it.toUpperCase());
-    return value.includes("(") && !UNREPEATABLE.test(value) && !hasVariables;
+  }
+
+  /** Returns whether `name` is a global, an import or a constant of the module, other than `state`. */
+  #isProcessConstant(name: string): boolean {
+    const declaration = `^(?:import [^;"']*|(?:export )?const [^=;]*)${buildNamePattern(name)}`;
+    return (
+      name !== "state" && (/^[A-Z]/.test(name) || listMatches(this.#code, declaration).length > 0)
+    );
   }
 
   #listAssignedValues(pattern: string, code = this.#code): string[] {
@@ -182,6 +219,12 @@ export class DisposableFinder {
   }
 }
 
+/** Returns the variables that `expression` reads, without the functions that it calls. */
+function listVariables(expression: string): string[] {
+  const code = expression.replace(STRING_TEXT, " ").replace(/(?<![\w$.])[\w$]+\(/g, "(");
+  return listUsedNames(code).filter((name) => !KEYWORDS.test(name));
+}
+
 export function classifyName(name: string): DisposableKind | undefined {
   const words = name.replace(/(?<=[a-z])(?=[A-Z])|(?<=[A-Z])(?=[A-Z][a-z])|_/g, " ").toLowerCase();
   return KIND_WORDS.find(([, pattern]) => pattern.test(words))?.[0];
@@ -192,7 +235,10 @@ function classifyInstance(value: unknown): DisposableKind | undefined {
   // The metrics and the registry of `prom-client`.
   if (getField(value, "aggregator") || getField(value, "_metrics")) return "metric";
   const ownClass = getField(Object.getPrototypeOf(value) ?? {}, "constructor");
-  return typeof ownClass === "function" ? classifyName(ownClass.name) : undefined;
+  // A minified class keeps its tag.
+  const className =
+    getField(value, Symbol.toStringTag) ?? (typeof ownClass === "function" && ownClass.name);
+  return typeof className === "string" ? classifyName(className) : undefined;
 }
 
 /** Returns `value` itself unless it is a `Map`, or an object that is used as one. */

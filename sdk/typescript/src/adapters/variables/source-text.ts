@@ -69,7 +69,7 @@ export function getAssignedNames(script: Script): Set<string> {
 
 /** Returns a pattern for `name` as a variable, and not as a field or a part of another name. */
 export function buildNamePattern(name: string): string {
-  return String.raw`(?<![\w$#]|[^.]\.)${escapeText(name)}(?![\w$])`;
+  return String.raw`(?<![\w$#]|[^.]\.)(?!(?<=[{,]\s*)[\w$]+:)${escapeText(name)}(?![\w$])`;
 }
 
 export function escapeText(text: string): string {
