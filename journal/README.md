@@ -130,6 +130,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [Undeclared state in ASGI and Go, and forced evacuations](undeclared-state.md)
 - [Bounded checks of undeclared state in Python and Go](bounded-checks.md)
 - [Undeclared state in Node](node-variables.md)
+- [Bounding the Node variable checks](node-variable-budget.md)
 - [The Node adapters' pause](node-pause.md)
 - [The Go library](go-library.md)
 - [The test kit](test-kit.md)
