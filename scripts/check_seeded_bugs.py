@@ -9,7 +9,9 @@ from dataclasses import dataclass
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
-SEED_COUNT = 2000
+# The rarest bug fails about one seed in 600.
+SEED_COUNT = 10_000
+BATCH_SEED_COUNT = 250
 # One build holds all bugs, and this expression selects one of them at run time.
 SELECTOR_SOURCE = """{{
     static IS_SELECTED: std::sync::LazyLock<bool> =
@@ -482,11 +484,14 @@ def insert_bug(path: Path, bug: Bug) -> None:
 
 def find_violation(simulator: Path, bug: Bug) -> str | None:
     """Return the simulator's message about `bug.promise`, if it prints one."""
-    command = [str(simulator), "--count", str(SEED_COUNT), *bug.simulator_options]
+    command = [str(simulator), "--count", str(BATCH_SEED_COUNT), *bug.simulator_options]
     environment = os.environ | {"SEEDED_BUG": bug.name}
-    result = subprocess.run(command, env=environment, capture_output=True, text=True, check=False)
-    lines = result.stderr.splitlines()
-    return next((line for line in lines if re.search(f"{bug.promise}: ", line)), None)
+    for seed in range(0, SEED_COUNT, BATCH_SEED_COUNT):
+        arguments = [*command, f"--seed={seed}"]
+        result = subprocess.run(arguments, env=environment, capture_output=True, check=False)
+        if match := re.search(f".*{bug.promise}: .*", result.stderr.decode()):
+            return match[0]
+    return None
 
 
 def main() -> int:
