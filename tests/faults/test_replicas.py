@@ -91,6 +91,7 @@ class ReplicaScenario:
                 self.load.wait_for_progress(gateway=self.lab.gateways[-1])
                 print(*names, f"replies after {time.monotonic() - start_time:.2f} s")
                 self.wait_for_protection()
+                print(*names, f"protected after {time.monotonic() - start_time:.2f} s")
         for injector in injectors:
             self.service.history.gateway_outages += injector.gateway_outages
         self.load.wait_for_progress()
@@ -227,6 +228,19 @@ def test_lost_segments_replace_no_instance(tmp_path: Path) -> None:
             drop_host_input(scenario.lab, host, None)
             scenario.load.wait_for_progress()
         assert scenario.service.read_route()["replicas"] == route["replicas"]
+
+
+@pytest.mark.full_matrix
+def test_one_instance_is_replaced_if_both_reach_control_but_not_each_other(tmp_path: Path) -> None:
+    with run_replica_scenario(tmp_path, "default") as scenario:
+        route = scenario.wait_for_protection()
+        holder, replica = route["holder"], route["replicas"][0]
+        scenario.lab.add_partition(f"--from={holder['host']}", f"--to={replica['host']}")
+        start_time = time.monotonic()
+        scenario.load.wait_for_progress()
+        print(f"pair-partition replies after {time.monotonic() - start_time:.2f} s")
+        assert scenario.wait_for_protection()["replicas"] != [replica]
+        scenario.lab.heal_partitions()
 
 
 @pytest.mark.full_matrix
