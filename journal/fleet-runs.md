@@ -116,6 +116,6 @@ The build was `0ee4de0`, on one set of machines, with fresh ones for each victim
   Up to a tenth of the services were unprotected at any time, so a real loss then cost state.
 - With destroyed host machines, about 1,150 services stayed unprotected for 50 s. We first suspected the scheduler's hold during an outage. The logs of one machine
   show that their replicas did start, and that SIGTERM ended them 30 s later by its default action. The SDK handles that signal from its start, so they
-  were probably still registering with the benchmark's coordinator. Why was not traced. With host processes killed, rebuilding kept up.
+  were probably still registering with the benchmark's coordinator. [The coordinator was flooding its own machine](replica-congestion.md). With host processes killed, rebuilding kept up.
 
 The soak at `e1cc098` passed every gate with a stall p99 of 167 ms, on six machines with 4 vCPUs that were 55% to 69% busy. At `c4a647b`, on other machines, it had 28 ms. We did not trace the difference.

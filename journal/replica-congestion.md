@@ -1,0 +1,68 @@
+# Replicas on a congested network
+
+## Problem
+
+`fleet-host-loss.toml` [failed](fleet-runs.md) on 30 host machines, with about 900 needless failovers and replicas that stayed `starting` for 30 s.
+
+Four such machines with their share of the load reproduced the failovers: 536 services, 266,000 connections and 8 vCPUs each. One second of a host machine's packets had:
+
+| traffic | packets | MB |
+|---|---|---|
+| Checkpoints and their acknowledgements | 18,000 to 20,000 | 45 to 49 |
+| TCP acknowledgements of those | 5,000 to 5,800 | 0.3 |
+| Links | 8,000 to 28,000 | 1 to 4 |
+| Probes | 70 to 650 | 0 |
+| Control | 800 | 0.1 |
+
+**Wrong guess: liveness traffic.** Probes are about 1% of the packets, so heartbeats between hosts would gain nothing. The limit was the machine's
+tunnel, whose one thread ran or waited for a CPU 90% of the time. About 24 of the 45 MB are pages that the workload rewrites (computed).
+
+**The path between two hosts was late, and the path to control was not.** Pings to the control machine were never unanswered for 200 ms, in a run with
+about 300 needless failovers. Control had asked both instances, but the first answer replaced the other one. Each rebuild then copied up to 6 MB over the late path.
+
+**The benchmark flooded its own coordinator.** The loss of a host is one fault for each of its services, and each went at once to all 8,000
+instances, at its start and its end. That is 4 million messages for a machine, through the port at which a new replica registers. We found this by reading, and did not
+run the old coordinator again at that size.
+
+## Options
+
+| option | result |
+|---|---|
+| Announce a fault only to its service | Chosen. No replica stayed `starting` afterwards. |
+| Control keeps both instances if both acknowledge its query within 75 ms | Chosen. A request that is repeated a second later still decides. The replica asks 50 ms earlier, so a failover takes 25 ms longer. |
+| The scheduler times that wait | Not built. It plans only every 100 ms, and cannot know that the peer was heard meanwhile. |
+| Send only the changed range of a snapshot | Chosen. The median machine fell from 52 to 40 MB/s, together with the fewer rebuilds. |
+| Timeouts of at most 1 s, not 3 s | Chosen after the second run below, in which real failures waited for timeouts that congestion had raised. Not measured alone. |
+| Fewer TCP acknowledgements | Not built. A service's checkpoints are about 30 ms apart, beyond the delay of an acknowledgement. |
+
+The cost: two hosts that lose only each other now stall their service for 1.4 s (one run), not about 0.2 s.
+
+## Runs
+
+Each ran once, with affinity and seed 1. None had a wrong byte or a reset. About 20 failovers in a run were real, and about 200 in the last.
+
+| host machines | build | failovers | stall p99 of the moves, ms | of the failures | gates |
+|---|---|---|---|---|---|
+| 4, with 134 services each | Before | 323 | 2,343 | 1,065 | Failed gate 5 |
+| 4 others | Before | 597 | 2,376 | 2,327 | Failed gate 5 |
+| The same | After, with timeouts up to 3 s | 117 | **3,850** | **4,162** | Failed gate 5 |
+| 60 with 5 vCPUs and 67 services each, 2,000,000 connections | After | 36 | 198 | 406 | Passed |
+| The same, three machines destroyed 10 s apart | After | 348 | 391 | 537 | Passed |
+
+- **No protocol makes a saturated host fast.** At 134 services a machine carried 40,000 to 50,000 packets a second, and the stalls became longer, probably because needless
+  drops had shed load. At 67 it carried 21,000 to 29,000, with peaks of 36,000.
+- The old build did not run on the 60 machines, so their result does not separate the changes from the lower load.
+- In the last run, each machine's loss left about 130 services unprotected. Samples 1.8 s apart found at most 6 of them unprotected after about 3 s.
+  Its needless failovers came in bursts, most of which named hosts of two machines.
+- The driver's machine still drops packets in bursts, most of them at the start of the ramp.
+
+## A hung replica
+
+A thread answered a replica's probes, so a blocked event loop looked like a lost segment, and cost 1.7 s. A replica runs no handler, so its event loop
+answers them now. With only that thread stopped, replies resumed after 0.30 to 0.33 s in three runs. A single checkpoint that takes a replica over 200 ms to apply therefore counts as silence, until the timeout has adapted.
+
+## Mistakes
+
+- After an expiry, probes were half a timeout apart. They missed the gaps between delay spikes, and the silence looked continuous. They are now 100 ms apart.
+- Keeping both instances would have cancelled an evacuation's release of the replica, which shares the query. The query now records the release.
+- The new rule hid the seeded bug that ignores probes, so the simulator now loses three retransmissions too.
