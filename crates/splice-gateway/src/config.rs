@@ -18,76 +18,58 @@ const MAX_WORKER_COUNT: usize = 256;
 
 /// Configuration of one gateway. Relative paths start at the file's directory.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
+#[serde(default, deny_unknown_fields)]
 pub struct Config {
     /// The gateway serves only the services of this group.
-    #[serde(default = "get_default_group")]
     pub group: String,
     pub control_addresses: ControlAddresses,
     /// Holds the socket for upgrades, and a lock that proves that earlier processes have exited.
-    #[serde(default = "get_default_data_directory")]
     pub data_directory: PathBuf,
     /// What `0.0.0.0` and `[::]` mean in a listen URL. A family without an entry uses all of the
     /// machine's addresses.
-    #[serde(default)]
     pub public_ips: Vec<IpAddr>,
     /// The addresses that endpoints and DNS give to clients, if NAT makes them differ from
     /// `public_ips`.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
     pub advertised_ips: Vec<IpAddr>,
     /// Gateways with equal values fail together, so a service prefers gateways with different ones.
     /// Default: the machine's boot id.
     pub failure_domain: Option<String>,
     /// Binds one wildcard socket per port instead of one socket per address, for AnyIP and TPROXY.
     /// Off by default because it occupies the port on every address of the machine.
-    #[serde(default)]
     pub bind_wildcard: bool,
     /// Lets another gateway on this machine bind the same addresses. Off by default
     /// because it also hides an accidental address conflict.
-    #[serde(default)]
     pub reuse_port: bool,
     /// Load balancers whose TCP connections must start with a PROXY protocol header.
-    #[serde(default)]
     pub proxy_protocol_sources: Vec<ipnet::IpNet>,
     /// Event loops. Default: one per available core.
     pub worker_count: Option<NonZeroUsize>,
     /// Pins each busy worker while nothing competes for its CPU, if the process has one CPU for each.
-    #[serde(default = "get_default_pin_workers")]
     pub pin_workers: bool,
     /// How the workers read and write TCP sockets.
-    #[serde(default)]
     pub io_driver: IoDriver,
     /// Serves metrics, health and readiness over plain HTTP.
     pub metrics_address: Option<SocketAddr>,
     /// Budget for all buffered payload, in MiB.
-    #[serde(default = "get_default_buffer_mib")]
     pub buffer_mib: usize,
     /// The most that batching in a worker and its instances delays a request and its reply together.
     /// It applies only as far as the worker's core is full. 0 turns this off.
-    #[serde(default = "get_default_latency_budget_us")]
     pub latency_budget_us: u16,
     /// Limits the part of that budget for which small writes to a link wait.
-    #[serde(default = "get_default_link_write_delay_us")]
     pub link_write_delay_us: u16,
     /// The longest that a worker waits to batch events, for that budget or while it competes for a
     /// CPU. 0 turns this off.
-    #[serde(default = "get_default_batching_delay_us")]
     pub max_batching_delay_us: u16,
     /// A relay for all links, which receives the line `IP:PORT` first. For fault injection only.
     pub link_proxy: Option<SocketAddr>,
     /// The cluster certificate, which also gives the gateway its name.
-    #[serde(default)]
     pub credentials: CredentialFiles,
     /// Certificates for TLS and QUIC clients. The first is the fallback for unknown server names.
-    #[serde(default)]
     pub certificates: Vec<CertificateFiles>,
-    #[serde(default)]
     pub limits: Limits,
-    #[serde(default)]
     pub timeouts: Timeouts,
-    #[serde(default)]
     pub quic: QuicOptions,
-    #[serde(default)]
     pub dns: crate::DnsOptions,
 }
 
@@ -175,32 +157,7 @@ pub struct QuicOptions {
 impl Config {
     /// Returns a configuration with every optional field at its default.
     pub fn new(control_addresses: Vec<SocketAddr>) -> Self {
-        Self {
-            group: get_default_group(),
-            control_addresses: control_addresses.into(),
-            credentials: CredentialFiles::default(),
-            link_proxy: None,
-            max_batching_delay_us: get_default_batching_delay_us(),
-            latency_budget_us: get_default_latency_budget_us(),
-            pin_workers: get_default_pin_workers(),
-            link_write_delay_us: get_default_link_write_delay_us(),
-            data_directory: get_default_data_directory(),
-            public_ips: Vec::new(),
-            advertised_ips: Vec::new(),
-            failure_domain: None,
-            bind_wildcard: false,
-            reuse_port: false,
-            proxy_protocol_sources: Vec::new(),
-            worker_count: None,
-            io_driver: IoDriver::default(),
-            metrics_address: None,
-            buffer_mib: get_default_buffer_mib(),
-            certificates: Vec::new(),
-            limits: Limits::default(),
-            timeouts: Timeouts::default(),
-            quic: QuicOptions::default(),
-            dns: Default::default(),
-        }
+        Self { control_addresses: control_addresses.into(), ..Self::default() }
     }
 
     /// A handshake holds its slot for a round trip, so a worker's rate needs slots of its own.
@@ -268,6 +225,37 @@ impl NodeConfig for Config {
     }
 }
 
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            group: "default".to_owned(),
+            control_addresses: ControlAddresses::default(),
+            credentials: CredentialFiles::default(),
+            link_proxy: None,
+            max_batching_delay_us: 1500,
+            latency_budget_us: 6000,
+            pin_workers: true,
+            link_write_delay_us: 2000,
+            data_directory: "data".into(),
+            public_ips: Vec::new(),
+            advertised_ips: Vec::new(),
+            failure_domain: None,
+            bind_wildcard: false,
+            reuse_port: false,
+            proxy_protocol_sources: Vec::new(),
+            worker_count: None,
+            io_driver: IoDriver::default(),
+            metrics_address: None,
+            buffer_mib: 256,
+            certificates: Vec::new(),
+            limits: Limits::default(),
+            timeouts: Timeouts::default(),
+            quic: QuicOptions::default(),
+            dns: Default::default(),
+        }
+    }
+}
+
 impl Default for Limits {
     fn default() -> Self {
         Self {
@@ -305,32 +293,4 @@ impl Default for Timeouts {
             upgrade_ms: 3_000,
         }
     }
-}
-
-fn get_default_group() -> String {
-    "default".to_owned()
-}
-
-fn get_default_data_directory() -> PathBuf {
-    "data".into()
-}
-
-fn get_default_pin_workers() -> bool {
-    true
-}
-
-fn get_default_latency_budget_us() -> u16 {
-    6000
-}
-
-fn get_default_link_write_delay_us() -> u16 {
-    2000
-}
-
-fn get_default_batching_delay_us() -> u16 {
-    1500
-}
-
-fn get_default_buffer_mib() -> usize {
-    256
 }
