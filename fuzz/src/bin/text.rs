@@ -23,6 +23,8 @@ libfuzzer_sys::fuzz_target!(|text: &str| {
     let _ = splice_api::Release::try_from(text.to_owned());
     let _ = text.parse::<splice_init::setting::Setting>();
     let _ = (parse::parse_name(text), parse::parse_seconds(text), parse::parse_key_value(text));
+    let _ = (parse::parse_ports(text), parse::parse_matchmaker(text));
+    let _ = splice_client::ControlAddresses::try_from(vec![text.to_owned()]);
     let path = RoutePath::new(text);
     assert_eq!(RoutePath::new(path.as_str()), path);
     assert_eq!(HostName::new(text), HostName::new(&text.to_ascii_uppercase()));

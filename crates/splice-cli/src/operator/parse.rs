@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use anyhow::Context;
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::{DeserializeOwned, IntoDeserializer, value};
 use splice_api::{
@@ -37,6 +38,18 @@ pub fn parse_listen_url(text: &str) -> Result<ListenUrl, ParseListenUrlError> {
         }
     }
     Ok(url)
+}
+
+pub fn parse_ports(text: &str) -> anyhow::Result<[u16; 2]> {
+    let (first, last) = text.split_once('-').context("expected FIRST-LAST")?;
+    Ok([first.parse()?, last.parse()?])
+}
+
+/// Accepts the subject that `splice key` shows, too.
+pub fn parse_matchmaker(text: &str) -> anyhow::Result<String> {
+    let name = text.strip_prefix("matchmaker/").unwrap_or(text);
+    format!("splice://matchmaker/{name}").parse::<splice_identity::Identity>()?;
+    Ok(name.to_owned())
 }
 
 pub fn create_mode_parser() -> impl TypedValueParser<Value = MoveMode> {

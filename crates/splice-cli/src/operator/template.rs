@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use clap::{Args, Subcommand};
 use splice_api::{
     ServiceTemplate,
@@ -11,7 +11,7 @@ use splice_api::{
 
 use super::{
     output::{format_optional, format_table},
-    parse::parse_name,
+    parse::{parse_matchmaker, parse_name, parse_ports},
     service::{LaunchSettings, resolve_directory, resolve_program},
     session::Session,
 };
@@ -86,18 +86,6 @@ pub async fn run_command(session: &Session, command: TemplateCommand) -> Result<
             session.commit(request, format!("deleted template {name}")).await
         }
     }
-}
-
-fn parse_ports(text: &str) -> Result<[u16; 2]> {
-    let (first, last) = text.split_once('-').context("expected FIRST-LAST")?;
-    Ok([first.parse()?, last.parse()?])
-}
-
-/// Accepts the subject that `splice key` shows, too.
-fn parse_matchmaker(text: &str) -> Result<String> {
-    let name = text.strip_prefix("matchmaker/").unwrap_or(text);
-    format!("splice://matchmaker/{name}").parse::<splice_identity::Identity>()?;
-    Ok(name.to_owned())
 }
 
 fn format_templates(templates: BTreeMap<String, ServiceTemplate>) -> String {
