@@ -68,12 +68,14 @@ In the least disturbed runs on four cores, a message cost 33 µs on the stock se
 in the gateway, 2.4 in the sidecar and 7.6 in Go. A library that cost nothing would thus reach about 0.9x while all share those cores.
 
 Restarting handlers with `GOMAXPROCS=1` took the CPU time of the pause from 41, 34 and 41 ms to 33, 29 and 28.
+Starting their goroutines ahead, with grown stacks, then took its wall time from 20, 26, 27 and 30 ms to 14, 19, 19 and 23, at load 43.
+The checks take 1.3 ms of that, and gob 1.6.
 
 ## On an idle machine
 
 The functions of `scripts/measure_adapters.py` ran on four cores, alternating, with five moves for each pause and three for the table.
 
-| measurement | f19837d | after |
+| measurement | f19837d | after, without the goroutines started ahead |
 |---|---|---|
 | FastAPI's pause, ms | 122, 116, 119 | 65, 61, 71 |
 | With the table of 50,000 objects | Aborted three times | 76, 60, 68 |

@@ -266,7 +266,7 @@ func (c *Conn[_]) callService(function func() error) error {
 
 func (c *Conn[_]) startHandler() {
 	c.setBusy(true)
-	go func() {
+	c.table.workers.startFunction(func() {
 		goroutines.SetStream(uint64(c.record.Stream))
 		err := catchPanic(func() error {
 			c.table.server.Handle(c)
@@ -282,7 +282,7 @@ func (c *Conn[_]) startHandler() {
 			c.table.context.MarkDirty(connCountPart)
 			return c.closeStream()
 		})
-	}()
+	})
 }
 
 func (c *Conn[_]) closeStream() error {

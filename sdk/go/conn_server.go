@@ -134,6 +134,7 @@ type connTable[ConnState any] struct {
 	conns         map[StreamID]*Conn[ConnState]
 	hasPrefaulted bool
 	hasRestarted  bool
+	workers       workerPool
 	// gcPercent is the setting to restore after the activation.
 	gcPercent int
 	// threadCount is the GOMAXPROCS to restore after the restarts, or 0.
@@ -304,6 +305,7 @@ func (t *connTable[ConnState]) prefaultHeap(connCount []byte) error {
 	runtime.GC()
 	// The restore and the handlers allocate mostly live memory, so a collection is wasted pause time.
 	t.gcPercent = debug.SetGCPercent(-1)
+	t.workers.addWorkers(int(binary.LittleEndian.Uint64(connCount)))
 	return nil
 }
 
@@ -341,6 +343,7 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 func (t *connTable[ConnState]) startNextHandler() {
 	if len(t.unstartedConns) == 0 {
 		t.startingConn = nil
+		t.workers.stopIdleWorkers()
 		runtime.GOMAXPROCS(t.threadCount)
 		t.context.instance.changed.Broadcast()
 		return
