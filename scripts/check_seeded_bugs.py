@@ -167,8 +167,8 @@ BUGS = [
     Bug(
         "send output past the gate",
         "splice-sdk/src/instance/links.rs",
-        "if !is_gated && holder.has_output(link) {",
-        "if (!is_gated || IS_ENABLED) && holder.has_output(link) {",
+        "let holder = (!self.is_gated).then_some(&mut *holder);",
+        "let holder = (!self.is_gated || IS_ENABLED).then_some(&mut *holder);",
         "P[29]",
         ("--replicas",),
     ),

@@ -9,6 +9,7 @@ use std::{
 use splice_proto::{
     frame::{AbortReason, StreamKind},
     id::{LinkId, MoveId},
+    link_sharing::{CHANNEL_COUNT, Channels},
     tunnel::{Event, Tunnel},
     upstream::Upstream,
 };
@@ -35,6 +36,8 @@ pub(crate) struct Backend<L> {
     /// The tunnels that were lost. See `TunnelKey`.
     pub(crate) reset_count: u32,
     pub(crate) links: Vec<(LinkId, LinkKey)>,
+    /// The instance that sent the latest input supports shared links.
+    pub(crate) can_share_link: bool,
     /// Clients without a stream, oldest first.
     pub(crate) waiting_clients: VecDeque<ClientKey>,
     pub(crate) is_dirty: bool,
@@ -56,9 +59,10 @@ pub(crate) struct Backend<L> {
 
 /// The bytes that one link has to send.
 pub struct LinkOutput<'a, L> {
-    pub(crate) upstream: &'a mut Upstream<L>,
-    pub(crate) link: LinkId,
-    pub(crate) traffic: &'a mut WorkerTraffic,
+    pub(crate) channels: &'a mut Channels,
+    pub(crate) users: [Option<(&'a mut Backend<L>, LinkId)>; CHANNEL_COUNT],
+    /// The channel whose write is due. The other one's output only joins its batches.
+    pub(crate) due_channel: usize,
     /// The instance's part of the latency budget.
     pub(crate) requested_interval: Duration,
 }
@@ -67,12 +71,20 @@ impl<L> LinkOutput<'_, L> {
     /// Appends bytes to `buffer`, stopping soon after it has `max_len`. Returns whether any were due.
     #[inline]
     pub fn poll_batch(&mut self, buffer: &mut Vec<u8>, max_len: usize) -> bool {
-        let has_output = self.upstream.has_output(self.link);
+        let due_user = self.users[self.due_channel].as_ref();
+        let has_output = due_user.is_some_and(|(backend, link)| backend.upstream.has_output(*link))
+            || self.channels.has_output();
         if has_output {
-            let previous_len = buffer.len();
-            self.upstream.write_output(self.link, buffer, max_len);
-            self.upstream.write_interval_request(self.link, self.requested_interval, buffer);
-            self.traffic.record_link_transfer(buffer.len() - previous_len);
+            self.channels.write_batch(buffer, max_len, |channel, buffer| {
+                if let Some((Backend { upstream, traffic, .. }, link)) = &mut self.users[channel]
+                    && upstream.has_output(*link)
+                {
+                    let previous_len = buffer.len();
+                    upstream.write_output(*link, buffer, max_len);
+                    upstream.write_interval_request(*link, self.requested_interval, buffer);
+                    traffic.record_link_transfer(buffer.len() - previous_len);
+                }
+            });
         }
         has_output
     }
@@ -91,6 +103,7 @@ impl<L: Copy> Backend<L> {
             upstream,
             reset_count: 0,
             links: Vec::new(),
+            can_share_link: false,
             waiting_clients: VecDeque::new(),
             is_dirty: false,
             is_delayed: false,

@@ -148,12 +148,21 @@ impl DataPath {
 
     /// Waits until the instances have acknowledged everything in every tunnel.
     pub(crate) async fn flush_tunnels(&self) {
-        let request_flush = |worker_index| {
+        self.wait_for_workers(Message::FlushTunnels).await;
+    }
+
+    /// Sends each worker a request, and waits for all replies.
+    pub(crate) async fn wait_for_workers(
+        &self,
+        create_request: fn(oneshot::Sender<()>) -> Message,
+    ) {
+        let mut replies = Vec::new();
+        self.mailboxes.broadcast(|| {
             let (sender, reply) = oneshot::channel();
-            self.mailboxes.send(worker_index, Message::FlushTunnels(sender));
-            reply
-        };
-        for reply in Vec::from_iter((0..self.mailboxes.get_worker_count()).map(request_flush)) {
+            replies.push(reply);
+            create_request(sender)
+        });
+        for reply in replies {
             // An error means that the worker has ended.
             let _ = reply.await;
         }

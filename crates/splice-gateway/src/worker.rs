@@ -35,6 +35,9 @@ pub(crate) enum Message {
     MapUpdate(Arc<MapUpdate>),
     /// Reply once the instances have acknowledged everything in this worker's tunnels.
     FlushTunnels(oneshot::Sender<()>),
+    /// Reply once no link is shared. An upgrade can export only such links.
+    SeparateLinks(oneshot::Sender<()>),
+    ResumeLinkSharing,
     /// Freeze after this turn, and send the tunnels to a successor.
     Export(ExportRequest),
     /// Reset every connection and end the thread.
@@ -45,6 +48,7 @@ pub(crate) enum Message {
 #[derive(Default)]
 struct Requests {
     flush_reply: Option<oneshot::Sender<()>>,
+    separation_reply: Option<oneshot::Sender<()>>,
     export: Option<ExportRequest>,
 }
 
@@ -94,8 +98,12 @@ impl Worker {
             staging = self.relay_traffic(&mut link_input, staging);
             self.ring.iter().for_each(Ring::submit_writes);
             self.advance_handshakes();
-            if let Some(reply) = requests.flush_reply.take_if(|_| self.core.poll_flush()) {
-                // The receiver is gone after `timeouts.shutdown_ms`.
+            let replies = [
+                requests.flush_reply.take_if(|_| self.core.poll_flush()),
+                requests.separation_reply.take_if(|_| !self.core.is_separating_links()),
+            ];
+            for reply in replies.into_iter().flatten() {
+                // The receiver is gone after its timeout.
                 let _ = reply.send(());
             }
             let turn_duration = now.elapsed();
@@ -164,6 +172,11 @@ impl Worker {
                     self.applied_versions.confirm_version(self.index, version);
                 }
                 Message::FlushTunnels(reply) => requests.flush_reply = Some(reply),
+                Message::SeparateLinks(reply) => {
+                    self.core.separate_links();
+                    requests.separation_reply = Some(reply);
+                }
+                Message::ResumeLinkSharing => self.core.resume_link_sharing(),
                 Message::Export(request) => requests.export = Some(request),
                 Message::Stop => {
                     self.quic.drop_attempts();

@@ -11,6 +11,7 @@ pub mod holder;
 pub mod id;
 mod interval_request;
 pub mod link;
+pub mod link_sharing;
 pub mod listen;
 mod protocol;
 pub mod route;

@@ -111,6 +111,8 @@ mod tests {
             "datagrams",
             "upgrades",
             "failed upgrades",
+            "upgrades of a worker with shared links",
+            "exports during a separation of links",
             "HTTP exchanges",
             "HTTP error statuses",
             "finished QUIC streams",

@@ -1,10 +1,12 @@
 //! The input, output and failures of a worker's links.
 
-use std::{cmp::Reverse, error::Error, io, mem};
+use std::{cmp::Reverse, error::Error, io, mem, time::Instant};
 
 use splice_proto::{
     id::{Epoch, InstanceId, LinkId},
     link,
+    link_sharing::{CHANNEL_COUNT, ChannelInput, Channels},
+    route::Placement,
     tunnel::{Event, Tunnel},
     upstream,
 };
@@ -19,21 +21,47 @@ use crate::{
 /// After this much input at once, the instance may be waiting for credit or an acknowledgement.
 const MIN_BULK_INPUT_LEN: usize = 16 << 10;
 
-#[derive(Clone, Copy)]
+/// One socket, which carries the links of one or two backends of a service.
 pub(super) struct Link {
+    pub(super) placement: Placement,
+    pub(super) channels: Channels,
+    /// Indexed by channel. There is at least one.
+    pub(super) users: [Option<LinkUser>; CHANNEL_COUNT],
+    /// It waits for the first input, which shows whether the instance supports a second channel.
+    pub(super) waiting_user: Option<LinkUser>,
+    pub(super) has_input: bool,
+}
+
+/// A link as its backend names it.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct LinkUser {
     pub(super) service: ServiceKey,
     pub(super) id: LinkId,
-    pub(super) epoch: Epoch,
+}
+
+impl Link {
+    pub(super) fn new(user: LinkUser, placement: Placement) -> Self {
+        let (channels, users) = (Channels::for_gateway(), [Some(user), None]);
+        Self { placement, channels, users, waiting_user: None, has_input: false }
+    }
+
+    pub(super) fn iter_users(&self) -> impl Iterator<Item = LinkUser> + use<> {
+        self.users.into_iter().flatten().chain(self.waiting_user)
+    }
+
+    pub(super) fn is_exclusive(&self) -> bool {
+        self.channels.is_exclusive() && self.waiting_user.is_none()
+    }
 }
 
 impl<L: Copy> WorkerCore<L> {
     /// Reports that the TLS handshake of a link has proved its peer to be `peer`.
     pub fn handle_link_established(&mut self, key: LinkKey, peer: InstanceId) {
         let now = self.now;
-        if let Some(&link) = self.links.get(key)
-            && let Some(backend) = self.mark_dirty(link.service)
+        if let Some(user) = self.links.get(key).and_then(|link| link.users[0])
+            && let Some(backend) = self.mark_dirty(user.service)
         {
-            backend.upstream.handle_link_established(link.id, peer, now);
+            backend.upstream.handle_link_established(user.id, peer, now);
         }
     }
 
@@ -45,43 +73,50 @@ impl<L: Copy> WorkerCore<L> {
         input: &mut &'a [u8],
         mut handle_event: impl FnMut(L, Event<'a>, &mut Tunnel<L>),
     ) {
-        let (Some(&link), now) = (self.links.get(key), self.now) else { return };
-        self.mark_dirty(link.service);
-        let Some(backend) = self.backends.get_mut(link.service) else { return };
-        let input_bytes = input.len();
-        if input.len() >= MIN_BULK_INPUT_LEN {
-            backend.next_write_time = now;
-        }
-        while let Some(event) = backend.upstream.poll_input(link.id, input, now) {
-            if let Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } = event {
-                self.budget.activity.record_stream((link.service, stream));
+        let Some(link) = self.links.get(key) else { return };
+        let (is_bulk, now) = (input.len() >= MIN_BULK_INPUT_LEN, self.now);
+        // Input also means that a full socket may have space again, for each of its users.
+        for user in link.users.into_iter().flatten() {
+            if let Some(backend) = self.mark_dirty(user.service).filter(|_| is_bulk) {
+                backend.next_write_time = now;
             }
-            backend.dispatch_event(event, &mut handle_event);
         }
-        backend.traffic.record_link_transfer(input_bytes - input.len());
-        // The target's first input can both announce the move and end its stall.
-        self.run_upstream_actions(link.service);
-        if let Some(backend) = self.backends.get_mut(link.service)
-            && backend.upstream.holder().is_some_and(|holder| holder.epoch == link.epoch)
-            && let Some(stall) = backend.record_holder_input(now)
+        let mut has_messages = false;
+        while let Some(link) = self.links.get_mut(key)
+            && let Some((channel, item)) = link.channels.poll_input(input)
         {
-            self.actions.push_back(Action::Record(Observation::Stalled(stall.into())));
+            let Some(user) = link.users[channel] else { continue };
+            let backend = &mut self.backends[user.service];
+            match item {
+                ChannelInput::Messages(messages) => {
+                    (has_messages, backend.can_share_link) = (true, link.channels.is_supported());
+                    let epoch = link.placement.epoch;
+                    self.handle_messages(user, epoch, messages, &mut handle_event);
+                }
+                ChannelInput::Closed => {
+                    backend.upstream.handle_link_closed(user.id, now);
+                    self.remove_link_user(key, user);
+                }
+            }
         }
-        self.advance_backend(link.service, &mut handle_event);
+        if has_messages {
+            self.connect_waiting_user(key);
+        }
     }
 
     /// Reports that a link or its dial failed. [`Action::CloseLink`] follows.
     pub fn handle_link_failure(&mut self, key: LinkKey, failure: LinkFailure, error: &dyn Error) {
-        let (Some(&link), now) = (self.links.get(key), self.now) else { return };
-        self.remove_link(key);
+        let Some(link) = self.remove_link(key) else { return };
         self.actions.push_back(Action::Record(Observation::LinkFailed(failure)));
-        let Some(backend) = self.mark_dirty(link.service) else { return };
-        backend.record_link_failure();
-        if backend.failure_count.is_power_of_two() {
-            let (service, failure_count) = (&backend.service.name, backend.failure_count);
-            tracing::warn!(service, reason = failure.as_str(), %error, failure_count, "link failed");
+        for (index, user) in link.iter_users().enumerate() {
+            let backend = &mut self.backends[user.service];
+            backend.record_link_failure();
+            if index == 0 && backend.failure_count.is_power_of_two() {
+                let (service, failure_count) = (&backend.service.name, backend.failure_count);
+                let reason = failure.as_str();
+                tracing::warn!(service, reason, %error, failure_count, "link failed");
+            }
         }
-        backend.upstream.handle_link_closed(link.id, now);
     }
 
     /// Runs the timers, and offers `write_link` the output of each service that this turn used.
@@ -94,6 +129,7 @@ impl<L: Copy> WorkerCore<L> {
         self.run_service_timers();
         self.run_client_timers();
         self.run_drain_timers();
+        self.run_separation_step();
         self.release_delayed_services();
         for _ in 0..self.dirty_services.len() {
             let Some(key) = self.dirty_services.pop_front() else { break };
@@ -108,10 +144,7 @@ impl<L: Copy> WorkerCore<L> {
                     }
                 }
                 delay => {
-                    if let Some(delay) = delay {
-                        backend.next_write_time = self.now + delay;
-                    }
-                    self.write_links(key, &mut write_link);
+                    self.write_links(key, delay.map(|delay| self.now + delay), &mut write_link);
                 }
             }
             self.arm_service_timer(key);
@@ -119,6 +152,7 @@ impl<L: Copy> WorkerCore<L> {
         if self.now >= self.next_sweep_time {
             self.remove_idle_backends();
             self.redial_outdated_links();
+            self.merge_links();
         }
     }
 
@@ -128,13 +162,11 @@ impl<L: Copy> WorkerCore<L> {
         {
             match action {
                 upstream::Action::Dial { link: id, placement } => {
-                    let link = self.links.insert(Link { service: key, id, epoch: placement.epoch });
-                    backend.links.push((id, link));
-                    self.actions.push_back(Action::DialLink(link, placement));
+                    self.connect_user(LinkUser { service: key, id }, placement);
                 }
                 upstream::Action::Close { link: id, reason } => {
                     if let Some(&(_, link)) = backend.links.iter().find(|link| link.0 == id) {
-                        self.close_link(link, reason);
+                        self.close_link(link, LinkUser { service: key, id }, reason);
                     }
                 }
                 upstream::Action::Reset { reason, streams } => {
@@ -151,17 +183,62 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
-    pub(super) fn remove_link(&mut self, key: LinkKey) {
-        let Some(link) = self.links.remove(key) else { return };
-        self.actions.push_back(Action::CloseLink(key));
-        if let Some(backend) = self.backends.get_mut(link.service) {
-            backend.links.retain(|&(id, _)| id != link.id);
+    /// Closes the channel of `user`, or the socket if no other channel is open.
+    pub(super) fn remove_link_user(&mut self, key: LinkKey, user: LinkUser) {
+        self.backends[user.service].links.retain(|&(id, _)| id != user.id);
+        let Some(link) = self.links.get_mut(key) else { return };
+        link.waiting_user.take_if(|waiting| *waiting == user);
+        let Some(channel) = link.users.iter().position(|it| *it == Some(user)) else { return };
+        link.users[channel] = None;
+        link.channels.close_channel(channel);
+        match link.users[1 - channel] {
+            Some(other) => _ = self.mark_dirty(other.service),
+            None => _ = self.remove_link(key),
         }
     }
 
-    fn close_link(&mut self, key: LinkKey, reason: link::CloseReason) {
+    /// Closes a socket, and reports that to its users.
+    fn remove_link(&mut self, key: LinkKey) -> Option<Link> {
+        let (link, now) = (self.links.remove(key)?, self.now);
+        self.actions.push_back(Action::CloseLink(key));
+        for user in link.iter_users() {
+            if let Some(backend) = self.mark_dirty(user.service) {
+                backend.links.retain(|&(id, _)| id != user.id);
+                backend.upstream.handle_link_closed(user.id, now);
+            }
+        }
+        Some(link)
+    }
+
+    fn handle_messages<'a>(
+        &mut self,
+        user: LinkUser,
+        epoch: Epoch,
+        mut messages: &'a [u8],
+        handle_event: &mut impl FnMut(L, Event<'a>, &mut Tunnel<L>),
+    ) {
+        let (backend, now) = (&mut self.backends[user.service], self.now);
+        backend.traffic.record_link_transfer(messages.len());
+        while let Some(event) = backend.upstream.poll_input(user.id, &mut messages, now) {
+            if let Event::Data { stream, .. } | Event::Datagram { connection: stream, .. } = event {
+                self.budget.activity.record_stream((user.service, stream));
+            }
+            backend.dispatch_event(event, handle_event);
+        }
+        // The target's first input can both announce the move and end its stall.
+        self.run_upstream_actions(user.service);
+        if let Some(backend) = self.backends.get_mut(user.service)
+            && backend.upstream.holder().is_some_and(|holder| holder.epoch == epoch)
+            && let Some(stall) = backend.record_holder_input(now)
+        {
+            self.actions.push_back(Action::Record(Observation::Stalled(stall.into())));
+        }
+        self.advance_backend(user.service, handle_event);
+    }
+
+    fn close_link(&mut self, key: LinkKey, user: LinkUser, reason: link::CloseReason) {
         let failure = match reason {
-            link::CloseReason::Obsolete => return self.remove_link(key),
+            link::CloseReason::Obsolete => return self.remove_link_user(key, user),
             link::CloseReason::Timeout => LinkFailure::Timeout,
             link::CloseReason::Identity => LinkFailure::Identity,
             link::CloseReason::Protocol(_) => LinkFailure::Protocol,
@@ -198,17 +275,33 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
+    /// Writes a backend's links. `next_write_time` then applies to all of their users.
     fn write_links(
         &mut self,
         key: ServiceKey,
+        next_write_time: Option<Instant>,
         write_link: &mut impl FnMut(LinkKey, LinkOutput<L>) -> io::Result<bool>,
     ) {
         for index in (0..self.backends[key].links.len()).rev() {
-            let backend = &mut self.backends[key];
-            let (id, link) = backend.links[index];
-            let (upstream, traffic) = (&mut backend.upstream, &mut backend.traffic);
+            let (id, link) = self.backends[key].links[index];
+            let Link { channels, users, .. } = &mut self.links[link];
+            let user = Some(LinkUser { service: key, id });
+            let Some(due_channel) = users.iter().position(|it| *it == user) else { continue };
+            let mut users = match users[1 - due_channel] {
+                None => [Some((&mut self.backends[key], id)), None],
+                Some(other) => {
+                    let backends = self.backends.get_disjoint_mut([key, other.service]);
+                    let [backend, sibling] = backends.expect("a link's users are two backends");
+                    [Some((backend, id)), Some((sibling, other.id))]
+                }
+            };
+            users.swap(0, due_channel);
+            if let Some(time) = next_write_time {
+                users.iter_mut().flatten().for_each(|(backend, _)| backend.next_write_time = time);
+            }
             let requested_interval = self.budget.delays.instance_turn;
-            match write_link(link, LinkOutput { upstream, link: id, traffic, requested_interval }) {
+            match write_link(link, LinkOutput { channels, users, due_channel, requested_interval })
+            {
                 Ok(false) => {}
                 Ok(true) => _ = self.mark_dirty(key),
                 Err(error) => self.handle_link_failure(link, LinkFailure::Closed, &error),

@@ -4,6 +4,7 @@ mod activity;
 mod clients;
 mod drain;
 mod latency_budget;
+mod link_sharing;
 mod links;
 #[cfg(test)]
 mod tests;
@@ -21,7 +22,8 @@ use clients::Client;
 pub use clients::Linger;
 use drain::PacedDrain;
 use latency_budget::LatencyBudget;
-use links::Link;
+use link_sharing::Sharing;
+use links::{Link, LinkUser};
 use rustc_hash::FxHashMap;
 use slotmap::SlotMap;
 use smallvec::SmallVec;
@@ -85,6 +87,7 @@ pub struct WorkerCore<L> {
     /// workers adds more, which get no new clients.
     service_keys: FxHashMap<ServiceId, SmallVec<[ServiceKey; 2]>>,
     links: SlotMap<LinkKey, Link>,
+    sharing: Sharing,
     clients: SlotMap<ClientKey, Client<L>>,
     actions: VecDeque<Action<L>>,
     /// Services that may have events, actions or output.
@@ -112,6 +115,7 @@ impl<L: Copy> WorkerCore<L> {
             backends: SlotMap::with_key(),
             service_keys: FxHashMap::default(),
             links: SlotMap::with_key(),
+            sharing: Sharing::Enabled,
             clients: SlotMap::with_key(),
             actions: VecDeque::new(),
             dirty_services: VecDeque::new(),
@@ -160,6 +164,7 @@ impl<L: Copy> WorkerCore<L> {
             .into_iter()
             .chain(client_timer)
             .chain(self.drain.get_deadline())
+            .chain(self.sharing.get_deadline())
             .fold(self.next_sweep_time, Ord::min);
         let has_work =
             timer <= self.now || !self.actions.is_empty() || !self.dirty_services.is_empty();
@@ -289,7 +294,6 @@ impl<L: Copy> WorkerCore<L> {
     fn remove_backend(&mut self, key: ServiceKey) {
         self.run_upstream_actions(key);
         let Some(backend) = self.take_backend(key) else { return };
-        backend.links.iter().for_each(|&(_, link)| self.remove_link(link));
         let reason = AbortReason::ServiceDeleted;
         for (_, &leg) in backend.upstream.tunnel().into_iter().flat_map(Tunnel::contexts) {
             self.actions.push_back(Action::Client(leg, ClientEvent::TunnelLost(reason)));
@@ -299,7 +303,11 @@ impl<L: Copy> WorkerCore<L> {
         }
     }
 
+    /// Removes a backend, and closes its links.
     fn take_backend(&mut self, key: ServiceKey) -> Option<Backend<L>> {
+        for (id, link) in self.backends.get(key)?.links.clone() {
+            self.remove_link_user(link, LinkUser { service: key, id });
+        }
         let backend = self.backends.remove(key)?;
         let mut keys = self.service_keys.remove(&backend.service.id).unwrap_or_default();
         keys.retain(|other| *other != key);

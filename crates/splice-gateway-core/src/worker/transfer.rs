@@ -22,7 +22,7 @@ use splice_proto::{
 use super::{
     WorkerCore,
     clients::{Client, Phase},
-    links::Link,
+    links::{Link, LinkUser},
 };
 use crate::{
     backend::Backend,
@@ -73,14 +73,18 @@ pub struct ImportedBackend {
 }
 
 impl<L: Copy> WorkerCore<L> {
-    /// Queues the actions that would wait for the end of the next turn.
-    pub fn flush_actions(&mut self) {
+    /// Queues the actions that would wait for the end of the next turn. A backend that can move
+    /// leaves each link that [`Self::separate_links`] has not made exclusive yet.
+    pub fn prepare_export(&mut self) {
         for key in self.dirty_services.clone() {
             self.run_upstream_actions(key);
         }
+        let users = self.links.values().filter(|it| !it.is_exclusive()).flat_map(Link::iter_users);
+        let users: Vec<_> = users.filter(|it| !self.backends[it.service].is_multiplexed).collect();
+        users.into_iter().for_each(|user| self.redial_user(user));
     }
 
-    /// Copies each backend that can move. Call [`Self::flush_actions`] and run the actions first.
+    /// Copies each backend that can move. Call [`Self::prepare_export`] and run the actions first.
     /// Afterwards, either continue as before or call [`Self::release_backends`].
     pub fn export_backends(&self) -> impl Iterator<Item = (BackendState, BackendKeys)> {
         self.list_transferable_keys().into_iter().map(|(key, keys)| {
@@ -107,9 +111,7 @@ impl<L: Copy> WorkerCore<L> {
                 self.clients.remove(client);
             }
             keys.links.iter().for_each(|&link| _ = self.links.remove(link));
-            for (_, dial) in self.take_backend(key).into_iter().flat_map(|backend| backend.links) {
-                self.remove_link(dial);
-            }
+            self.take_backend(key);
             released.links.extend(keys.links);
             released.clients.extend(keys.clients);
         }
@@ -132,7 +134,7 @@ impl<L: Copy> WorkerCore<L> {
         backend.move_id = state.move_id;
         backend.publish_holder();
         for (id, placement) in backend.upstream.iter_established_links() {
-            let link = self.links.insert(Link { service: key, id, epoch: placement.epoch });
+            let link = self.links.insert(Link::new(LinkUser { service: key, id }, placement));
             backend.links.push((id, link));
             links.push((link, placement));
         }

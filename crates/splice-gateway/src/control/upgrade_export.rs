@@ -35,6 +35,8 @@ use crate::{
 };
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
+/// The successor dials the links that are still shared after this long, and their clients wait for that.
+const SEPARATION_TIMEOUT: Duration = Duration::from_millis(500);
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
 /// A failed successor that has not exited after this long is killed. Its copies of the descriptors
 /// would keep closed connections open, and the data directory locked.
@@ -68,6 +70,7 @@ pub(super) async fn hand_over(
     let process = pid.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
     let pid = pid.map(|pid| pid.as_raw_pid() as u32);
     tracing::info!(pid, "a successor requests an upgrade");
+    let _ = timeout(SEPARATION_TIMEOUT, data_path.wait_for_workers(Message::SeparateLinks)).await;
     match run_upgrade(channel.clone(), session, data_path, resources).await {
         Ok(successor) => {
             if let Some(pid) = pid
@@ -79,6 +82,7 @@ pub(super) async fn hand_over(
         }
         Err(error) => {
             channel.shut_down();
+            data_path.mailboxes.broadcast(|| Message::ResumeLinkSharing);
             tracing::warn!(
                 pid,
                 error = format!("{error:#}"),

@@ -56,7 +56,7 @@ pub(crate) enum Import {
 impl Worker {
     /// Runs between two turns, and returns once the upgrade is committed or has failed.
     pub(crate) fn run_export(&mut self, request: ExportRequest) {
-        self.core.flush_actions();
+        self.core.prepare_export();
         self.run_actions();
         // The receiver is gone if the upgrade has already failed.
         let _ = request.result.send(self.export_tunnels(&request.channel));

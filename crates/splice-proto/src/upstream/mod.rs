@@ -200,6 +200,17 @@ impl<T> Upstream<T> {
         }
     }
 
+    /// Replaces a link that has not failed. Unlike a failure, this vetoes no move.
+    pub fn redial_link(&mut self, link: LinkId, now: Instant) {
+        if self.is_holder_link(link) {
+            self.close_link(link, CloseReason::Obsolete, now);
+        } else if let Some(standby) = self.standby.as_mut().filter(|it| it.link_id() == Some(link))
+        {
+            standby.handle_closed(now);
+            self.actions.push_back(Action::Close { link, reason: CloseReason::Obsolete });
+        }
+    }
+
     /// Returns the next event that no link input carries: `Writable`, or an overflow.
     pub fn poll_event(&mut self) -> Option<Event<'static>> {
         self.tunnel.as_mut()?.poll_event()

@@ -18,7 +18,6 @@ use super::{
 use crate::{
     frame::GatewayProcess,
     id::{Generation, LinkId},
-    link::CloseReason,
     route::Placement,
     settings::Settings,
     tunnel::{CheckpointError, Tunnel},
@@ -102,6 +101,6 @@ impl<T> Upstream<T> {
     pub fn redial_outdated_link(&mut self, now: Instant) -> bool {
         let holder = self.holder.as_ref().filter(|_| self.standby.is_none());
         let link = holder.and_then(|holder| holder.find_outdated_link(&self.settings));
-        link.inspect(|&link| self.close_link(link, CloseReason::Obsolete, now)).is_some()
+        link.inspect(|&link| self.redial_link(link, now)).is_some()
     }
 }

@@ -2,11 +2,14 @@
 
 use std::{collections::VecDeque, io};
 
+use rustc_hash::FxHashMap;
 use splice_proto::{
     budget::Reservation,
     frame::{LinkMessage, Message},
     holder::Holder,
     id::LinkId,
+    link::CloseReason,
+    link_sharing::{CHANNEL_COUNT, ChannelInput, Channels, write_channel},
     tracked_map::TrackedMap,
 };
 
@@ -16,9 +19,13 @@ use crate::{Context, Service};
 /// Bytes read from one link in one turn, and encoded for it at a time.
 const BATCH_BYTES: usize = 64 * 1024;
 
+type SocketKeys = FxHashMap<LinkId, LinkId>;
+
 pub(super) struct Links<K> {
     /// A socket is dirty from a readiness event until it has no input or output left.
     sockets: TrackedMap<LinkId, LinkSocket<K>>,
+    /// The key in `sockets` of each open link. That is the id of the socket's first link.
+    socket_keys: SocketKeys,
     write_buffer: Vec<u8>,
     /// Output leaves the holder only through [`Self::hold_output`].
     is_gated: bool,
@@ -30,6 +37,10 @@ pub(super) struct Links<K> {
 
 struct LinkSocket<K> {
     stream: K,
+    gateway_name: String,
+    channels: Channels,
+    /// Indexed by channel.
+    links: [Option<LinkId>; CHANNEL_COUNT],
     /// The start of an incomplete message.
     partial_input: Vec<u8>,
     /// Output that the socket did not accept.
@@ -41,18 +52,46 @@ struct LinkSocket<K> {
 
 impl<K: Socket> Links<K> {
     pub(super) fn new() -> Self {
-        let (sockets, write_buffer) = Default::default();
-        Self { sockets, write_buffer, is_gated: false, sequence: 0, released_sequence: 0 }
+        let (sockets, socket_keys, write_buffer) = Default::default();
+        Self {
+            sockets,
+            socket_keys,
+            write_buffer,
+            is_gated: false,
+            sequence: 0,
+            released_sequence: 0,
+        }
     }
 
-    pub(super) fn insert(&mut self, link: LinkId, stream: K) {
-        let (partial_input, blocked_output, held_output) = Default::default();
-        let socket = LinkSocket { stream, partial_input, blocked_output, held_output };
+    pub(super) fn insert(&mut self, link: LinkId, gateway_name: String, stream: K) {
+        let socket = LinkSocket {
+            stream,
+            gateway_name,
+            channels: Channels::for_instance(),
+            links: [Some(link), None],
+            partial_input: Vec::new(),
+            blocked_output: Vec::new(),
+            held_output: VecDeque::new(),
+        };
         self.sockets.insert(link, socket);
+        self.socket_keys.insert(link, link);
     }
 
-    pub(super) fn remove(&mut self, link: LinkId) {
-        self.sockets.remove(&link);
+    /// Closes the link's socket, unless the link is only obsolete and shares it with another.
+    pub(super) fn close_link(
+        &mut self,
+        link: LinkId,
+        reason: CloseReason,
+        holder: &mut Holder<u64>,
+    ) {
+        let Some(key) = self.socket_keys.remove(&link) else { return };
+        let Some(socket) = self.sockets.get_mut(&key) else { return };
+        let Some(channel) = socket.find_channel(link) else { return };
+        socket.links[channel] = None;
+        socket.channels.close_channel(channel);
+        if reason != CloseReason::Obsolete || socket.links[1 - channel].is_none() {
+            self.remove_socket(key, holder);
+        }
     }
 
     pub(super) fn socket_mut(&mut self, link: LinkId) -> Option<&mut K> {
@@ -70,29 +109,24 @@ impl<K: Socket> Links<K> {
         service: &mut impl Service,
         context: &mut Context,
     ) {
-        self.visit_dirty_sockets(|link, socket| {
-            let result = socket.read_input(link, buffer, service, context);
-            result.map(|()| true).inspect_err(|_| context.holder.handle_link_closed(link))
+        let failed_keys = visit_dirty_sockets(&mut self.sockets, |key, socket| {
+            socket.read_input(key, &mut self.socket_keys, buffer, service, context).map(|()| true)
         });
+        failed_keys.into_iter().for_each(|key| self.remove_socket(key, &mut context.holder));
     }
 
     /// Writes until each link has no output or a full socket.
     pub(super) fn write_output(&mut self, holder: &mut Holder<u64>) {
-        let (is_gated, released_sequence) = (self.is_gated, self.released_sequence);
-        if !is_gated {
-            holder.links_with_output().for_each(|link| _ = self.sockets.get_mut(&link));
+        if !self.is_gated {
+            holder.links_with_output().for_each(|link| _ = self.find_socket(link));
         }
-        let mut buffer = std::mem::take(&mut self.write_buffer);
-        self.visit_dirty_sockets(|link, socket| {
-            let result = socket.write_output(&mut buffer, released_sequence, |output| {
-                if !is_gated && holder.has_output(link) {
-                    holder.write_output(link, output, BATCH_BYTES);
-                }
-            });
-            let is_flushed = result.inspect_err(|_| holder.handle_link_closed(link))?;
+        let failed_keys = visit_dirty_sockets(&mut self.sockets, |_, socket| {
+            let holder = (!self.is_gated).then_some(&mut *holder);
+            let is_flushed =
+                socket.write_output(&mut self.write_buffer, self.released_sequence, holder)?;
             Ok(!is_flushed || socket.stream.is_readable() || !socket.held_output.is_empty())
         });
-        self.write_buffer = buffer;
+        failed_keys.into_iter().for_each(|key| self.remove_socket(key, holder));
         holder.end_turn();
     }
 
@@ -109,15 +143,16 @@ impl<K: Socket> Links<K> {
     ///
     /// Holding bytes instead of log positions covers every message, whatever it reveals.
     pub(super) fn hold_output(&mut self, holder: &mut Holder<u64>) {
-        (self.is_gated, self.sequence) = (true, self.next_sequence());
+        let sequence = self.next_sequence();
+        (self.is_gated, self.sequence) = (true, sequence);
         for link in holder.links_with_output().collect::<Vec<_>>() {
-            let Some(socket) = self.sockets.get_mut(&link) else { continue };
+            let Some(socket) = self.find_socket(link) else { continue };
             while holder.has_output(link) {
                 let mut output = Vec::new();
-                holder.write_output(link, &mut output, BATCH_BYTES);
+                socket.write_batch(&mut output, Some(holder));
                 let mut reservation = holder.get_log_pool().create_reservation();
                 reservation.grow(output.capacity());
-                socket.held_output.push_back((self.sequence, output, reservation));
+                socket.held_output.push_back((sequence, output, reservation));
             }
         }
     }
@@ -132,34 +167,55 @@ impl<K: Socket> Links<K> {
 
     /// Sends a message that passes the gate because it reveals nothing.
     pub(super) fn send_keepalives(&mut self, links: &[LinkId]) {
-        for link in links {
-            if let Some(socket) = self.sockets.get_mut(link) {
-                Message::Link(LinkMessage::Acknowledge(0)).encode(&[], &mut socket.blocked_output);
+        for &link in links {
+            if let Some(socket) = self.find_socket(link)
+                && let Some(channel) = socket.find_channel(link)
+            {
+                write_channel(channel, &mut socket.blocked_output, |output| {
+                    Message::Link(LinkMessage::Acknowledge(0)).encode(&[], output)
+                });
             }
         }
     }
 
-    /// `visit` returns whether a socket stays dirty. An error closes the socket.
-    fn visit_dirty_sockets(
-        &mut self,
-        mut visit: impl FnMut(LinkId, &mut LinkSocket<K>) -> io::Result<bool>,
-    ) {
-        let mut failed_links = Vec::new();
-        self.sockets.update_dirty(|link, socket| {
-            visit(link, socket).unwrap_or_else(|error| {
-                tracing::debug!(%link, %error, "link closed");
-                failed_links.push(link);
-                false
-            })
-        });
-        failed_links.into_iter().for_each(|link| self.remove(link));
+    /// Marks the socket dirty.
+    fn find_socket(&mut self, link: LinkId) -> Option<&mut LinkSocket<K>> {
+        self.sockets.get_mut(self.socket_keys.get(&link)?)
+    }
+
+    fn remove_socket(&mut self, key: LinkId, holder: &mut Holder<u64>) {
+        for link in self.sockets.remove(&key).into_iter().flat_map(|it| it.links).flatten() {
+            self.socket_keys.remove(&link);
+            holder.handle_link_closed(link);
+        }
     }
 }
 
+/// `visit` returns whether a socket stays dirty. Returns the keys for which it failed.
+fn visit_dirty_sockets<K>(
+    sockets: &mut TrackedMap<LinkId, LinkSocket<K>>,
+    mut visit: impl FnMut(LinkId, &mut LinkSocket<K>) -> io::Result<bool>,
+) -> Vec<LinkId> {
+    let mut failed_keys = Vec::new();
+    sockets.update_dirty(|link, socket| {
+        visit(link, socket).unwrap_or_else(|error| {
+            tracing::debug!(%link, %error, "link closed");
+            failed_keys.push(link);
+            false
+        })
+    });
+    failed_keys
+}
+
 impl<K: Socket> LinkSocket<K> {
+    fn find_channel(&self, link: LinkId) -> Option<usize> {
+        self.links.iter().position(|&it| it == Some(link))
+    }
+
     fn read_input(
         &mut self,
-        link: LinkId,
+        key: LinkId,
+        socket_keys: &mut SocketKeys,
         buffer: &mut K::Buffer,
         service: &mut impl Service,
         context: &mut Context,
@@ -177,18 +233,50 @@ impl<K: Socket> LinkSocket<K> {
             input = &joined_input;
         }
         context.detect_pause(context.read_clock());
-        context.dispatch_link_input(service, link, &mut input);
+        while let Some((channel, item)) = self.channels.poll_input(&mut input) {
+            match item {
+                ChannelInput::Messages(mut messages) => {
+                    let link = *self.links[channel].get_or_insert_with(|| {
+                        self.channels.open_channel(channel);
+                        let link = context.holder.accept_link(self.gateway_name.clone());
+                        socket_keys.insert(link, key);
+                        link
+                    });
+                    context.dispatch_link_input(service, link, &mut messages);
+                }
+                ChannelInput::Closed => {
+                    if let Some(link) = self.links[channel].take() {
+                        socket_keys.remove(&link);
+                        context.holder.handle_link_closed(link);
+                    }
+                    if self.links[1 - channel].is_none() {
+                        return Err(io::ErrorKind::UnexpectedEof.into());
+                    }
+                }
+            }
+        }
         self.partial_input = input.to_vec();
         Ok(())
     }
 
-    /// Returns whether the kernel has all output that may be sent. `write_new_output` appends what
-    /// follows the held output.
+    /// Appends the channels' own messages, and with `holder` a batch of the links' output.
+    fn write_batch(&mut self, output: &mut Vec<u8>, mut holder: Option<&mut Holder<u64>>) {
+        self.channels.write_batch(output, BATCH_BYTES, |channel, output| {
+            if let (Some(link), Some(holder)) = (self.links[channel], &mut holder)
+                && holder.has_output(link)
+            {
+                holder.write_output(link, output, BATCH_BYTES);
+            }
+        });
+    }
+
+    /// Returns whether the kernel has all output that may be sent. That of `holder` follows the
+    /// held output.
     fn write_output(
         &mut self,
         buffer: &mut Vec<u8>,
         released_sequence: u64,
-        mut write_new_output: impl FnMut(&mut Vec<u8>),
+        mut holder: Option<&mut Holder<u64>>,
     ) -> io::Result<bool> {
         while self.stream.is_writable() && self.stream.flush()? {
             buffer.clear();
@@ -198,8 +286,9 @@ impl<K: Socket> LinkSocket<K> {
             }) {
                 buffer.extend(output);
             }
-            if buffer.is_empty() {
-                write_new_output(buffer);
+            // A channel's close must not pass that channel's held output.
+            if buffer.is_empty() && self.held_output.is_empty() {
+                self.write_batch(buffer, holder.as_deref_mut());
             }
             if buffer.is_empty() {
                 return Ok(true);

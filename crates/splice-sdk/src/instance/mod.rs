@@ -93,8 +93,8 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Adds the link of the authenticated gateway `gateway_name`.
     pub fn accept_link(&mut self, gateway_name: String, socket: K) -> LinkId {
-        let link = self.context.holder.accept_link(gateway_name);
-        self.links.insert(link, socket);
+        let link = self.context.holder.accept_link(gateway_name.clone());
+        self.links.insert(link, gateway_name, socket);
         link
     }
 
@@ -230,7 +230,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
             match action {
                 Action::Close { link, reason } => {
                     tracing::debug!(%link, %reason, "closing link");
-                    self.links.remove(link);
+                    self.links.close_link(link, reason, &mut self.context.holder);
                 }
                 Action::Activated { epoch } => driver.queue_report(self.handle_activated(epoch)),
                 Action::GatewayLost { tunnel, stream_count } => {

@@ -1,6 +1,9 @@
 //! An upgrade: the production state machines, on a channel that delays, and a successor that may fail.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::VecDeque,
+    time::{Duration, Instant},
+};
 
 use splice_gateway_core::{
     BackendState,
@@ -26,6 +29,8 @@ const TIMEOUT: Duration = Duration::from_millis(400);
 type TunnelState = (BackendState, Vec<(Option<ExchangeState>, RelayState)>);
 
 pub(super) struct Upgrade {
+    /// `None` once the offer is sent.
+    separation_deadline: Option<Instant>,
     predecessor: Predecessor,
     predecessor_index: usize,
     /// The workers that were told to freeze, and have not done so.
@@ -51,7 +56,8 @@ struct Export {
 impl Gateway {
     /// Starts a successor, unless the newest process would refuse it.
     pub fn start_upgrade(&mut self, environment: &mut Environment) {
-        let newest = self.processes.last().expect("a gateway has a process");
+        let predecessor_index = self.processes.len() - 1;
+        let newest = self.processes.last_mut().expect("a gateway has a process");
         if self.upgrade.is_some() || newest.watch.version.is_none() {
             return;
         }
@@ -62,9 +68,23 @@ impl Gateway {
             newest.directory.get_map_version(),
             self.incarnation,
         );
+        for worker in &mut newest.workers {
+            if worker.core.count_shared_links() > 0 {
+                environment.count_event("upgrades of a worker with shared links");
+            }
+            worker.core.separate_links();
+        }
+        // A short timeout leaves links shared, or half separated, until the freeze.
+        let timeout_ms = if environment.draw_bool(0.5) { 500 } else { environment.draw_index(30) };
+        let timeout = Duration::from_millis(timeout_ms as u64);
         self.upgrade = Some(Upgrade {
-            predecessor: Predecessor::new(newest.workers.len(), TIMEOUT, environment.now()),
-            predecessor_index: self.processes.len() - 1,
+            separation_deadline: Some(environment.now() + timeout),
+            predecessor: Predecessor::new(
+                newest.workers.len(),
+                TIMEOUT,
+                environment.now() + timeout,
+            ),
+            predecessor_index,
             pending_workers: Vec::new(),
             successor: Some((Successor::new(process.workers.len(), newest.workers.len()), process)),
             is_waiting_for_workers: true,
@@ -78,6 +98,13 @@ impl Gateway {
     pub(super) fn advance_upgrade(&mut self, environment: &mut Environment) {
         while let Some(upgrade) = self.upgrade.as_mut().filter(|_| environment.draw_bool(0.85)) {
             let previous = &mut self.processes[upgrade.predecessor_index];
+            let is_separating = previous.workers.iter().any(|it| it.core.is_separating_links());
+            upgrade
+                .separation_deadline
+                .take_if(|time| !is_separating || *time <= environment.now());
+            if upgrade.separation_deadline.is_some() {
+                break;
+            }
             if let Some(process) = upgrade.advance_successor(environment) {
                 for holder in previous.directory.list_followed_holders() {
                     process.directory.record_followed_holder(holder);
@@ -175,7 +202,10 @@ impl Upgrade {
 impl Worker {
     fn export_tunnels(&mut self, environment: &mut Environment) -> Vec<Export> {
         self.start_turn(environment);
-        self.core.flush_actions();
+        if self.core.is_separating_links() {
+            environment.count_event("exports during a separation of links");
+        }
+        self.core.prepare_export();
         self.run_actions(environment);
         self.is_frozen = true;
         let export_relay = |leg: &Leg| match &leg.transport {
@@ -204,6 +234,8 @@ impl Worker {
             keys.links.iter().for_each(|key| _ = self.links.remove(key));
             keys.clients.iter().for_each(|key| _ = self.legs.remove(key));
             self.run_actions(environment);
+        } else {
+            self.core.resume_link_sharing();
         }
     }
 }

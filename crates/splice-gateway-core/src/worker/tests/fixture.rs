@@ -142,7 +142,7 @@ impl Fixture {
         let mut successor = WorkerCore::new(0, settings, self.now);
         successor.handle_map_update(create_update(Vec::new()));
         let (mut links, mut clients) = (BTreeMap::new(), Vec::new());
-        self.core.flush_actions();
+        self.core.prepare_export();
         self.run_actions();
         for (state, keys) in self.core.export_backends() {
             let imported = successor.import_backend(service, state, |key| key).unwrap();

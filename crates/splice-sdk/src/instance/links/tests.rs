@@ -2,7 +2,7 @@
 
 use std::io;
 
-use splice_proto::frame::Protocol;
+use splice_proto::{frame::Protocol, holder::Holder, id::LinkId, link::CloseReason};
 
 use super::{Links, Socket};
 use crate::{Options, StreamId, tests::harness::Harness};
@@ -41,10 +41,11 @@ impl Socket for OutputSocket {
 #[test]
 fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
     const PAYLOAD_BYTES: usize = 2_000;
-    let endings: [fn(&mut Links<OutputSocket>, _); 3] = [
-        |links, _| links.release_output(1),
-        |links, _| links.open_gate(),
-        |links, link| links.remove(link),
+    type EndHold = fn(&mut Links<OutputSocket>, LinkId, &mut Holder<u64>);
+    let endings: [EndHold; 3] = [
+        |links, _, _| links.release_output(1),
+        |links, _, _| links.open_gate(),
+        |links, link, holder| links.close_link(link, CloseReason::Obsolete, holder),
     ];
     for end_hold in endings {
         let mut harness = Harness::new(Options::default());
@@ -52,7 +53,7 @@ fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
         let Harness { mut context, link: (_, link), .. } = harness;
         let pool = context.holder.get_log_pool().clone();
         let mut links = Links::new();
-        links.insert(link, OutputSocket::default());
+        links.insert(link, "gateway".into(), OutputSocket::default());
         context.send(StreamId(1), &[7; PAYLOAD_BYTES]);
         let log_bytes = pool.used();
 
@@ -63,7 +64,7 @@ fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
         socket.is_full = true;
         assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "{} bytes are charged", pool.used());
 
-        end_hold(&mut links, link);
+        end_hold(&mut links, link, &mut context.holder);
         links.write_output(&mut context.holder);
         if let Some(socket) = links.socket_mut(link) {
             assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "a full socket ends the charge");
