@@ -395,6 +395,20 @@ BUGS = [
         "P2",
     ),
     Bug(
+        "export a link that is still shared",
+        "splice-gateway-core/src/worker/transfer.rs",
+        "filter(|it| !it.is_exclusive())",
+        "filter(|it| !it.is_exclusive() && (!IS_ENABLED || it.iter_users().count() > 1))",
+        "P[1-9]",
+    ),
+    Bug(
+        "leave the second channel selected after its messages",
+        "splice-proto/src/link_sharing.rs",
+        "Control::Select(0).encode(output);",
+        "Control::Select(IS_ENABLED.into()).encode(output);",
+        "P[1-9]",
+    ),
+    Bug(
         "confirm a version that a predecessor has not applied",
         "splice-gateway-core/src/upgrade/processes.rs",
         "heartbeat.applied_version = self.limit_version(heartbeat.applied_version);",

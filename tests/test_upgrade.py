@@ -12,6 +12,7 @@ from typing import Any
 import pytest
 
 from cluster import (
+    PREVIOUS_RELEASE_DIRECTORY,
     REPOSITORY_ROOT,
     SPLICE_BINARY,
     Cluster,
@@ -27,7 +28,6 @@ from node_maintenance import restart_node
 from sidecar_commands import build_example_command
 
 GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
-PREVIOUS_RELEASE_DIRECTORY = REPOSITORY_ROOT / "target/release-0.2.0"
 DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
 
 

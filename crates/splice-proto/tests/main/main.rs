@@ -6,6 +6,7 @@ mod fixture;
 mod flow_control;
 mod flush;
 mod handover;
+mod link_sharing;
 mod overhead;
 mod refusals;
 mod resume;

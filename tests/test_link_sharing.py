@@ -1,0 +1,151 @@
+"""A service's TCP and QUIC clients share one link, which an upgrade separates."""
+
+import asyncio
+import os
+import signal
+import subprocess
+from collections.abc import Awaitable, Callable, Iterator
+from functools import partial
+from pathlib import Path
+
+import pytest
+
+from cluster import PREVIOUS_RELEASE_DIRECTORY, SPLICE_BINARY, Cluster, run_dev_cluster, wait_until
+from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
+from ledger_clients import Ledger
+from ledger_load import run_clients
+from scripted_client import SMALL_CLUSTER_OPTIONS
+
+PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice")
+
+
+@pytest.fixture
+def cluster(tmp_path: Path) -> Iterator[Cluster]:
+    options = [*SMALL_CLUSTER_OPTIONS, "--set=gateway.worker_count=1"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as running_cluster:
+        yield running_cluster
+
+
+@pytest.fixture
+def upgrader(cluster: Cluster) -> Iterator[Upgrader]:
+    with create_upgrader(cluster.gateways[0]) as created_upgrader:
+        yield created_upgrader
+
+
+def create_ledgers(cluster: Cluster, program: str = SPLICE_BINARY) -> tuple[Ledger, Ledger]:
+    """Return one service's ledger for TLS clients, and its ledger for QUIC clients."""
+    ports = cluster.create_service("ledger", "tls", "quic", command=[program, "example", "ledger"])
+    tls, quic = (Ledger("ledger", {it: ports[it]}, cluster.ca_file) for it in ["tls", "quic"])
+    return tls, quic
+
+
+def list_links(cluster: Cluster) -> set[str]:
+    """Return the gateway's address of each link to the holder."""
+    address = cluster.get_holder("ledger")["private_address"]
+    command = ["ss", "--tcp", "--numeric", "--no-header", "state", "established", "dst", address]
+    return {line.split()[2] for line in subprocess.check_output(command, text=True).splitlines()}
+
+
+def wait_for_links(cluster: Cluster, link_count: int) -> set[str]:
+    wait_until(lambda: len(list_links(cluster)) == link_count, f"{link_count} links")
+    return list_links(cluster)
+
+
+def run_with_clients(
+    cluster: Cluster, ledgers: tuple[Ledger, Ledger], run_steps: Callable[[], Awaitable[None]]
+) -> None:
+    """Keep a client of each ledger busy during `run_steps`. The first one dials the link."""
+
+    async def run_all() -> None:
+        first, second = (run_clients([ledger], cluster.gateways[0]) for ledger in ledgers)
+        async with asyncio.timeout(120), first:
+            await asyncio.to_thread(wait_for_links, cluster, 1)
+            async with second:
+                await run_steps()
+
+    asyncio.run(run_all())
+    totals = sorted(total for ledger in ledgers for total in ledger.totals)
+    assert totals == list(range(1, len(totals) + 1))
+
+
+def wrap_in_thread(run_steps: Callable[[], None]) -> Callable[[], Awaitable[None]]:
+    return partial(asyncio.to_thread, run_steps)
+
+
+@pytest.mark.parametrize("is_quic_first", [False, True])
+def test_link_is_shared_again_after_moves_and_a_failed_upgrade(
+    cluster: Cluster, upgrader: Upgrader, is_quic_first: bool
+) -> None:
+    def run_steps() -> None:
+        wait_for_links(cluster, 1)
+        upgrader.expect_failure(inject_fault("sendmsg", COMMIT_NUMBER, "error=EIO"))
+        wait_for_links(cluster, 1)
+        for command in [["move", "ledger"], ["reshuffle", "--mode=readdress"]]:
+            cluster.run_command(*command)
+            wait_for_links(cluster, 1)
+        upgrader.upgrade_gateway()
+        cluster.run_command("move", "ledger")
+        wait_for_links(cluster, 2)
+
+    tls, quic = create_ledgers(cluster)
+    run_with_clients(
+        cluster, (quic, tls) if is_quic_first else (tls, quic), wrap_in_thread(run_steps)
+    )
+
+
+def test_successor_inherits_the_link_and_shares_it(cluster: Cluster, upgrader: Upgrader) -> None:
+    tls, quic = create_ledgers(cluster)
+
+    async def run_steps() -> None:
+        shared_links = await asyncio.to_thread(wait_for_links, cluster, 1)
+        await asyncio.to_thread(upgrader.upgrade_gateway)
+        assert shared_links < await asyncio.to_thread(wait_for_links, cluster, 2)
+        async with run_clients([quic], upgrader.gateway):
+            assert shared_links < await asyncio.to_thread(wait_for_links, cluster, 2)
+
+    run_with_clients(cluster, (tls, quic), run_steps)
+
+
+def test_stopped_holder_does_not_prevent_an_upgrade(cluster: Cluster, upgrader: Upgrader) -> None:
+    def run_steps() -> None:
+        wait_for_links(cluster, 1)
+        pid = cluster.get_holder("ledger")["pid"]
+        os.kill(pid, signal.SIGSTOP)
+        try:
+            upgrader.upgrade_gateway()
+        finally:
+            os.kill(pid, signal.SIGCONT)
+        cluster.run_command("move", "ledger")
+        wait_for_links(cluster, 2)
+
+    run_with_clients(cluster, create_ledgers(cluster), wrap_in_thread(run_steps))
+
+
+@pytest.mark.upgrade
+def test_gateway_rolls_back_to_the_previous_release(cluster: Cluster, upgrader: Upgrader) -> None:
+    def run_steps() -> None:
+        shared_links = wait_for_links(cluster, 1)
+        for binary in [PREVIOUS_BINARY, SPLICE_BINARY]:
+            upgrader.gateway.command[0] = binary
+            upgrader.upgrade_gateway()
+            assert shared_links < wait_for_links(cluster, 2)
+        cluster.run_command("move", "ledger")
+
+    run_with_clients(cluster, create_ledgers(cluster), wrap_in_thread(run_steps))
+
+
+@pytest.mark.upgrade
+def test_instance_of_the_previous_release_gets_two_links(cluster: Cluster, tmp_path: Path) -> None:
+    program = tmp_path / "bin/splice"
+    program.parent.mkdir()
+    program.symlink_to(PREVIOUS_BINARY)
+
+    def run_steps() -> None:
+        wait_for_links(cluster, 2)
+        for binary, link_count in [(SPLICE_BINARY, 1), (PREVIOUS_BINARY, 2)]:
+            program.unlink()
+            program.symlink_to(binary)
+            cluster.run_command("move", "ledger")
+            wait_for_links(cluster, link_count)
+
+    run_with_clients(cluster, create_ledgers(cluster, str(program)), wrap_in_thread(run_steps))
