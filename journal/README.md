@@ -53,6 +53,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The cost of the TLS path](tls-path-cost.md)
 - [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
 - [One latency budget, and why capacity did not rise](latency-budget.md)
+- [One link for a service's TCP and QUIC clients](link-sharing.md)
 - [The gateway's profile and roofline](gateway-roofline.md)
 
 ## QUIC

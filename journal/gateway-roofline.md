@@ -71,5 +71,5 @@ the new, which this noise cannot tell from no gain. The build took 9 minutes on 
 
 ## Not built
 
-**One link for TCP and QUIC clients** still needs [a split before an upgrade](latency-budget.md). A smaller step needs no protocol change: `Service::assign_worker` ignores the
+**One link for TCP and QUIC clients** was [built later](link-sharing.md). A smaller step needs no protocol change: `Service::assign_worker` ignores the
 protocol, so a service on several workers has two links on each. Giving each protocol its own workers would halve those. It gains nothing with one worker, and was not tried.
