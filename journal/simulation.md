@@ -44,6 +44,7 @@ PROXY sources, idle HTTP connections and permits across an upgrade are not simul
 |---|---|---|
 | `--operations` 95015120 and three more, and 59 with `--change-routes` | An instance keeps a log for 60 s | A replaced gateway process exited when its own tunnels were idle. The holder had not read its last acknowledgement, or had sent frames that crossed a close. |
 | `--change-routes --operations` 811 | A rollout never finishes | Its deleted canary kept an open trial, and its record waited for a dead host. |
+| 218238 | No takeover within 25 s | Both live hosts were quarantined, one for a failure that preceded two successful starts on it. A start now clears that blame. A takeover still waits while every other host is rightly quarantined. |
 | `--replicas` 7000584 | No host can start a replacement | See [loss-policy.md](loss-policy.md). |
 | `--replicas --floods` 100870 | A hung replica is not dropped | The oracle's fault. An acknowledgement in flight ended the wait, and the next began 0.9 s later. Each wait now has its own deadline. |
 

@@ -129,11 +129,13 @@ impl ServiceRecord {
             && instance.first_placement.epoch == epoch
             && instance.pid.is_none()
             && self.has_agent()
-            && !self.recovery.start_failure_hosts.contains(&instance.host)
             // A start that failed because the agent is silent says nothing about later ones.
             && !(cluster.is_version_3() && self.is_unsupervised(instance, cluster))
         {
-            self.recovery.start_failure_hosts.push(instance.host.clone());
+            cluster.record_start_failure(&instance.host);
+            if !self.recovery.start_failure_hosts.contains(&instance.host) {
+                self.recovery.start_failure_hosts.push(instance.host.clone());
+            }
         }
         if self.route.holder.is_some() {
             self.abandon_attempt(epoch, reason, cluster);

@@ -1,9 +1,11 @@
 //! What recent starts, moves and power-offs have shown about a host.
 
 use serde::{Deserialize, Serialize};
+use serde_with::As;
 use splice_proto::id::MapVersion;
 
 use super::Cluster;
+use crate::Since3;
 
 const MIN_QUARANTINE_MS: u64 = 30_000;
 const MAX_QUARANTINE_MS: u64 = 600_000;
@@ -16,6 +18,9 @@ pub(crate) struct HostHealth {
     pub quarantine: Option<Quarantine>,
     /// When the fence command was last started for the host.
     pub power_off_at_ms: Option<u64>,
+    /// A start has failed on the host, and none has succeeded since.
+    #[serde(with = "As::<Since3>")]
+    has_failed_start: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -55,16 +60,29 @@ impl Cluster {
         }
     }
 
+    pub fn record_start_failure(&mut self, host: &str) {
+        let is_version_3 = self.is_version_3();
+        if let Some(record) = self.hosts.get_mut(host) {
+            record.health.has_failed_start = is_version_3;
+        }
+    }
+
     /// Records that an instance of `service_name` is ready on `host`. Only that shows its earlier
     /// failures on `failed_hosts` to be faults of those hosts, and not of its command.
     pub fn record_start(&mut self, service_name: &str, host: &str, failed_hosts: &[String]) {
         if let Some(record) = self.hosts.get_mut(host) {
             (record.health.last_start_version, record.health.quarantine) = (self.version, None);
+            record.health.has_failed_start = false;
         }
         if failed_hosts.iter().any(|failed_host| failed_host == host) {
             return;
         }
         for failed_host in failed_hosts {
+            // A start there would have ended the quarantine, had this one been ready earlier.
+            let record = self.hosts.get(failed_host);
+            if self.is_version_3() && record.is_some_and(|it| !it.health.has_failed_start) {
+                continue;
+            }
             let reason = format!("service {service_name} failed to start on it, but not on {host}");
             self.quarantine_host(failed_host, reason);
         }
