@@ -2,6 +2,8 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
+use smallvec::SmallVec;
+
 use super::{
     Event, Tunnel,
     backlog::{Backlog, Buffer},
@@ -9,12 +11,18 @@ use super::{
     writer::Writer,
 };
 use crate::{
-    frame::{AbortReason, MAX_PAYLOAD_BYTES, StreamFrame, append_encoded},
+    frame::{AbortReason, MAX_PAYLOAD_BYTES, StreamFrame},
     id::StreamId,
 };
 
 /// A queued broadcast of fewer bytes is copied, because sharing it would not save memory.
 pub(super) const MIN_SHARED_BYTES: usize = 256;
+
+/// A broadcast within both of these sizes needs no allocation besides the log's.
+const INLINE_RECIPIENT_COUNT: usize = 32;
+const INLINE_PAYLOAD_BYTES: usize = 2048;
+/// The encoding of a recipient's stream and offset.
+const MAX_RECIPIENT_BYTES: usize = 20;
 
 /// Why data was not accepted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -54,7 +62,7 @@ impl<T> Tunnel<T> {
             return;
         }
         let has_log_space = self.writer.capacity() >= data.len();
-        let mut direct = Vec::new();
+        let mut direct = SmallVec::<[_; INLINE_RECIPIENT_COUNT]>::new();
         let mut queued = Vec::new();
         for id in recipients {
             let Some(stream) = self.streams.get_mut(&id).filter(|stream| is_open(stream)) else {
@@ -213,17 +221,19 @@ impl<T> Tunnel<T> {
     }
 
     fn log_broadcast(&mut self, recipients: &[(StreamId, u64)], data: &[u8]) {
-        // A recipient takes at most 20 bytes, which keeps a frame within `MAX_MESSAGE_BYTES`.
+        // This keeps a frame within `MAX_MESSAGE_BYTES`.
         const MAX_RECIPIENT_COUNT: usize = 2048;
         for group in recipients.chunks(MAX_RECIPIENT_COUNT) {
             for (index, part) in data.chunks(MAX_PAYLOAD_BYTES).enumerate() {
-                let mut payload = Vec::with_capacity(part.len() + 8 * group.len());
+                let mut payload = SmallVec::<[u8; INLINE_PAYLOAD_BYTES]>::with_capacity(
+                    part.len() + 8 * group.len(),
+                );
                 payload.extend_from_slice(part);
                 for (id, offset) in group {
-                    append_encoded(
-                        &(id, offset + (index * MAX_PAYLOAD_BYTES) as u64),
-                        &mut payload,
-                    );
+                    let recipient = (id, offset + (index * MAX_PAYLOAD_BYTES) as u64);
+                    let mut buffer = [0; MAX_RECIPIENT_BYTES];
+                    let encoded = postcard::to_slice(&recipient, &mut buffer);
+                    payload.extend_from_slice(encoded.expect("two varints fit the buffer"));
                 }
                 self.writer.send_broadcast(part.len(), &payload);
             }
