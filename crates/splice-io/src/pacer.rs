@@ -5,10 +5,12 @@
 
 use std::{
     fs::File,
-    os::unix::fs::FileExt,
+    os::{fd::BorrowedFd, unix::fs::FileExt},
     thread,
     time::{Duration, Instant},
 };
+
+use crate::syscalls::wait_for_input;
 
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(100);
 /// The turn interval rises from zero to `BASE_INTERVAL` as the mean wait for a CPU crosses this range.
@@ -117,14 +119,31 @@ impl Pacer {
         }
     }
 
+    /// Like [`Self::wait_for_next_turn`], for a loop whose replies come from `descriptor`. Input on
+    /// it ends the wait, so that a request and its reply wait for one interval together.
+    ///
+    /// Only a requested interval applies: the loop's own peer may be what competes for its CPU.
+    #[inline]
+    pub fn wait_for_next_turn_or_input(&self, turn_start: Instant, descriptor: BorrowedFd) {
+        let interval = self.get_requested_interval();
+        if !interval.is_zero() && turn_start >= self.suspension_end {
+            let timeout = (turn_start + interval).saturating_duration_since(Instant::now());
+            wait_for_input(descriptor, timeout);
+        }
+    }
+
     fn is_pacing(&self, now: Instant) -> bool {
         !self.get_interval().is_zero() && now >= self.suspension_end
     }
 
     fn get_interval(&self) -> Duration {
+        self.interval.max(self.get_requested_interval())
+    }
+
+    fn get_requested_interval(&self) -> Duration {
         match can_fill_interval(self.wakeups_per_s, self.requested_interval) {
-            true => self.interval.max(self.requested_interval),
-            false => self.interval,
+            true => self.requested_interval,
+            false => Duration::ZERO,
         }
     }
 
@@ -177,6 +196,11 @@ fn read_statistics(file: &File) -> Option<SchedulerStatistics> {
 
 #[cfg(test)]
 mod tests {
+    use std::{
+        io::Write,
+        os::{fd::AsFd, unix::net::UnixStream},
+    };
+
     use super::*;
 
     const MAX_INTERVAL: Duration = Duration::from_millis(2);
@@ -228,6 +252,24 @@ mod tests {
             pacer.record_turn(start_time + SAMPLE_INTERVAL, 0);
             assert_eq!(pacer.get_interval(), expected);
         }
+    }
+
+    #[test]
+    fn wait_for_input_lasts_only_for_a_requested_interval_without_input() {
+        // A wait for this interval would exceed the timeout of the test.
+        let endless_interval = Duration::from_secs(1_000_000);
+        let (socket, mut peer) = UnixStream::pair().unwrap();
+        let (mut pacer, turn_start) = (Pacer::new(endless_interval), Instant::now());
+        (pacer.interval, pacer.wakeups_per_s) = (endless_interval, 1e6);
+        pacer.wait_for_next_turn_or_input(turn_start, socket.as_fd());
+
+        pacer.request_interval(10 * MAX_INTERVAL);
+        pacer.wait_for_next_turn_or_input(turn_start, socket.as_fd());
+        assert!(turn_start.elapsed() >= 10 * MAX_INTERVAL);
+
+        pacer.request_interval(endless_interval);
+        peer.write_all(b"reply").unwrap();
+        pacer.wait_for_next_turn_or_input(turn_start, socket.as_fd());
     }
 
     #[test]

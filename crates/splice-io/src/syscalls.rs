@@ -4,6 +4,7 @@
 use std::{
     io,
     os::fd::{AsRawFd, BorrowedFd},
+    time::Duration,
 };
 
 use libc::c_int;
@@ -42,6 +43,16 @@ pub fn get_send_queue_len(socket: BorrowedFd) -> io::Result<usize> {
     // SAFETY: `TIOCOUTQ` writes one `c_int` through the pointer, which outlives the call.
     check_status(unsafe { libc::ioctl(socket.as_raw_fd(), libc::TIOCOUTQ, &raw mut queue_len) })?;
     Ok(queue_len as usize)
+}
+
+/// Returns once `descriptor` is readable, after `timeout`, or at a signal. Unlike epoll's timeout,
+/// this one is not rounded up to a millisecond.
+pub fn wait_for_input(descriptor: BorrowedFd, timeout: Duration) {
+    let mut entry = libc::pollfd { fd: descriptor.as_raw_fd(), events: libc::POLLIN, revents: 0 };
+    let timeout =
+        libc::timespec { tv_sec: timeout.as_secs() as _, tv_nsec: timeout.subsec_nanos() as _ };
+    // SAFETY: both pointers outlive the call, and the count of entries is one.
+    unsafe { libc::ppoll(&raw mut entry, 1, &raw const timeout, std::ptr::null()) };
 }
 
 fn check_status(status: c_int) -> io::Result<()> {

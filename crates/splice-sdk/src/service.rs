@@ -1,6 +1,6 @@
 //! The trait that a service implements.
 
-use std::task::Poll;
+use std::{os::fd::BorrowedFd, task::Poll};
 
 use crate::{
     Activation, CloseReason, ConnectionId, Context, HttpRequest, HttpResponse, Message, Result,
@@ -141,6 +141,13 @@ pub trait Service {
 
     /// The descriptor [registered](Context::register_io) as `key` became readable or writable.
     fn handle_io(&mut self, context: &mut Context, key: u32) {}
+
+    /// Returns the registered descriptor on which another process answers the service's events.
+    /// [Batching](crate::Options::max_batching_delay) never delays its input, and then applies only
+    /// while a gateway's core is full.
+    fn get_reply_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        None
+    }
 
     /// The event loop is about to sleep, or to take a checkpoint. Flush batched writes and
     /// [`Context::mark_dirty`] calls here.

@@ -64,8 +64,6 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         termination_timeout: Duration::from_millis(arguments.termination_timeout_ms.into()),
         finish_timeout: Duration::from_millis(arguments.finish_timeout_ms.into()),
         memory_budget_bytes: arguments.memory_budget_bytes,
-        // A reply comes from another process, so it would wait for a whole further interval.
-        max_batching_delay: Duration::ZERO,
         raw_websocket: arguments.forward.is_some(),
         replica_refusal: arguments
             .forward
@@ -81,6 +79,8 @@ pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
         ..options
     };
     if let Some(address) = arguments.forward {
+        // Replies come on many sockets, and would wait for a whole further interval.
+        options.max_batching_delay = Duration::ZERO;
         let forwarder = Forwarder::start(arguments.child, address, arguments.proxy_protocol)?;
         return Ok(Runtime::new(override_limits(options))?.run(forwarder)?);
     }

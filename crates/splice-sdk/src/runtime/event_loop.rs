@@ -125,14 +125,7 @@ impl EventLoop {
             }
             let mut timeout = Duration::ZERO;
             if !self.acceptor.has_work() {
-                if let Some(end_time) = instance.get_batch_end_time() {
-                    // Unlike `poll`, this does not round up to a millisecond.
-                    let delay = end_time.saturating_duration_since(Instant::now());
-                    std::thread::sleep(delay.min(instance.context.options.max_batching_delay));
-                }
-                if instance.can_delay_turn() {
-                    pacer.wait_for_next_turn(paced_turn_time);
-                }
+                wait_for_batch(instance, &pacer, paced_turn_time);
                 timeout = instance.next_deadline().saturating_duration_since(Instant::now());
             }
             match self.poll.poll(&mut events, Some(timeout)) {
@@ -182,6 +175,21 @@ impl EventLoop {
             return Ok(());
         };
         self.poll.registry().reregister(&mut socket.stream, source.into(), SOCKET_INTEREST)
+    }
+}
+
+/// Sleeps while more input for the next turn arrives, if a replica or the pacer calls for that.
+fn wait_for_batch(instance: &Instance<impl Service, TlsSocket>, pacer: &Pacer, turn_time: Instant) {
+    let reply_descriptor = instance.service.get_reply_descriptor();
+    if let (Some(end_time), None) = (instance.get_batch_end_time(), reply_descriptor) {
+        // Unlike `poll`, this does not round up to a millisecond.
+        let delay = end_time.saturating_duration_since(Instant::now());
+        std::thread::sleep(delay.min(instance.context.options.max_batching_delay));
+    }
+    match reply_descriptor {
+        _ if !instance.can_delay_turn() => {}
+        Some(descriptor) => pacer.wait_for_next_turn_or_input(turn_time, descriptor),
+        None => pacer.wait_for_next_turn(turn_time),
     }
 }
 

@@ -14,7 +14,7 @@ mod requests;
 
 use std::{
     mem,
-    os::fd::AsFd,
+    os::fd::{AsFd, BorrowedFd},
     task::{Poll, ready},
     time::{Duration, Instant},
 };
@@ -288,6 +288,10 @@ impl Service for Bridge {
             result = self.child.ensure_running().and(result);
         }
         self.check_child(context, result);
+    }
+
+    fn get_reply_descriptor(&self) -> Option<BorrowedFd<'_>> {
+        Some(self.channel.as_fd())
     }
 
     fn poll_health(&mut self, context: &mut Context) -> Poll<()> {
