@@ -55,6 +55,60 @@ pub fn wait_for_input(descriptor: BorrowedFd, timeout: Duration) {
     unsafe { libc::ppoll(&raw mut entry, 1, &raw const timeout, std::ptr::null()) };
 }
 
+/// Sends each of `datagrams` to its address, and from `source_ip` if that is given. Returns how many
+/// were sent before the first failure. nix's `sendmmsg` reads uninitialized memory for that count.
+#[cfg(feature = "quic")]
+pub fn send_datagrams(
+    socket: BorrowedFd,
+    datagrams: &[(socket2::SockAddr, io::IoSlice)],
+    source_ip: Option<std::net::IpAddr>,
+) -> usize {
+    use std::{mem::zeroed, net::IpAddr, ptr::from_ref};
+
+    /// The header's size is a multiple of `CMSG_ALIGN`, so the data follows it directly.
+    #[repr(C)]
+    struct SourceMessage {
+        header: libc::cmsghdr,
+        /// An `in_pktinfo` or `in6_pktinfo` without an interface.
+        data: [u8; size_of::<libc::in6_pktinfo>()],
+    }
+    // SAFETY: both types consist of integers and raw pointers, for which zero is valid.
+    let (mut source, mut template): (SourceMessage, libc::mmsghdr) = unsafe { zeroed() };
+    if let Some(ip) = source_ip {
+        let (level, kind, data_len) = match ip {
+            IpAddr::V4(ip) => {
+                let offset = std::mem::offset_of!(libc::in_pktinfo, ipi_spec_dst);
+                source.data[offset..offset + 4].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IP, libc::IP_PKTINFO, size_of::<libc::in_pktinfo>())
+            }
+            IpAddr::V6(ip) => {
+                source.data[..16].copy_from_slice(&ip.octets());
+                (libc::IPPROTO_IPV6, libc::IPV6_PKTINFO, size_of::<libc::in6_pktinfo>())
+            }
+        };
+        let message_len = size_of::<libc::cmsghdr>() + data_len;
+        (source.header.cmsg_level, source.header.cmsg_type) = (level, kind);
+        source.header.cmsg_len = message_len as _;
+        template.msg_hdr.msg_control = (&raw mut source).cast();
+        template.msg_hdr.msg_controllen = message_len as _;
+    }
+    let create_header = |(address, packet): &(socket2::SockAddr, io::IoSlice)| {
+        let mut header = template;
+        header.msg_hdr.msg_name = address.as_ptr().cast_mut().cast();
+        header.msg_hdr.msg_namelen = address.len();
+        // `IoSlice` has the layout of `iovec`.
+        header.msg_hdr.msg_iov = from_ref(packet).cast_mut().cast();
+        header.msg_hdr.msg_iovlen = 1;
+        header
+    };
+    let mut headers: Vec<_> = datagrams.iter().map(create_header).collect();
+    // SAFETY: the headers point into `datagrams` and `source`, which outlive the call. The kernel
+    // writes only to `headers`.
+    let sent_count =
+        unsafe { libc::sendmmsg(socket.as_raw_fd(), headers.as_mut_ptr(), headers.len() as _, 0) };
+    sent_count.try_into().unwrap_or(0)
+}
+
 fn check_status(status: c_int) -> io::Result<()> {
     if status < 0 { Err(io::Error::last_os_error()) } else { Ok(()) }
 }

@@ -1,7 +1,7 @@
 //! UDP sockets with batched receives and segmentation offload.
 
 use std::{
-    io::{self, IoSliceMut},
+    io::{self, IoSlice, IoSliceMut},
     net::SocketAddr,
     os::fd::{AsFd, AsRawFd, BorrowedFd},
 };
@@ -11,7 +11,7 @@ use quinn_proto::Transmit;
 use quinn_udp::{BATCH_SIZE, EcnCodepoint, RecvMeta, UdpSocketState};
 use socket2::{Domain, Socket, Type};
 
-use crate::socket::set_integer_option;
+use crate::syscalls::{send_datagrams, set_integer_option};
 
 /// Requested size of each socket buffer. `net.core.rmem_max` and `wmem_max` cap it.
 const SOCKET_BUFFER_LEN: usize = 4 << 20;
@@ -60,6 +60,12 @@ impl QuicSocket {
         if address.is_ipv4() && !is_wildcard {
             set_integer_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_PKTINFO, 0)?;
         }
+        // Only batches use these defaults: quinn-udp sets the mark of each packet.
+        let mark = EcnCodepoint::Ect0 as libc::c_int;
+        set_integer_option(socket.as_fd(), libc::IPPROTO_IP, libc::IP_TOS, mark)?;
+        if address.is_ipv6() {
+            set_integer_option(socket.as_fd(), libc::IPPROTO_IPV6, libc::IPV6_TCLASS, mark)?;
+        }
         Ok(Self { socket, state, is_wildcard })
     }
 
@@ -101,6 +107,29 @@ impl QuicSocket {
         self.state.try_send((&self.socket).into(), &transmit)
     }
 
+    /// Returns whether both transmits may be in one [`Self::send_batch`].
+    pub fn can_batch(first: &Transmit, second: &Transmit) -> bool {
+        let has_default_options = |it: &Transmit| {
+            it.segment_size.is_none() && it.ecn == Some(quinn_proto::EcnCodepoint::Ect0)
+        };
+        has_default_options(first) && has_default_options(second) && first.src_ip == second.src_ip
+    }
+
+    /// Sends `transmits`, whose packets are consecutive in `contents`, with one system call.
+    /// Returns how many of them were sent before the first failure.
+    pub fn send_batch<'a>(
+        &self,
+        transmits: impl Iterator<Item = &'a Transmit> + Clone,
+        mut contents: &[u8],
+    ) -> usize {
+        let source_ip = transmits.clone().next().and_then(|it| it.src_ip);
+        let take_packet = |it: &Transmit| {
+            Some((it.destination.into(), IoSlice::new(contents.split_off(..it.size)?)))
+        };
+        let packets: Vec<_> = transmits.map_while(take_packet).collect();
+        send_datagrams(self.as_fd(), &packets, source_ip.filter(|_| self.is_wildcard))
+    }
+
     /// Returns how many packets one [`Self::send_packets`] may carry.
     pub fn get_segment_limit(&self) -> usize {
         self.state.max_gso_segments().min(MAX_SEGMENT_COUNT)
@@ -134,5 +163,71 @@ impl ReceiveBatch {
         slots.flat_map(|(metadata, slot)| {
             slot[..metadata.len].chunks(metadata.stride.max(1)).map(move |data| (metadata, data))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::IpAddr;
+
+    use super::*;
+
+    fn bind_socket(address: &str) -> (QuicSocket, SocketAddr) {
+        let address = address.parse().unwrap();
+        let socket = QuicSocket::bind(create_udp_socket(address).unwrap(), address).unwrap();
+        let local_address = socket.socket.local_addr().unwrap().as_socket().unwrap();
+        (socket, local_address)
+    }
+
+    fn create_transmit(destination: SocketAddr, size: usize, source_ip: &str) -> Transmit {
+        let (ecn, src_ip) = (Some(quinn_proto::EcnCodepoint::Ect0), source_ip.parse().ok());
+        Transmit { destination, ecn, size, segment_size: None, src_ip }
+    }
+
+    fn receive_packet(socket: &QuicSocket) -> (IpAddr, Option<EcnCodepoint>, Vec<u8>) {
+        crate::syscalls::wait_for_input(socket.as_fd(), std::time::Duration::from_secs(60));
+        let mut batch = ReceiveBatch::default();
+        socket.receive_batch(&mut batch);
+        let (metadata, data) = batch.iter_datagrams().next().unwrap();
+        (metadata.addr.ip(), metadata.ecn, data.to_vec())
+    }
+
+    #[test]
+    fn batch_has_the_source_and_mark_of_single_sends() {
+        for (sender_address, receiver_address, source_ip) in [
+            ("127.0.0.2:0", "127.0.0.1:0", "127.0.0.2"),
+            ("0.0.0.0:0", "127.0.0.1:0", "127.0.0.3"),
+            ("[::]:0", "[::ffff:127.0.0.1]:0", "::ffff:127.0.0.3"),
+            ("[::]:0", "[::1]:0", "::1"),
+        ] {
+            let sender = bind_socket(sender_address).0;
+            let receivers = [receiver_address; 2].map(bind_socket);
+            let transmits = receivers.each_ref().map(|it| create_transmit(it.1, 2, source_ip));
+            assert_eq!(sender.send_batch(transmits.iter(), b"abcd"), 2);
+            for (index, packet) in b"abcd".chunks(2).enumerate() {
+                let batched = receive_packet(&receivers[index].0);
+                sender.send_packets(&transmits[index], packet).unwrap();
+                assert_eq!(batched, receive_packet(&receivers[index].0));
+                assert_eq!((batched.0, &batched.2[..]), (source_ip.parse().unwrap(), packet));
+            }
+        }
+    }
+
+    #[test]
+    fn batch_ends_at_its_first_failure() {
+        let (socket, address) = bind_socket("127.0.0.1:0");
+        let transmits = [1, 70_000, 1].map(|size| create_transmit(address, size, ""));
+        assert_eq!(socket.send_batch(transmits.iter(), &[0; 70_002]), 1);
+        assert_eq!(socket.send_batch(transmits[1..].iter(), &[0; 70_001]), 0);
+    }
+
+    #[test]
+    fn packet_without_a_mark_stays_unmarked() {
+        let (socket, address) = bind_socket("127.0.0.1:0");
+        let marked = create_transmit(address, 1, "");
+        let unmarked = Transmit { ecn: None, ..marked };
+        assert!(!QuicSocket::can_batch(&marked, &unmarked));
+        socket.send_packets(&unmarked, b"a").unwrap();
+        assert_eq!(receive_packet(&socket).1, None);
     }
 }

@@ -346,7 +346,7 @@ impl QuicDriver {
     fn send_queued_packets(&mut self) {
         self.flush_xdp_port();
         self.send_queue.send_packets(
-            &mut self.clients,
+            &self.clients,
             self.worker_index,
             &self.resources.recorder.metrics,
         );

@@ -1,7 +1,10 @@
 //! Collects the packets of several clients, and sends them together. Alternating between quinn and
 //! the kernel for each packet costs more. See `journal/quic-cost.md`.
 
+use std::sync::Arc;
+
 use quinn_proto::Transmit;
+use splice_io::udp::QuicSocket;
 
 use super::table::ClientTable;
 use crate::metrics::Metrics;
@@ -41,17 +44,32 @@ impl SendQueue {
     /// Sends the queued packets. Their clients must still be in `clients`.
     pub(super) fn send_packets(
         &mut self,
-        clients: &mut ClientTable,
+        clients: &ClientTable,
         worker_index: usize,
         metrics: &Metrics,
     ) {
+        let get_listener =
+            |index| clients.get_listener(index).expect("a removal follows the client's sends");
+        let batches = self.transmits.chunk_by(|(first_index, first), (second_index, second)| {
+            QuicSocket::can_batch(first, second)
+                && Arc::ptr_eq(get_listener(*first_index), get_listener(*second_index))
+        });
         let mut offset = 0;
-        for (client_index, transmit) in self.transmits.drain(..) {
-            let entry =
-                clients.get_entry(client_index).expect("a removal follows the client's sends");
-            entry.listener.send(worker_index, &transmit, &self.contents[offset..], metrics);
-            offset += transmit.size;
+        for batch in batches {
+            let (listener, transmits) = (get_listener(batch[0].0), batch.iter().map(|it| &it.1));
+            let socket = listener.get_socket(worker_index);
+            let sent_count = match batch {
+                [_] => 0,
+                _ => socket.send_batch(transmits.clone(), &self.contents[offset..]),
+            };
+            for (index, transmit) in transmits.enumerate() {
+                if index >= sent_count {
+                    listener.send(worker_index, transmit, &self.contents[offset..], metrics);
+                }
+                offset += transmit.size;
+            }
         }
+        self.transmits.clear();
         self.contents.clear();
     }
 }

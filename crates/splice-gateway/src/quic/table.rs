@@ -58,6 +58,10 @@ impl ClientTable {
         self.entries.get_mut(index)?.as_deref_mut()
     }
 
+    pub(super) fn get_listener(&self, index: usize) -> Option<&Arc<Listener>> {
+        Some(&self.entries.get(index)?.as_ref()?.listener)
+    }
+
     pub(super) fn list_indexes(&self) -> std::ops::Range<usize> {
         0..self.entries.len()
     }
