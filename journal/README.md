@@ -13,6 +13,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [The stall of a move](stall.md)
 - [Stall baselines](stall-baselines.md)
 - [Several storms on one cluster](storm-rounds.md)
+- [What sets the storm's stall on one machine](stall-cause.md)
 - [Batching only while a loop competes for a CPU](batching-under-load.md)
 - [Clients that stayed stalled after a pause](pause-recovery.md)
 - [State copies when addresses are scarce](scarce-addresses.md)
@@ -54,6 +55,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 - [An instance's cost for each message, and the stall at production traffic](instance-cost.md)
 - [One latency budget, and why capacity did not rise](latency-budget.md)
 - [One link for a service's TCP and QUIC clients](link-sharing.md)
+- [An instance's cold turns, and the cost of a QUIC broadcast](cold-turns.md)
 - [The gateway's profile and roofline](gateway-roofline.md)
 
 ## QUIC

@@ -104,4 +104,4 @@ At 51,000 messages a second per core, a fleet gateway's 250,000 need 4.9 cores. 
 - **One link for TCP and QUIC clients was not built.** It saves a quarter of the link packets, but its CPU gain above is 1% in one run and 14% in the
   other. QUIC connections stay behind in an upgrade, so the link must split first. Forking the tunnel changes the identity of streams in the SDK, in
   checkpoints and in replicas. Two tunnels on one socket need a step before the freeze that dials every service again. It is the largest gain that remains.
-- **The sidecar does not batch.** Its event window is sized by round trips to its child, which a sleep would distort.
+- **The sidecar does not batch.** Its event window is sized by round trips to its child, which a sleep would distort. [It does now](cold-turns.md).

@@ -23,4 +23,4 @@ The figures are the three runs in µs for each echo. The changes were not measur
 For single messages the medians give 0.83x for the sidecar and 0.74x with its service, so the target of 0.7x was missed.
 Batched input gains little, because its wake-ups were already shared.
 
-Batching turns, as a Rust service does, stays off. The reply comes from another process, so it would wait a second interval.
+Batching turns as a Rust service does would make the reply wait a second interval. [Only its input](cold-turns.md) was batched later.

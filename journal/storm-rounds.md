@@ -1,7 +1,7 @@
 # Whether the storm's stall regressed
 
 [Earlier runs](one-machine-runs.md) gave a stall p99 of 30 ms, against 22 for 0.2.0. **These runs neither confirm nor exclude
-that, no default changed, and the targets for the stall and for an instance's CPU time are missed.**
+that, no default changed, and the targets for the stall and for an instance's CPU time are missed.** [A later trace](stall-cause.md) found what sets the figure.
 
 `experiments/storm_rounds.py` repeats the storm of `production.toml` every 6 s on one cluster, with one generator for all builds.
 A cell has each round's stall p99 in ms, of the worse of chats and games. Semicolons separate the alternating runs.
