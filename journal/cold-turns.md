@@ -3,7 +3,7 @@
 ## Problem
 
 An instance should take 0.7 times the CPU time of 0.2.0 for a message, in Rust and through the sidecar. A QUIC broadcast costs three to four times a bare send.
-**The sidecar meets its target. A Rust instance is at 0.93x, all of it from [shared links](link-sharing.md), and a broadcast gained 4%.**
+**The sidecar is at 0.55x behind a full gateway, and at 0.72x otherwise. A Rust instance is at 0.93x, all of it from [shared links](link-sharing.md), and a broadcast gained 4%.**
 
 The variants are in `experiments/stall-trace-and-variants.patch`. Differences of a few percent vanish between runs, so every comparison is within one run:
 `experiments/instance_cost.py` gives equal services of one cluster different builds, and a gateway changes its variant every 20 ms.
@@ -33,7 +33,7 @@ Changes in CPU time, in three runs each:
 | change | chats, % | games, % | kept |
 |---|---|---|---|
 | A broadcast allocates nothing | +1, +1, -2 | 0, -2, 0 | yes: it removes two allocations for each link, but no gain is shown |
-| That, expanded link keys, and no check of the mailbox, control or the acceptor without their event | -1, -2, -4 | -3, -5, -5 | no: a missed wake-up would hang a task, and each part alone was within 2% for chats |
+| That, expanded link keys, and no check of the mailbox, control or the acceptor without their event | -1, -2, -4 | -3, -5, -5 | no: a missed wake-up would hang a task, and each part alone gained chats about 2% at most |
 | A timer slack of 1 ms, on an interval that is 0.5 ms shorter | -4, -1, -4 | -3, +1, -4 | no: it took 2 to 4% fewer turns, which a longer interval does too |
 | Huge pages for the shared code, by aligning the binary's segments to 2 MiB | -1, -2, -2 | 0, -4, -4 | no: it depends on how the file entered the page cache, and a user's service is another binary |
 | Huge pages for a private copy of the code, one run | +18 | +13 | no |
@@ -82,6 +82,6 @@ Six runs at 35,000 messages a second on an otherwise idle machine, two at a time
 | No second `poll_transmit` after a short packet | -1.4, -0.8, -2.4, -3.2, -3.2, -2.0 | no: that call tells quinn's congestion control that the sender is idle |
 | No relay and no `poll_transmit` after a lone acknowledgement | -1.9, -3.9, -2.7, -4.2, -4.1, -1.6 | no: an acknowledgement can open the window or reveal a loss, and quinn does not say when |
 
-**Wrong guess,** [twice before](quic-cost.md): that `sendmmsg` gains nothing. A test of sends alone could not resolve 0.9 µs. The figures are the prototype's. The product also
+**Wrong guess,** [earlier](quic-cost.md): that `sendmmsg` gains nothing. A test of sends alone could not resolve 0.9 µs. The figures are the prototype's. The product also
 batches on wildcard listeners, with one control message, and sends singly to clients without ECN. Packets of different listeners do not share a call, so mixed traffic gains less.
 nix's `sendmmsg` was rejected, because counting its results reads uninitialized addresses.

@@ -6,7 +6,7 @@ The stall p99 of `production.toml` with affinity was 30 ms (24 to 38), against 2
 That pointed at the move: Landlock, the output relay, the program's digest, or a cold target.
 
 **Wrong guess: that the excess belongs to the move.** The figure is the longest time for which the largest game's instance waits for a CPU,
-in both releases. That game has over half of the moving players, so its single worst delay is the p99. Bystanders have no service of its size.
+in both releases. That game has over half of the moving games' players, so its single worst delay is their p99. Bystanders have no service of its size.
 **No regression was isolated, nothing here lowered the stall, and the target of 10 ms is missed.**
 
 ## Method
@@ -30,7 +30,7 @@ instances and clients. It joins those with each late probe. 0.2.0 had the same t
 - **The wait for a CPU was at least half of the game's worst delay** in 9 of 10 uncontended rounds of 0.2.0, and in 23 of 24 of the new build.
   A typical case is a delay of 31 ms, in which the instance waited for 28 ms and ran for 4. Gateways and clients rarely had a long turn then.
 - **It is mostly not at the handover.** 4 of those 10 delays and 6 of those 24 began within 10 ms of the pause. The others were up to 1.3 s before it or 1.9 s after.
-- **The game's waits follow the host's contention across both builds,** from 1.8 to 74 a round. Two seconds of vCPU wait in a run of 80 s doubled the stall of 0.2.0.
+- **The game's waits follow the host's contention across both builds,** from 1.8 to 74 a round. Its two uncontended runs gave 0.2.0 medians of 22 and 47 ms.
   Three or four runs of a maximum therefore cannot separate 22 from 30. In the quietest pair the new build still had 26 against 22, so a few ms are not excluded.
 
 The benchmark runs gateways, control nodes and clients at nice -15, which is 29 times an instance's weight. The game needs far more CPU time than the other
