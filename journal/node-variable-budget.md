@@ -56,3 +56,25 @@ connection that an entry refers to. A global counter refers to none, so it close
 restore. The rehearsal had used another emitter, one event name and another type of asynchronous resource. It now uses the
 server and the source's event names, and the current owner is a variable instead of a property of the resource. Giving a `ws` socket its
 property names ahead of the pause showed no gain, and made its part change without notice, so it was removed.
+
+## Result
+
+The functions of `scripts/measure_adapters.py` ran on machines with 4 vCPUs, which also had the clients and a cluster of f19837d. They were slower
+than those of earlier entries. The versions alternated. Each figure is the longest gap that a client saw, in ms, as the median of seven moves in
+the first two rows, and of three in the others.
+
+| server, with 2,000 clients | 0.2.0 | f19837d | dd25f01 |
+|---|---|---|---|
+| `ws` | 22, 24, 26 | 32, 41, 33 | 33, 38, 32 |
+| Socket.IO | 43, 33, 41 | 52, 54, 49 | 45, 42, 27 |
+| `ws` with a captured constant | 28, 27, 24 | 534, 576, 542 | 50, 48, 54 |
+| The same with 5,000 clients | 65, 56, 39 | | 111, 87, 84 |
+| `ws` with a table of 500,000 records | 25, 22, 29 | | 41, 45, 46 |
+| `ws` with a heartbeat timer for each connection | 33, 45, 35 | | 78, 101, 93 |
+
+An earlier series, before the changes to tables and timers, gave `ws` 48, 38 and 36 against 75, 47 and 56 for f19837d, and Socket.IO 46, 57 and 34
+against 63, 65 and 57. So Socket.IO has gained in both, and `ws` in one. Both miss 25 ms here, as 0.2.0 mostly does.
+Timers cost the most: each is matched, suspended and resumed in the pause, in code that runs for the first time. The table
+also delays a process's start by about 3 s, and a move's pause by a scan of 2 s.
+
+The message rate in rooms of 1 was 1.01x, 1.05x and 0.92x of the stock server's for `ws`, and 1.28x, 1.41x and 1.15x for Socket.IO.
