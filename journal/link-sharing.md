@@ -52,3 +52,18 @@ base's range. **No gain in the stall is shown,** since two of the base's runs we
 
 **Wrong guess:** that this was a large gain for gateways. Links are about a quarter of a gateway's time, and only the part that is paid for each packet shrinks,
 by a quarter. The targets for capacity, the stall and an instance's CPU time remain missed.
+
+## What it costs
+
+`workloads/gateway-upgrade.toml` with the protocols of `production.toml`, so 30% QUIC in chats and 60% in games. Each run has three upgrades, one of them in
+a storm. The builds alternated at a load average of about 40 on 32 cores, and every run passed every gate without a reset.
+
+| build | upgrade's stall p99, ms | link packets |
+|---|---|---|
+| `f19837d` | 46, 50, 90 | 0.39, 0.38, 0.36 |
+| `c69f968` | 51, 64, 66 | 0.34, 0.33, 0.33 |
+
+The median is 14 ms worse, within the old range, and all runs meet the target of 100 ms. A separation does stall one tunnel of each link for a handshake.
+
+A bulk transfer of a TCP client can now delay the same service's QUIC clients by the socket's queue, as it always could its TCP clients. The channels
+alternate, so neither starves. **That delay on a slow network was not measured, nor was spread steering.**
