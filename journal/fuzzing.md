@@ -102,6 +102,23 @@ seed of its own.
 | `transfer` | 4,742,386 | 7,399 | 1,880 |
 | `webtransport` | 58,712,292 | 967 | 1,547 |
 
-No target covers what a library parses whole: certificates, the API's JSON and configuration files. Nor does one cover the packets
-of the upgrade socket, the prefix of a WebTransport datagram, the dashboard's token, a few splits of text such as a template's
-ports, or the frame parsers of the Python, TypeScript and Go libraries.
+## The upgrade socket, datagrams and tokens
+
+That audit left out the packets of the upgrade socket, the prefix of a WebTransport datagram, a replica's probes, the dashboard's
+token and a template's ports. Each target below ran for 600 s in one low-priority process, and failed on no input.
+
+| target | executions | covered edges | corpus |
+|---|---|---|---|
+| `upgrade_socket` | 3,443,368 | 4,096 | 1,870 |
+| `webtransport_session` | 28,638,552 | 1,038 | 949 |
+| `signed_token` | 26,761,966 | 125 | 74 |
+| `text` | 6,709,614 | 3,497 | 5,543 |
+| `transfer` | 4,296,031 | 5,971 | 1,977 |
+
+`webtransport_session` runs the gateway's whole session on a fake connection, which needed no change to the product and also covers
+streams that overtake the request. It found two seeded bugs within seconds: a datagram's index compared as one byte, and a stream
+of a later session accepted. `upgrade_socket` sends real packets but no descriptors, and repeats four layouts whose modules need
+the rest of the gateway.
+
+No target covers what a library parses whole: certificates, the API's JSON and configuration files. Nor does one cover what the
+agent reads from `/proc` and from its own file names, or the parsers in `tools/`.

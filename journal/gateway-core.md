@@ -97,3 +97,49 @@ That is 762 more lines in `crates/`, and 2,327 with the tools.
 A later search deleted nothing, so the figure stands. A count of identifiers found no unused public item, field or variant in `crates/`,
 though it misses one that shares its name with a used one. The code that mentions release 0.1.0 concerns stored data, or refuses such
 a node. A search for repeated runs of five lines found 24 textually equal pairs, which were not examined one by one.
+
+### A second search for duplication
+
+**The source is still larger: by 403 lines in `crates/`, 125 in the benchmark and 1,450 in the simulator.**
+`experiments/source_growth.py` prints these for the commits of the table above and those below.
+
+| change | commits | lines |
+|---|---|---|
+| One expansion of HMAC secrets, and entry points for fuzzing | `f19837d`, `f8af6a2`, `2f8bcd2` | 0 |
+| The players of `bench matches` on the generator, and one way to start a cluster and a service | `96c1574` | +48 |
+| One macro for the metrics of all three roles, and locks without poisoning | `cd1e8c5` | -128 |
+| One wait for a service in the CLI, and less forwarding in the benchmark | `cb48b68` | -48 |
+| Each stored layout named once | `6c70ab8` | -181 |
+| Each default of the gateway's configuration stated once | `5b5ae75` | -40 |
+
+Two mixed commits make the count too high. All of `241c78b` counts, though only about 130 of its 216 lines are the Cargo features.
+`6d681bd` does not count, though it deleted version 1 of the sidecar protocol while it added version 3.
+
+The search read the benchmark, the lab, the CLI, the agent, the client, most of control and the gateway's control thread. It did not read the
+SDK, the protocol, the scheduler or the QUIC path. Another count of identifiers found no dead function. What paid was a declaration written three or four times, and not repeated logic.
+A macro for API errors and derived names for enums would only shorten the code, and were not tried.
+
+### The bugs that the simulator once missed
+
+Of the eight, `scripts/check_seeded_bugs.py` has five as four entries, since TCP and QUIC now share one backlog. Each of the other three drops
+a field from an exported `Upstream`, and one unit test fails for it:
+
+| field | test |
+|---|---|
+| `granted_target` | `target_outside_the_private_pools_stays_granted` |
+| `lost_standby` | `target_whose_veto_was_lost_is_dialled_after_the_source_has_exited` |
+| `tunnel_timeout` | `timeouts_of_a_waiting_client_and_of_a_detached_tunnel_continue` |
+
+### Speed beside release 0.2.0
+
+One generator drove both builds' nodes and services alternately, five times, at a load average near 50:
+`splice bench peers --proxies splice --rate 30000 --connections 1000 --step-ms 600`. The medians agree within the noise.
+
+| case | 0.2.0 | `6c70ab8` with later fixes |
+|---|---|---|
+| `hot_echo`, µs a message | 14.5 (13.6–16.0) | 14.5 (8.2–19.3) |
+| `room_broadcast`, µs a message | 9.2 (8.7–9.6) | 9.4 (8.2–10.3) |
+| `bulk_throughput`, Gbit/s | 13.0 (11.8–14.3) | 13.5 (11.8–14.5) |
+| `new_connections`, a second | 5,678 (3,552–7,300) | 6,506 (5,728–7,550) |
+
+The storm did not run again, so [its longer stall](storm-rounds.md) remains unexplained.

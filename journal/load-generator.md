@@ -131,3 +131,27 @@ Before and after, alternately, on 32 virtual cores with two cases at a time:
 The gateway was still the limit: 98-102% CPU in the closed loops, and a scheduling lag of at most 0.3 ms at each capacity.
 The host was noisy, and in the last run the CPUs waited a quarter as long for it. The other runs differ by up to 19% either way,
 so a smaller change is not excluded. Bulk was 12-14% lower in both, which was not traced.
+
+### Bulk was not slower
+
+The two lower figures were noise: one run of 0.8 s varies by more than that. Three generators ran in turn, 14 times each, on the same
+nodes and services (`f19837d`) at a load average near 60:
+`splice bench peers --proxies splice --cases bulk_throughput --step-ms 400 --node-binary FILE --service-binary FILE`.
+
+| generator | median, Gbit/s | range | standard deviation |
+|---|---|---|---|
+| Its own loop (`cd4dd64`) | 8.01 | 6.91–8.93 | 0.58 |
+| Merged (`f19837d`) | 7.88 | 7.31–9.20 | 0.56 |
+| Owned by the traffic (`96c1574`) | 8.15 | 6.82–9.91 | 0.75 |
+
+An earlier set of nine runs each gave medians of 8.85 and 9.21 for the first two. The first suspect was the send buffer, which the
+merge allocates again for each step. There was no loss for it to explain, so it stays.
+
+### The players of `bench matches`
+
+They now run on the generator, on a thread beside the matchmaker's API calls. A waker passes each match on, because polling would add up
+to 1 ms to the figure. A player writes its WebSocket bytes over the TLS transport: the workload's decoder accepts no text frame, and a
+match of release 0.2.0 greets with one. A reset in the TLS handshake now counts as a refusal, where it ended the run.
+
+From the start to the greeting, the medians differed by 8.2, 9.2 and 11.3 ms with the tokio client, and by 8.2, 8.2 and 10.2 ms now
+(`--count 500 --rate 100 --lobby --lifetime-ms 300`, alternately, on the same busy machine).
