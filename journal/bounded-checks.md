@@ -69,6 +69,7 @@ in the gateway, 2.4 in the sidecar and 7.6 in Go. A library that cost nothing wo
 
 Restarting handlers with `GOMAXPROCS=1` took the CPU time of the pause from 41, 34 and 41 ms to 33, 29 and 28.
 Starting their goroutines ahead, with grown stacks, then took its wall time from 20, 26, 27 and 30 ms to 14, 19, 19 and 23, at load 43.
+On a cluster at load 26, the medians of five moves fell from 37, 30 and 37 ms to 24, 25 and 25. That was not repeated on an idle machine.
 The checks take 1.3 ms of that, and gob 1.6.
 
 ## On an idle machine
