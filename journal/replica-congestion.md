@@ -61,6 +61,29 @@ Each ran once, with affinity and seed 1. None had a wrong byte or a reset. About
 A thread answered a replica's probes, so a blocked event loop looked like a lost segment, and cost 1.7 s. A replica runs no handler, so its event loop
 answers them now. With only that thread stopped, replies resumed after 0.30 to 0.33 s in three runs. A single checkpoint that takes a replica over 200 ms to apply therefore counts as silence, until the timeout has adapted.
 
+## One service
+
+`experiments/replica_cost.py` ran on three machines with 8 vCPUs, once on each and twice for the busy cases. Each cell is the instance's % of a core, and the probes' p99 in ms.
+
+| case | first | second | third |
+|---|---|---|---|
+| Chat, 0.2.0 | 23.1, 3.7 | 23.5, 2.9 | 18.0, 1.6 |
+| Chat | 28.6, 5.3 | 28.1, 5.3 | 16.7, 1.6 |
+| Chat with a replica | 34.5, 10.6 | 31.0, 7.1 | 19.6, 3.9 |
+| Game, 0.2.0 | 29.6, 13.1 | 29.8, 10.8 | 38.0, 4.1 |
+| Game | 29.2, 11.7 | 35.5, 9.9 | 56.7, 2.2 |
+| Game with a replica | 49.8, 11.3 | 47.3, 11.8 | 44.6, 5.5 |
+| Chat beside twelve busy loops | 10.1, 9.3; 9.0, 8.5 | 8.9, 8.8; 9.5, 9.7 | 5.3, 7.9; 7.3, 7.4 |
+| That with a replica | 15.5, 8.8; 17.2, 9.3 | 17.2, 10.3; 18.3, 10.1 | 12.5, 7.4; 16.6, 8.0 |
+| That with the acknowledgement read in the next paced turn | 11.7, 13.4; 13.2, 15.7 | 15.4, 14.7; 15.4, 15.5 | 8.4, 12.5; 10.5, 13.2 |
+
+- The last row is a [fourth attempt](replica-data-path.md#the-holders-cpu-time) at the contended holder's CPU time. It meets 1.75x in all six pairs, at 1.2x to 1.7x, but adds 4.1 to 7.2 ms at p99, and so
+  misses the target for latency in all six. It is kept as `experiments/replica-paced-acknowledgement.patch`.
+- Without a replica, four of six pairs used 1.2 to 1.5 times the CPU time of 0.2.0. We did not trace that.
+- An idle replica used 0.51 to 0.67% of a core there. On a busy 32-core machine it used 0.34 to 0.38%, and 0.34 to 0.40% before these changes, in three alternating runs.
+- On that machine, one host's crash stalled its clients for 346 to 358 ms at p99, and its pause for 348 to 369 ms. Three hosts in turn, 5 s apart, gave 713 to 827 ms on the 8-vCPU machines.
+  That cluster has only three hosts, so a service is hit repeatedly, and its third expiry has a timeout of 600 ms.
+
 ## Mistakes
 
 - After an expiry, probes were half a timeout apart. They missed the gaps between delay spikes, and the silence looked continuous. They are now 100 ms apart.
