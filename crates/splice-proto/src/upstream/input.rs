@@ -93,6 +93,10 @@ impl<T> Upstream<T> {
                 self.count_acknowledgement(position);
             }
             LinkMessage::Attach { tunnel: Some(id), received, start } => {
+                if self.tunnel.is_none() {
+                    // A standby link has named no tunnel, so its instance would create another.
+                    self.drop_standby();
+                }
                 self.confirm_tunnel(id, now)?.handle_attach(received, start)?;
                 (self.tunnel_deadline, self.flush) = (None, FlushProgress::default());
                 if let Some((holder, tunnel)) = self.holder.as_mut().zip(self.tunnel.as_mut()) {

@@ -43,8 +43,8 @@ pub struct Upstream<T> {
     holder: Option<Dialer>,
     /// The target of the move that the holder is preparing.
     standby: Option<Dialer>,
-    /// The target whose standby link failed. The veto may not have reached the holder, so it is
-    /// dialled again if the holder's link fails too.
+    /// A target without a standby link, which is dialled if the holder's link fails. Its link has
+    /// failed and the veto may not have reached the holder, or only control has named it.
     lost_standby: Option<Placement>,
     /// Set until `Prepare` is answered. At this time the target counts as unreachable.
     prepare_deadline: Option<Instant>,
@@ -120,6 +120,13 @@ impl<T> Upstream<T> {
                 && self.standby.as_ref().is_some_and(|standby| standby.placement == target)
             {
                 self.handle_prepare(target, now);
+            }
+            // The source may have released and died before this gateway or control heard of it.
+            if route.generation == self.generation
+                && self.standby.is_none()
+                && self.is_valid_target(&target)
+            {
+                self.lost_standby.get_or_insert(target);
             }
         }
     }

@@ -273,3 +273,21 @@ fn quiescing_and_freezing_share_one_timeout() {
         assert!(fixture.actions.contains(&(0, Action::Aborted { epoch: Epoch(1), failure })));
     }
 }
+
+#[test]
+fn gateway_that_missed_the_move_finds_the_active_target_of_a_dead_source() {
+    let mut fixture = Fixture::new();
+    let stream = fixture.open_stream();
+    fixture.unreachable_epochs.push(0);
+    fixture.cut_links(|_| true);
+    fixture.grant_move(0);
+    fixture.advance_time(Duration::from_millis(500));
+    fixture.stage_target(0);
+    fixture.release_source(0);
+    fixture.instances[1].handle_release(Epoch(1));
+    fixture.upstream.handle_route(&create_route(0, Some(create_placement(1))), fixture.now);
+    fixture.gateway_tunnel().send_data(stream, b"request").unwrap();
+    fixture.advance_time(Duration::from_secs(3));
+    assert_eq!(fixture.upstream.holder().unwrap().epoch, Epoch(1));
+    assert_eq!(fixture.at_service.bytes[&stream], b"request");
+}
