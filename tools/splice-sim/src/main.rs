@@ -176,11 +176,6 @@ mod tests {
     }
 
     #[test]
-    fn host_that_has_started_an_instance_since_a_failure_is_not_quarantined() {
-        run_simulation(218_238, Options::default());
-    }
-
-    #[test]
     fn promises_hold_and_operations_finish_under_faults() {
         let options = Options { has_operations: true, ..Options::default() };
         let coverage = run_seeds(0..300, options).expect("seed failed");

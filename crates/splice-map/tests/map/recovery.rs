@@ -248,3 +248,19 @@ fn leader_with_an_earlier_clock_delays_no_restart() {
     fleet.run_for(200);
     assert!(fleet.get_service("s0").holder.is_some());
 }
+
+#[test]
+fn host_that_has_started_an_instance_since_a_failure_is_not_quarantined() {
+    let mut fleet = Fleet::with_service();
+    fleet.request_move(build_move("s0"));
+    fleet.tick();
+    let failed = fleet.get_service("s0").target.unwrap();
+    fleet.report_exit(failed.instance_id);
+    let spec = ServiceSpec { host: Some(failed.host), ..build_spec("s1", "tcp://0.0.0.0:2") };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    fleet.tick_for(500);
+    let started = fleet.get_service("s1").target.unwrap();
+    fleet.report(started.instance_id, InstanceReport::Ready { pid: 1 });
+    fleet.run_until_idle();
+    assert_eq!(count_quarantined_hosts(&fleet), 0);
+}
