@@ -291,3 +291,14 @@ fn gateway_that_missed_the_move_finds_the_active_target_of_a_dead_source() {
     assert_eq!(fixture.upstream.holder().unwrap().epoch, Epoch(1));
     assert_eq!(fixture.at_service.bytes[&stream], b"request");
 }
+
+#[test]
+fn standby_link_from_before_the_tunnel_is_not_used() {
+    let mut fixture = Fixture::without_tunnel(16 << 20);
+    fixture.upstream.handle_route(&create_route(0, Some(create_placement(1))), fixture.now);
+    fixture.run_turn(0, 0);
+    fixture.cut_links(|_| true);
+    fixture.advance_time(Duration::from_millis(100));
+    assert!(fixture.upstream.tunnel().is_some());
+    assert!(fixture.pipes.iter().all(|pipe| pipe.instance_index == 0));
+}
