@@ -35,3 +35,20 @@ A 0.2.0 target fails on an unknown record, so the source sends `Logs` only if th
 A missing copy would corrupt a tunnel silently, so a checkpoint that omits frames ends with the sum of the logs' ends, which the target verifies.
 
 The target also copied each small backlog buffer again inside the pause, although it had arrived ahead. It now shares it.
+
+## Results
+
+The same runs with copied logs. Every run was valid and passed every gate. The vCPUs waited for their host for 12, 4 and 10 s.
+
+| stall p99, ms | chat | games |
+|---|---|---|
+| Clean | 48, 58, 34 | 75, 94, 86 |
+| With the loss | 40, 67, 33 | 87, 78, 61 |
+
+The ratios of the worse entries are 1.16, 0.83 and 0.71, against 1.55, 5.6 and 6.2 before. The peak at 16 s fell to 24, 41 and 44 ms.
+
+**The clean storms were three times as long as the two quiet ones above, which favours that ratio.** Against those, the loss would be 2x to 3x. We attribute it to the host:
+before the first move, stationary probes were already 23 to 35 ms late instead of 16, and clients waited 116 to 142 µs for a CPU instead of 79 to 100. The contended first pair above
+looked the same. The two builds did not run side by side, so a regression is not excluded.
+
+What remains in the pause grows with the dead clients' backlogs: the checkpoint names each of their segments. We did not profile that.

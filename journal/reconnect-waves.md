@@ -164,3 +164,33 @@ The five waves ran at the same time there, so they competed more than in the fir
 
 Every median still misses 85%, and TLS misses 1.3. The wave from 4 addresses had 83% before these changes too, in one run. The plain QUIC
 wave's ratio did not improve. We did not repeat the wave with a round trip of 80 ms.
+
+## With the MTU search restored
+
+Three alternating runs on an idle 32-core machine, two cases at a time. Connections a second for each core:
+
+| | 0.2.0 | now | ratio of medians | of the roofline |
+|---|---|---|---|---|
+| QUIC | 3,081; 2,981; 3,196 | 3,581; 3,661; 3,477 | 1.16 | 20% |
+| QUIC, resumed | 3,182; 3,208; 3,593 | 3,620; 3,805; 3,974 | 1.19 | 14% |
+
+So about half of the gain to 1.35 was the single probe, and QUIC misses 1.3 too. A connection of this benchmark lives for one echo, which gives its probes the most weight that they can have.
+
+| wave | goodput | rise of the established p99, in the worse protocol |
+|---|---|---|
+| TLS | 87, 92, 100% | 5.8, 6.5, 4.7 ms |
+| QUIC | 86, 80, 81% | 10.8, 8.2, 9.3 ms |
+
+No change was aimed at these ratios. Two waves shared the machine instead of five, and QUIC's base rate is lower. The other three waves were not repeated.
+
+A profile during a QUIC wave, on a busy machine, has 25% kernel, 20% libc (13% allocator), 10% X25519 and 5% SHA-256. On TLS it has 35% kernel, 13% libc and 16% X25519.
+That QUIC wave also left the worker idle for 3 s before its last 1,552 clients. We guessed that the kernel had dropped all of their attempts, and tried
+`experiments/quic-attempt-buffer.patch`. Three runs each, at a load average of about 30, which makes the base rate unreliable:
+
+| | seconds to serve all | if clients give up after 1 s |
+|---|---|---|
+| Unchanged (chosen) | 19, 21, 45 | 19, 23, 32 |
+| 32 MiB for the attempts' socket instead of 4 | 18, 20, 32 | 53, 53, 55 |
+| Twice the time for reading attempts | 18, 23, 30 | 22, 22, 34 |
+
+Neither gains beyond the noise, and the idle period did not recur. The larger buffer more than doubles the second wave, presumably because its attempts are stale when they are read.
