@@ -42,6 +42,9 @@ Changes in CPU time, in three runs each:
 The first three rows rotated the variants among the services. Without that, the unchanged build's services seemed 2% more expensive than any variant's.
 A write or read of a link still allocates once for its key, and the log allocates a chunk after each acknowledgement.
 
+With shared links, the finished build took 0.92, 0.92 and 0.94 times the CPU time of 0.2.0 for chats, and 0.87, 0.90 and 0.82 for games. Both were behind the
+new gateways, in one cluster on a busy machine.
+
 ## The sidecar
 
 [Wake-ups are nearly all of its cost](sidecar-cpu-time.md), and it did not batch, because a reply would have waited for a second interval. It now waits with `ppoll` on the socket to its service,
@@ -57,7 +60,8 @@ Four sidecars ran side by side, each with a Python echo service, 500 clients and
 | On request, behind a gateway that was not full | 69 + 55, 60 + 55, 66 + 56 | 0.73, 0.71, 0.72 |
 | A fixed interval of 3 ms, as a full gateway requests | 48 + 46, 43 + 41, 46 + 48 | 0.55, 0.52, 0.55 |
 
-A service whose own timers send most messages gains less, since each of its writes still wakes the sidecar.
+The table is the prototype's. With the whole cluster on three shared cores, the finished build had 0.70, 0.65 and 0.66, and the one without batching 0.74, 0.74 and 0.73.
+The gateway's requests were not recorded there. A service whose own timers send most messages gains less, since each of its writes still wakes the sidecar.
 
 ## QUIC broadcasts
 

@@ -82,3 +82,15 @@ It is off. Selecting an interface automatically would hide packets from `tcpdump
 
 AF_XDP and io_uring are now Cargo features. Both are default ones, so that a configuration that worked keeps working, and so that
 the workspace's tests and lints cover them. Without them, uninhabited types stand in, and the callers need no conditional code.
+
+## With the cores that poll the devices
+
+`splice bench peers --quic --cases fleet_chat_affinity --rate 20000`, alternately on a busy machine. The figures are the run times of threads, in µs for each message.
+Input that a soft interrupt handles while the gateway sleeps is not counted, which favours sockets. Some runs overloaded briefly, so this compares cost and not capacity.
+
+| path | gateway | polling `public` | polling `private` | all |
+|---|---|---|---|---|
+| Sockets | 23.6, 21.6, 24.7 | 3.3, 3.6, 4.0 | 2.9, 3.2, 3.3 | 29.8, 28.4, 32.0 |
+| AF_XDP | 20.3, 17.7, 20.2 | 4.1, 4.1, 4.7 | 2.9, 3.1, 3.4 | 27.3, 24.9, 28.3 |
+
+The program and its copy cost 0.5 to 0.8 µs. The gain is 1.16 to 1.22 times for the gateway, and 1.09 to 1.14 for all three.
