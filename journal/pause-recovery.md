@@ -155,3 +155,28 @@ One run of each build was invalid, with a generator lag of 5.2 and 5.3 ms.
 
 The three kinds of client above can still stall, and so can one that has sent less than 29 KiB since it last had the whole window. No gateway can
 reach a client that has sent nothing from its new address, and QUIC has no credit for datagrams.
+
+## What withheld credit costs real clients
+
+**It deadlocked a client that waits for credit for a whole message.** quiche's `stream_writable` does that: it sends `DATA_BLOCKED` and no data, and only data
+released the credit. A quiche 0.24 client never sent 8,000 bytes after one small message, nor 4,000 bytes after 40 of them. Both work on 0.2.0.
+`DATA_BLOCKED` now releases the credit too. A client that waits without sending that frame, which RFC 9000 recommends, still waits for good.
+
+Milliseconds until a burst was echoed over a path of 50 ms, as the range of three alternating runs on a busy machine. The new gateway was a debug build without that fix.
+Steady clients first sent 200 bytes every 33 ms: 40 times with aioquic, and 180 times with Chromium.
+
+| client | burst | 0.2.0 | with withheld credit |
+|---|---|---|---|
+| aioquic, new | 5 kB | 55–62 | 55–61 |
+| | 10 kB | 72–74 | 112–113 |
+| | 30 kB | 120–129 | 170–175 |
+| | 100 kB | 248–289 | 277–302 |
+| | 1 MB | 548–604 | 573–622 |
+| aioquic, steady | 5 kB | 52–64 | 109 |
+| | 30 kB | 112–121 | 165–197 |
+| Chromium's WebTransport, new | 10 kB | 55–58 | 55–68 |
+| | 1 MB | 480–526 | 501–514 |
+| Chromium's WebTransport, steady | 5 kB | 53–58 | 108–112 |
+| | 30 kB | 128–129 | 175–178 |
+
+So the price is one round trip, as designed.

@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from aioquic.buffer import encode_uint_var
 
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
 from payload import generate_payload
@@ -304,3 +305,15 @@ def test_upload_to_a_frozen_service_outlives_a_gateway_shutdown(tmp_path: Path) 
         wait_for_event(observer, observer_id, "connection finished 0")
         observer.close()
         wait_until(lambda: not is_process_running(cluster.gateways[0].pid), "the gateway to exit")
+
+
+def test_client_that_waits_for_credit_for_a_whole_message_gets_it(
+    cluster: Cluster, ports: dict[str, int]
+) -> None:
+    """quiche's `stream_writable` waits like this: it sends DATA_BLOCKED, and no stream data."""
+    client = QuicClient(cluster, (cluster.gateways[0].public_ip, ports["quic"]))
+    exchange_datagram(client)
+    message_len, initial_credit = 12_000, client.quic._remote_max_data
+    assert initial_credit < message_len
+    client.send_frames(b"\x14" + encode_uint_var(initial_credit))  # DATA_BLOCKED
+    client.run_until(lambda: client.quic._remote_max_data >= message_len)

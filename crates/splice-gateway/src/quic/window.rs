@@ -72,7 +72,9 @@ impl FlowControl {
             // Blocked streams must not take the credit of the connection's other streams.
             is_resized |= window.grow(blocked_count * STREAM_WINDOW + STREAM_WINDOW / 2);
         }
-        if blocked_count > 0 || window.reservation.size() > 0 {
+        let is_client_blocked =
+            self.withheld_credit.record_blocked_frames(quic.stats().frame_rx.data_blocked);
+        if is_client_blocked || blocked_count > 0 || window.reservation.size() > 0 {
             is_resized |= self.withheld_credit.release();
         } else if read_len > 0 {
             is_resized |= self.withheld_credit.record_read(read_len, now, quic.rtt());

@@ -27,11 +27,13 @@ pub(super) struct WithheldCredit {
     pub(super) len: usize,
     period_start: Instant,
     period_len: usize,
+    blocked_frame_count: u64,
 }
 
 impl WithheldCredit {
     pub(super) fn new(now: Instant) -> Self {
-        Self { len: BASE_WINDOW - INITIAL_CREDIT, period_start: now, period_len: 0 }
+        let len = BASE_WINDOW - INITIAL_CREDIT;
+        Self { len, period_start: now, period_len: 0, blocked_frame_count: 0 }
     }
 
     /// Records `read_len` bytes that arrived together. Returns whether [`Self::len`] changed.
@@ -48,6 +50,13 @@ impl WithheldCredit {
         }
         let len = (self.len + PERIOD_LEN).min(BASE_WINDOW - MIN_CREDIT);
         std::mem::replace(&mut self.len, len) != len
+    }
+
+    /// Records the total `count` of the client's `DATA_BLOCKED` frames. Returns whether it grew.
+    ///
+    /// A client that waits for credit for a whole message sends no data that could release it.
+    pub(super) fn record_blocked_frames(&mut self, count: u64) -> bool {
+        std::mem::replace(&mut self.blocked_frame_count, count) != count
     }
 
     /// Returns whether any credit was withheld.
