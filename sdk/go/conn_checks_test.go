@@ -23,6 +23,10 @@ func (r *failureRecorder) Fatalf(format string, arguments ...any) {
 func TestLossRefusesTheMove(t *testing.T) {
 	for _, row := range []struct{ arguments, command, expected string }{
 		{"plain", "sell", "variable `main.products.stockCount` would be lost"},
+		{"plain", "connect", "variable `main.isConnected` would be lost"},
+		{"plain", "open", "variable `main.descriptor` would be lost"},
+		{"plain", "query", "Count` would be lost"}, // No counter moves while `database` is nil.
+		{"plain", "edit", "variable `main.roomCache` would be lost"},
 		{"plain", "note", "variable `notes` would be lost"},
 		{"plain", "subscribe", "variable `main.topics` would be lost"},
 		{"plain", "subscribe among many", "variable `main.topics` would be lost"},
@@ -54,7 +58,7 @@ func TestLossRefusesTheMove(t *testing.T) {
 	}
 }
 
-func TestNumbersMoveAndCachesStay(t *testing.T) {
+func TestCountersMoveAndCachesStay(t *testing.T) {
 	tester := splicetest.StartProgram(t, "./testdata/undeclared", "activated")
 	tester.CloseStream(tester.OpenStream(nil))
 	client := tester.OpenStream(nil)

@@ -5,18 +5,35 @@ import (
 	"log"
 	"regexp"
 	"sort"
+	"strings"
 
 	"splice/internal/variables"
 )
 
 var (
-	// A client does not depend on the content of a variable with such a name.
+	// A client does not depend on the content of a variable with such a name. `roomCache`,
+	// `playerStats` or `roomSettings` may be the only copy of their data.
 	disposablePattern = regexp.MustCompile(
-		`(?i:cache|memo(?:iz|s?\b)|metric|statistic|latenc|histogram|config|settings)|[._]stats?\b|Stats?\b|^stats?\b|LRU|\blru`)
-	// If the restarts change a number with such a name, they have renumbered the connections.
-	identifierPattern = regexp.MustCompile(
-		`(?:\b|_)(?:ids?|seq|next|last|serial|seat|slot)(?:\b|[A-Z_])|I[Dd]s?(?:\b|[A-Z])|Seq|Serial|Number|Index`)
+		`(?i)metrics|latenc|histogram|memoiz|(?:dns|geo|lookup|regexp?|template|render|format|parse)_?cache`)
+	// Any other number may be a flag, a descriptor or a setting of its process.
+	counterPattern = createWordPattern(
+		"count|counter|total|stats|statistics|hits|misses|sent|received|served|handled|processed|accepted|dropped|" +
+			"messages|requests|errors|bytes")
+	// These count what the process owns, or number something.
+	resourcePattern = createWordPattern(
+		"workers?|goroutines?|threads?|pool|refs?|open|opened|files?|pending|queued?|flight|busy|locks?|readers?|" +
+			"writers?|init|started|max|min|limit|ids?|seq|next|last|index|offset")
+	wordStartPattern = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 )
+
+func createWordPattern(alternatives string) *regexp.Regexp {
+	return regexp.MustCompile(`(?i)(?:^|[._])(?:` + alternatives + `)(?:$|[._])`)
+}
+
+func isCounterName(name string) bool {
+	words := wordStartPattern.ReplaceAllString(name[strings.LastIndex(name, "/")+1:], "${1}_$2")
+	return counterPattern.MatchString(words) && !resourcePattern.MatchString(words)
+}
 
 // loss is something that the target lacks, with the streams whose clients would notice.
 type loss struct {
@@ -29,15 +46,19 @@ type variableChanges struct {
 	// Values has those that have changed since the start of the process.
 	Values     map[string]variables.Value
 	References map[string]variables.References
+	// Resources has, for each reference whose content is not compared, whether it is set.
+	Resources variables.Names
 }
 
-// variableCheck moves numbers, and finds other variables that the handlers' restarts do not rebuild.
+// variableCheck moves counters, and finds other variables that the handlers' restarts do not rebuild.
 type variableCheck struct {
 	// set is nil if the variables are unknown.
 	set *variables.Set
 	// The pause reads only a sample of each variable. largeValues has those that exceed it.
 	initialSamples, largeValues map[string]variables.Value
 	expected                    variableChanges
+	// activatedResources are those that HandleActivate has set.
+	activatedResources []string
 }
 
 func createVariableCheck(set *variables.Set) variableCheck {
@@ -58,8 +79,13 @@ func (c *variableCheck) excludeChanges(function func() error) error {
 	if c.set == nil {
 		return function()
 	}
-	before := c.set.ReadValues(variables.SampleCost)
+	before, resources := c.set.ReadValues(variables.SampleCost), c.set.ListResources()
 	err := function()
+	for name, isSet := range c.set.ListResources() {
+		if isSet && !resources[name] {
+			c.activatedResources = append(c.activatedResources, name)
+		}
+	}
 	for name, value := range c.set.ReadValues(variables.SampleCost) {
 		if value.Checksum != before[name].Checksum {
 			c.initialSamples[name] = value
@@ -85,7 +111,7 @@ func (c *variableCheck) findHiddenLosses() (losses []loss) {
 }
 
 func (c *variableCheck) captureChanges(ids map[uintptr]uint64) variableChanges {
-	changes := variableChanges{map[string]variables.Value{}, map[string]variables.References{}}
+	changes := variableChanges{map[string]variables.Value{}, map[string]variables.References{}, nil}
 	if c.set == nil {
 		return changes
 	}
@@ -95,8 +121,17 @@ func (c *variableCheck) captureChanges(ids map[uintptr]uint64) variableChanges {
 		}
 		if disposablePattern.MatchString(name) {
 			log.Printf("the variable `%s` stays in this process", name)
-		} else {
-			changes.Values[name] = value
+			continue
+		}
+		if !isCounterName(name) || c.initialSamples[name].Number != 0 {
+			value.NumberBytes, value.Number = 0, 0
+		}
+		changes.Values[name] = value
+	}
+	if len(changes.Values) > 0 {
+		changes.Resources = c.set.ListResources()
+		for _, name := range c.activatedResources {
+			delete(changes.Resources, name)
 		}
 	}
 	for name, references := range c.set.FindReferences(ids) {
@@ -120,12 +155,12 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 			}
 		}
 	}
-	values := c.set.ReadValues(variables.SampleCost)
+	values, hasAllResources := c.set.ReadValues(variables.SampleCost), c.hasAllResources()
 	for _, name := range listSortedKeys(c.expected.Values) {
 		actual, exists := values[name]
 		expected := c.expected.Values[name]
-		isRenumbered := actual.Checksum != c.initialSamples[name].Checksum && identifierPattern.MatchString(name)
-		isMovable := actual.NumberBytes > 0 && actual.NumberBytes == expected.NumberBytes && !isRenumbered
+		// A counter can also say that a resource is open, as in `if requestCount == 0 { connect() }`.
+		isMovable := c.isCounter(name, actual) && hasAllResources
 		if exists && actual.Checksum != expected.Checksum && !isMovable {
 			var streams []StreamID
 			if c.set.HoldsChannels(name) { // Any handler may have registered one.
@@ -139,7 +174,26 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 	return losses
 }
 
-// listNumberWrites returns the numbers that differ, and whether the restarts have changed one.
+// isCounter returns whether the source has sent the value as a counter, and it is one here too.
+func (c *variableCheck) isCounter(name string, actual variables.Value) bool {
+	isSameType := actual.NumberBytes > 0 && actual.NumberBytes == c.expected.Values[name].NumberBytes
+	return isSameType && c.initialSamples[name].Number == 0
+}
+
+func (c *variableCheck) hasAllResources() bool {
+	if len(c.expected.Resources) == 0 {
+		return true
+	}
+	actual := c.set.ListResources()
+	for name := range c.expected.Resources {
+		if isSet, exists := actual[name]; exists && !isSet && c.expected.Resources[name] {
+			return false
+		}
+	}
+	return true
+}
+
+// listNumberWrites returns the counters that differ, and whether the restarts have changed one.
 func (c *variableCheck) listNumberWrites() (writes map[variables.Value]uint64, isRecounted bool) {
 	if c.set == nil || len(c.expected.Values) == 0 {
 		return nil, false
@@ -147,7 +201,7 @@ func (c *variableCheck) listNumberWrites() (writes map[variables.Value]uint64, i
 	writes = map[variables.Value]uint64{}
 	for name, actual := range c.set.ReadValues(variables.SampleCost) {
 		expected := c.expected.Values[name]
-		if actual.NumberBytes > 0 && actual.NumberBytes == expected.NumberBytes && actual.Number != expected.Number {
+		if c.isCounter(name, actual) && actual.Number != expected.Number {
 			writes[actual] = expected.Number
 			isRecounted = isRecounted || actual.Checksum != c.initialSamples[name].Checksum
 		}

@@ -58,8 +58,12 @@ func (s *Set) ReadValues(maxCost int) map[string]Value { return s.walkValues(max
 // HoldsChannels returns whether a variable or field is a map or slice of channels.
 func (s *Set) HoldsChannels(name string) bool { return s.walkValues(SampleCost).channelNames[name] }
 
+// ListResources returns, for each interface and each pointer to a library's value outside a
+// collection, whether it is not nil.
+func (s *Set) ListResources() Names { return s.walkValues(SampleCost).resources }
+
 func (s *Set) walkValues(maxCost int) valueWalker {
-	w := valueWalker{Set: s, values: map[string]Value{}, channelNames: Names{}}
+	w := valueWalker{Set: s, values: map[string]Value{}, channelNames: Names{}, resources: Names{}}
 	for name, value := range s.values {
 		w.remainingCost = maxCost
 		ignoreFaults(func() { w.addValue(name, value.valueType, value.address, maxDepth, false) })
@@ -71,6 +75,7 @@ type valueWalker struct {
 	*Set
 	values        map[string]Value
 	channelNames  Names
+	resources     Names
 	remainingCost int
 }
 
@@ -97,6 +102,8 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 		if !isStruct || !mapPattern.MatchString(structType.StructName) {
 			if w.isData(valueType.Type.Common().Name) {
 				w.addBytes(name, strconv.AppendBool(nil, target == 0))
+			} else if !isInCollection {
+				w.resources[name] = target != 0
 			}
 			w.addValue(name, valueType.Type, target, depth-1, isInCollection)
 		} else if !groupMapPattern.MatchString(structType.StructName) {
@@ -115,6 +122,10 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
 			w.recordChannels(name, structName)
 			w.addElements(name, elementType, readWord(address), int(readWord(address+wordBytes)), depth)
+		case structName == "runtime.iface" || structName == "runtime.eface":
+			if !isInCollection {
+				w.resources[name] = readWord(address) != 0
+			}
 		case w.isData(structName):
 			isInCollection = isInCollection || structName == "container/list.List" || structName == "sync/atomic.Bool"
 			for _, field := range valueType.Field {

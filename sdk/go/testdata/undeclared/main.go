@@ -26,9 +26,15 @@ var (
 	acceptedCount int
 	onlineCount   int
 	nextID        int
-	replyCache    = map[string]string{}
+	isConnected   int32
+	descriptor    int
+	queryCount    int
+	database      net.Conn
+	roomCache     = map[string]string{}
+	lookupCache   = map[string]string{}
 	topics        = map[string]map[net.Conn]bool{}
 	host          string
+	service       *splice.Context
 )
 
 func sendReminder(conn net.Conn) {
@@ -80,9 +86,19 @@ func main() {
 		defer idleTimer.Stop()
 		for lines := bufio.NewScanner(conn); lines.Scan(); {
 			mutex.Lock()
-			switch replyCache[lines.Text()] = "cached"; lines.Text() {
+			switch lookupCache[lines.Text()] = "cached"; lines.Text() {
 			case "sell":
 				products[len(products)-1].stockCount--
+			case "connect":
+				isConnected = 1
+			case "open":
+				descriptor = int(feed.Fd())
+			case "query":
+				if queryCount++; queryCount == 1 {
+					database, _ = net.Pipe()
+				}
+			case "edit":
+				roomCache["lobby"] = "unsaved"
 			case "note":
 				addNote("note")
 			case "subscribe":
@@ -111,8 +127,8 @@ func main() {
 	case "method":
 		server.Handle = new(archive).serveClient
 	case "activated":
-		server.HandleActivate = func(_ *splice.Context, info splice.InstanceInfo) error {
-			host = info.Host
+		server.HandleActivate = func(context *splice.Context, info splice.InstanceInfo) error {
+			host, service = info.Host, context
 			return nil
 		}
 	}
