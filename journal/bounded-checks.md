@@ -17,7 +17,7 @@ Only the last option was built.
 | Copy large variables ahead as parts | Objects that two variables share would silently become two. |
 | **Record each object's references at the start, and compare their identity in C** | Chosen. It runs in slices before the pause, and again inside it up to a fixed cost. |
 
-Beyond that cost, a variable counts by its length in the pause. A first change in the milliseconds since the scan is thus lost, and the source
+Beyond that cost, a variable that no function changes counts by its length in the pause. A first change in the milliseconds since the scan is thus lost, and the source
 logs it after the release. A changed variable moves up to a second fixed cost. Above it, a cache stays and anything else refuses before the pause.
 
 A name alone does not make a cache disposable, since `session_cache` may be the only copy. So a cache still moves if that is cheap.
@@ -26,8 +26,8 @@ variable behind, but `counts[name] += 1` then fails on the target, so those coun
 
 ## Go
 
-No list of names recognizes every metric, so numbers move: an aligned store needs no lock. They do not move after another loss, because
-one may index what was lost. A number that the restarts change, and that is named as an identifier, still refuses.
+No list of names recognizes every metric, so counters move: an aligned store needs no lock. They do not move after another loss, because
+one may index what was lost.
 
 - Go 1.19 has no closure offsets in DWARF. They come from the name of the closure's runtime type, which lists its fields.
 - A registry is compared by the connections that it refers to, read from the map's buckets. That names the connections for `--force`.
@@ -35,6 +35,23 @@ one may index what was lost. A number that the restarts change, and that is name
 - Goroutines inherit a profiler label with their stream. Comparing `NumGoroutine` was the first attempt. It missed a lost goroutine,
   because the library's own goroutines started in between.
 - Comparing a full checksum with a later sample refused a gauge that went up and down between the two. Only large variables are now read twice.
+
+## What a review found
+
+A name or a type was too little evidence in three places.
+
+| first version | fault | now |
+|---|---|---|
+| Go wrote every changed number. | `isConnected = 1` or a descriptor arrived without its resource. | Only a number that starts at 0 and is named as a counter moves, and only if the target has each library's pointer and interface that the source has. Any other refuses. |
+| Go left names with `cache`, `stats`, `config` or `settings` behind. | `roomCache` and `playerStats` may be the only copy. | They refuse, but for names of derived data. The executable has no evidence that a cache only reads through. |
+| Python left a large mapping named as a cache behind, and any `TTLCache`. | A write-back cache was lost, in a rollout at any size. | It must be a memo whose entries no function changes. |
+
+Removing Go's writes was the alternative. Every metric would then refuse moves, or a counter that clients see would be lost.
+What remains is a counter that guards an effect outside the process's variables, such as creating a directory on the first request.
+
+`_mutation.py` follows references by name through assignments, calls and returns. The same analysis decides which large variables the pause
+compares in full, and which lazily loaded tables are constants. It misses a change that a library makes to its argument. The pause with a constant
+table is unaffected, but one that functions may change now costs a full comparison there. That was not timed on an idle machine.
 
 ## FastAPI's pause
 

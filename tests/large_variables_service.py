@@ -33,6 +33,10 @@ languages = [f"language {REVISION}"]
 subscribers: list[tuple[WebSocket, Callable[[], str]]] = []
 archive: list[int] = []
 words: dict[str, list[int]] | None = None
+room_cache: dict[int, dict[str, list[str]]] = {}
+profile_cache: dict[int, dict[str, str]] = {}
+draft_cache: dict[int, str] = {}
+seats: dict[int, list[str]] | None = None
 settings = {"refresh_time": 0.0}
 
 
@@ -59,6 +63,37 @@ def get_price(number: int) -> int:
     return price_cache[number][1]
 
 
+def load_room(number: int) -> dict[str, list[str]]:
+    return {"lines": [f"room {number}"]}
+
+
+def get_room(number: int) -> dict[str, list[str]]:
+    if number not in room_cache:
+        room_cache[number] = load_room(number)
+    return room_cache[number]
+
+
+def add_line(room: dict[str, list[str]]) -> None:
+    room["lines"].append("unsaved")
+
+
+def load_profile(number: int) -> dict[str, str]:
+    return {"title": f"{number} {REVISION}"}
+
+
+def get_profile(number: int) -> dict[str, str]:
+    if number not in profile_cache:
+        profile_cache[number] = load_profile(number)
+    return profile_cache[number]
+
+
+def get_seats() -> dict[int, list[str]]:
+    global seats
+    if seats is None:
+        seats = {index: [] for index in range(PRODUCT_COUNT)}
+    return seats
+
+
 def get_words() -> dict[str, list[int]]:
     global words
     if words is None:
@@ -83,7 +118,18 @@ async def run_lifespan(app: FastAPI) -> AsyncIterator[None]:
     yield
 
 
+class Hooks(asgi.Hooks):
+    sells = False
+
+    def snapshot(self) -> bytes:
+        """Stands for a message that arrives between the scan and the pause."""
+        if self.sells:
+            products[PRODUCT_COUNT - 1].tags[0] = "sold"
+        return b""
+
+
 app = FastAPI(lifespan=run_lifespan)
+hooks = Hooks()
 
 
 def run_command(websocket: WebSocket, command: str) -> object:
@@ -95,6 +141,22 @@ def run_command(websocket: WebSocket, command: str) -> object:
             return [translate_number(7), get_formatter("a")(), get_price(0) == os.getpid()]
         case "look up":
             return [get_words()["3"], get_squares()[3]]
+        case "edit room":
+            add_line(get_room(0))
+            return get_room(0)["lines"]
+        case "load rooms":
+            return len([get_room(it) for it in range(1000)])
+        case "write drafts":
+            for number in range(20_000):
+                draft_cache[number] = "unsaved"
+        case "read draft":
+            return draft_cache.get(0)
+        case "read profile":
+            return get_profile(0)
+        case "sell after scan":
+            hooks.sells = True
+        case "reserve":
+            get_seats()[0].append("reserved")
         case "learn":
             languages.append("learned")
             return languages
@@ -145,4 +207,4 @@ async def echo_messages(websocket: WebSocket) -> None:
 
 
 if __name__ == "__main__":
-    asgi.run(app)
+    asgi.run(app, hooks=hooks)

@@ -131,7 +131,29 @@ def test_rollout_recomputes_caches_and_rebases_lists(large_service: Service) -> 
     assert large_service.query_variable("learn") == ["language 3", "learned", "learned"]
 
 
-@pytest.mark.parametrize(("command", "name"), [("sell", "products"), ("archive", "archive")])
+def test_write_back_caches_move(large_service: Service) -> None:
+    service = large_service
+    for command in ("edit room", "read profile"):
+        service.query_variable(command)
+    service.move_to_revision(3)
+    assert service.query_variable("read profile") == {"title": "0 3"}
+    for command in ("load rooms", "write drafts"):
+        service.query_variable(command)
+    service.cluster.run_command("move", service.name)
+    assert service.query_variable("edit room") == ["room 0", "unsaved", "unsaved"]
+    assert service.query_variable("read draft") == "unsaved"
+
+
+def test_change_of_a_large_variable_after_the_scan_is_not_lost(large_service: Service) -> None:
+    large_service.query_variable("sell after scan")
+    result = large_service.cluster.run_command("move", large_service.name, check=False)
+    assert "`products` has changed" in result.stderr
+    assert large_service.query_variable("products") == ["sold"]
+
+
+@pytest.mark.parametrize(
+    ("command", "name"), [("sell", "products"), ("archive", "archive"), ("reserve", "seats")]
+)
 def test_large_changed_variable_refuses_moves(
     large_service: Service, command: str, name: str
 ) -> None:

@@ -1,13 +1,14 @@
-"""Decides which variables have changed, in time that does not grow with them inside the pause.
+"""Decides which variables have changed, without comparing large constants inside the pause.
 
 See journal/bounded-checks.md.
 """
 
 import asyncio
+import functools
 import itertools
 from collections.abc import Callable, Container, Iterable, Iterator
 from time import monotonic
-from types import ModuleType
+from types import FunctionType, ModuleType
 from typing import Any, NamedTuple
 
 from .._handover import SLICE_DURATION_S
@@ -54,12 +55,18 @@ class ChangeTracker:
         # Caches and metrics, which move only if that is cheap.
         self._disposable_keys: set[Key] = set()
         self._local_keys: set[Key] = set()
+        # Stores with deadlines of this host's clock, which can neither move nor stay.
+        self._expiring_keys: set[Key] = set()
         variables = dict(list_variables())
         for key, value in variables.items():
             self._classify_variable(key, value, usage, namespaces)
         for key, value in variables.items():
             if key not in self._local_keys:
                 self._baselines[key] = record_baseline(value, leaf_ids)
+        # The pause compares these at any cost, since a function may change them after the scan.
+        self._may_change = functools.cache(
+            lambda key: usage.may_change(get_source_name(key), includes_container=True)
+        )
         # From the last scan: the cost of each changed variable.
         self._costs: dict[Key, int] = {}
         # What the last pause has not compared.
@@ -70,12 +77,12 @@ class ChangeTracker:
         return key in self._baselines and self._baselines[key].cost <= MAX_MOVED_COST
 
     def is_cache(self, key: Key, value: Any) -> bool:
-        """An unnamed memo with mutable entries may be a table of lazily created state."""
+        """A memo with mutable entries may be a table of lazily created state."""
         if key in self._disposable_keys:
             return True
         is_memo = key in self.memo_keys and isinstance(value, dict)
         entries = itertools.islice(value.values(), SAMPLE_COUNT) if is_memo else [[]]
-        return all(type(it) in SCALAR_TYPES or type(it) is tuple for it in entries)
+        return all(map(is_immutable, entries))
 
     def record_lazy_tables(self) -> None:
         """A value that is large as soon as its getter has loaded it counts as an initial one."""
@@ -84,7 +91,7 @@ class ChangeTracker:
             if value is None or (initial and initial.value is not None) or key in self._loaded_keys:
                 continue
             self._loaded_keys.add(key)
-            if self._is_lazy(key):
+            if self._is_lazy(key) and not self._may_change(key):
                 baseline = record_baseline(value, self._leaf_ids)
                 if baseline.cost > MAX_MOVED_COST:
                     self._baselines[key] = baseline
@@ -102,8 +109,8 @@ class ChangeTracker:
         values = {key: value for key, value in self._list_variables() if key in costs}
         return self._drop_large_values(values, connection_count)
 
-    def find_changes(self, connection_count: int) -> Changes:
-        """In the pause, a large variable that the scan found unchanged counts by its length."""
+    def find_changes(self, connection_count: int, is_source: bool) -> Changes:
+        """In the pause, a large variable that no function seems to change counts by its length."""
         values, unchanged = {}, []
         for key, value in self._list_candidates():
             baseline = self._baselines.get(key)
@@ -115,13 +122,11 @@ class ChangeTracker:
         constant_ids = set()
         for cost, key in sorted(unchanged):
             baseline = self._baselines[key]
-            if (remaining_cost := remaining_cost - cost) < 0:
+            remaining_cost -= cost
+            is_compared = remaining_cost >= 0 or (is_source and self._may_change(key))
+            if not is_compared:
                 self._unverified_keys.append(key)
-            if (
-                any(baseline.compare_slices())
-                if remaining_cost >= 0
-                else baseline.has_other_length()
-            ):
+            if any(baseline.compare_slices()) if is_compared else baseline.has_other_length():
                 values[key] = baseline.value
             elif cost > MOVED_COST_PER_CONNECTION and key not in self._loaded_keys:
                 constant_ids.add(id(baseline.value))
@@ -152,14 +157,22 @@ class ChangeTracker:
         if is_data and is_global and usage.is_write_only(name):
             self._disposable_keys.add(key)
         elif kind == "library" and CACHE_PATTERN.search(type(value).__name__):
-            self._disposable_keys.add(key)
-            if "TTL" in type(value).__name__:
-                self._local_keys.add(key)
-        elif kind == "mapping":
-            if is_declared := usage.is_declared_cache(name):
+            is_store = usage.is_accessed(name) and (
+                not usage.is_memo(name, is_pure=False)
+                or usage.may_change(name, includes_container=False)
+            )
+            if not is_store:
                 self._disposable_keys.add(key)
-            if usage.is_memo(name, is_pure=not is_declared):
-                self.memo_keys.add(key)
+            if "TTL" in type(value).__name__:
+                (self._expiring_keys if is_store else self._local_keys).add(key)
+        elif kind == "mapping":
+            is_declared = usage.is_declared_cache(name)
+            if not usage.is_memo(name, is_pure=not is_declared):
+                return
+            self.memo_keys.add(key)
+            # A write-back cache has the only copy of its changed entries.
+            if is_declared and not usage.may_change(name, includes_container=False):
+                self._disposable_keys.add(key)
                 # Its deadlines would be meaningless on another host.
                 if usage.uses_host_clock(name):
                     self._local_keys.add(key)
@@ -198,13 +211,25 @@ class ChangeTracker:
             if cost > min(MAX_CACHE_COST, remaining_cost) and self.is_cache(key, values[key]):
                 logger.info("the cache `%s` stays in this process", describe_variable(key))
                 del values[key]
-            elif cost > remaining_cost:
+            elif cost > remaining_cost or key in self._expiring_keys:
                 lost_keys.append(key)
                 del values[key]
             else:
                 remaining_cost -= cost
                 counted_ids.add(id(values[key]))
         return lost_keys
+
+
+def get_source_name(key: Key) -> str:
+    """The result of a cached getter has the name of that function."""
+    path, name = key
+    return path.rpartition(":")[2] if name == "()" else name
+
+
+def is_immutable(value: object) -> bool:
+    if type(value) is tuple:
+        return all(map(is_immutable, value))
+    return type(value) in SCALAR_TYPES or type(value) is FunctionType
 
 
 def compute_max_cost(connection_count: int) -> int:
@@ -228,6 +253,7 @@ def measure_slices(
 
 def describe_large_variable(key: Key) -> str:
     return (
-        f"the variable `{describe_variable(key)}` has changed, and is too large for the pause; "
-        "move it as parts in `hooks`, or name it in `local_variables`"
+        f"the variable `{describe_variable(key)}` has changed, and is too large for the pause "
+        "or expires by this host's clock; move it as parts in `hooks`, "
+        "or name it in `local_variables`"
     )

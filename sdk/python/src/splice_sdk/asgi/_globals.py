@@ -119,7 +119,7 @@ class Globals:
 
     def capture_changes(self, shared_ids: Container[int]) -> Capture:
         """`shared_ids` are those of the objects that the snapshot already has."""
-        changes = self._tracker.find_changes(len(self._host.websockets))
+        changes = self._tracker.find_changes(len(self._host.websockets), is_source=True)
         self._check_lost_keys(changes.lost_keys)
         aliases = {
             key: value
@@ -158,7 +158,7 @@ class Globals:
         """Return the stream and the cause of each loss. Stream 0 stands for all."""
         merger = Merger(self._anchors, self._host.websockets)
         faults = self._bind_locals(capture, merger)
-        changes = self._tracker.find_changes(len(self._host.websockets))
+        changes = self._tracker.find_changes(len(self._host.websockets), is_source=False)
         self._tracker.forget_scan()
         own_changes = self._list_changes(
             changes, self._create_encoder((), changes.constant_ids), {}

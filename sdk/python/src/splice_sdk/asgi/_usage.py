@@ -7,11 +7,14 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
 from ._flow import CLOCK_NAMES, IDENTIFIER_NAMES, LOGGING_NAMES, REMOVAL_NAMES, UNREPEATABLE_NAMES
+from ._mutation import Mutations
 
 CACHE_PATTERN = re.compile(r"cache|memo(?!ry)", re.IGNORECASE)
 WRITE_METHODS = {"append", "appendleft", "add", "extend", "update", "clear", "discard"}
 KEYED_METHODS = {"get", "pop", "popitem", "clear", "move_to_end", "setdefault"}
-IMPURE_NAMES = UNREPEATABLE_NAMES | IDENTIFIER_NAMES | CLOCK_NAMES | REMOVAL_NAMES | {"len"}
+# A cache may have deadlines and evictions, but its entries must be repeatable.
+RANDOM_NAMES = UNREPEATABLE_NAMES | IDENTIFIER_NAMES
+IMPURE_NAMES = RANDOM_NAMES | CLOCK_NAMES | REMOVAL_NAMES | {"len"}
 # Code with one of these can read a variable without naming it.
 REFLECTION_NAMES = {"globals", "vars", "eval", "exec", "modules", "__dict__"}
 HOST_CLOCK_NAMES = {"monotonic", "monotonic_ns", "perf_counter"}
@@ -27,6 +30,7 @@ class Usage:
         self._expand_names = expand_names
         self._parents: dict[ast.AST, ast.AST] = {}
         self._uses: defaultdict[str, list[ast.AST]] = defaultdict(list)
+        self._mutations = Mutations()
         self._is_complete = True
         for source in sources:
             self._is_complete &= self._add_source(source)
@@ -36,6 +40,20 @@ class Usage:
         has_reflection = not REFLECTION_NAMES.isdisjoint(self._uses)
         uses = self._uses.get(name, ())
         return self._is_complete and not has_reflection and all(map(self._is_write, uses))
+
+    def may_change(self, name: str, includes_container: bool) -> bool:
+        """Return whether a function may change the objects in a variable."""
+        is_known = self._is_complete and name.isidentifier()
+        return not is_known or self._mutations.may_change(name, includes_container)
+
+    def is_accessed(self, name: str) -> bool:
+        """Return whether the application uses a library's cache itself, not through a decorator."""
+        parents = (self._parents[it] for it in self._uses.get(name, ()))
+        return any(
+            isinstance(it, ast.Subscript | ast.Compare)
+            or (isinstance(it, ast.Attribute) and it.attr in ("get", "pop", "setdefault", "update"))
+            for it in parents
+        )
 
     def is_declared_cache(self, name: str) -> bool:
         """Return whether a mapping is named as a cache, and is never iterated for its content."""
@@ -60,7 +78,9 @@ class Usage:
 
     def _add_source(self, source: bytes) -> bool:
         with contextlib.suppress(SyntaxError, ValueError, RecursionError):
-            for node in ast.walk(ast.parse(source)):
+            tree = ast.parse(source)
+            self._mutations.add_tree(tree)
+            for node in ast.walk(tree):
                 self._parents.update(dict.fromkeys(ast.iter_child_nodes(node), node))
                 if name := get_name(node):
                     self._uses[name].append(node)
@@ -129,7 +149,7 @@ class Usage:
             calls = (it for source in sources for it in ast.walk(source) if type(it) is ast.Call)
             if name in names or not any(key_names.intersection(list_ids(it)) for it in calls):
                 return False
-            if is_pure and not IMPURE_NAMES.isdisjoint(names):
+            if not (IMPURE_NAMES if is_pure else RANDOM_NAMES).isdisjoint(names):
                 return False
         return bool(stores)
 
