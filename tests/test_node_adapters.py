@@ -46,7 +46,9 @@ def test_blocker_is_reported_and_only_it_is_closed_by_force(cluster: Cluster) ->
         cluster.run_command("move", "blocked")
 
 
-@pytest.mark.parametrize(("command", "cause"), [("closure", '"lines"'), ("feed", "WebSocket")])
+@pytest.mark.parametrize(
+    ("command", "cause"), [("closure", '"lines"'), ("module", '"lostCount"'), ("feed", "WebSocket")]
+)
 def test_force_closes_the_clients_of_a_lost_variable_or_feed(
     cluster: Cluster, command: str, cause: str
 ) -> None:
@@ -56,10 +58,12 @@ def test_force_closes_the_clients_of_a_lost_variable_or_feed(
         assert send_command(owner, command) == "count 1"
         assert cause in cluster.run_command("move", name, check=False).stderr
         cluster.run_command("move", name, "--force")
-        with pytest.raises(ConnectionClosed):
-            owner.recv(TIMEOUT_S)
-        assert owner.close_code == 1012
-        assert send_command(other, "count") == "count 2"
+        for client in [owner, other] if command == "module" else [owner]:
+            with pytest.raises(ConnectionClosed):
+                client.recv(TIMEOUT_S)
+            assert client.close_code == 1012
+        if command != "module":
+            assert send_command(other, "count") == "count 2"
         cluster.run_command("move", name)
 
 

@@ -14,6 +14,7 @@ from sidecar_commands import build_node_command
 
 TIMEOUT_S = 30
 CLIENT_COUNT = 200
+ALL_INDEXES = list(range(CLIENT_COUNT))
 OWNER_INDEXES = range(100, 140)
 
 
@@ -61,19 +62,21 @@ def test_pause_reads_no_table_and_few_connections(cluster: Cluster) -> None:
 
 
 @pytest.mark.parametrize(
-    ("command", "variable", "closes_sender"),
+    ("command", "variable", "closed_indexes"),
     [
-        ("closure", "session", True),
-        ("entry", "players", True),
-        ("room", "rooms", True),
-        ("global", "globalCount", False),
-        ("factory", "tickCount", False),
-        ("table", "products", False),
-        ("growth", "orders", False),
+        ("closure", "session", [123]),
+        ("entry", "players", [123]),
+        ("room", "rooms", [123]),
+        ("report", "stats", []),
+        ("global", "globalCount", ALL_INDEXES),
+        ("factory", "tickCount", ALL_INDEXES),
+        ("table", "products", ALL_INDEXES),
+        ("growth", "orders", ALL_INDEXES),
+        ("late", "stock", ALL_INDEXES),
     ],
 )
-def test_one_change_refuses_and_force_closes_only_its_connection(
-    cluster: Cluster, command: str, variable: str, closes_sender: bool
+def test_one_change_refuses_and_force_closes_only_its_readers(
+    cluster: Cluster, command: str, variable: str, closed_indexes: list[int]
 ) -> None:
     name = f"changed-{command}"
     with connect_clients(cluster, name) as clients:
@@ -83,7 +86,7 @@ def test_one_change_refuses_and_force_closes_only_its_connection(
             send_command(client, "name")
         assert f'variable "{variable}"' in cluster.run_command("move", name, check=False).stderr
         cluster.run_command("move", name, "--force")
-        assert list_closed_indexes(clients) == ([123] if closes_sender else [])
+        assert list_closed_indexes(clients) == closed_indexes
         cluster.run_command("move", name)
 
 

@@ -9,9 +9,11 @@ from cluster import Cluster
 from differential.driver import Program, TranscriptMismatchError, compare_transcripts
 from sidecar_commands import build_node_command
 
+COUNTER_SERVERS = ("patterns", "disposable", "ambiguous", "decorator")
+
 
 def build_program(name: str, *arguments: str) -> Program:
-    client_name = "counter" if name in ("patterns", "disposable") else name
+    client_name = "counter" if name in COUNTER_SERVERS else name
     server = build_node_command(f"test/differential/{name}-server.js")
     client = build_node_command(f"test/differential/{client_name}-client.js")
     return Program("-".join([name, *arguments]), [*server, *arguments], client)
@@ -32,6 +34,13 @@ REFUSALS = {
     "graphql": "graphql-transport-ws session .* cannot move",
     "chat": 'variable "userCount" of chat-server.js',
     "counter without-state": 'variable "state" of counter-server.js',
+    "ambiguous history": 'variable "messageCache"',
+    "ambiguous rooms": 'variable "roomCache"',
+    "ambiguous field": 'variable "lobby"',
+    "ambiguous votes": 'variable "metrics"',
+    "ambiguous board": 'variable "board"',
+    "ambiguous score": 'variable "pongScore"',
+    "decorator": 'variable "plugin.history"',
     "patterns closure-counter": 'variable "count"',
     "patterns closure-array": 'variable "lines"',
     "patterns closure-id": 'variable "clientId"',

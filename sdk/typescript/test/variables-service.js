@@ -17,6 +17,8 @@ Session.prototype.post = function (...values) {
 
 class Table extends Map {
   *entries() {
+    // The scan reads the tables after all other variables.
+    if (probe.changesStock) stock[7]++;
     for (const entry of super.entries()) {
       if (isPaused()) probe.recordCount++;
       yield entry;
@@ -32,13 +34,16 @@ const products = fillTable(new Table(), 20_000);
 const orders = new Table();
 const players = new Map();
 const rooms = new Map();
+const stock = Array(1000).fill(0);
+const stats = { count: 0 };
 let globalCount = 0;
 const counters = Array.from({ length: 300 }, () => {
   let tickCount = 0;
   return () => ++tickCount;
 });
 
-const sockets = new WebSocketServer({ server: createServer() });
+const server = createServer((_, response) => response.end(JSON.stringify(stats)));
+const sockets = new WebSocketServer({ server });
 sockets.on("connection", (socket, request) => {
   const session = { name: request.url, messageCount: 0 };
   players.set(socket, { name: request.url, score: 0, position: Array(32).fill(0) });
@@ -51,13 +56,19 @@ sockets.on("connection", (socket, request) => {
     global: () => ++globalCount,
     factory: () => counters[250](),
     table: () => ++products.get("12345").price,
+    late: () => Object.assign(probe, { changesStock: true }) && stock[7],
+    report() {
+      stats.count++;
+    },
     growth: () => fillTable(orders, 20_000).size,
     reads: () => JSON.stringify([probe.recordCount, probe.inspectorCallCount]),
   };
   socket.on("message", (data) => socket.send(`${commands[data]()}`));
   socket.on("close", () => {
     players.delete(socket);
-    for (const members of rooms.values()) members.delete(socket);
+    for (const [name, members] of rooms) {
+      if (members.delete(socket) && members.size === 0) rooms.delete(name);
+    }
   });
 });
 

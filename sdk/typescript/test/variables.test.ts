@@ -12,12 +12,35 @@ import { selectSample } from "../src/adapters/variables/sample.js";
 import { runSteps } from "../src/adapters/variables/steps.js";
 
 const MAP = "const x = new Map();";
+const loadUser = (name: string) =>
+  `if (!${name}.has(id)) ${name}.set(id, await client.load(id)); send(${name}.get(id));`;
 const record = new Map([["a", { turn: 0 }]]);
 
 /** Each has the kind of its first variable, and may have that variable's value. */
 const PROGRAMS: [kind: string | undefined, source: string, value?: unknown][] = [
-  ["cache", "const userCache = new Map(); send([...userCache]);"],
-  ["cache", "const x = new LRUCache(); send(x.get(1));", new (class LRUCache {})()],
+  ["cache", `const userCache = new Map(); ${loadUser("userCache")} send([...userCache]);`],
+  ["cache", `const x = new LRUCache(); ${loadUser("x")}`, new (class LRUCache {})()],
+  ["cache", `const rowCache = new Map(); ${loadUser("rowCache")}`, new Map([["a", [1]]])],
+  ["cache", "let cachedJson; cachedJson ??= JSON.stringify(state); send(cachedJson);"],
+  [
+    "cache",
+    "let cachedRates; if (!cachedRates || isOld()) cachedRates = await load(); f(cachedRates);",
+  ],
+  ["cache", "let cachedAt = 0; if (Date.now() - cachedAt > 9) cachedAt = Date.now();"],
+  [undefined, "const messageCache = []; messageCache.push(text); send(messageCache);", []],
+  [undefined, "const nameCache = new Map(); nameCache.set(id, name); send(nameCache.get(id));"],
+  [undefined, "const x = new LRUCache(); x.set(id, user); x.get(id);", new (class LRUCache {})()],
+  [undefined, "const cache = new Map(); cache.set(ip, (cache.get(ip) ?? 0) + 1);"],
+  [undefined, "const cache = new Map(); if (cache.has(id)) return;\ncache.set(id, true);"],
+  [
+    undefined,
+    `const cache = new Map(); ${loadUser("cache")} cache.get(id).push(text);`,
+    new Map([["a", [1]]]),
+  ],
+  [undefined, "let cachedName; cachedName ??= data.toString(); send(cachedName);"],
+  [undefined, "const metrics = {}; metrics.votes++; socket.send(metrics);"],
+  [undefined, "let x = 0; function resetPong() { x = 0; } send(++x); socket.close();"],
+  [undefined, "let lastEdit = Date.now(); on(() => { lastEdit = Date.now(); }); send(lastEdit);"],
   ["cache", `${MAP} if (!x.has(id)) x.set(id, await load(id)); send(x.get(id));`, record],
   [
     "cache",
@@ -36,7 +59,7 @@ const PROGRAMS: [kind: string | undefined, source: string, value?: unknown][] = 
     "cache",
     `${MAP} const key = JSON.stringify(args);\nif (x.has(key)) return x.get(key);\nconst y = fn(...args);\nx.set(key, y);`,
   ],
-  ["cache", "const x = new A(); send(x.get(1));", { [Symbol.toStringTag]: "LRUCache" }],
+  ["cache", "const x = new A(); send(await x.fetch(1));", { [Symbol.toStringTag]: "LRUCache" }],
   [
     "heartbeat",
     "let x = true; on(() => { x = true; }); tick(() => { if (!x) ws.terminate(); x = false; });",
@@ -50,7 +73,11 @@ const PROGRAMS: [kind: string | undefined, source: string, value?: unknown][] = 
     `${MAP} const add = () => ++state.id;\nif (!x.has(key)) x.set(key, add(key)); x.get(key);`,
   ],
   ["metric", "let x = 0; const point = { x: 1 }; on(() => { x++; child.info({ x }); });"],
-  ["metric", "const metrics = {}; send(metrics);"],
+  ["metric", "const metrics = {}; metrics.sent++; res.end(JSON.stringify(metrics));"],
+  [
+    "metric",
+    "const metrics = {}; export { metrics }; import { a, metrics } from 'b'; metrics.n++;",
+  ],
   ["metric", "let x = 0; on(() => { x++; }); tick(() => { console.log(f(x), 1); x = 0; });"],
   ["metric", "const x = { sent: 0 }\nsend(1)\nx.sent += 1\nlogger.info(x)"],
   ["metric", "let x = 0; on(() => console.log('message', ++x));"],
@@ -66,7 +93,7 @@ const PROGRAMS: [kind: string | undefined, source: string, value?: unknown][] = 
   ],
   [
     "heartbeat",
-    "let lastSeen = Date.now(); on(() => { lastSeen = Date.now(); }); check(lastSeen);",
+    "let lastSeen = Date.now(); on(() => { lastSeen = Date.now(); }); if (isOld(lastSeen)) end();",
   ],
 
   [undefined, "let x = 0; send(++x);"],
@@ -102,7 +129,9 @@ test("only the fields of caches, metrics and heartbeats may start anew", () => {
   const source = `clients.set(ws, { connectedAt: Date.now(), lastSeen: Date.now(), lastShot: 0, joinedAt: Date.now() });
     ws.on("pong", () => { client.isAlive = true; });
     ws.on("message", () => { client.lastSeen = Date.now(); client.lastShot = Date.now(); client.score++; });
-    send(this.pageCache.get(1), client.lastSeen); console.log(client.connectedAt);`;
+    ${loadUser("this.pageCache")} room.messageCache.push(text); send(room.messageCache);
+    ws.on("pong", () => { client.lastOnline = Date.now(); }); send(client.lastOnline);
+    if (!client.isAlive || isOld(client.lastSeen)) ws.terminate(); console.log(client.connectedAt);`;
   assert.deepEqual(Object.fromEntries(new DisposableFinder(source).listDisposableFields()), {
     connectedAt: "metric",
     lastSeen: "heartbeat",
@@ -150,7 +179,7 @@ for (const [command, cause] of [
     assert.match(tester.refusals.join(), cause);
     await tester.moveService({ isForced: true });
     assert.deepEqual(client.takeMessages(), ["count 1", "count 2"]);
-    assert.equal(client.closeCode, command === "closure" ? 1012 : undefined);
+    assert.equal(client.closeCode, 1012);
   });
 }
 

@@ -5,6 +5,7 @@ import { type Digest, type DigestOptions, digestValues } from "./digest.js";
 import { classifyName, DisposableFinder, type DisposableKind } from "./disposable.js";
 import type { Script } from "./inspector.js";
 import type { Features } from "./sample.js";
+import { buildNamePattern } from "./source-text.js";
 import { runSteps, type Steps } from "./steps.js";
 
 /** A collection with more entries at the start is a table, which only the scan before a pause reads. */
@@ -25,6 +26,7 @@ export class Comparer {
   /** Listing the keys of a large object takes one long step, so it is done once for each move. */
   #knownKeys = new WeakMap<object, string[]>();
   #finders = new WeakMap<Script, DisposableFinder>();
+  #applicationFinder: DisposableFinder;
   #disposableFields: Map<string, DisposableKind>;
 
   constructor(
@@ -32,18 +34,25 @@ export class Comparer {
     readonly localNames: string[],
     readonly listOwners: () => Owner[],
   ) {
-    this.#disposableFields = new DisposableFinder(applicationSource).listDisposableFields();
+    this.#applicationFinder = new DisposableFinder(applicationSource);
+    this.#disposableFields = this.#applicationFinder.listDisposableFields();
   }
 
   /** Returns the kind on which all `scripts` with a variable `name` agree. */
   findDisposableKind(scripts: Iterable<Script>, name: string, values: Iterable<unknown>) {
-    if (classifyName(name)) return classifyName(name);
+    // Other modules may import it.
+    if (classifyName(name)) return this.#applicationFinder.findKind(name, values);
     const kinds = Array.from(scripts, (script) => {
       const finder = this.#finders.get(script) ?? new DisposableFinder(script.source);
       this.#finders.set(script, finder);
       return finder.findKind(name, values);
     });
     return kinds.includes(undefined) ? undefined : kinds[0];
+  }
+
+  /** Returns whether the output to a WebSocket may depend on the variable `name`. */
+  affectsConnections(name: string): boolean {
+    return !this.#applicationFinder.isOnlyReported(buildNamePattern(name));
   }
 
   isDisposableField = (name: string): boolean => {
@@ -98,5 +107,5 @@ export function describeDifference(name: string, scope: string, owner?: Owner): 
   return `the variable "${name}" of ${scope} has another value on the target; ${advice}, or list it in the option localVariables`;
 }
 
-/** The owner is undefined for a module's variable. */
-export type Difference = [owner: Owner | undefined, cause: string];
+/** The owner is undefined for a module's variable, which may affect all connections. */
+export type Difference = [owner: Owner | undefined, cause: string, affectsAll?: boolean];

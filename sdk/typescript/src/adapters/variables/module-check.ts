@@ -32,7 +32,7 @@ type EntryKey = string | number | [OwnerKey];
 
 export interface ModuleVariable {
   name: string;
-  /** Undefined if a table has changed, which the target cannot rebuild. */
+  /** Undefined if a value that was large at the start has changed, and cannot be compared. */
   summary?: Summary;
   /** For a collection that is too large for the pause. */
   entries?: [EntryKey, Summary][];
@@ -169,12 +169,17 @@ export class ModuleCheck {
     const changedResults = [...this.#scanResults].filter(([name, it]) => this.#isChanged(name, it));
     const variables = this.#readVariables(changedResults.map(([name]) => name));
     const findOwnerKey = isForced ? this.#createOwnerFinder(false) : undefined;
+    // The large variables that had not changed at the scan get the rest of the budget.
+    const isOptional = ([name, result]: [string, ScanResult]) =>
+      result.valueCount > MAX_SMALL_VALUE_COUNT && !this.#isChanged(name, result);
     const results = [...this.#scanResults].sort(
-      (first, second) => first[1].valueCount - second[1].valueCount,
+      (first, second) =>
+        Number(isOptional(first)) - Number(isOptional(second)) ||
+        first[1].valueCount - second[1].valueCount,
     );
     let maxValueCount = PAUSE_VALUE_COUNT;
     for (const [name, result] of results) {
-      if (result.valueCount > MAX_SMALL_VALUE_COUNT && !this.#isChanged(name, result)) continue;
+      if (isOptional([name, result]) && result.valueCount > maxValueCount) continue;
       const values = variables.get(name) ?? new Set();
       let digest: Digest = { ...result, hash: undefined };
       if (result.hash !== undefined && result.valueCount <= maxValueCount) {
@@ -193,6 +198,8 @@ export class ModuleCheck {
       if (isForced) record.ownerHashes = (digest.hash === undefined ? result : digest).ownerHashes;
       records.push(record);
       if (digest.hash !== undefined) continue;
+      // The target's initial value is large too, so its size shows nothing.
+      if (this.#largeNames.has(name)) record.summary = undefined;
       this.comparer.notices.add(`compares only a sample of "${name}"`);
       record.entries = Array.from(result.sampledKeys ?? [], (key) => {
         const socketKey = getSocketKey(key);
@@ -222,17 +229,24 @@ export class ModuleCheck {
         continue;
       const files = Array.from(this.modules.scripts.get(name) ?? [], ({ url }) => basename(url));
       const cause = describeDifference(name, files.slice(0, 3).join(" or ") || "the service");
-      differences.push([undefined, cause]);
-      if (!ownerHashes?.size) continue;
-      const findOwnerKey = this.#createOwnerFinder(false);
-      const maxValueCount = PAUSE_VALUE_COUNT + FORCED_VALUES_PER_CONNECTION * ownerHashes.size;
-      const digest = runSteps(this.comparer.digestValues(values, { maxValueCount, findOwnerKey }));
-      for (const [key, hash] of ownerHashes) {
-        const owner = getOwner(key);
-        if (owner && digest.ownerHashes.get(key) !== hash) differences.push([owner, cause]);
-      }
+      const owners = this.#listDifferingOwners(values, ownerHashes).flatMap(
+        (key) => getOwner(key) ?? [],
+      );
+      const affectsAll = owners.length === 0 && this.comparer.affectsConnections(name);
+      differences.push([undefined, cause, affectsAll]);
+      for (const owner of owners) differences.push([owner, cause]);
     }
     return differences;
+  }
+
+  #listDifferingOwners(values: Set<unknown>, ownerHashes?: Map<OwnerKey, number>): OwnerKey[] {
+    if (!ownerHashes?.size) return [];
+    const findOwnerKey = this.#createOwnerFinder(false);
+    const maxValueCount = PAUSE_VALUE_COUNT + FORCED_VALUES_PER_CONNECTION * ownerHashes.size;
+    const digest = runSteps(this.comparer.digestValues(values, { maxValueCount, findOwnerKey }));
+    return [...ownerHashes.keys()].filter(
+      (it) => digest.ownerHashes.get(it) !== ownerHashes.get(it),
+    );
   }
 
   forgetScan(): void {

@@ -19,7 +19,7 @@ import {
   listUsedNames,
 } from "./source-text.js";
 import type { Steps } from "./steps.js";
-import { getField, isProcessResource } from "./value-kinds.js";
+import { getField, isObject, isProcessResource } from "./value-kinds.js";
 
 /** How many instances of a scope are read at once. */
 const SCOPES_PER_STEP = 8;
@@ -171,8 +171,12 @@ export class ModuleScopes {
       if (name === "globalThis" || name === "global")
         addValue(variables, path, getField(globalThis, field));
       for (const value of variables.get(name) ?? []) {
-        if (typeof value !== "function" && !isProcessResource(value)) continue;
-        addValue(variables, path, getField(value as object, field));
+        if (typeof value === "function" || isProcessResource(value))
+          addValue(variables, path, getInheritedField(value, field));
+        else if (isObject(value) && !Object.hasOwn(value, field)) {
+          const inherited = getInheritedField(value, field);
+          if (isObject(inherited)) addValue(variables, path, inherited);
+        }
       }
     }
     return new Map([...variables, ...this.#receivers]);
@@ -218,6 +222,12 @@ export function isMutableScope({ object }: Scope, script: Script, socket?: objec
 
 export function addValue<T>(sets: Map<string, Set<T>>, name: string, value: T): void {
   sets.set(name, (sets.get(name) ?? new Set<T>()).add(value));
+}
+
+/** A Fastify plugin's instance inherits the decorators of its parent. */
+function getInheritedField(value: unknown, field: string): unknown {
+  if (!value || types.isProxy(value)) return;
+  return getField(value, field) ?? getInheritedField(Object.getPrototypeOf(value), field);
 }
 
 function getScopeKey({ location }: Closure, { description, object }: Scope): string {

@@ -17,8 +17,9 @@ const ASSIGNMENTS = new RegExp(
   "gmu",
 );
 
+export const MUTATING_CALL = String.raw`\.(?:push|unshift|pop|shift|splice|add|set|delete|clear)\(`;
 const FIELD_ASSIGNMENTS = new RegExp(
-  String.raw`${NAME}\.[\w$]+(?=[.\w$]*\s*(?:${ASSIGNMENT_OPERATOR}))`,
+  String.raw`${NAME}\.[\w$]+(?=(?:\.[\w$]+|\[[^\]]*\])*(?:\s*(?:${ASSIGNMENT_OPERATOR})|${MUTATING_CALL}))`,
   "gu",
 );
 const STATEFUL_DECLARATIONS =
@@ -26,8 +27,6 @@ const STATEFUL_DECLARATIONS =
 const ARROW_FUNCTION = /^(async\s*)?(\(|[\w$]+\s*=>)/;
 const RECOVERY_FLAGS =
   /\brecovered\b|(?<=\brecovered: )[\w$]+|(?<=\bconst )[\w$]+(?= ?= ?!?(?:isRecovered\([\w$]+\)|[\w$]+\.recovered)(?:;|\r?\n\s*[\w$]))/g;
-
-export const MUTATING_CALL = String.raw`\.(?:push|unshift|pop|shift|splice|add|set|delete|clear)\(`;
 
 const assignedNames = new WeakMap<Script, Set<string>>();
 const recoveryFlags = new WeakMap<Script, string[]>();
@@ -43,7 +42,7 @@ export function listUsedNames(source: string): string[] {
   return source.replace(PROPERTY_KEYS, " ").match(NAMES) ?? [];
 }
 
-/** Returns the fields that `source` assigns to, each as "variable.field". */
+/** Returns the fields that `source` assigns to or changes, each as "variable.field". */
 export function listAssignedFields(source: string): string[] {
   return source.match(FIELD_ASSIGNMENTS) ?? [];
 }

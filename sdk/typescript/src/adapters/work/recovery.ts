@@ -100,7 +100,9 @@ export class Recovery {
     }
     this.work.handleRecoveryError = undefined;
     for (const [connection, cause] of this.#failures) reportLoss(connection, cause);
-    const { variables, omissions = [] } = this.record;
+    const { variables } = this.record;
+    const lostVariables = this.#differences.filter(([, , affectsAll]) => affectsAll);
+    const omissions = [...(this.record.omissions ?? []), ...lostVariables.map(([, it]) => it)];
     if (variables) this.#finishVariableCheck(variables);
     if (omissions.length === 0) return;
     console.warn(`a forced move loses state and closes all connections: ${omissions.join("; ")}`);
