@@ -78,3 +78,21 @@ Timers cost the most: each is matched, suspended and resumed in the pause, in co
 also delays a process's start by about 3 s, and a move's pause by a scan of 2 s.
 
 The message rate in rooms of 1 was 1.01x, 1.05x and 0.92x of the stock server's for `ws`, and 1.28x, 1.41x and 1.15x for Socket.IO.
+
+## Review
+
+Seven servers written in the review lost state that their clients saw, with no refusal. Each is now a differential test.
+
+| state | why it passed | change |
+|---|---|---|
+| A history named `messageCache`, as a variable, a field or a `Map` of rooms; votes named `metrics` | The name was sufficient. | A name only loosens the rules of use: a cache needs a write that refills it, and a metric may be read by HTTP responses. |
+| A score that `resetPong` sets | It resembled a Pong listener. | A heartbeat flag must precede a close, and be in no output. |
+| A board of 100 by 100 cells | It was too large for the pause, and the target's empty board had the minimum size. | A change of a value that was large at the start refuses if it cannot be compared. |
+| A Fastify decorator | Only assigned and own fields of a server's object were read. | Also changed and inherited ones. |
+
+An unchanged large variable now gets what remains of the pause's 4,096 values, which finds a first change after the scan.
+Beyond that budget it is still missed. The cost of this was not measured.
+
+A forced move that lost a global counter had closed nobody, so a connected client saw it go backwards. A lost variable that is
+attributed to no connection now closes all, as omitted `state` does, unless only logs and HTTP responses read it. One that is
+attributed to some connections closes only those, even if another part of it is lost too.
