@@ -1,12 +1,16 @@
 """A service's TCP and QUIC clients share one link, which an upgrade separates."""
 
 import asyncio
+import contextlib
 import os
 import signal
+import socket
 import subprocess
+import time
 from collections.abc import Awaitable, Callable, Iterator
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -14,6 +18,7 @@ from cluster import PREVIOUS_RELEASE_DIRECTORY, SPLICE_BINARY, Cluster, run_dev_
 from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
 from ledger_clients import Ledger
 from ledger_load import run_clients
+from quic_client import LedgerStream, QuicClient
 from scripted_client import SMALL_CLUSTER_OPTIONS
 
 PREVIOUS_BINARY = str(PREVIOUS_RELEASE_DIRECTORY / "target/debug/splice")
@@ -49,6 +54,20 @@ def list_links(cluster: Cluster) -> set[str]:
 def wait_for_links(cluster: Cluster, link_count: int) -> set[str]:
     wait_until(lambda: len(list_links(cluster)) == link_count, f"{link_count} links")
     return list_links(cluster)
+
+
+def get_synced_replica(cluster: Cluster) -> Any:
+    replicas = cluster.run_json("service", "get", "ledger")["replicas"]
+    return next((replica for replica in replicas if replica["state"] == "in_sync"), None)
+
+
+@contextlib.contextmanager
+def stop_processes(*pids: int) -> Iterator[None]:
+    with contextlib.ExitStack() as stack:
+        for pid in pids:
+            os.kill(pid, signal.SIGSTOP)
+            stack.callback(os.kill, pid, signal.SIGCONT)
+        yield
 
 
 def run_with_clients(
@@ -109,12 +128,8 @@ def test_successor_inherits_the_link_and_shares_it(cluster: Cluster, upgrader: U
 def test_stopped_holder_does_not_prevent_an_upgrade(cluster: Cluster, upgrader: Upgrader) -> None:
     def run_steps() -> None:
         wait_for_links(cluster, 1)
-        pid = cluster.get_holder("ledger")["pid"]
-        os.kill(pid, signal.SIGSTOP)
-        try:
+        with stop_processes(cluster.get_holder("ledger")["pid"]):
             upgrader.upgrade_gateway()
-        finally:
-            os.kill(pid, signal.SIGCONT)
         cluster.run_command("move", "ledger")
         wait_for_links(cluster, 2)
 
@@ -149,3 +164,38 @@ def test_instance_of_the_previous_release_gets_two_links(cluster: Cluster, tmp_p
             wait_for_links(cluster, link_count)
 
     run_with_clients(cluster, create_ledgers(cluster, str(program)), wrap_in_thread(run_steps))
+
+
+@pytest.mark.parametrize("should_upgrade", [False, True])
+def test_redial_resets_no_client_of_a_holder_that_waits_for_its_replica(
+    tmp_path: Path, should_upgrade: bool
+) -> None:
+    """Such a holder reads no input, so it attaches no new link and notices no new channel."""
+    settings = ["worker_count=1", "timeouts.link_ms=3000", "timeouts.tunnel_ms=2000"]
+    options = [*SMALL_CLUSTER_OPTIONS, *(f"--set=gateway.{it}" for it in settings)]
+    with (
+        run_dev_cluster(tmp_path / "cluster", *options) as cluster,
+        create_upgrader(cluster.gateways[0]) as upgrader,
+    ):
+        ports, ip = cluster.create_service("ledger", "tcp", "quic"), upgrader.gateway.public_ip
+        cluster.run_command("service", "update", "ledger", "--replicas=1")
+        with socket.create_connection((ip, ports["tcp"]), 30) as client:
+            client.sendall(b"first\n")
+            assert client.recv(100).endswith(b" first\n")
+            if should_upgrade:
+                quic_stream = LedgerStream(QuicClient(cluster, (ip, ports["quic"])))
+                quic_stream.exchange_requests()
+            wait_for_links(cluster, 1)
+            replica = wait_until(partial(get_synced_replica, cluster), "a replica in sync")
+            with stop_processes(cluster.control_nodes[0].pid, replica["pid"]):
+                client.sendall(b"second\n")
+                time.sleep(1)
+                if should_upgrade:
+                    upgrader.upgrade_gateway()
+                else:
+                    QuicClient(cluster, (ip, ports["quic"])).run_for(0.5)
+                # Longer than `link_ms` and `tunnel_ms` together.
+                time.sleep(7)
+            assert client.recv(100).endswith(b" second\n")
+            if should_upgrade:
+                quic_stream.exchange_requests()

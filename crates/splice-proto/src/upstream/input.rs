@@ -90,6 +90,13 @@ impl<T> Upstream<T> {
                 if let Some(tunnel) = &mut self.tunnel {
                     tunnel.handle_acknowledgement(position)?;
                 }
+                // A holder that waits for its replica keeps its tunnels, but attaches no new link.
+                // Its keepalives repeat, unlike the acknowledgement before a redirect.
+                if !self.flush.is_ping_outstanding
+                    && self.keepalive_link.replace(link) == Some(link)
+                {
+                    self.tunnel_deadline = None;
+                }
                 self.count_acknowledgement(position);
             }
             LinkMessage::Attach { tunnel: Some(id), received, start } => {

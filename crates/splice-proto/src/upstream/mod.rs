@@ -50,8 +50,10 @@ pub struct Upstream<T> {
     prepare_deadline: Option<Instant>,
     /// `None` until an instance has confirmed its creation.
     tunnel: Option<Tunnel<T>>,
-    /// When the tunnel is dropped, unless a holder has attached it again.
+    /// When the tunnel is dropped, unless a holder has attached it again or sends keepalives.
     tunnel_deadline: Option<Instant>,
+    /// The holder's link of the latest acknowledgement that answered no ping.
+    keepalive_link: Option<LinkId>,
     flush: FlushProgress,
     next_link_id: u64,
     actions: VecDeque<Action<T>>,
@@ -95,6 +97,7 @@ impl<T> Upstream<T> {
             prepare_deadline: None,
             tunnel: None,
             tunnel_deadline: None,
+            keepalive_link: None,
             flush: FlushProgress::default(),
             next_link_id: 0,
             actions: VecDeque::new(),

@@ -78,6 +78,7 @@ impl<T> Upstream<T> {
             prepare_deadline: state.prepare_timeout.map(|timeout| now + timeout),
             tunnel: tunnel.transpose()?,
             tunnel_deadline: state.tunnel_timeout.map(|timeout| now + timeout),
+            keepalive_link: None,
             flush: FlushProgress::default(),
             next_link_id: state.next_link_id,
             actions: VecDeque::new(),
