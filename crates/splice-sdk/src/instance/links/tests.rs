@@ -1,8 +1,14 @@
-//! Output that waits for a replica counts toward the memory budget.
+//! Output that waits for a replica counts toward the memory budget, and keeps its order.
 
 use std::io;
 
-use splice_proto::{frame::Protocol, holder::Holder, id::LinkId, link::CloseReason};
+use splice_proto::{
+    frame::Protocol,
+    holder::Holder,
+    id::LinkId,
+    link::CloseReason,
+    link_sharing::{ChannelInput, Channels},
+};
 
 use super::{Links, Socket};
 use crate::{Options, StreamId, tests::harness::Harness};
@@ -10,7 +16,7 @@ use crate::{Options, StreamId, tests::harness::Harness};
 #[derive(Default)]
 struct OutputSocket {
     is_full: bool,
-    written_bytes: usize,
+    written: Vec<u8>,
 }
 
 impl Socket for OutputSocket {
@@ -33,7 +39,7 @@ impl Socket for OutputSocket {
     }
 
     fn write(&mut self, data: &[u8]) -> io::Result<usize> {
-        self.written_bytes += data.len();
+        self.written.extend(data);
         Ok(data.len())
     }
 }
@@ -60,7 +66,7 @@ fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
         links.hold_output(&mut context.holder);
         links.write_output(&mut context.holder);
         let socket = links.socket_mut(link).unwrap();
-        assert_eq!(socket.written_bytes, 0);
+        assert_eq!(socket.written, b"");
         socket.is_full = true;
         assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "{} bytes are charged", pool.used());
 
@@ -70,8 +76,35 @@ fn held_output_is_charged_until_it_is_written_or_its_link_closes() {
             assert!(pool.used() >= log_bytes + PAYLOAD_BYTES, "a full socket ends the charge");
             socket.is_full = false;
             links.write_output(&mut context.holder);
-            assert!(links.socket_mut(link).unwrap().written_bytes > PAYLOAD_BYTES);
+            assert!(links.socket_mut(link).unwrap().written.len() > PAYLOAD_BYTES);
         }
         assert_eq!(pool.used(), log_bytes);
     }
+}
+
+/// The gateway could otherwise reuse the channel, and give the held output to the wrong tunnel.
+#[test]
+fn close_of_a_channel_follows_its_held_output() {
+    let mut harness = Harness::new(Options::default());
+    harness.connect_client(Protocol::Tcp);
+    let Harness { mut context, link: (_, link), .. } = harness;
+    let mut links = Links::new();
+    links.insert(link, "gateway".into(), OutputSocket::default());
+    let socket = links.find_socket(link).unwrap();
+    socket.links[1] = Some(context.holder.accept_link("gateway".into()));
+    socket.channels.open_channel(1);
+    context.send(StreamId(1), b"held");
+
+    links.hold_output(&mut context.holder);
+    links.close_link(link, CloseReason::Obsolete, &mut context.holder);
+    links.write_output(&mut context.holder);
+    assert_eq!(links.socket_mut(link).unwrap().written, b"");
+
+    links.release_output(1);
+    links.write_output(&mut context.holder);
+    let (mut gateway, input) =
+        (Channels::for_gateway(), &mut &links.socket_mut(link).unwrap().written[..]);
+    assert!(matches!(gateway.poll_input(input), Some((0, ChannelInput::Messages(_)))));
+    assert_eq!(gateway.poll_input(input), Some((0, ChannelInput::Closed)));
+    assert_eq!(*input, b"");
 }
