@@ -66,4 +66,22 @@ a storm. The builds alternated at a load average of about 40 on 32 cores, and ev
 The median is 14 ms worse, within the old range, and all runs meet the target of 100 ms. A separation does stall one tunnel of each link for a handshake.
 
 A bulk transfer of a TCP client can now delay the same service's QUIC clients by the socket's queue, as it always could its TCP clients. The channels
-alternate, so neither starves. **That delay on a slow network was not measured, nor was spread steering.**
+alternate, so neither starves. Four TCP clients saturated one link in both directions, which `htb` limited with a queue of 100 packets,
+while a QUIC client sent 200 datagrams. All were answered. Each cell has the median round trips of three runs, in ms, on a busy machine.
+
+| link | `f19837d` | shared |
+|---|---|---|
+| 100 Mbit/s | 17, 19, 17 | **78, 81, 80** |
+| 10 Mbit/s | 41, 40, 134 | **543, 538, 542** |
+
+The difference is about the time to send a socket's 256 KiB of unsent bytes, once in each direction. **Spread steering was not measured.**
+
+With 1,100 shared links on one worker, the separation reaches its timeout. At a load average of 110, the longest stall of an upgrade was
+448 and 502 ms, against 195 ms in one run of `f19837d`. A run with a busier Python client, and no baseline, had 7.4 s. No client was reset.
+
+## Wrong guess: dialling again is always harmless
+
+A holder that waits for its replica reads no input, so it attaches no new link. Without a quorum that can outlast `tunnel_ms`,
+and only keepalives on the old link had kept the tunnel. Sharing replaced that link in two ways: an upgrade separated it, or the first QUIC client's
+channel timed out and closed the socket. Both reset clients that `f19837d` kept. Closing only the channel would have fixed one way.
+Now keepalives on a new link also stop the tunnel's timeout, which covers a broken link too.
