@@ -52,6 +52,20 @@ fn log_of_a_silent_gateway_moves_exactly_in_a_small_checkpoint() {
     assert!(checkpoint_bytes < 30_000, "{checkpoint_bytes} bytes");
 }
 
+/// Consecutive writes to one stream share a frame, so the second rewrites the length of the first.
+#[test]
+fn last_frame_may_grow_after_the_copy() {
+    let (mut fixture, mut streams) = prepare_move();
+    let payload = create_payload(1001);
+    send_to_streams(&mut fixture, &streams, &payload[..1000]);
+    let copies = write_logs(&mut fixture, usize::MAX);
+    assert!(!copies.is_empty());
+    fixture.instances[1].restore_logs(&copies).unwrap();
+    streams.reverse();
+    send_to_streams(&mut fixture, &streams, &payload[1000..]);
+    finish_move(fixture, &streams, &payload);
+}
+
 #[test]
 fn target_that_lacks_a_copy_refuses_the_checkpoint() {
     for received_count in [0, 1] {
