@@ -125,11 +125,14 @@ impl<T> Upstream<T> {
                 self.handle_prepare(target, now);
             }
             // The source may have released and died before this gateway or control heard of it.
+            // A service has at most one pending move, so that of an earlier target was aborted.
+            let known_target = self.standby.as_ref().map(|it| it.placement).or(self.lost_standby);
             if route.generation == self.generation
-                && self.standby.is_none()
+                && known_target.is_none_or(|known| known.epoch < target.epoch)
                 && self.is_valid_target(&target)
             {
-                self.lost_standby.get_or_insert(target);
+                self.drop_standby();
+                self.lost_standby = Some(target);
             }
         }
     }

@@ -302,3 +302,30 @@ fn standby_link_from_before_the_tunnel_is_not_used() {
     assert!(fixture.upstream.tunnel().is_some());
     assert!(fixture.pipes.iter().all(|pipe| pipe.instance_index == 0));
 }
+
+#[test]
+fn later_grant_replaces_the_target_of_a_move_whose_abort_the_gateway_missed() {
+    for is_first_target_dialled in [false, true] {
+        let mut fixture = Fixture::new();
+        let stream = fixture.open_stream();
+        fixture.unreachable_epochs.extend([0, 1]);
+        fixture.cut_links(|_| true);
+        fixture.upstream.handle_route(&create_route(0, Some(create_placement(1))), fixture.now);
+        if is_first_target_dialled {
+            fixture.advance_time(Duration::from_secs(3));
+        }
+        let route = create_route(0, Some(create_placement(2)));
+        fixture.upstream.handle_route(&route, fixture.now);
+        fixture.instances[0].handle_route(&route);
+        fixture.advance_time(Duration::from_millis(500));
+        let mut checkpoint = Vec::new();
+        assert!(fixture.instances[0].freeze(Epoch(2), &mut checkpoint));
+        fixture.instances[2].restore_checkpoint(&checkpoint).unwrap();
+        fixture.instances[0].handle_staged(Epoch(2));
+        fixture.instances[2].handle_release(Epoch(2));
+        fixture.gateway_tunnel().send_data(stream, b"request").unwrap();
+        fixture.advance_time(Duration::from_secs(3));
+        assert_eq!(fixture.upstream.holder().unwrap().epoch, Epoch(2));
+        assert_eq!(fixture.at_service.bytes[&stream], b"request");
+    }
+}
