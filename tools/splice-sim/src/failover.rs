@@ -286,14 +286,17 @@ impl World {
         };
         *end_time_ms = u64::MAX;
         let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
-        // An acknowledgement in flight can end one wait, so each wait has its own deadline.
-        let (mut deadline_ms, mut idle_since_ms) = (None, start_ms);
+        // An acknowledgement in flight can end the first wait, so the second has its own deadline.
+        let (mut deadline_ms, mut idle_since_ms, mut wait_count) = (None, start_ms, 0);
         while self.instances.contains_key(&replica_id) {
             let (holder, now_ms) = (&self.instances[&holder_id], self.environment.now_ms);
             if holder.is_awaiting_replica() {
                 let extension_ms = holder.get_timeout_extension().as_millis() as u64;
-                let deadline_ms = deadline_ms.get_or_insert(now_ms + timeout_ms + 2 * extension_ms);
-                assert!(now_ms < *deadline_ms, "P9: a hung replica is not dropped");
+                if deadline_ms.is_none() && wait_count < 2 {
+                    deadline_ms = Some(now_ms + timeout_ms + 2 * extension_ms);
+                    wait_count += 1;
+                }
+                assert!(Some(now_ms) < deadline_ms, "P9: a hung replica is not dropped");
             } else if deadline_ms.take().is_some() {
                 idle_since_ms = now_ms;
             } else if now_ms > idle_since_ms + FAILOVER_TIMEOUT_MS {
