@@ -18,8 +18,7 @@ mod routes;
 mod world;
 
 use std::{
-    collections::BTreeMap, num::NonZero, ops::Range, panic::catch_unwind, process::ExitCode,
-    sync::Mutex, thread,
+    collections::BTreeMap, num::NonZero, ops::Range, process::ExitCode, sync::Mutex, thread,
 };
 
 use clap::Parser;
@@ -66,7 +65,10 @@ fn run_seeds(seeds: Range<u64>, options: Options) -> Result<Coverage, BTreeMap<u
     };
     let run_remaining_seeds = || {
         while let Some(seed) = take_seed() {
-            let result = catch_unwind(|| world::run_simulation(seed, options));
+            // A release build aborts at a panic, whose message then names only the thread.
+            let builder = thread::Builder::new().name(format!("seed {seed}"));
+            let handle = builder.spawn(move || world::run_simulation(seed, options));
+            let result = handle.expect("cannot start a thread").join();
             let (_, total, failures) = &mut *lock_state();
             match result {
                 Ok(coverage) => {
