@@ -45,10 +45,10 @@ PROXY sources, idle HTTP connections and permits across an upgrade are not simul
 | `--operations` 95015120 and three more, and 59 with `--change-routes` | An instance keeps a log for 60 s | A replaced gateway process exited when its own tunnels were idle. The holder had not read its last acknowledgement, or had sent frames that crossed a close. |
 | `--change-routes --operations` 811 | A rollout never finishes | Its deleted canary kept an open trial, and its record waited for a dead host. |
 | 218238 | No takeover within 25 s | Both live hosts were quarantined, one for a failure that preceded two successful starts on it. A start now clears that blame. |
-| 419664 | The same | Starts had really failed on both, and a takeover then waits, as documented. The simulator now uncordons them in that case alone, and keeps its limit. |
-| `--change-routes --floods` 427967 | A reachable holder is fenced | The source released and died unreported, the target was cut off from control, and the only gateway restarted. A gateway now dials a granted target when the source's link fails. The first version reset clients in 4 of 30,000 seeds, because both instances created a tunnel. |
+| 419664 | The same | Starts had really failed on both, and a takeover then waits, as documented. The simulator now uncordons them in that case alone, which none of 10,000 further seeds reached, and keeps its limit. |
+| `--change-routes --floods` 427967 | A reachable holder is fenced | The source released and died unreported, the target was cut off from control, and the only gateway restarted. A gateway now dials a granted target when the source's link fails. The first version reset clients in 4 of 30,000 seeds, because both instances created a tunnel. The second kept the target of an aborted move, which no seed showed. |
 | `--replicas` 7000584 | No host can start a replacement | See [loss-policy.md](loss-policy.md). |
-| `--replicas --floods` 100870 | A hung replica is not dropped | The oracle's fault. An acknowledgement in flight ended the wait, and the next began 0.9 s later. Each wait now has its own deadline. |
+| `--replicas --floods` 100870 | A hung replica is not dropped | The oracle's fault. An acknowledgement in flight ended the wait, and the next began 0.9 s later. Each of at most two waits now has its own deadline. |
 
 A seed's run changes with the code, so each fault of the product also has a test in `splice-map` or `splice-proto`. Before the last of these fixes, 21,000 to 29,000
 seeds passed in each of the eight modes with replicas.
