@@ -332,7 +332,7 @@ fn list_trial_batches(
     subjects.into_iter().filter_map(|it| Some((record.status.operation_id?, it))).collect()
 }
 
-fn is_launch_due(service: &ServiceRecord, now_ms: u64) -> bool {
+pub(super) fn is_launch_due(service: &ServiceRecord, now_ms: u64) -> bool {
     service.has_agent()
         && service.needs_first_instance()
         && service.recovery.launch_due_at_ms <= now_ms

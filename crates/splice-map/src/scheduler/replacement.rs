@@ -3,7 +3,7 @@
 use rustc_hash::FxHashMap;
 use splice_api::AddressPool;
 
-use super::Observation;
+use super::{Observation, admission::is_launch_due};
 use crate::{
     Decision, RecoveryStep,
     service::{InstanceRecord, ServiceRecord},
@@ -103,11 +103,7 @@ impl<'a> Observation<'a> {
     /// only delay them, but it is no risk to take for the move of a healthy service.
     pub fn reclaim_addresses(self, decisions: &mut Vec<Decision>) {
         let Self { map, .. } = self;
-        let is_waiting = |service: &&ServiceRecord| {
-            service.has_agent()
-                && service.needs_first_instance()
-                && service.recovery.launch_due_at_ms <= self.now_ms
-        };
+        let is_waiting = |service: &&ServiceRecord| is_launch_due(service, self.now_ms);
         let waiting_count =
             map.iter_in_transition().filter(is_waiting).count() + self.iter_due_replicas().count();
         if waiting_count == 0 {

@@ -7,7 +7,7 @@ use std::{
 
 use splice_proto::frame::AbortReason;
 
-use super::{Context, table::Framing};
+use super::{Context, ending::CLOSE_RESTART, table::Framing};
 use crate::StreamId;
 
 /// An error of [`poll_prepare`](crate::Service::poll_prepare), `poll_freeze`, `snapshot` or a restore that
@@ -19,7 +19,6 @@ pub struct MoveRefusal(pub String);
 const MAX_CAUSE_BYTES: usize = 512;
 /// The source cannot tell when the cause of a target's refusal has ended.
 const TARGET_REFUSAL_LISTING_DURATION: Duration = Duration::from_secs(30);
-const CLOSE_SERVICE_RESTART: u16 = 1012;
 
 /// Returns the cause that the control thread's heartbeats carry, which is empty if there is none.
 /// A process runs one instance, so it is global.
@@ -55,7 +54,7 @@ impl Context {
     pub fn interrupt_stream(&mut self, stream: StreamId) {
         match self.find_stream(stream).map(|(state, _)| &state.framing) {
             Some(Framing::WebSocket { .. } | Framing::Unanswered(_)) => {
-                self.close_websocket(stream, CLOSE_SERVICE_RESTART, "the service is moving");
+                self.close_websocket(stream, CLOSE_RESTART, "the service is moving");
             }
             _ => self.abort_by_number(stream.0, AbortReason::Service(0)),
         }

@@ -9,7 +9,7 @@ use super::{
 use crate::{CloseReason, CloseStatus, ConnectionId, Direction, Service, StreamId};
 
 /// The WebSocket status "Service Restart", after which a client should reconnect.
-const CLOSE_RESTART: u16 = 1012;
+pub(super) const CLOSE_RESTART: u16 = 1012;
 
 impl Context {
     /// Returns the code and reason with which the client closed the WebSocket `stream`. Call it in

@@ -18,7 +18,7 @@ use splice_proto::{frame::StreamKind, id};
 use crate::{
     Message, Options, Protocol, Service, StopReason,
     transfer::{parts::PartCopier, record::RecordReader, target::Target},
-    websocket::frame::{MASK_BIT, Opcode, encode_frame, parse_length},
+    websocket::frame::{MASK_BIT, Opcode, encode_message, parse_length},
 };
 
 /// The clock advances from deadline to deadline, in steps between these bounds.
@@ -115,10 +115,8 @@ impl<S: Service> ServiceTester<S> {
     }
 
     pub fn send_message(&mut self, client: Client, message: Message<'_>) {
-        let opcode =
-            if matches!(message, Message::Text(_)) { Opcode::Text } else { Opcode::Binary };
         let mut frame = Vec::new();
-        encode_frame(opcode, message.as_bytes(), &mut frame);
+        encode_message(message, &mut frame);
         // A mask of zeros leaves the payload unchanged.
         let payload_index = frame.len() - message.as_bytes().len();
         frame[1] |= MASK_BIT;
