@@ -61,7 +61,8 @@ pub struct Stall {
 }
 
 /// Why a link ended before it was obsolete.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum LinkFailure {
     Dial,
     Identity,
@@ -76,12 +77,6 @@ impl LinkFailure {
 
     /// Returns the name used in logs and metric labels.
     pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Dial => "dial",
-            Self::Identity => "identity",
-            Self::Closed => "closed",
-            Self::Timeout => "timeout",
-            Self::Protocol => "protocol",
-        }
+        self.into()
     }
 }

@@ -8,13 +8,17 @@ use splice_proto::{
     id::{Epoch, MoveId, StreamId},
     tunnel::Offsets,
 };
+use strum::IntoEnumIterator;
 
 use crate::service::Service;
 
 /// Why a client's connection ended.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, strum::EnumIter, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum CloseReason {
     Finished,
+    // `iter_all` and `as_str` use the `AbortReason` instead.
+    #[strum(disabled)]
     Aborted(AbortReason),
     /// No listen URL matches the address, server name and ALPN.
     NoService,
@@ -54,34 +58,7 @@ pub struct BackendStatus {
 impl CloseReason {
     /// Returns one reason for each value of [`Self::as_str`].
     pub fn iter_all() -> impl Iterator<Item = Self> {
-        use AbortReason::*;
-        let aborts = [
-            Client(0),
-            Service(0),
-            ClientTimeout,
-            ClientProtocol,
-            BacklogOverflow,
-            BudgetExhausted,
-            OffsetMismatch,
-            LinkProtocol,
-            UnknownTunnel,
-            GatewayLost,
-            GatewayShutdown,
-            Takeover,
-            ServiceDeleted,
-            WrongService,
-        ];
-        let others = [
-            Self::Finished,
-            Self::NoService,
-            Self::HandshakeFailed,
-            Self::HandshakeTimeout,
-            Self::HandshakeLimit,
-            Self::DescriptorLimit,
-            Self::ConnectTimeout,
-            Self::LingerTimeout,
-        ];
-        aborts.into_iter().map(Self::Aborted).chain(others)
+        AbortReason::iter().map(Self::Aborted).chain(Self::iter())
     }
 
     /// Returns what the service learns of a stream that is still open.
@@ -113,15 +90,8 @@ impl CloseReason {
     /// Returns the name used in logs and metric labels.
     pub fn as_str(self) -> &'static str {
         match self {
-            Self::Finished => "finished",
             Self::Aborted(reason) => reason.as_str(),
-            Self::NoService => "no_service",
-            Self::HandshakeFailed => "handshake_failed",
-            Self::HandshakeTimeout => "handshake_timeout",
-            Self::HandshakeLimit => "handshake_limit",
-            Self::DescriptorLimit => "descriptor_limit",
-            Self::ConnectTimeout => "connect_timeout",
-            Self::LingerTimeout => "linger_timeout",
+            _ => self.into(),
         }
     }
 }

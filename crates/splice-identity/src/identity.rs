@@ -23,7 +23,8 @@ pub enum Identity {
 }
 
 /// The kind of an [`Identity`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum Role {
     Control,
     Gateway,
@@ -115,20 +116,6 @@ impl fmt::Display for Identity {
                 write!(formatter, "{service_id}/{instance_id}")
             }
         }
-    }
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(match self {
-            Self::Control => "control",
-            Self::Gateway => "gateway",
-            Self::Agent => "agent",
-            Self::Operator => "operator",
-            Self::Viewer => "viewer",
-            Self::Matchmaker => "matchmaker",
-            Self::Instance => "instance",
-        })
     }
 }
 

@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashSet,
-    fmt,
     net::{IpAddr, SocketAddr},
 };
 
@@ -54,6 +53,8 @@ pub struct NodeSpec {
 /// The kind of a node. Its lower-case name is the subcommand that runs the node.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[derive(strum::Display)]
+#[strum(serialize_all = "snake_case")]
 pub enum Role {
     Control,
     Gateway,
@@ -187,16 +188,6 @@ impl NodeCounts {
 /// Returns the pool of the ports `first_port` to `last_port` on `ip`.
 pub fn create_port_pool(ip: IpAddr, first_port: u16, last_port: u16) -> Result<AddressPool> {
     Ok(format!("{}-{last_port}", SocketAddr::new(ip, first_port)).parse()?)
-}
-
-impl fmt::Display for Role {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.pad(match self {
-            Self::Control => "control",
-            Self::Gateway => "gateway",
-            Self::Agent => "agent",
-        })
-    }
 }
 
 #[cfg(test)]

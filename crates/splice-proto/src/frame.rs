@@ -159,11 +159,25 @@ pub struct ConnectionInfo {
 }
 
 /// Why a stream or connection failed.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(
+    Debug,
+    Clone,
+    Copy,
+    PartialEq,
+    Eq,
+    Hash,
+    Serialize,
+    Deserialize,
+    strum::EnumIter,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum AbortReason {
     /// The client reset the connection, or closed it with this QUIC error code.
+    #[strum(serialize = "client_reset")]
     Client(u64),
     /// The service aborted the connection with this code.
+    #[strum(serialize = "service_abort")]
     Service(u64),
     ClientTimeout,
     /// The client broke TLS, QUIC or WebSocket rules, or a size limit.
@@ -188,22 +202,7 @@ pub enum AbortReason {
 impl AbortReason {
     /// Returns the name used in logs and metric labels.
     pub fn as_str(self) -> &'static str {
-        match self {
-            Self::Client(_) => "client_reset",
-            Self::Service(_) => "service_abort",
-            Self::ClientTimeout => "client_timeout",
-            Self::ClientProtocol => "client_protocol",
-            Self::BacklogOverflow => "backlog_overflow",
-            Self::BudgetExhausted => "budget_exhausted",
-            Self::OffsetMismatch => "offset_mismatch",
-            Self::LinkProtocol => "link_protocol",
-            Self::UnknownTunnel => "unknown_tunnel",
-            Self::GatewayLost => "gateway_lost",
-            Self::GatewayShutdown => "gateway_shutdown",
-            Self::Takeover => "takeover",
-            Self::ServiceDeleted => "service_deleted",
-            Self::WrongService => "wrong_service",
-        }
+        self.into()
     }
 }
 

@@ -75,6 +75,8 @@ pub enum Message<'a> {
 /// Why a stream or connection ended.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
+#[derive(strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
 pub enum CloseReason {
     /// Both directions ended cleanly.
     Finished,
@@ -200,16 +202,7 @@ impl CloseReason {
 
     /// Returns the variant's name in snake case, for logs and metric labels.
     pub fn name(self) -> &'static str {
-        match self {
-            Self::Finished => "finished",
-            Self::ClientReset(_) => "client_reset",
-            Self::ServiceReset => "service_reset",
-            Self::BacklogOverflow => "backlog_overflow",
-            Self::ProtocolError => "protocol_error",
-            Self::MessageTooLarge => "message_too_large",
-            Self::OffsetMismatch => "offset_mismatch",
-            Self::GatewayLost => "gateway_lost",
-        }
+        self.into()
     }
 }
 

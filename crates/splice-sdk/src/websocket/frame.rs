@@ -18,7 +18,7 @@ const FINAL_BIT: u8 = 0x80;
 const RESERVED_BITS: u8 = 0x70;
 pub(crate) const MASK_BIT: u8 = 0x80;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, strum::FromRepr)]
 pub(crate) enum Opcode {
     Continuation = 0,
     Text = 1,
@@ -52,18 +52,6 @@ impl Opcode {
     pub(crate) fn is_control(self) -> bool {
         matches!(self, Self::Close | Self::Ping | Self::Pong)
     }
-
-    fn parse(bits: u8) -> Result<Self, FrameError> {
-        match bits {
-            0 => Ok(Self::Continuation),
-            1 => Ok(Self::Text),
-            2 => Ok(Self::Binary),
-            8 => Ok(Self::Close),
-            9 => Ok(Self::Ping),
-            10 => Ok(Self::Pong),
-            _ => Err(FrameError::Protocol("reserved opcode")),
-        }
-    }
 }
 
 impl FrameError {
@@ -89,7 +77,8 @@ impl Header {
         let Some((&[flags, length_byte], rest)) = input.split_first_chunk() else {
             return Ok(None);
         };
-        let opcode = Opcode::parse(flags & 0x0f)?;
+        let opcode = Opcode::from_repr((flags & 0x0f).into())
+            .ok_or(FrameError::Protocol("reserved opcode"))?;
         let is_final = flags & FINAL_BIT != 0;
         let short_length = usize::from(length_byte & !MASK_BIT);
         if flags & RESERVED_BITS != 0 {
