@@ -100,7 +100,7 @@ a node. A search for repeated runs of five lines found 24 textually equal pairs,
 
 ### A second search for duplication
 
-**The source is still larger: by 403 lines in `crates/`, 125 in the benchmark and 1,450 in the simulator.**
+**The source is still larger: by 315 lines in `crates/`, 125 in the benchmark and 1,450 in the simulator.**
 `experiments/source_growth.py` prints these for the commits of the table above and those below.
 
 | change | commits | lines |
@@ -111,13 +111,19 @@ a node. A search for repeated runs of five lines found 24 textually equal pairs,
 | One wait for a service in the CLI, and less forwarding in the benchmark | `cb48b68` | -48 |
 | Each stored layout named once | `6c70ab8` | -181 |
 | Each default of the gateway's configuration stated once | `5b5ae75` | -40 |
+| One launch condition, close code and message encoder | `ac6d0f4` | -7 |
+| Names and lists of enum variants derived with strum | `723e97c` | -81 |
 
 Two mixed commits make the count too high. All of `241c78b` counts, though only about 130 of its 216 lines are the Cargo features.
 `6d681bd` does not count, though it deleted version 1 of the sidecar protocol while it added version 3.
 
-The search read the benchmark, the lab, the CLI, the agent, the client, most of control and the gateway's control thread. It did not read the
-SDK, the protocol, the scheduler or the QUIC path. Another count of identifiers found no dead function. What paid was a declaration written three or four times, and not repeated logic.
-A macro for API errors and derived names for enums would only shorten the code, and were not tried.
+The search read the benchmark, the lab, the CLI, the agent, the client, most of control and the gateway's control thread.
+Another count of identifiers found no dead function. What paid was a declaration written three or four times, and not repeated logic.
+A macro for API errors would only shorten the code, and was not tried.
+
+A third search read the SDK, the protocol, the scheduler, the CLI and the QUIC path for 530 lines to delete, and found the last two rows: 88 lines.
+No logic of more than about six lines was repeated. `derive_more` could replace about 85 lines of operator, `Deref`, `From` and `Display`
+implementations. That was not tried, because the SDK would gain a dependency and the total would stay above zero.
 
 ### The bugs that the simulator once missed
 
