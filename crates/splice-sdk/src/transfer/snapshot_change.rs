@@ -4,7 +4,7 @@
 
 use super::{
     Result, TransferError,
-    record::{Kind, RecordWriter},
+    record::{Kind, MAX_PAYLOAD_BYTES, RecordError, RecordWriter},
 };
 
 /// The unit of comparison.
@@ -29,7 +29,15 @@ pub(super) fn apply_change(snapshot: &mut Vec<u8>, key: u64, payload: Vec<u8>) -
     let (prefix_bytes, suffix_bytes) = (key as u32 as usize, (key >> 32) as usize);
     let end_index = snapshot.len().checked_sub(suffix_bytes).filter(|&end| end >= prefix_bytes);
     let end_index = end_index.ok_or(TransferError::UnexpectedRecord(Kind::Snapshot))?;
-    snapshot.splice(prefix_bytes..end_index, payload);
+    // The limit of a whole snapshot also keeps the next key's lengths within their halves.
+    let total_bytes = prefix_bytes + payload.len() + suffix_bytes;
+    if total_bytes > MAX_PAYLOAD_BYTES {
+        return Err(RecordError::TooLarge(total_bytes).into());
+    }
+    match key {
+        0 => *snapshot = payload,
+        _ => drop(snapshot.splice(prefix_bytes..end_index, payload)),
+    }
     Ok(())
 }
 
@@ -61,6 +69,12 @@ mod tests {
             }
             prop_assert_eq!(copy, snapshot);
         }
+    }
+
+    #[test]
+    fn snapshot_cannot_grow_beyond_the_limit_of_a_record() {
+        let mut snapshot = vec![0; MAX_PAYLOAD_BYTES];
+        assert!(apply_change(&mut snapshot, MAX_PAYLOAD_BYTES as u64, vec![1]).is_err());
     }
 
     #[test]
