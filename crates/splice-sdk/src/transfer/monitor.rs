@@ -9,6 +9,9 @@ use crate::{Context, instance::Driver};
 const IDLE_MARGIN: Duration = Duration::from_secs(3);
 /// Added to the timeout of the first checkpoint, which queues behind the parts.
 const FIRST_CHECKPOINT_MARGIN: Duration = Duration::from_secs(1);
+/// The timeout grows by 1 ms for this many unacknowledged bytes. The replica answers no probe while
+/// it verifies and stores a record.
+const STORED_BYTES_PER_MS: u64 = 100_000;
 /// Added to the timeout while the replica answers probes. It allows three retransmissions of one
 /// segment at an RTO of 200 ms.
 const RETRANSMISSION_MARGIN: Duration = Duration::from_millis(1_500);
@@ -22,8 +25,8 @@ pub(crate) struct ReplicaMonitor {
     path_state: PathState,
     /// The replica has acknowledged a checkpoint.
     has_committed: bool,
-    /// A checkpoint is unacknowledged.
-    is_waiting: bool,
+    /// The size of the unacknowledged checkpoints. None of them is empty.
+    unacknowledged_bytes: u64,
     /// How long the replica has answered probes while its connection made no progress.
     stall_duration: Duration,
 }
@@ -46,7 +49,7 @@ impl ReplicaMonitor {
             detector: FailureDetector::new(now + IDLE_MARGIN),
             path_state: PathState::Unopened,
             has_committed: false,
-            is_waiting: false,
+            unacknowledged_bytes: 0,
             stall_duration: Duration::ZERO,
         }
     }
@@ -82,22 +85,23 @@ impl ReplicaMonitor {
         }
     }
 
-    pub(super) fn handle_checkpoint(&mut self, now: Instant) {
-        if !std::mem::replace(&mut self.is_waiting, true) {
+    pub(super) fn handle_checkpoint(&mut self, unacknowledged_bytes: u64, now: Instant) {
+        if std::mem::replace(&mut self.unacknowledged_bytes, unacknowledged_bytes) == 0 {
             self.record_progress(now);
         }
     }
 
-    /// Handles a record from the replica. `is_waiting` is set if it leaves a checkpoint unacknowledged.
+    /// Handles a record from the replica, after which `unacknowledged_bytes` remain.
     pub(super) fn handle_record(
         &mut self,
         has_committed: bool,
-        is_waiting: bool,
+        unacknowledged_bytes: u64,
         peak_delay: &mut PeakDelay,
         now: Instant,
     ) {
         peak_delay.record_delay(self.detector.delay(), now);
-        (self.has_committed, self.is_waiting) = (self.has_committed || has_committed, is_waiting);
+        self.has_committed |= has_committed;
+        self.unacknowledged_bytes = unacknowledged_bytes;
         self.record_progress(now);
         if self.path_state == PathState::Unopened {
             self.path_state = PathState::Verifying { probe_count: 0, next_probe_time: now };
@@ -115,7 +119,7 @@ impl ReplicaMonitor {
             self.path_state = PathState::Verified;
             if self.is_probing() {
                 context.peak_delay.record_delay(self.detector.delay(), now);
-                if self.is_waiting || context.record_writer.backlog_bytes() > 0 {
+                if self.unacknowledged_bytes > 0 || context.record_writer.backlog_bytes() > 0 {
                     self.stall_duration += self.get_margin() + self.detector.delay();
                 }
                 self.detector = FailureDetector::new(answer_time + self.get_margin());
@@ -143,10 +147,31 @@ impl ReplicaMonitor {
     }
 
     fn get_margin(&self) -> Duration {
-        match (self.is_waiting, self.has_committed) {
-            (false, _) => IDLE_MARGIN,
-            (true, false) => FIRST_CHECKPOINT_MARGIN,
-            (true, true) => Duration::ZERO,
+        let storage_duration =
+            Duration::from_millis(self.unacknowledged_bytes / STORED_BYTES_PER_MS);
+        match (self.unacknowledged_bytes, self.has_committed) {
+            (0, _) => IDLE_MARGIN,
+            (_, false) => FIRST_CHECKPOINT_MARGIN + storage_duration,
+            (_, true) => storage_duration,
         }
+    }
+}
+
+#[test]
+fn first_probe_waits_for_the_storage_of_unacknowledged_bytes() {
+    let (now, mut peak_delay) = (Instant::now(), PeakDelay::default());
+    let get_margin_ms =
+        |it: &ReplicaMonitor| (it.detector.next_deadline(Duration::ZERO) - now).as_millis();
+    let mut monitor = ReplicaMonitor::new(now);
+    monitor.handle_checkpoint(250_000_000, now);
+    assert_eq!(get_margin_ms(&monitor), 3_500);
+    for (unacknowledged_bytes, expected_ms) in [(250_000_000, 2_500), (4_096, 0), (0, 3_000)] {
+        monitor.handle_record(true, unacknowledged_bytes, &mut peak_delay, now);
+        assert_eq!(get_margin_ms(&monitor), expected_ms);
+    }
+    // Further checkpoints do not postpone the deadline of an unacknowledged one.
+    for unacknowledged_bytes in [50_000_000, 100_000_000] {
+        monitor.handle_checkpoint(unacknowledged_bytes, now);
+        assert_eq!(get_margin_ms(&monitor), 500);
     }
 }

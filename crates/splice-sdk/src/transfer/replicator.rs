@@ -38,8 +38,7 @@ const BLOCK_DELAY: Duration = Duration::from_millis(50);
 pub(crate) struct Replicator {
     replica: Placement,
     step: Step,
-    /// The sequence number and send time of each unacknowledged checkpoint.
-    unacknowledged: VecDeque<(u64, Instant)>,
+    unacknowledged: VecDeque<SentCheckpoint>,
     acknowledgement_time: Instant,
     pub(crate) monitor: ReplicaMonitor,
     /// `None` until the first checkpoint.
@@ -49,6 +48,12 @@ pub(crate) struct Replicator {
     snapshot_durations: [Duration; 4],
     /// The snapshot that the replica has.
     snapshot: Option<Vec<u8>>,
+}
+
+struct SentCheckpoint {
+    sequence: u64,
+    send_time: Instant,
+    byte_count: u64,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -101,7 +106,7 @@ impl Replicator {
 
     /// Returns from when the service must get no events, unless an acknowledgement arrives.
     pub(crate) fn get_block_time(&self) -> Option<Instant> {
-        let &(_, send_time) = self.unacknowledged.front()?;
+        let send_time = self.unacknowledged.front()?.send_time;
         Some(send_time.max(self.acknowledgement_time) + BLOCK_DELAY)
     }
 
@@ -147,8 +152,8 @@ impl Replicator {
             match (record.kind, &mut context.part_copier) {
                 (Kind::Committed, _) => {
                     context.peak_delay.record_encoded_delay(record.payload, now);
-                    while let Some((sequence, _)) =
-                        self.unacknowledged.pop_front_if(|(sequence, _)| *sequence <= record.key)
+                    while let Some(SentCheckpoint { sequence, .. }) =
+                        self.unacknowledged.pop_front_if(|it| it.sequence <= record.key)
                     {
                         (committed_sequence, self.acknowledgement_time) = (Some(sequence), now);
                     }
@@ -156,9 +161,9 @@ impl Replicator {
                 (Kind::Synced, Some(copier)) => copier.handle_synced(now),
                 (kind, _) => return Err(TransferError::UnexpectedRecord(kind)),
             }
-            let (has_committed, is_waiting) =
-                (committed_sequence.is_some(), !self.unacknowledged.is_empty());
-            self.monitor.handle_record(has_committed, is_waiting, &mut context.peak_delay, now);
+            let (has_committed, byte_count) =
+                (committed_sequence.is_some(), self.count_unacknowledged_bytes());
+            self.monitor.handle_record(has_committed, byte_count, &mut context.peak_delay, now);
             Ok(())
         })?;
         Ok(committed_sequence)
@@ -206,6 +211,7 @@ impl Replicator {
         context: &mut Context,
     ) -> Result<bool> {
         let (mut start_time, mut snapshot_bytes) = (context.read_clock(), 0);
+        let start_offset = channel.written_bytes + context.record_writer.backlog_bytes() as u64;
         if let Step::Quiescing { pause_time } = self.step {
             if context.move_holds.is_pause_waiting {
                 let timeout = context.options.freeze_timeout;
@@ -253,9 +259,15 @@ impl Replicator {
             .max(MIN_INTERVAL);
         self.checkpoint_time = Some(start_time);
         let now = context.read_clock();
-        self.monitor.handle_checkpoint(now);
-        self.unacknowledged.push_back((sequence, now));
+        let end_offset = channel.written_bytes + context.record_writer.backlog_bytes() as u64;
+        let byte_count = end_offset - start_offset;
+        self.unacknowledged.push_back(SentCheckpoint { sequence, send_time: now, byte_count });
+        self.monitor.handle_checkpoint(self.count_unacknowledged_bytes(), now);
         Ok(true)
+    }
+
+    fn count_unacknowledged_bytes(&self) -> u64 {
+        self.unacknowledged.iter().map(|checkpoint| checkpoint.byte_count).sum()
     }
 
     /// Undoes a `poll_freeze` that ran for a checkpoint. That checkpoint does not cover its output.
