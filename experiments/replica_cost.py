@@ -4,7 +4,8 @@ Usage: replica_cost.py SPLICE_BINARY CASE...
 
 A case is PROFILE[:OPTION,...]. PROFILE is `chat` or `game` of workloads/production.toml, or `idle`.
 Options: `replica`; `busy` (eight cores shared with twelve busy loops); `crash` or `pause` (three
-hosts fail in turn, under six services). It prints one line for each case.
+hosts fail in turn, under six services); `count` (also the instances' system calls and context
+switches, which needs `perf` and root). It prints one line for each case.
 """
 
 import json
@@ -59,6 +60,15 @@ def read_instance_cpu_ns(binary: str) -> dict[int, int]:
     return {pid: sum(int(it.read_text().split()[0]) for it in files[pid]) for pid in files}
 
 
+def count_events(pids: list[int], duration_s: int) -> str:
+    """Return the system calls and context switches per second of `pids` together."""
+    command = ["perf", "stat", "-x,", "-e", "raw_syscalls:sys_enter,context-switches"]
+    command += ["-p", ",".join(map(str, pids)), "sleep", str(duration_s)]
+    lines = subprocess.run(command, capture_output=True, text=True, check=True).stderr.splitlines()
+    call_rate, switch_rate = (int(line.split(",")[0]) // duration_s for line in lines)
+    return f" calls/s={call_rate} switches/s={switch_rate}"
+
+
 def run_case(binary: str, case: str) -> str:
     profile, _, option_text = case.partition(":")
     options = option_text.split(",")
@@ -76,13 +86,15 @@ def run_case(binary: str, case: str) -> str:
         log = []
         while (line := run.stderr.readline()) and not line.startswith(("Measuring", "Moving")):
             log.append(line)
-        shares = []
+        shares, counts = [], ""
         if not has_faults:
             time.sleep(1)
             start_ns = read_instance_cpu_ns(binary)
             time.sleep(SAMPLE_DURATION_S - 3)
             end_ns = read_instance_cpu_ns(binary)
             shares = [(end_ns[it] - start_ns[it]) / (SAMPLE_DURATION_S - 3) / 1e7 for it in end_ns]
+            if "count" in options:
+                counts = count_events(list(end_ns), 2)
         stdout, stderr = run.communicate()
     for process in loops:
         process.kill()
@@ -93,7 +105,8 @@ def run_case(binary: str, case: str) -> str:
     latency = result["traffic"]["recovery" if has_faults else "probe_lateness"]
     figures = " ".join(f"{key}={latency[key]:.1f}" for key in ("p50_ms", "p99_ms", "p999_ms"))
     cpu = "/".join(f"{share:.2f}" for share in shares)
-    return f"{case} {figures} cpu%={cpu} passed={report['gates_passed']} valid={report['valid']}"
+    verdict = f"passed={report['gates_passed']} valid={report['valid']}"
+    return f"{case} {figures} cpu%={cpu}{counts} {verdict}"
 
 
 if __name__ == "__main__":
