@@ -59,7 +59,11 @@ Each ran once, with affinity and seed 1. None had a wrong byte or a reset. About
 ## A hung replica
 
 A thread answered a replica's probes, so a blocked event loop looked like a lost segment, and cost 1.7 s. A replica runs no handler, so its event loop
-answers them now. With only that thread stopped, replies resumed after 0.30 to 0.33 s in three runs. A single checkpoint that takes a replica over 200 ms to apply therefore counts as silence, until the timeout has adapted.
+answers them now. With only that thread stopped, replies resumed after 0.30 to 0.33 s in three runs.
+
+**That made a large checkpoint count as silence.** On a busy machine, a Python service rewrote a snapshot of 250 MiB about every 10 s. In three runs, its replica was dropped 3, 2 and 2 times
+before the timeout had adapted. One of 64 MiB was never dropped. The holder's timeout now grows by 1 ms for each 100 kB that are unacknowledged, and a whole snapshot is stored without a copy.
+With both, two runs beside the last two dropped no replica. A real failure during such a checkpoint is noticed 10 ms per MB later, a quarter of its interval.
 
 ## One service
 
@@ -79,10 +83,28 @@ answers them now. With only that thread stopped, replies resumed after 0.30 to 0
 
 - The last row is a [fourth attempt](replica-data-path.md#the-holders-cpu-time) at the contended holder's CPU time. It meets 1.75x in all six pairs, at 1.2x to 1.7x, but adds 4.1 to 7.2 ms at p99, and so
   misses the target for latency in all six. It is kept as `experiments/replica-paced-acknowledgement.patch`.
-- Without a replica, four of six pairs used 1.2 to 1.5 times the CPU time of 0.2.0. We did not trace that.
+- Without a replica, four of six pairs used 1.2 to 1.5 times the CPU time of 0.2.0. [The gateways cause that](#services-without-a-replica).
 - An idle replica used 0.51 to 0.67% of a core there. On a busy 32-core machine it used 0.34 to 0.38%, and 0.34 to 0.40% before these changes, in three alternating runs.
 - On that machine, one host's crash stalled its clients for 346 to 358 ms at p99, and its pause for 348 to 369 ms. Three hosts in turn, 5 s apart, gave 713 to 827 ms on the 8-vCPU machines.
   That cluster has only three hosts, so a service is hit repeatedly, and its third expiry has a timeout of 600 ms.
+
+## Services without a replica
+
+Four machines with 8 vCPUs each ran four alternating pairs of `chat:count` and `game:count`. Against 0.2.0, the instance's CPU time was 0.97x (0.86 to 1.13) for chat, with 0.90 to 0.98 times the
+system calls. For the game it was **1.21x** (0.78 to 1.35). So the difference is real, and `--node-binary` separated its two possible causes. These are four runs of the game on the two quietest machines:
+
+| instance | gateways and other nodes | % of a core | system calls a second | context switches a second | probes' p50, ms |
+|---|---|---|---|---|---|
+| 0.2.0 | 0.2.0 | 34 to 38 | 19,500 to 20,800 | 1,240 to 1,300 | 1.5 to 1.7 |
+| New | 0.2.0 | 34 to 36 | 19,600 to 20,600 | 1,160 to 1,310 | 1.5 to 1.7 |
+| 0.2.0 | New | 47 to 55 | 38,400 to 40,100 | 2,630 to 2,850 | 0.5 to 0.7 |
+| New | New | 44 to 47 | 26,600 to 28,200 | 2,900 to 3,220 | 0.5 to 0.6 |
+
+**The instance, with its code for replicas, costs the same as in 0.2.0. New gateways wake it 2.4 times as often.** That matches the [latency budget](latency-budget.md), although we did not revert it alone: a gateway with an idle core no longer
+delays link writes by 2 ms. We keep that, because it cuts the median latency to a third, and the cost ends under contention. On a busy 32-core machine, one simultaneous pair of each profile had 0.98x and 1.00x.
+
+The other two machines were noisy, with 33 to 64% of a core, and had the highest values in the third row too. Instructions were not counted: the machines have no hardware counters,
+and Valgrind 3.19 crashes in `rustix`'s lookup of the vDSO.
 
 ## Mistakes
 
