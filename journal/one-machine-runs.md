@@ -121,3 +121,23 @@ Every uncontended run of the new build in the second set is above the range of 0
 the same bystanders in three of four. So the loss is probably in the move. There are three suspects, and none was isolated: each launch now
 starts an output relay too, the agent hashes more files for a program's digest, and the latency budget changed when a busy instance batches.
 The budget's 12% of CPU time on a dedicated core does not show on shared ones.
+
+## The storm with shared links, against 0.2.0
+
+`fcc82eb` and `cd4dd64` alternated on an idle 32-vCPU AMD EPYC VM under one generator, each with `--node-binary` and `--service-binary`. Each turn ran
+`production.toml --quick` with affinity and then with spread, in 141 s. Every run passed every gate, without a reset. A star marks a contended turn, and a dagger an invalid run.
+Each cell has the stall p99 and the bystanders' p99 in ms, the gateway's and the instance's µs per message, and the link packets per message.
+
+| build | vCPU wait, s | affinity | spread |
+|---|---|---|---|
+| 0.2.0* | 80.9 | 155†, 60; 26.1, 13.7; 0.52 | 58, 50; 23.4, 14.8; 0.93 |
+| New | 8.7 | 23, 23; 22.3, 12.1; 0.45 | 92, 32; 25.0, 14.9; 0.77 |
+| 0.2.0 | 0.9 | 23, 25; 23.3, 12.9; 0.61 | 148, 74; 28.6, 16.7; 0.92 |
+| New | 0.8 | 48, 27; 24.0, 12.8; 0.44 | 46, 24; 24.6, 14.6; 0.79 |
+| 0.2.0 | 0.6 | 19, 18; 23.8, 13.2; 0.63 | 33, 22; 25.0, 15.4; 0.97 |
+| New | 1.0 | 19, 19; 23.3, 12.5; 0.46 | 35, 21; 25.3, 14.9; 0.78 |
+| 0.2.0* | 43.6 | 28, 26; 23.6, 13.0; 0.58 | 56, 46; 23.9, 15.0; 0.94 |
+| New* | 74.6 | 307†, 154; 21.6, 11.4; 0.42 | 61, 59; 22.9, 14.0; 0.77 |
+
+The stalls cannot be told apart, and neither build is near its target. The clean storms of 75 to 94 ms [beside the gateway loss](gateway-loss.md) did not recur.
+A quarter fewer link packets saved gateways no measurable CPU time here, and instances 4%.
