@@ -48,6 +48,7 @@ PROXY sources, idle HTTP connections and permits across an upgrade are not simul
 | 419664 | The same | Starts had really failed on both, and a takeover then waits, as documented. The simulator now uncordons them in that case alone, which none of 10,000 further seeds reached, and keeps its limit. |
 | `--change-routes --floods` 427967 | A reachable holder is fenced | The source released and died unreported, the target was cut off from control, and the only gateway restarted. A gateway now dials a granted target when the source's link fails. The first version reset clients in 4 of 30,000 seeds, because both instances created a tunnel. The second kept the target of an aborted move, which no seed showed. |
 | `--replicas` 7000584 | No host can start a replacement | See [loss-policy.md](loss-policy.md). |
+| `--replicas` 3409001930 | A replica is dropped 1 s after its connection failed | The holder had just reported it as silent, control had kept both, and the next request waited for its interval. A failure now repeats the request at once, and when the query ends. |
 | `--replicas --floods` 100870 | A hung replica is not dropped | The oracle's fault. An acknowledgement in flight ended the wait, and the next began 0.9 s later. Each of at most two waits now has its own deadline. |
 
 A seed's run changes with the code, so each fault of the product also has a test in `splice-map` or `splice-proto`. Before the last of these fixes, 21,000 to 29,000

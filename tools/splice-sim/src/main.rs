@@ -158,6 +158,11 @@ mod tests {
     }
 
     #[test]
+    fn replica_whose_connection_fails_during_a_query_is_dropped_at_once() {
+        run_simulation(3_409_001_930, Options { has_replicas: true, ..Options::default() });
+    }
+
+    #[test]
     fn promotion_needs_no_host_for_a_replacement() {
         run_simulation(7_000_584, Options { has_replicas: true, ..Options::default() });
     }

@@ -28,6 +28,12 @@ pub(super) struct QueryResponder {
     first_query_time: Option<Instant>,
 }
 
+impl QueryResponder {
+    pub(super) fn is_query_open(&self) -> bool {
+        self.query.is_some()
+    }
+}
+
 impl<S: Service, K: Socket> Instance<S, K> {
     /// Returns whether `query` is a new one.
     pub(super) fn handle_replica_query(

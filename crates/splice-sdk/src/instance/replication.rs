@@ -100,6 +100,9 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Call it before the view's route, whose move needs the gate open.
     pub(super) fn handle_replica_view(&mut self, view: &InstanceView, driver: &mut impl Driver) {
+        if self.query_responder.is_query_open() && view.replica_query.is_none() {
+            self.repeat_request_after_failure();
+        }
         self.replication.was_queried |= self.handle_replica_query(view.replica_query, driver);
         let was_requested = self.replication.is_support_requested;
         self.replication.is_support_requested = view.should_report_replica_support;
@@ -256,10 +259,19 @@ impl<S: Service, K: Socket> Instance<S, K> {
     /// Leaves the gate as it is: only control's view opens it.
     fn fail_replication(&mut self, error: TransferError, driver: &mut impl Driver) {
         self.replication.failure = Some(error.to_string());
+        self.repeat_request_after_failure();
         self.channel = None;
         driver.stop_probes();
         self.replication.replicator = None;
         Replicator::stop(&mut self.service, &mut self.context);
+    }
+
+    /// Control may keep a replica that was reported as silent, but a failed connection never recovers.
+    fn repeat_request_after_failure(&mut self) {
+        let Replication { failure, next_request_time, .. } = &mut self.replication;
+        if failure.is_some() && next_request_time.is_some() {
+            *next_request_time = Some(self.context.now);
+        }
     }
 
     fn stop_replicator(&mut self, driver: &mut impl Driver) {
