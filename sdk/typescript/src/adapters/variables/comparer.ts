@@ -4,6 +4,7 @@ import type { Owner } from "../work/owner.js";
 import { type Digest, type DigestOptions, digestValues } from "./digest.js";
 import { classifyName, DisposableFinder, type DisposableKind } from "./disposable.js";
 import type { Script } from "./inspector.js";
+import { SESSION_STORE_NAME } from "./packages.js";
 import type { Features } from "./sample.js";
 import { buildNamePattern } from "./source-text.js";
 import { runSteps, type Steps } from "./steps.js";
@@ -103,7 +104,10 @@ export class Comparer {
 }
 
 export function describeDifference(name: string, scope: string, owner?: Owner): string {
-  const advice = owner ? "keep it on the socket" : "keep it in the option state";
+  let advice = owner ? "keep it on the socket" : "keep it in the option state";
+  if (name === SESSION_STORE_NAME)
+    advice =
+      "give the session middleware an external store or one that the options snapshot and restore move";
   return `the variable "${name}" of ${scope} has another value on the target; ${advice}, or list it in the option localVariables`;
 }
 

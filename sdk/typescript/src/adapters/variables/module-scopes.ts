@@ -12,6 +12,7 @@ import {
   type Script,
   selectApplicationFunctions,
 } from "./inspector.js";
+import { findSessionStores, SESSION_STORE_NAME } from "./packages.js";
 import {
   capturesThis,
   getAssignedNames,
@@ -59,10 +60,12 @@ export class ModuleScopes {
   #receivers: Variables = new Map();
   /** Each as "variable.field". An application may keep its state on a server's object. */
   #assignedFields: Set<string>;
+  #sessionStores: Set<object>;
 
   constructor() {
     const objects = findInstances(Object.prototype).filter((it) => !types.isProxy(it));
     this.#initialFunctions = new WeakSet(objects.filter((it) => typeof it === "function"));
+    this.#sessionStores = findSessionStores(objects);
     const functions = selectApplicationFunctions(objects);
     // The inspector gives no identity of a scope. Each instance has its own copy of a function.
     const candidates = new Map<string, ScopeGroup>();
@@ -179,6 +182,7 @@ export class ModuleScopes {
         }
       }
     }
+    if (this.#sessionStores.size > 0) variables.set(SESSION_STORE_NAME, this.#sessionStores);
     return new Map([...variables, ...this.#receivers]);
   }
 

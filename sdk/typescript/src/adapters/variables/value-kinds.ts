@@ -44,6 +44,10 @@ export function getValueKind(value: object): ValueKind {
   return "handle";
 }
 
+export function registerDataClass(prototype: object): void {
+  classes.set(prototype, { kind: "data" });
+}
+
 /** Returns the fields `keys` and the private fields of `object`, without calling a getter. */
 export function listFields(
   object: object,

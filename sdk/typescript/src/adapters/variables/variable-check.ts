@@ -4,16 +4,14 @@
  * everything ahead of the pause, which then compares a bounded part. See journal/node-variables.md.
  */
 
-import { createRequire } from "node:module";
-
 import type { MoveInfo } from "../../service.js";
-import { getFileOrigin } from "../origin.js";
 import type { Owner } from "../work/owner.js";
 import { Comparer, type Difference } from "./comparer.js";
 import { ConnectionCheck, type ConnectionRecord } from "./connection-check.js";
 import type { OwnerKey } from "./digest.js";
 import { ModuleCheck, type ModuleVariable } from "./module-check.js";
 import { ModuleScopes } from "./module-scopes.js";
+import { listPackageExports } from "./packages.js";
 import { runInSlices, type Steps } from "./steps.js";
 import { isObject } from "./value-kinds.js";
 
@@ -47,7 +45,9 @@ export class VariableCheck {
     const modules = new ModuleScopes();
     this.#comparer = new Comparer(modules.source, localNames, listOwners);
     if (state) this.#comparer.skippedObjects.add(state);
-    for (const object of listPackageExports()) this.#comparer.skippedObjects.add(object);
+    // A variable with a whole package would otherwise compare that package's own variables.
+    for (const object of listPackageExports().filter(isObject))
+      this.#comparer.skippedObjects.add(object);
     this.#moduleCheck = new ModuleCheck(modules, this.#comparer, snapshotHooks);
     this.#connectionCheck = new ConnectionCheck(modules, this.#moduleCheck, this.#comparer);
   }
@@ -123,13 +123,6 @@ export class VariableCheck {
     }
     await runInSlices(checkOwners(records.map(([owner]) => owner)));
   }
-}
-
-/** A variable with a whole CommonJS package would otherwise compare that package's own variables. */
-function listPackageExports(): object[] {
-  return Object.entries(createRequire(import.meta.url).cache)
-    .flatMap(([file, module]) => (getFileOrigin(file) === "package" ? [module?.exports] : []))
-    .filter(isObject);
 }
 
 function* checkOwners(owners: Owner[]): Steps {
