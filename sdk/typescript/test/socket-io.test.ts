@@ -1,6 +1,7 @@
 // The stock client against a Socket.IO server that moves after every request and message.
 
 import assert from "node:assert/strict";
+import { EventEmitter } from "node:events";
 import { createServer, type IncomingMessage } from "node:http";
 import { type TestContext, test } from "node:test";
 import { setTimeout } from "node:timers/promises";
@@ -253,6 +254,30 @@ test("an adapter for several servers that has no cut starts, and refuses moves",
   assert.match(`${tester.refusals.pop()}`, /input from other servers \(ShardedAdapter\)/);
   await tester.moveService({ isForced: true });
   assert.equal(client.closeCode, 1012);
+});
+
+test("a Redis adapter that cannot unsubscribe starts, and refuses moves", async () => {
+  // Like socket.io-redis, it has its own copy of the base class and no `serverSideEmit`.
+  class BaseAdapter extends EventEmitter {
+    constructor(namespace: unknown) {
+      super();
+      Object.assign(this, new Adapter(namespace));
+    }
+  }
+  Object.defineProperties(
+    BaseAdapter.prototype,
+    Object.getOwnPropertyDescriptors(Adapter.prototype),
+  );
+  class LegacyAdapter extends BaseAdapter {
+    channel = "socket.io#/#";
+    pubClient = new EventEmitter();
+    subClient = new EventEmitter();
+    onmessage(): void {}
+    onrequest(): void {}
+  }
+  const tester = await startTester(() => {}, { adapter: LegacyAdapter as never });
+  await joinNamespace(tester);
+  assert.match(`${tester.refusals.pop()}`, /other servers \(LegacyAdapter; .*redis-adapter 8.2/);
 });
 
 test("a polling client gets its last events before the server's disconnect", async (context) => {

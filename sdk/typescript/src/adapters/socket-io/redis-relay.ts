@@ -68,7 +68,7 @@ export class RedisRelay {
   ): RedisRelay | undefined {
     const { adapter } = io.of("/");
     const relay =
-      isRedisAdapter(adapter) && !isCluster(adapter.subClient)
+      isRedisAdapter(adapter) && !isLegacyAdapter(adapter) && !isCluster(adapter.subClient)
         ? new RedisRelay(context, adapter, work)
         : undefined;
     isStarting = false;
@@ -218,6 +218,13 @@ export class RedisRelay {
       this.work.callListener(listener, adapter, channel, values, this.work.serviceOwner);
     }
   }
+}
+
+/** Returns whether `adapter` is a Redis adapter that has subscribed, and cannot unsubscribe. */
+export function isLegacyAdapter(adapter: InternalAdapter): boolean {
+  return (
+    isRedisAdapter(adapter) && !unsubscribedAdapters.has(adapter) && !adapter.friendlyErrorHandler
+  );
 }
 
 function logPublicationError(error: unknown): void {

@@ -22,7 +22,7 @@ import {
 } from "./internals.js";
 import { getNamespacePath, type NamespacePath, resolveNamespace } from "./namespaces.js";
 import { type LogRecord, RecoveryLogs } from "./recovery-log.js";
-import { RedisRelay } from "./redis-relay.js";
+import { isLegacyAdapter, RedisRelay } from "./redis-relay.js";
 import { Session, type SessionRecord } from "./session.js";
 import { getOwner } from "./socket-connection.js";
 
@@ -351,7 +351,9 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     const interruptSessions = () => {
       for (const session of this.#engine.sessions.values()) session.interrupt();
     };
-    const description = `the input from other servers (${name})`;
+    const advice =
+      adapter && isLegacyAdapter(adapter) ? "; use @socket.io/redis-adapter 8.2 or later" : "";
+    const description = `the input from other servers (${name}${advice})`;
     this.#endAdapterBlocker = this.work.startOperation(
       this.work.serviceOwner,
       description,
@@ -387,7 +389,10 @@ function createSocket(
 }
 
 function isForSeveralServers(adapter: InternalNamespace["adapter"]): boolean {
-  return `${adapter.serverSideEmit}` !== `${Adapter.prototype.serverSideEmit}`;
+  return (
+    isLegacyAdapter(adapter) ||
+    `${adapter.serverSideEmit}` !== `${Adapter.prototype.serverSideEmit}`
+  );
 }
 
 function selectSharedRooms(rooms: Map<string, Set<string>>): Map<string, Set<string>> {
