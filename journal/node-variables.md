@@ -53,3 +53,18 @@ A worker that only answers requests is refused too. A queue's consumer also runs
 
 Searching the callback's closure for a function of the application missed `node-cron`, `node-schedule` and RxJS. Now a timer
 beneath a call of the application counts, unless its closure leads to a socket, or it has `unref` and leads to no such function.
+
+## Published examples, and HTTP sessions
+
+About 20 programs from the manuals of Socket.IO, `ws`, Fastify, Yjs and FastAPI went through about 450 moves, with 4 or 20 clients.
+None lost, repeated or reordered a message. Sessions were lost silently in two ways:
+
+| loss | cause | remedy |
+|---|---|---|
+| Every session of the default `MemoryStore` | Only a package's closure refers to it. | The move is refused. |
+| An unsaved change of `request.session` or `request.user` | The target's middlewares load them again. | The source's fields are applied after the middlewares. |
+
+Comparing the fields and refusing would be wrong: a socket's copy of a session is stale as soon as another request changes the stored one,
+and it would refuse every move. Writing into any package's instance could corrupt a pool or a document, so only `session` and the application's
+own classes get fields. Changes of private fields, of instances inside a `Map` or `Set`, and of other packages' instances on a request are still lost.
+A session with fields refuses the move if the replay gives it another id, as when the handshake itself created it.

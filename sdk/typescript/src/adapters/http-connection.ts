@@ -6,7 +6,13 @@ import { Duplex } from "node:stream";
 
 import type { HttpRequest } from "../service.js";
 import type { Output } from "./output.js";
-import { collectProperties, takeUnmovableProperties } from "./serialization.js";
+import {
+  applyProperties,
+  isSessionReplaced,
+  type RequestProperties,
+  splitProperties,
+} from "./request-properties.js";
+import { collectProperties } from "./serialization.js";
 import { Owner } from "./work/owner.js";
 import type { PendingWork } from "./work/pending-work.js";
 
@@ -22,9 +28,6 @@ const REQUEST_KEYS = new Set([
   ...["_events", "_eventsCount", "_maxListeners", "_query", "res", "recovered"],
 ]);
 
-/** What the application has set on a request: the values that move, and the names of the others. */
-export type RequestProperties = [values: object, unmovableNames: string[]];
-
 export class HttpConnection extends Duplex {
   readonly remoteAddress: string;
   readonly remotePort: number;
@@ -34,8 +37,8 @@ export class HttpConnection extends Duplex {
   phase: "head" | "body" | "detached" = "head";
   handleDetach?: () => void;
   readonly owner: Owner;
-  /** The properties of the request that the target must set again. */
-  missingProperties: string[] = [];
+  /** The source's properties that are still to be applied after the middlewares. */
+  #pendingProperties?: RequestProperties;
   /** Defined while a target passes the upgrade to the application again. */
   #handleReplayEnd?: (problem?: string) => void;
   #head = Buffer.alloc(0);
@@ -111,12 +114,27 @@ export class HttpConnection extends Duplex {
 
   snapshotProperties(): RequestProperties | undefined {
     const values = collectProperties(this.message, REQUEST_KEYS, INITIAL_REQUEST_KEYS.length);
-    return values && [values, takeUnmovableProperties(values)];
+    return values && splitProperties(values, this.message);
   }
 
-  restoreProperties([values, unmovableNames]: RequestProperties): void {
+  /** Returns whether the middlewares must run again, to set a property that cannot move. */
+  restoreProperties(properties: RequestProperties): boolean {
+    const [values, instances] = properties;
     Object.assign(this.message, values);
-    this.missingProperties = unmovableNames;
+    this.#pendingProperties = properties;
+    return instances.length > 0;
+  }
+
+  /** Undoes what a replay has reset. Returns the name of a property that it has not set yet. */
+  reapplyProperties(): string | undefined {
+    if (!this.#pendingProperties) return;
+    if (isSessionReplaced(this.message, this.#pendingProperties))
+      this.#endReplay(
+        "has an HTTP session that its request's cookie does not load from an external store",
+      );
+    const missingInstances = applyProperties(this.message, this.#pendingProperties);
+    this.#pendingProperties = [{}, missingInstances];
+    return missingInstances[0]?.[0];
   }
 
   /** Calls `handleEnd` after `finishReplay`, or once the application refuses the request. */
@@ -125,7 +143,7 @@ export class HttpConnection extends Duplex {
   }
 
   finishReplay(): void {
-    const name = this.missingProperties.find((name) => !(name in this.message));
+    const name = this.reapplyProperties();
     this.#endReplay(name && `has the request property "${name}", which cannot move`);
   }
 

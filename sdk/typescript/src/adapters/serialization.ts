@@ -66,13 +66,6 @@ export function collectProperties(
   return properties;
 }
 
-/** Deletes the `properties` that cannot move, and returns their names. */
-export function takeUnmovableProperties(properties: Record<string, unknown> = {}): string[] {
-  const names = Object.keys(properties).filter((name) => findProblem(properties[name]));
-  for (const name of names) delete properties[name];
-  return names;
-}
-
 /** Returns why `value` cannot move. */
 export function findProblem(value: unknown): string | undefined {
   try {

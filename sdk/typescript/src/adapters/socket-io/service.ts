@@ -3,8 +3,9 @@
 import type { Context } from "../../context.js";
 import type { HttpRequest, InstanceInfo, MoveInfo, StopReason } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
-import { HttpConnection, type RequestProperties } from "../http-connection.js";
+import { HttpConnection } from "../http-connection.js";
 import { FIRST_LOG_KEY } from "../part-keys.js";
+import type { RequestProperties } from "../request-properties.js";
 import type { SendWindow } from "../send-window.js";
 import { collectProperties, deserializeValue, serializeValue } from "../serialization.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
@@ -281,8 +282,7 @@ export class SocketIoService extends AdapterService<ServerSnapshot | NamespaceSn
     const replayedSessions = new Set<Session>();
     for (const [key, properties] of requests) {
       const session = this.#engine.sessions.get(key);
-      session?.connection.restoreProperties(properties);
-      if (session?.connection.missingProperties.length) replayedSessions.add(session);
+      if (session?.connection.restoreProperties(properties)) replayedSessions.add(session);
     }
     return () => {
       for (const socket of sockets)

@@ -44,6 +44,11 @@ export function getValueKind(value: object): ValueKind {
   return "handle";
 }
 
+/** Returns whether no package or built-in class other than a container defines `value`. */
+export function isApplicationData(value: object): boolean {
+  return getClassInfo(value).kind === "data";
+}
+
 export function registerDataClass(prototype: object): void {
   classes.set(prototype, { kind: "data" });
 }

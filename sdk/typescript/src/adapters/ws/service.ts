@@ -7,8 +7,9 @@ import type { WebSocket, WebSocketServer } from "ws";
 import type { Context } from "../../context.js";
 import type { CloseReason, HttpRequest } from "../../service.js";
 import { type AdapterOptions, AdapterService } from "../adapter-service.js";
-import { HttpConnection, type RequestProperties } from "../http-connection.js";
+import { HttpConnection } from "../http-connection.js";
 import { emitRequest } from "../http-requests.js";
+import type { RequestProperties } from "../request-properties.js";
 import type { SendWindow } from "../send-window.js";
 import { collectProperties } from "../serialization.js";
 import { describeSetup, type SetupRecord } from "../work/listeners.js";
@@ -154,8 +155,8 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       const { socket, server } = entry;
       this.#entries.set(stream, entry);
       Object.assign(socket, properties[index]);
-      if (requests?.[index]) socket._connection.restoreProperties(requests[index]);
-      entry.needsReplay ||= socket._connection.missingProperties.length > 0;
+      if (requests?.[index] && socket._connection.restoreProperties(requests[index]))
+        entry.needsReplay = true;
       recovery.addConnection(socket[OWNER]);
       (server ?? this.#getOnlyServer())?.clients?.add(socket as unknown as WebSocket);
     });
@@ -225,6 +226,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
         const entry = { socket, server, needsReplay: true };
         this.#entries.set(connection.stream, entry);
         this.context.markDirty(connection.stream);
+        connection.reapplyProperties();
         this.work.callListener(
           callback,
           undefined,
