@@ -211,3 +211,9 @@ The simulator ran fresh seeds at both commits, and `--replicas` also with the fi
 The matrix has no check of these: the memory bound under faults, a handler's panic, a clock step, a duplicate identity,
 a power loss, the failover's stall, replicas of sidecar services, adapters, WebTransport, HTTP responses, overload and
 the paced drain. It checks P9 from the clients' record alone.
+
+## Fifth independent check, at 9057726
+
+**The matrix passed 1,141 of 1,141 tests.** It ran once in 14 minutes, with 24 labs and the dev profile on 32 cores, at a load
+average of about 150. Each cell used one of the four I/O settings. It now covers the paced drain. The other gaps in the list
+above remain.
