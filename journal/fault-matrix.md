@@ -228,3 +228,8 @@ passes if that loop also ends when the holder's gate opens.
 
 The ten open seeds of the fourth check pass, and so do its two fixed ones. That alone proves little, because a seed's run changes with
 the code. None of their failures recurred in the fresh seeds, and a host that can only send no longer has a longer bound.
+
+**All 52 runnable scripts that reproduce faults of release 0.2.0 passed,** once each, with the release build: 15 of adapters, 10 of
+needless loss, 7 of wrong results, 5 of isolation, 5 of affinity, 4 of protocols, 3 of operations and 3 of overload. They are not in
+this repository. Two more could not run: a predecessor's OOM kill needs a booted systemd, and AF_XDP on a bond needs the bonding driver.
+Faults without a script were not checked.
