@@ -218,13 +218,14 @@ the paced drain. It checks P9 from the clients' record alone.
 average of about 150. Each cell used one of the four I/O settings. It now covers the paced drain. The other gaps in the list
 above remain.
 
-**The simulator passed 119,999 of 120,000 fresh seeds,** in all 16 combinations of its options: 10,000 in each without
-`--replicas`, and 5,000 in each with it. The ranges start at 5170000000, a million apart.
+**The simulator passed 194,998 of 195,000 fresh seeds,** in all 16 combinations of its options: 10,000 in each without
+`--replicas`, and 5,000 in each with it. The ranges start at 5170000000, a million apart. Another 25,000 ran with
+`--replicas` from 5190000000, and 50,000 with `--operations` from 5191000000.
 
-`--replicas` 5178003483 fails with "a hung replica is not dropped". **The check is wrong, and is unchanged.** Control dropped
-the replica 392 ms after it hung, within the bound of 1.5 s. But `stall_checkpoints` counts the holder's waits until the hung
-process is gone, and its agent had not yet stopped it. So the first checkpoint for the next replica counted as a third wait. The seed
-passes if that loop also ends when the holder's gate opens.
+`--replicas` 5178003483 and 5190020710 fail with "a hung replica is not dropped". **The check is wrong, and is unchanged.** Control dropped
+the replica 392 and 352 ms after it hung, within the bound of 1.5 s. But `stall_checkpoints` counts the holder's waits until the hung
+process is gone, and its agent had not yet stopped it. So the first checkpoint for the next replica counted as a third wait. Both seeds
+pass if that loop also ends when the holder's gate opens.
 
 The ten open seeds of the fourth check pass, and so do its two fixed ones. That alone proves little, because a seed's run changes with
 the code. None of their failures recurred in the fresh seeds, and a host that can only send no longer has a longer bound.
