@@ -222,10 +222,10 @@ above remain.
 `--replicas`, and 5,000 in each with it. The ranges start at 5170000000, a million apart. Another 25,000 ran with
 `--replicas` from 5190000000, and 50,000 with `--operations` from 5191000000.
 
-`--replicas` 5178003483 and 5190020710 fail with "a hung replica is not dropped". **The check is wrong, and is unchanged.** Control dropped
-the replica 392 and 352 ms after it hung, within the bound of 1.5 s. But `stall_checkpoints` counts the holder's waits until the hung
-process is gone, and its agent had not yet stopped it. So the first checkpoint for the next replica counted as a third wait. Both seeds
-pass if that loop also ends when the holder's gate opens.
+`--replicas` 5178003483 and 5190020710 fail with "a hung replica is not dropped". **The check was wrong.** Control dropped
+the replica 392 and 352 ms after it hung, within the bound of 1.5 s. But `stall_checkpoints` counted the holder's waits until the hung
+process was gone, and its agent had not yet stopped it. So the first checkpoint for the next replica counted as a third wait. That loop
+now also ends when the holder's gate opens, with the same deadlines. Both seeds pass, and so do the 5,000 around the first, with 1,064 hung replicas.
 
 The ten open seeds of the fourth check pass, and so do its two fixed ones. That alone proves little, because a seed's run changes with
 the code. None of their failures recurred in the fresh seeds, and a host that can only send no longer has a longer bound.

@@ -288,7 +288,8 @@ impl World {
         let holder_id = service.holder.as_ref().expect("the service is protected").instance_id;
         // An acknowledgement in flight can end the first wait, so the second has its own deadline.
         let (mut deadline_ms, mut idle_since_ms, mut wait_count) = (None, start_ms, 0);
-        while self.instances.contains_key(&replica_id) {
+        // The gate opens at the drop. A later wait is for the next replica.
+        while self.instances.contains_key(&replica_id) && self.instances[&holder_id].is_gated() {
             let (holder, now_ms) = (&self.instances[&holder_id], self.environment.now_ms);
             if holder.is_awaiting_replica() {
                 let extension_ms = holder.get_timeout_extension().as_millis() as u64;
