@@ -1,5 +1,6 @@
 /** Attaches `WebSocketServer` objects to the sidecar, and moves their sockets. */
 
+import { EventEmitter } from "node:events";
 import type { IncomingMessage, Server } from "node:http";
 
 import type { WebSocket, WebSocketServer } from "ws";
@@ -118,7 +119,7 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     Object.assign(socket, part.fields, { recovered: true });
     Object.assign(connection.message, { recovered: true });
     // `completeUpgrade` has given the source's socket such a listener.
-    if (server?.clients) socket[OWNER].callFunction(() => socket.on("close", () => {}));
+    if (server?.clients) socket[OWNER].callFunction(() => socket.on("close", ignoreClose));
     prepareRecovery(socket[OWNER], part.setup, server);
     this.#entries.set(stream, { socket, server, needsReplay: !server });
   }
@@ -171,6 +172,8 @@ export class WebSocketService extends AdapterService<SocketProperties> {
       this.work.emitEvent(server, "connection", [socket, connection.message], owner, "setup");
       return;
     }
+    // The replay adds the original listener. The socket's own `off` would record a change.
+    EventEmitter.prototype.off.call(socket, "close", ignoreClose);
     const endOperation = this.work.startOperation(owner, "the replay of the upgrade", "setup");
     connection.startReplay((problem) => {
       endOperation();
@@ -245,3 +248,5 @@ export class WebSocketService extends AdapterService<SocketProperties> {
     });
   }
 }
+
+function ignoreClose(): void {}
