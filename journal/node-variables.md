@@ -68,3 +68,8 @@ Comparing the fields and refusing would be wrong: a socket's copy of a session i
 and it would refuse every move. Writing into any package's instance could corrupt a pool or a document, so only `session` and the application's
 own classes get fields. Changes of private fields, of instances inside a `Map` or `Set`, and of other packages' instances on a request are still lost.
 A session with fields refuses the move if the replay gives it another id, as when the handshake itself created it.
+An empty one gets its id back.
+
+Counting the requests that refer to an object does not recognize a shared one if there is a single client. The source's configuration then replaced the target's,
+and a lazy database client became `isOpen` without a connection. So the first 65,536 objects that module variables reach at the start get no fields.
+Only sessions and arrays lose the fields that the source lacks, because a new revision of a class may add some. A frozen instance keeps the target's fields.

@@ -3,6 +3,7 @@
 import assert from "node:assert/strict";
 import { createServer, type IncomingMessage } from "node:http";
 import { test } from "node:test";
+import { fileURLToPath } from "node:url";
 
 import { Server } from "socket.io";
 import { createSocketIoService } from "splice-sdk/socket.io";
@@ -78,4 +79,82 @@ test("a session that the target cannot load refuses the move", async () => {
     return createWebSocketService(context, new WebSocketServer({ server }));
   });
   await assert.rejects(tester.connectWebSocket(), /HTTP session that its request's cookie/);
+});
+
+/** Returns the replies to two messages, from a server whose middleware calls `createProperties`. */
+async function collectReplies<Properties extends object>(
+  createProperties: () => Properties,
+  createReply: (request: Properties) => unknown,
+) {
+  const tester = await ServiceTester.start(
+    (context) => {
+      const server = createServer().on("upgrade", (it) => Object.assign(it, createProperties()));
+      const sockets = new WebSocketServer({ server }).on("connection", (socket, request) => {
+        socket.on("message", () => socket.send(`${createReply(request as Properties)}`));
+      });
+      return createWebSocketService(context, sockets);
+    },
+    { comparesOutput: false },
+  );
+  const client = await tester.connectWebSocket();
+  await tester.sendMessage(client, "change");
+  await tester.sendMessage(client, "change");
+  return client.takeMessages();
+}
+
+test("the only request does not overwrite a shared object of the target", async (context) => {
+  const script = fileURLToPath(new URL("../../test/shared-request-service.js", import.meta.url));
+  const tester = await ServiceTester.startProgram([process.execPath, script]);
+  context.after(() => tester.stopService());
+  const client = await tester.connectWebSocket();
+  await tester.sendMessage(client, "check");
+  assert.deepEqual(client.takeMessages(), ["true"]);
+});
+
+test("an array of instances keeps its length", async () => {
+  const createProperties = () => ({ items: [new Counter(), new Counter(), new Counter(), 1] });
+  const replies = await collectReplies(
+    createProperties,
+    ({ items }) => items.splice(-2).length + items.length,
+  );
+  assert.deepEqual(replies, ["4", "2"]);
+});
+
+test("an instance keeps a new revision's field, and its getter is not called", async () => {
+  let revision = 0;
+  const createProperties = () => {
+    const user = Object.assign(new Counter(), revision++ > 0 ? { role: "member" } : {});
+    return { user: Object.defineProperty(user, "token", { enumerable: true, get: assert.fail }) };
+  };
+  assert.deepEqual(await collectReplies(createProperties, ({ user }) => user.role), [
+    "member",
+    "member",
+  ]);
+});
+
+test("a nested instance that the target lacks refuses the move", async () => {
+  const createProperties = () => ({ user: new Counter() });
+  const replies = collectReplies(createProperties, ({ user }) =>
+    Reflect.set(user, "cart", new Counter()),
+  );
+  await assert.rejects(replies, /request property "user"/);
+});
+
+test("an empty session keeps its id", async () => {
+  class EmptySession {
+    declare id: string;
+    constructor(id: string) {
+      Object.defineProperty(this, "id", { value: id });
+    }
+  }
+  const sessionStore = {
+    createSession: (request: { sessionID: string }) =>
+      Object.assign(request, { session: new EmptySession(request.sessionID) }),
+  };
+  let sessionCount = 0;
+  const createProperties = () => {
+    const sessionID = `${++sessionCount}`;
+    return { sessionID, sessionStore, session: new EmptySession(sessionID) };
+  };
+  assert.deepEqual(await collectReplies(createProperties, ({ session }) => session.id), ["1", "1"]);
 });

@@ -10,6 +10,7 @@ import {
   applyProperties,
   isSessionReplaced,
   type RequestProperties,
+  restoreSessionId,
   splitProperties,
 } from "./request-properties.js";
 import { collectProperties } from "./serialization.js";
@@ -133,6 +134,7 @@ export class HttpConnection extends Duplex {
         "has an HTTP session that its request's cookie does not load from an external store",
       );
     const missingInstances = applyProperties(this.message, this.#pendingProperties);
+    restoreSessionId(this.message);
     this.#pendingProperties = [{}, missingInstances];
     return missingInstances[0]?.[0];
   }

@@ -66,6 +66,12 @@ export function collectProperties(
   return properties;
 }
 
+/** Faster than `findProblem` for a class instance, because it creates no error. */
+export function isMovable(value: unknown): boolean {
+  if (typeof value === "object" && value !== null && !isContainer(value)) return isLeaf(value);
+  return !findProblem(value);
+}
+
 /** Returns why `value` cannot move. */
 export function findProblem(value: unknown): string | undefined {
   try {
@@ -113,7 +119,7 @@ export function checkValue(value: unknown, rootName = "state"): number {
     } else if (isContainer(item)) {
       stack.push((item as Iterable<unknown>)[Symbol.iterator]());
       levels.push(undefined);
-    } else if (!ArrayBuffer.isView(item) && !LEAF_CLASSES.includes(itemClass as never)) {
+    } else if (!isLeaf(item)) {
       throw refuseValue(`it has an instance of ${(item as object).constructor?.name}`);
     }
     if (stack.length > maxDepth) maxDepth = stack.length;
@@ -154,6 +160,10 @@ function getClass(value: object): unknown {
   const prototype = Object.getPrototypeOf(value);
   if (prototype === Object.prototype || prototype === null) return Object;
   return prototype.constructor === Object ? undefined : prototype.constructor;
+}
+
+function isLeaf(value: object): boolean {
+  return ArrayBuffer.isView(value) || LEAF_CLASSES.includes(getClass(value) as never);
 }
 
 function isContainer(value: unknown): boolean {

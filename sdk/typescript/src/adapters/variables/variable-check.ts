@@ -9,6 +9,7 @@ import type { Owner } from "../work/owner.js";
 import { Comparer, type Difference } from "./comparer.js";
 import { ConnectionCheck, type ConnectionRecord } from "./connection-check.js";
 import type { OwnerKey } from "./digest.js";
+import { recordInitialObjects } from "./initial-objects.js";
 import { ModuleCheck, type ModuleVariable } from "./module-check.js";
 import { ModuleScopes } from "./module-scopes.js";
 import { listPackageExports } from "./packages.js";
@@ -43,6 +44,7 @@ export class VariableCheck {
     listOwners: () => Owner[],
   ) {
     const modules = new ModuleScopes();
+    recordInitialObjects(modules.readVariables());
     this.#comparer = new Comparer(modules.source, localNames, listOwners);
     if (state) this.#comparer.skippedObjects.add(state);
     // A variable with a whole package would otherwise compare that package's own variables.
