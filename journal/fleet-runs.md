@@ -119,3 +119,19 @@ The build was `0ee4de0`, on one set of machines, with fresh ones for each victim
   were probably still registering with the benchmark's coordinator. [The coordinator was flooding its own machine](replica-congestion.md). With host processes killed, rebuilding kept up.
 
 The soak at `e1cc098` passed every gate with a stall p99 of 167 ms, on six machines with 4 vCPUs that were 55% to 69% busy. At `c4a647b`, on other machines, it had 28 ms. We did not trace the difference.
+
+## The soak at `9057726`
+
+`splice bench run workloads/soak.toml --quick` ran once, on one AMD EPYC machine with 16 vCPUs. It was valid and passed every gate: 57,280 moves without a retry,
+21,427,267 connection handovers, no unplanned reset, and no wrong byte in 3.62 GiB. The stall was 6.6 ms at the median, 34.8 ms at p99 and 91.6 ms at most.
+The run was contended: its vCPUs waited for their host 19% of the time.
+
+| minute | gateways, MiB and descriptors | control | agents | instances | Raft entries and MiB |
+|---|---|---|---|---|---|
+| 6 | 282; 24,885 | 217; 263 | 84; 234 | 2,256; 1,989 | 41,389; 9 |
+| 12 | 287; 24,910 | 225; 273 | 86; 238 | 2,319; 2,069 | 18,449; 13 |
+| 18 | 287; 24,901 | 232; 268 | 87; 233 | 2,293; 2,017 | 32,612; 13 |
+| 24 | 289; 24,911 | 236; 265 | 87; 236 | 2,292; 2,014 | 43,624; 15 |
+| 30 | 290; 24,920 | 229; 262 | 87; 224 | 2,216; 1,935 | 18,877; 15 |
+
+Memory and descriptors are sums over a role. The three gateways still grew by 3 MiB in the last 18 minutes.
