@@ -135,3 +135,41 @@ The run was contended: its vCPUs waited for their host 19% of the time.
 | 30 | 290; 24,920 | 229; 262 | 87; 224 | 2,216; 1,935 | 18,877; 15 |
 
 Memory and descriptors are sums over a role. The three gateways still grew by 3 MiB in the last 18 minutes.
+
+## Two million replicated connections with every failure, at `9057726`
+
+This ran once, with seed 1 and affinity. It **failed gates 3, 5 and 6**, and was invalid, with a scheduling lag of 11.1 ms and a clock error of 6.4 ms at p99.
+
+The workload was `fleet-host-loss.toml` with `reply_timeout_s = 5`, and with destroyed machines instead of its `faults`. There were 60 host machines with 5 vCPUs, and 40 gateway,
+30 client and 5 control machines with 4. Gateways had three workers, and every machine had `deploy/sysctl.conf`. Times count from the end of the ramp. The storm began at 2 s. The leader's machine and
+four gateway machines were destroyed at 3 s, and a host machine at 25.5, 35.7 and 45.6 s. From 4 s on, four concurrent `gateway remove` commands without `--force` were repeated until they succeeded.
+
+| figure | result |
+|---|---|
+| Wrong or misdelivered bytes | 0 in 4.25 GiB. The control history was linearizable, and memory and descriptors stayed within their limits. |
+| Peak connections | 1,940,890 |
+| Unexcused resets | **125,267**: 89,889 failed dials, about 34,500 reply timeouts, and about 800 others, mostly from takeovers |
+| Stall | 132 ms at the median, and **infinite** at p99. Probes had 2,212 ms at p99, and bystanders 1,262 ms. 2,001 recoveries were late. |
+| Moves | All 500 completed, in 29.1 s. **36 missed** the deadline of 10 s. |
+| Failovers | 1,461, of which about 200 were real. 152 came before the ramp, and 471 in it. |
+| Takeovers | **Four services lost their state.** |
+
+**The machines were contended, and resets began 11 s into the ramp.** In the ramp, the median gateway, host and client machine waited for its hypervisor 15% to 24% of the time, and the worst 68%.
+Two client machines dropped 457,000 packets in its last 50 s. All 131,303 handshake timeouts that the surviving gateways logged came from those two, as did 82% of the logged client resets.
+
+**Removing the gateways probably overloaded control.** A new leader was elected in 1.1 s. But from 6 to 38 s the map advanced by 183,000 versions, or 5,700 a second, against about 200 a second in the ramp.
+That ended with the last removal. Meanwhile instances' calls to control timed out, up to 25 live hosts counted as silent, and 111 to 493 services were unprotected.
+
+- Each try to remove a silent gateway without `--force` proposes `QueryLinks`, which raises the roster's version. So does the removal itself. Each of the 8,000 instances then commits a `RosterApplied` report through Raft.
+  We found this by reading the code. The logs do not give the commands' kinds, and no run separates the removals from the election and the storm.
+- The removals took 25 to 34 s from the fault. Four tries were refused because the destroyed gateway "is live", and two because "instances still hear it". All four gateways had been silent at 10 s, and none was at 14 s.
+  The likely cause is that a gap of over 1 s between the scheduler's plans restarts every timeout.
+- `--force` skips the query. It was not tried.
+
+**The four services had no replica in sync when their holder's machine was destroyed,** which P9 does not cover. One's replica had been dropped needlessly, and its successor was still copying. Two had an instance on the machine
+that was destroyed 10 s earlier, and their replicas had not been rebuilt since. The fourth's replica, which had failed to reach control for many seconds, was stopped at about the time of the loss.
+With host losses alone, [rebuilding took about 3 s](replica-congestion.md#runs).
+
+The benchmark counted all four as protected, so their resets are unexcused. It does that if it cannot read a service within 400 ms, and each host loss was announced over 400 ms late.
+
+The same faults passed every gate in a valid rehearsal on 19 machines, with 1,200 connections and 24 replicated services. The removals took 10 to 12 s there.
