@@ -142,7 +142,7 @@ the current product, and [experiments/](../experiments/README.md) keeps the code
 ## Testing and measuring
 
 - [Baseline](baseline.md)
-- [The figures of release 0.1.0](figures-0.1.0.md), and [of 0.2.0](figures-0.2.0.md)
+- [The figures of release 0.1.0](figures-0.1.0.md), [of 0.2.0](figures-0.2.0.md) and [of 0.3.0](figures-0.3.0.md)
 - [Full-size runs on one machine](one-machine-runs.md)
 - [Production traffic and failures on many machines](fleet-runs.md)
 - [What broke at full size](full-size.md)
