@@ -173,3 +173,17 @@ With host losses alone, [rebuilding took about 3 s](replica-congestion.md#runs).
 The benchmark counted all four as protected, so their resets are unexcused. It does that if it cannot read a service within 400 ms, and each host loss was announced over 400 ms late.
 
 The same faults passed every gate in a valid rehearsal on 19 machines, with 1,200 connections and 24 replicated services. The removals took 10 to 12 s there.
+
+### Acknowledgements that decide nothing
+
+A local cluster confirmed the cost of the removals. It had 2,000 idle instances, three control nodes and six gateways. Four gateways were killed, and removed
+0.2 s apart once they were silent. The builds alternated on a shared machine with 32 cores.
+
+| build | log entries | control's CPU time, s |
+|---|---|---|
+| `9057726` | 26,670; 28,796; 30,001 | 14.4; 13.6; 15.5 |
+| Without redundant reports | 16; 16; 16 | 6.8; 9.1; 7.1 |
+
+Only two things are compared with an instance's roster version: the version that took a still listed gateway off the roster, and that of its service's fault.
+Control now commits `RosterApplied` only if it passes one of them. A query that bypasses the roster would need a new field, which instances of 0.2.0 would not answer.
+The views and answers remain, and are the other half of the CPU time. **The run with two million connections was not repeated with this change.**

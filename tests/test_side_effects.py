@@ -21,6 +21,17 @@ def test_live_gateway_is_removed_or_revoked_only_by_force(isolated_cluster: Clus
     assert [gateway["name"] for gateway in cluster.run_json("gateway", "list")] == ["gateway-2"]
 
 
+def test_gateway_removal_commits_no_report_of_an_instance(isolated_cluster: Cluster) -> None:
+    cluster, service_count = isolated_cluster, 12
+    for index in range(service_count):
+        connect_to_new_service(cluster, f"ledger-{index}")
+    cluster.gateways[0].kill()
+    wait_until(lambda: not cluster.run_json("gateway", "list")[0]["is_live"], "the timeout")
+    initial_version = cluster.run_json("status")["map_version"]
+    cluster.run_command("gateway", "remove", "gateway-1")
+    assert cluster.run_json("status")["map_version"] - initial_version < service_count
+
+
 def test_gateway_that_is_cut_off_only_from_control_is_not_removed(lab: Lab) -> None:
     port, name = lab.create_service("ledger", "tcp")["tcp"], lab.gateways[0].name
     with lab.enter_namespace("clients-1"):

@@ -213,6 +213,13 @@ pub(super) async fn commit_instance_reports(
     reports: Vec<InstanceReport>,
 ) -> JsonResult<Committed> {
     let (_, instance_id) = call.caller.get_instance()?;
+    // Every instance answers each query of links, which would cost one log entry for each.
+    if reports.iter().all(|report| matches!(report, InstanceReport::RosterApplied { .. })) {
+        let map = call.consensus.read_map().await?;
+        if map.are_reports_redundant(instance_id, &reports) {
+            return Ok(Json::new(&Committed { version: map.version() }));
+        }
+    }
     call.propose_command(Command::InstanceReports { instance_id, reports }, None).await
 }
 

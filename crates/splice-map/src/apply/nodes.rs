@@ -2,7 +2,7 @@
 
 use splice_api::{
     ApiError, DEFAULT_GROUP, ErrorCode, GatewayPeer, GatewayRegistration, HostRegistration,
-    validate_name,
+    InstanceReport, validate_name,
 };
 use splice_proto::id::{Incarnation, InstanceId};
 
@@ -206,6 +206,27 @@ impl RouteMap {
                 topics.extend((group.roster_version == *version).then_some(Topic::Roster));
             }
         }
+    }
+
+    /// Returns whether `reports` only acknowledge rosters on which no decision depends.
+    ///
+    /// An instance's roster version is compared only with the versions of gateways' removals and of
+    /// its service's fault, and any later one of those exceeds this map's version.
+    pub fn are_reports_redundant(
+        &self,
+        instance_id: InstanceId,
+        reports: &[InstanceReport],
+    ) -> bool {
+        let Some((service, instance)) = self.find_instance(instance_id) else { return false };
+        reports.iter().all(|report| {
+            let InstanceReport::RosterApplied { version } = *report else { return false };
+            let gateways = self.cluster.groups.values().flat_map(|group| &group.gateways);
+            let mut awaited_versions = gateways
+                .filter_map(|gateway| gateway.removed_version)
+                .chain([service.recovery.fault_version]);
+            version <= self.version()
+                && !awaited_versions.any(|it| instance.roster_version < it && it <= version)
+        })
     }
 
     /// Deletes the removed gateways that every instance rejects.

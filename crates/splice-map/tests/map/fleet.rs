@@ -140,7 +140,10 @@ impl Fleet {
     }
 
     pub fn report(&mut self, instance_id: InstanceId, report: InstanceReport) {
-        self.apply(Command::InstanceReports { instance_id, reports: vec![report] }).unwrap();
+        let reports = vec![report];
+        if !self.map.are_reports_redundant(instance_id, &reports) {
+            self.apply(Command::InstanceReports { instance_id, reports }).unwrap();
+        }
     }
 
     pub fn report_as_agent(&mut self, host: &str, report: AgentReport) {

@@ -151,7 +151,10 @@ impl Instance {
             // A report whose reply is lost is sent again.
             let reports =
                 if environment.draw_bool(0.1) { reports.clone() } else { reports.split_off(0) };
-            let _ = environment.commit_command(Command::InstanceReports { instance_id, reports });
+            if !environment.control.map.are_reports_redundant(instance_id, &reports) {
+                let _ =
+                    environment.commit_command(Command::InstanceReports { instance_id, reports });
+            }
         }
         let Environment { control, now_ms, .. } = environment;
         match open_direction {
