@@ -211,7 +211,8 @@ impl RouteMap {
     /// Returns whether `reports` only acknowledge rosters on which no decision depends.
     ///
     /// An instance's roster version is compared only with the versions of gateways' removals and of
-    /// its service's fault, and any later one of those exceeds this map's version.
+    /// its service's fault, and any later one of those exceeds this map's version. A restore can
+    /// add an earlier removal, but it also makes every instance acknowledge a new roster.
     pub fn are_reports_redundant(
         &self,
         instance_id: InstanceId,
