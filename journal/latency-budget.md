@@ -105,3 +105,56 @@ At 51,000 messages a second per core, a fleet gateway's 250,000 need 4.9 cores. 
   other. QUIC connections stay behind in an upgrade, so the link must split first. Forking the tunnel changes the identity of streams in the SDK, in
   checkpoints and in replicas. Two tunnels on one socket need a step before the freeze that dials every service again. It is the largest gain that remains.
 - **The sidecar does not batch.** Its event window is sized by round trips to its child, which a sleep would distort. [It does now](cold-turns.md).
+
+## A smaller budget on a full core
+
+[Release 0.3.0's runs](figures-0.3.0.md) had 0.75 to 0.84 times 0.2.0's rate in `fleet_echo_affinity`, and 0.95 times its capacity.
+The hypothesis was that the budget's sleeps only add to the queueing on a nearly full core. **No variant beat the default beyond noise, so it stays.**
+
+`experiments/latency-budget-variants.patch` selects a rule by the last digit of `latency_budget_us`. The *sleeps* are the worker's and the instances' turn intervals.
+
+| value | rule |
+|---|---|
+| 6001 | The sleeps' budget is reduced by four times the mean turn, weighted by duration. |
+| 6002 | The sleeps fall to zero as the worker's utilization rises from 70% to 90%. |
+| 6003 | No sleeps. Link writes wait up to 2 ms. |
+| 6004 | No interval is requested of the instances. |
+
+The method is that above, with four clusters at once and the variants rotated over the cores. Each series had six rounds on a VM of its own.
+The echo is `splice bench peers --proxies splice --cases fleet_echo_affinity --step-ms 300`, in thousands of messages a second.
+No round was contended: the vCPUs waited at most 9 s in 137. No run had a wrong result. A single figure is a median.
+
+| 12,500 connections, seeds 41 to 46 | stall p99, ms | median | echo | median |
+|---|---|---|---|---|
+| 0.2.0 | 110, 45, 29, 84, 149, 35 | 64 | 95, 91, 87, 113, 113, 91, 108, 91, 104, 113, 108, 108 | 106 |
+| 6000 (default) | 28, 85, 20, 45, 59, 145 | 52 | 87, 84, 80, 91, 95, 113, 99, 99, 87, 77, 104, 77 | 89 |
+| 2000 | 100, 55, 45, 84, 94, 85 | 84 | 84, 84, 87, 108, 87, 77, 108, 95, 113, 84, 104, 108 | 91 |
+| 3000 | 65, 29, 68, 118, 43, 28 | 54 | 77, 87, 84, 84, 95, 95, 129, 87, 113, 95, 87, 113 | 91 |
+| 6001 | 73, 48, 38, 26, 25, 77 | 43 | 104, 91, 84, 77, 113, 77, 73, 87, 73, 108, 80, 91 | 86 |
+| 6002 | 36, 62, 25, 122, 34, 29 | 35 | 95, 91, 80, 91, 84, 91, 104, 91, 77, 77, 87, 87 | 89 |
+| 6003 | 45, 58, 23, 18, 216, 38 | 42 | 108, 84, 80, 87, 84, 77, 91, 99, 104, 99, 77, 80 | 86 |
+| 6004 | 46, 24, 40, 58, 27, 30 | 35 | 87, 80, 87, 84, 91, 80, 91, 91, 91, 118, 91, 91 | 91 |
+
+Link packets per message were 0.42 to 0.49 on 0.2.0, 0.29 to 0.38 with the default, and 0.32 to 0.45 with the others. The second series had more runs of fewer variants.
+
+| 11,500 connections, seeds 50 to 67 | stall p99, ms | median | gateway µs | instance µs | link packets |
+|---|---|---|---|---|---|
+| 0.2.0 | 45, 34, 21, 55, 36, 17, 14, 64, 47, 24, 34, 30, 53, 38, 25, 154†, 41, 28 | 35 | 18.7 | 21.6 | 0.56 |
+| 6000 (default) | 64, 45, 55, 137, 21, 16, 29, 54, 27, 16, 36, 47, 36, 68, 35, 144, 23, 19 | 36 | 17.9 | 19.5 | 0.37 |
+| 3000 | 51, 38, 31, 19, 30, 45, 76, 31, 12, 43, 32, 25, 43, 30, 81, 98, 20, 18 | 32 | 17.9 | 21.9 | 0.46 |
+| 6004 | 21, 28, 27, 53, 41, 112, 15, 27, 19, 51, 22, 15, 30, 24, 13, 67, 25, 33 | 27 | 17.7 | 21.2 | 0.46 |
+
+† Invalid: under 99% of the load was offered.
+
+| second series | echo | median |
+|---|---|---|
+| 0.2.0 | 87, 95, 77, 95, 95, 123, 113, 118, 84, 99, 87, 80, 91, 91, 108, 118, 80, 87, 77, 77, 95, 87, 113, 104 | 93 |
+| 6000 (default) | 99, 80, 77, 91, 91, 91, 113, 108, 95, 84, 91, 77, 84, 95, 77, 91, 84, 80, 77, 84, 77, 95, 104, 91 | 91 |
+| 3000 | 91, 77, 80, 84, 95, 80, 84, 118, 95, 80, 95, 113, 91, 77, 95, 113, 84, 80, 77, 70, 91, 91, 84, 91 | 88 |
+| 6004 | 77, 113, 73, 141, 91, 108, 84, 91, 113, 104, 104, 108, 84, 80, 108, 113, 80, 80, 84, 80, 84, 91, 84, 108 | 91 |
+| 0 | 77, 87, 123, 84, 91, 99, 104, 91, 77, 91, 87, 118, 104, 80, 108, 77, 91, 91, 73, 91, 87, 104, 84, 104 | 91 |
+
+- **The hypothesis is not confirmed.** The default's echo was 0.84 and 0.98 times 0.2.0's, and neither a smaller budget nor none raised it.
+  The cause remains unknown. These echoes had 8 cores, and the earlier ones 15, so the instances shared three cores instead of six. That may hide an effect of the requested interval.
+- **6004 deserves more runs.** Its median stall was lower in both series, but it beat the default with only 16 of 24 seeds (p = 0.15 in a two-sided sign test).
+  It costs instances 9% more CPU time, and 24% more link packets. By extrapolation, those would exceed their target of 0.5 at 9,500 connections.
