@@ -234,3 +234,5 @@ the code. None of their failures recurred in the fresh seeds, and a host that ca
 needless loss, 7 of wrong results, 5 of isolation, 5 of affinity, 4 of protocols, 3 of operations and 3 of overload. They are not in
 this repository. Two more could not run: a predecessor's OOM kill needs a booted systemd, and AF_XDP on a bond needs the bonding driver.
 Faults without a script were not checked.
+
+After the last product fix, at b82a539, the matrix again passed 1,141 of 1,141 tests in one run with 24 labs, and the simulator 3,000 fresh seeds in each of six modes.

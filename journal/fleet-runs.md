@@ -187,3 +187,6 @@ A local cluster confirmed the cost of the removals. It had 2,000 idle instances,
 Only two things are compared with an instance's roster version: the version that took a still listed gateway off the roster, and that of its service's fault.
 Control now commits `RosterApplied` only if it passes one of them. A query that bypasses the roster would need a new field, which instances of 0.2.0 would not answer.
 The views and answers remain, and are the other half of the CPU time. **The run with two million connections was not repeated with this change.**
+
+The soak was repeated with it, at `d3406ec` on another machine with 16 vCPUs. It was valid and passed every gate: 57,280 moves without a retry, 21,426,923 handovers,
+no unplanned reset, and a stall p99 of 57 ms. The gateways grew from 284 to 290 MiB between minutes 6 and 30.
