@@ -12,6 +12,7 @@ from playwright.sync_api import Browser, expect, sync_playwright
 
 from cluster import Cluster, run_dev_cluster
 from failure_logs import format_recent_logs
+from gateway_upgrade import Upgrader, create_upgrader
 from lab import Lab, run_lab
 
 LOG_DIRECTORY_KEY = pytest.StashKey[Path]()
@@ -53,6 +54,12 @@ def isolated_cluster(tmp_path: Path) -> Iterator[Cluster]:
     """A default cluster for one test, which may kill or pause its nodes."""
     with run_dev_cluster(tmp_path / "cluster") as running_cluster:
         yield running_cluster
+
+
+@pytest.fixture
+def upgrader(cluster: Cluster) -> Iterator[Upgrader]:
+    with create_upgrader(cluster.gateways[0]) as created_upgrader:
+        yield created_upgrader
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from typing import Any
 import pytest
 
 from cluster import Cluster, run_dev_cluster, wait_until
-from gateway_upgrade import Upgrader, create_upgrader
+from gateway_upgrade import Upgrader
 from ledger_clients import Ledger
 from node_maintenance import reload_node
 from test_gateway_upgrade_faults import open_client
@@ -23,12 +23,6 @@ CLUSTER_OPTIONS = ("--gateways=1", "--control-nodes=1", "--set=gateway.reuse_por
 def cluster(tmp_path: Path) -> Iterator[Cluster]:
     with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS) as running_cluster:
         yield running_cluster
-
-
-@pytest.fixture
-def upgrader(cluster: Cluster) -> Iterator[Upgrader]:
-    with create_upgrader(cluster.gateways[0]) as created_upgrader:
-        yield created_upgrader
 
 
 @pytest.fixture

@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from cluster import Cluster, is_process_running, run_dev_cluster, wait_until
-from gateway_upgrade import COMMIT_NUMBER, Upgrader, create_upgrader, inject_fault
+from gateway_upgrade import COMMIT_NUMBER, Upgrader, inject_fault
 from ledger_clients import Ledger, ReplyChecker, open_channel
 from scripted_client import ScriptedEndpoint, SegmentedTlsClient, check_echo
 
@@ -25,12 +25,6 @@ def cluster(tmp_path: Path, request: pytest.FixtureRequest) -> Iterator[Cluster]
     options = [f"--set=control.scheduler.{key}={SILENCE_TIMEOUT_MS}" for key in keys]
     with run_dev_cluster(tmp_path / "cluster", *CLUSTER_OPTIONS, *options) as running_cluster:
         yield running_cluster
-
-
-@pytest.fixture
-def upgrader(cluster: Cluster) -> Iterator[Upgrader]:
-    with create_upgrader(cluster.gateways[0]) as created_upgrader:
-        yield created_upgrader
 
 
 @pytest.fixture

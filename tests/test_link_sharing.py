@@ -31,12 +31,6 @@ def cluster(tmp_path: Path) -> Iterator[Cluster]:
         yield running_cluster
 
 
-@pytest.fixture
-def upgrader(cluster: Cluster) -> Iterator[Upgrader]:
-    with create_upgrader(cluster.gateways[0]) as created_upgrader:
-        yield created_upgrader
-
-
 def create_ledgers(cluster: Cluster, program: str = SPLICE_BINARY) -> tuple[Ledger, Ledger]:
     """Return one service's ledger for TLS clients, and its ledger for QUIC clients."""
     ports = cluster.create_service("ledger", "tls", "quic", command=[program, "example", "ledger"])
