@@ -12,7 +12,8 @@ import subprocess
 import tempfile
 import time
 
-WORKLOAD_FILE = pathlib.Path(__file__).parent.parent / "workloads/production.toml"
+from storm_rounds import WORKLOAD_FILE, wait_for_ramp
+
 RAMP_S = 8
 CHAT_CONNECTION_COUNT, GAME_CONNECTION_COUNT = 500, 200
 
@@ -74,12 +75,7 @@ def main() -> None:
         process = subprocess.Popen(
             command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
         )
-        line = ""
-        for line in process.stdout or ():
-            if line.startswith("Connecting clients"):
-                break
-        else:
-            raise SystemExit(f"the benchmark ended before its ramp: {line}")
+        wait_for_ramp(process.stdout)
         time.sleep(RAMP_S + 2)
         pids = [
             pathlib.Path(directory, f"{index}.pid").read_text().strip()

@@ -13,7 +13,7 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from typing import Any
+from typing import IO, Any
 
 WORKLOAD_FILE = pathlib.Path(__file__).parent.parent / "workloads/production.toml"
 RAMP_S, FIRST_ROUND_S, ROUND_INTERVAL_S = 14, 2, 6
@@ -84,6 +84,15 @@ def measure_roles(duration_s: float) -> str:
     )
 
 
+def wait_for_ramp(progress: IO[str] | None) -> None:
+    line = ""
+    for line in progress or ():
+        if line.startswith("Connecting clients"):
+            break
+    else:
+        raise SystemExit(f"the benchmark ended before its ramp: {line}")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, allow_abbrev=False)
     parser.add_argument("binary")
@@ -95,12 +104,7 @@ def main() -> None:
         command = [options.binary, "bench", "run", workload.name, "--quick", "--json"]
         command += ["--client-processes", str(round(12 * options.scale)), *arguments]
         process = subprocess.Popen(command, stdout=output, stderr=subprocess.PIPE, text=True)
-        line = ""
-        for line in process.stderr or ():
-            if line.startswith("Connecting clients"):
-                break
-        else:
-            raise SystemExit(f"the benchmark ended before its ramp: {line}")
+        wait_for_ramp(process.stderr)
         time.sleep(RAMP_S + 0.2)
         usage, first = measure_roles(FIRST_ROUND_S - 0.8), read_cpu_seconds()
         duration_s = options.rounds * ROUND_INTERVAL_S
