@@ -27,6 +27,7 @@ export function findSessionStores(objects: object[]): Set<object> {
     if (typeof storeClass === "function" && storeClass.prototype instanceof EventEmitter)
       prototypes.add(storeClass.prototype);
   }
+  if (prototypes.size === 0) return new Set();
   for (const prototype of prototypes) registerDataClass(prototype);
   return new Set(objects.filter((it) => prototypes.has(Object.getPrototypeOf(it))));
 }
