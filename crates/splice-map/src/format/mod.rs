@@ -5,9 +5,9 @@
 //!
 //! | change | rule |
 //! |---|---|
-//! | A field | Encode it with [`Since3`]. Its default is its value in a map from an earlier version. |
+//! | A field | Encode it with [`Since4`]. Its default is its value in a map from an earlier version. |
 //! | A variant | Append it. [`Command::restrict_to_version`] keeps it out of an earlier log. |
-//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_3`. |
+//! | The effect of an existing command on existing fields, or its reply | Check `Cluster::is_version_4`. |
 
 mod documents;
 mod restriction;
@@ -32,14 +32,18 @@ pub enum FormatVersion {
     V1 = 1,
     /// Release 0.2.0.
     V2 = 2,
+    /// Release 0.3.0.
     V3 = 3,
+    V4 = 4,
 }
 
 impl FormatVersion {
-    pub const CURRENT: Self = Self::V3;
+    pub const CURRENT: Self = Self::V4;
 
     pub fn from_number(number: u8) -> Option<Self> {
-        [Self::V1, Self::V2, Self::V3].into_iter().find(|version| *version as u8 == number)
+        [Self::V1, Self::V2, Self::V3, Self::V4]
+            .into_iter()
+            .find(|version| *version as u8 == number)
     }
 
     /// Appends `value` to `output`, without the fields that this version lacks.
@@ -76,6 +80,8 @@ pub struct DecodeError(String);
 pub type Since2<Encoding = Same> = Since<2, Encoding>;
 /// Encodes a field that versions 1 and 2 lack: `#[serde(with = "As::<Since3>")]`.
 pub type Since3<Encoding = Same> = Since<3, Encoding>;
+/// Encodes a field that versions 1 to 3 lack: `#[serde(with = "As::<Since4>")]`.
+pub type Since4<Encoding = Same> = Since<4, Encoding>;
 
 /// Encodes a field with `Encoding` from `VERSION` on, and omits it before.
 pub struct Since<const VERSION: u8, Encoding>(PhantomData<Encoding>);

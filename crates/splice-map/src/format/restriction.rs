@@ -1,4 +1,4 @@
-//! Keeps what version 2 lacks out of a log in that version. No leader writes version 1.
+//! Keeps what version 2 or 3 lacks out of a log in that version. No leader writes version 1.
 
 use serde::Serialize;
 use splice_api::{ApiError, ErrorCode, InstanceReport};
@@ -14,13 +14,13 @@ impl Command {
             return Ok(self);
         }
         let is_supported = match &mut self {
-            Self::Schedule(decision) => has_decision(decision),
+            Self::Schedule(decision) => has_decision(version, decision),
             Self::AgentReports { reports, .. } => {
-                reports.retain(|report| has_variant(report, 6));
+                reports.retain(|report| has_variant(version, report, [6, 6]));
                 true
             }
             Self::InstanceReports { reports, .. } => {
-                reports.retain(|report| has_variant(report, 12));
+                reports.retain(|report| has_variant(version, report, [12, 18]));
                 for report in reports {
                     if let InstanceReport::Aborted { is_service_fault, .. } = report {
                         *is_service_fault = false;
@@ -32,10 +32,10 @@ impl Command {
             Self::Restore { backup } => {
                 !read_version_number(backup).is_ok_and(|found| found > version as u8)
             }
-            Self::Template(command) if !has_variant(command, 4) => false,
+            Self::Template(command) if !has_variant(version, command, [4, 4]) => false,
             _ => {
                 let decoded = version.decode_value::<Self>(&version.encode_value(&self));
-                has_variant(&self, 31) && decoded.is_ok_and(|it| it == self)
+                has_variant(version, &self, [31, 32]) && decoded.is_ok_and(|it| it == self)
             }
         };
         is_supported.then_some(self).ok_or_else(|| {
@@ -48,17 +48,19 @@ impl Command {
     }
 }
 
-fn has_decision(decision: &Decision) -> bool {
+fn has_decision(version: FormatVersion, decision: &Decision) -> bool {
     match decision {
-        Decision::Recover(step) => has_variant(step, 12),
-        Decision::ChangeOwnership { step, .. } => has_variant(step, 3),
-        Decision::Watch(step) => has_variant(step, 3),
-        Decision::Steer(step) => has_variant(step, 4),
-        _ => has_variant(decision, 19),
+        Decision::Recover(step) => has_variant(version, step, [12, 13]),
+        Decision::ChangeOwnership { step, .. } => has_variant(version, step, [3, 3]),
+        Decision::Watch(step) => has_variant(version, step, [3, 5]),
+        Decision::Replicate { step, .. } => has_variant(version, step, [0, 6]),
+        Decision::Steer(step) => has_variant(version, step, [4, 4]),
+        _ => has_variant(version, decision, [19, 20]),
     }
 }
 
-/// `variant_count` is the number of variants that the enum has in version 2.
-fn has_variant(value: &impl Serialize, variant_count: u8) -> bool {
+/// `variant_counts` are the numbers of variants that the enum has in versions 2 and 3.
+fn has_variant(version: FormatVersion, value: &impl Serialize, variant_counts: [u8; 2]) -> bool {
+    let variant_count = variant_counts[usize::from(version >= FormatVersion::V3)];
     FormatVersion::CURRENT.encode_value(value)[0] < variant_count
 }

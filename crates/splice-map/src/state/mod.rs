@@ -118,6 +118,12 @@ impl Cluster {
         self.format_version >= FormatVersion::V3
     }
 
+    /// Returns whether no node of release 0.3.0 applies, or has applied, the same proposals.
+    #[allow(dead_code)]
+    pub fn is_version_4(&self) -> bool {
+        self.format_version >= FormatVersion::V4
+    }
+
     pub fn get_host(&self, name: &str) -> Result<&HostRecord, ApiError> {
         self.hosts.get(name).ok_or_else(|| not_found_error("host", name))
     }
