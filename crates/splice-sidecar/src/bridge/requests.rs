@@ -3,7 +3,7 @@
 //! The socket is ordered in both directions. So `Freeze` reaches the service after every earlier
 //! event, and `Snapshot` reaches the sidecar after every command that those events caused.
 
-use std::{mem, task::Poll};
+use std::task::Poll;
 
 use anyhow::{Result, ensure};
 use splice_sdk::MoveRefusal;
@@ -15,8 +15,10 @@ type Answer = splice_sdk::Result<Vec<u8>>;
 
 #[derive(Default)]
 pub(super) struct Requests {
-    /// The service runs: it was activated or resumed, and has not answered `Freeze` since.
+    /// The service runs: it was activated or resumed, and has sent no `Snapshot` for `Freeze` since.
     is_active: bool,
+    /// `Freeze` was sent, and `Resume` has not followed.
+    is_paused: bool,
     /// The request that the service has yet to answer.
     pending: Option<Event>,
     /// Kept until the SDK polls for it.
@@ -35,7 +37,8 @@ impl Requests {
     /// Returns whether an event sent now would reach an active service.
     pub fn accepts_events(&self) -> bool {
         self.is_active
-            && !matches!(self.pending, Some(Event::Freeze | Event::Checkpoint))
+            && !self.is_paused
+            && self.pending != Some(Event::Checkpoint)
             && !self.has_checkpoint
     }
 
@@ -49,6 +52,7 @@ impl Requests {
     pub fn record_resumption(&mut self) {
         self.stale_request_count += usize::from(self.pending.take().is_some());
         (self.is_active, self.answer, self.has_checkpoint) = (true, None, false);
+        self.is_paused = false;
     }
 
     /// Records `request` and returns true, unless an earlier one has not been polled to its end.
@@ -56,6 +60,7 @@ impl Requests {
         let is_idle = self.pending.is_none() && self.answer.is_none();
         if is_idle {
             self.pending = Some(request);
+            self.is_paused |= request == Event::Freeze;
         }
         is_idle
     }
@@ -97,7 +102,8 @@ impl Requests {
         );
         if !is_part {
             self.has_checkpoint = self.pending == Some(Event::Checkpoint);
-            self.is_active &= mem::take(&mut self.pending) != Some(Event::Freeze);
+            self.is_active &=
+                (self.pending.take(), reply) != (Some(Event::Freeze), Reply::Snapshot);
             self.answer = Some(match reply {
                 Reply::Failed => Err(String::from_utf8_lossy(payload).into()),
                 Reply::Refused => Err(MoveRefusal(String::from_utf8_lossy(payload).into()).into()),
@@ -128,6 +134,20 @@ mod tests {
         requests.handle_reply(Reply::Snapshot, b"new").unwrap();
         assert!(!requests.accepts_commands() && !requests.start_request(Event::Freeze));
         assert_eq!(requests.poll_answer().map(Result::unwrap), Poll::Ready(b"new".to_vec()));
+    }
+
+    #[test]
+    fn service_may_send_commands_after_a_failed_or_refused_freeze() {
+        for reply in [Reply::Failed, Reply::Refused] {
+            let mut requests = Requests::default();
+            requests.record_resumption();
+            requests.start_request(Event::Freeze);
+            requests.handle_reply(reply, b"cause").unwrap();
+            assert!(matches!(requests.poll_answer(), Poll::Ready(Err(_))));
+            assert!(requests.accepts_commands() && !requests.accepts_events(), "{reply:?}");
+            requests.record_resumption();
+            assert!(requests.accepts_events());
+        }
     }
 
     #[test]
