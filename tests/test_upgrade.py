@@ -1,9 +1,11 @@
-"""Released data opens, and a cluster of 0.2.0 upgrades under load as the changelog says."""
+"""Released data opens, and a cluster of 0.3.0 upgrades under load as the changelog says."""
 
 import asyncio
 import contextlib
 import json
+import os
 import shutil
+import signal
 import tarfile
 from functools import partial
 from pathlib import Path
@@ -29,9 +31,10 @@ from sidecar_commands import build_example_command
 
 GOLDEN_DIRECTORY = REPOSITORY_ROOT / "tests/golden"
 DEFINITION_KEYS = ["name", "service_id", "listen", "command", "labels", "group"]
+REPLICATED_SERVICES = {"replicated-rust": "rust", "replicated-python": "python"}
 
 
-@pytest.mark.parametrize("version", [1, 2])
+@pytest.mark.parametrize("version", [1, 2, 3])
 def test_released_control_disk_opens_whole(tmp_path: Path, version: int) -> None:
     with tarfile.open(GOLDEN_DIRECTORY / f"control-v{version}.tar.xz") as archive:
         archive.extractall(tmp_path / "golden", filter="data")
@@ -63,6 +66,22 @@ def upgrade_node(cluster: Cluster, node: Node) -> None:
     restart_node(cluster, node)
 
 
+def fail_over_services(cluster: Cluster) -> None:
+    def is_protected(name: str) -> bool:
+        replicas = cluster.run_json("service", "get", name)["replicas"]
+        return [replica["state"] for replica in replicas] == ["in_sync"]
+
+    for name in REPLICATED_SERVICES:
+        wait_until(partial(is_protected, name), f"a replica of {name} in sync")
+        holder = cluster.get_holder(name)
+        os.kill(holder["pid"], signal.SIGSTOP)
+        try:
+            cluster.wait_for_new_holder(name, holder)
+        finally:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(holder["pid"], signal.SIGCONT)
+
+
 def move_services(cluster: Cluster) -> None:
     cluster.run_command("reshuffle")
     cluster.run_command("reshuffle", "--mode=readdress")
@@ -71,16 +90,6 @@ def move_services(cluster: Cluster) -> None:
 def read_format_version(cluster: Cluster) -> int:
     cluster.run_command("backup", str(cluster.directory / "backup"))
     return (cluster.directory / "backup").read_bytes()[len("SPLICEMAP")]
-
-
-def check_restore_needs_force(cluster: Cluster, old_node: Node) -> None:
-    """In format 2 every restore applies as a forced one, so a new node refuses a harmful one."""
-    config = Path(cluster.operator_config).with_name("new-nodes.toml")
-    new_ip = next(node.ip for node in cluster.control_nodes if node is not old_node)
-    config.write_text(Path(cluster.operator_config).read_text().replace(old_node.ip, new_ip))
-    cluster.run_command("service", "update", "rust", "--label=changed=yes")
-    restore = [f"--config={config}", "restore", str(cluster.directory / "backup")]
-    assert "use force" in run_splice(*restore, check=False).stderr
 
 
 def upgrade_control_and_agents(cluster: Cluster) -> None:
@@ -92,13 +101,10 @@ def upgrade_control_and_agents(cluster: Cluster) -> None:
     restart_node(cluster, leader, should_erase_disk=True)
     move_services(cluster)
     assert leader.is_ready()
-    assert read_format_version(cluster) == 2
-    result = cluster.run_command("service", "update", "rust", "--replicas=1", check=False)
-    assert result.returncode != 0
-    check_restore_needs_force(cluster, leader)
+    assert read_format_version(cluster) == 3
 
     upgrade_node(cluster, leader)
-    wait_until(lambda: read_format_version(cluster) == 3, "the upgrade of the format")
+    wait_until(lambda: read_format_version(cluster) == 4, "the upgrade of the format")
     move_services(cluster)
     for agent in cluster.agents:
         upgrade_node(cluster, agent)
@@ -131,6 +137,7 @@ async def upgrade_under_load(
         async with run_clients(ledgers, first), run_clients(ledgers, second):
             for step in [partial(upgrade_control_and_agents, cluster), *steps]:
                 await asyncio.to_thread(step)
+                await asyncio.to_thread(fail_over_services, cluster)
                 async with run_clients(ledgers, first), run_clients(ledgers, second):
                     pass
 
@@ -153,12 +160,15 @@ def test_rolling_upgrade_from_the_previous_release_keeps_every_connection(
         # The Python example does not answer a half-close, which the line clients expect.
         "python": (("ws", "wss"), [str(program), "sidecar", "--", *old_library_service]),
     }
+    commands |= {name: commands[original] for name, original in REPLICATED_SERVICES.items()}
     setting = "--set=control.snapshot_interval_entries=20"
     with run_dev_cluster(tmp_path / "cluster", setting, binary=str(previous_binary)) as cluster:
         ledgers = [
             Ledger(name, cluster.create_service(name, *schemes, command=command), cluster.ca_file)
             for name, (schemes, command) in commands.items()
         ]
+        for name in REPLICATED_SERVICES:
+            cluster.run_command("service", "update", name, "--replicas=1")
         asyncio.run(upgrade_under_load(cluster, ledgers, program, old_gateway_count))
         for ledger in ledgers:
             assert sorted(ledger.totals) == list(range(1, len(ledger.totals) + 1))

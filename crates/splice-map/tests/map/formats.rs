@@ -6,7 +6,7 @@ use splice_map::{Command, FormatVersion, Proposal, Reply, RouteMap, SchedulerCon
 use crate::fleet::*;
 
 /// Each released version with its logs and its backup.
-const RELEASES: [(FormatVersion, &[u8], &[u8]); 2] = [
+const RELEASES: [(FormatVersion, &[u8], &[u8]); 3] = [
     (
         FormatVersion::V1,
         include_bytes!("../golden/logs-v1.bin"),
@@ -16,6 +16,11 @@ const RELEASES: [(FormatVersion, &[u8], &[u8]); 2] = [
         FormatVersion::V2,
         include_bytes!("../golden/logs-v2.bin"),
         include_bytes!("../golden/backup-v2.bin"),
+    ),
+    (
+        FormatVersion::V3,
+        include_bytes!("../golden/logs-v3.bin"),
+        include_bytes!("../golden/backup-v3.bin"),
     ),
 ];
 
@@ -31,7 +36,7 @@ fn read_logs() -> Vec<(FormatVersion, RecordedLog)> {
             input = rest;
         }
     }
-    assert!(logs.len() > 150);
+    assert!(logs.len() > 370);
     logs
 }
 
