@@ -40,6 +40,8 @@ type Conn[ConnState any] struct {
 
 	table  *connTable[ConnState]
 	wakeup chan struct{}
+	// recordsSetup is set for the service's first connection.
+	recordsSetup bool
 	// writeMutex keeps the pieces of one Write together.
 	writeMutex               sync.Mutex
 	hasRead, hasTrackedSites atomic.Bool
@@ -85,6 +87,8 @@ func (c *Conn[_]) Read(buffer []byte) (byteCount int, err error) {
 	isFirst := !c.hasRead.Swap(true)
 	if !isFirst {
 		c.trackReadSite()
+	} else if c.recordsSetup {
+		c.recordSetupGoroutines()
 	}
 	for hasWaited := false; ; hasWaited = true {
 		mustWait := false
@@ -140,7 +144,7 @@ func (c *Conn[_]) Write(data []byte) (byteCount int, err error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	err = c.callService(func() error {
-		c.hasUnsolicitedOutput = c.hasUnsolicitedOutput || len(c.table.context.instance.holds) == 0
+		c.hasUnsolicitedOutput = c.hasUnsolicitedOutput || c.table.busyCount == 0
 		for isFirst := true; isFirst || byteCount < len(data); isFirst = false {
 			if err := c.waitForSpace(); err != nil {
 				return err
@@ -300,12 +304,16 @@ func (c *Conn[_]) handleInput() error {
 	for c.readableBytes < len(c.record.Input) {
 		rest := c.record.Input[c.readableBytes:]
 		requestBytes, _, err := c.table.server.Split(rest, false)
+		if err == nil && requestBytes == 0 && len(rest) > maxRequestBytes {
+			err = fmt.Errorf("an incomplete request exceeds %d bytes", maxRequestBytes)
+		}
 		if c.record.IsFinished {
 			requestBytes = len(rest)
 		} else if err != nil {
+			// The error resets the stream. Read still returns the complete requests before it.
+			c.record.Input, c.record.IsClosed = append([]byte{}, c.record.Input[:c.readableBytes]...), true
+			c.wakeReader()
 			return err
-		} else if requestBytes == 0 && len(rest) > maxRequestBytes {
-			return fmt.Errorf("an incomplete request exceeds %d bytes", maxRequestBytes)
 		} else if requestBytes == 0 {
 			break
 		}
@@ -364,8 +372,12 @@ func (c *Conn[_]) setBusy(isBusy bool) {
 		return
 	}
 	if c.isBusy = isBusy; isBusy {
+		c.table.busyCount++
 		c.table.context.instance.acquireHold(&c.hold)
 	} else {
+		if c.table.busyCount--; c.table.busyCount == 0 {
+			c.table.context.instance.changed.Broadcast()
+		}
 		if c.table.startingConn == c {
 			c.table.startNextHandler()
 		}

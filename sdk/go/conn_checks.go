@@ -8,6 +8,7 @@ import (
 	"time"
 	"unsafe"
 
+	"splice/internal/goroutines"
 	"splice/internal/variables"
 )
 
@@ -24,6 +25,8 @@ type expectation struct {
 	Variables variableChanges
 	Work      pendingWork
 	IsForced  bool
+	// SetupNames and IdleNames are those of the source's goroutineHistory.
+	SetupNames, IdleNames map[string]bool
 }
 
 // processChecks finds what a move would lose outside the declared state. Its zero value finds
@@ -32,8 +35,11 @@ type processChecks struct {
 	isEnabled  bool
 	localNames variables.Names
 	variables  variableCheck
-	// lastingGoroutines are those of a source's last Drain.
-	lastingGoroutines map[string][]StreamID
+	history    goroutineHistory
+	// hasStartedGoroutines is known from the start of a source's pause.
+	hasStartedGoroutines bool
+	// activatedTimers has the functions of the timers that HandleActivate has set.
+	activatedTimers map[string]bool
 	// work is what a target must start again.
 	work     pendingWork
 	isForced bool
@@ -52,7 +58,7 @@ func (s ConnServer[_]) createChecks() processChecks {
 	return processChecks{isEnabled: true, localNames: names, variables: createVariableCheck(set)}
 }
 
-// checkBeforePause does all that takes time in proportion to the data, while clients are served.
+// checkBeforePause does the checks that are possible while clients are served.
 func (t *connTable[_]) checkBeforePause() error {
 	c := &t.checks
 	if !c.isEnabled {
@@ -64,21 +70,30 @@ func (t *connTable[_]) checkBeforePause() error {
 			fedStreams = append(fedStreams, stream)
 		}
 	}
-	var losses []loss
-	var started map[string][]StreamID
-	var feedReader string
+	var dump []goroutines.Goroutine
+	var list goroutineList
+	var feedReaders []string
 	m := t.context.instance.move
 	t.context.Await(func() {
-		losses = c.variables.findHiddenLosses()
-		started, feedReader = listLastingGoroutines(len(fedStreams) > 0)
+		if len(goroutines.CountStarted()) > 0 {
+			dump, list = goroutines.Dump(), listGoroutines()
+		}
+		if len(fedStreams) > 0 {
+			feedReaders = listFeedReaders()
+		} else if len(list.started) > 0 {
+			time.Sleep(minGoroutineAge)
+		}
 	})
 	if t.context.instance.isAborted(m) {
 		return errMoveAborted
 	}
-	c.lastingGoroutines = started
-	if feedReader != "" && !c.localNames.HasFunction(feedReader) {
-		const advice = "a move would lose or repeat its input; name it in LocalVariables to allow that"
-		losses = append(losses, loss{fmt.Sprintf("the goroutine `%s` reads a feed, and %s", feedReader, advice), fedStreams})
+	c.history.recordDrain(dump, list)
+	losses := c.variables.findOversizedValues()
+	for _, name := range feedReaders {
+		if !c.localNames.HasFunction(name) {
+			const advice = "a move would lose or repeat its input; name it in LocalVariables to allow that"
+			losses = append(losses, loss{fmt.Sprintf("the goroutine `%s` reads a feed, and %s", name, advice), fedStreams})
+		}
 	}
 	if len(losses) > 0 && !m.isForced {
 		return MoveRefusal(losses[0].cause)
@@ -89,31 +104,21 @@ func (t *connTable[_]) checkBeforePause() error {
 
 func (t *connTable[_]) encodeExpectation() ([]byte, error) {
 	c := &t.checks
-	work := pendingWork{map[string][]StreamID{}, t.countTimers()}
-	for name, streams := range c.lastingGoroutines {
-		for _, stream := range streams {
-			if conn := t.conns[stream]; conn != nil && !conn.record.IsClosed && !c.isLocalFunction(name) {
-				work.Goroutines[name] = append(work.Goroutines[name], stream)
-			}
-		}
-	}
-	return json.Marshal(expectation{c.variables.captureChanges(t.listAddresses()), work, t.context.IsMoveForced()})
+	work, changes := t.listPendingWork(), c.variables.captureChanges(t.listAddresses())
+	return json.Marshal(expectation{changes, work, t.context.IsMoveForced(), c.history.setupNames, c.history.idleNames})
 }
 
 func (c *processChecks) restoreExpectation(part []byte) error {
-	var expected expectation
+	expected := expectation{IdleNames: c.history.idleNames}
 	err := json.Unmarshal(part, &expected)
 	c.variables.expected, c.work, c.isForced = expected.Variables, expected.Work, expected.IsForced
 	entryCount := len(expected.Variables.Values) + len(expected.Variables.References)
-	c.hasExpectation = c.isEnabled && entryCount+len(c.work.Goroutines)+len(c.work.Timers) > 0
+	c.hasExpectation = c.isEnabled && (entryCount > 0 || !c.work.isEmpty())
+	c.history.setupNames = expected.SetupNames
 	if len(c.work.Goroutines) > 0 {
-		c.initialGoroutines = countStartedGoroutines()
+		c.initialGoroutines = goroutines.CountStarted()
 	}
 	return err
-}
-
-func (c *processChecks) isLocalFunction(name string) bool {
-	return c.localNames.HasFunction(name) || disposablePattern.MatchString(name)
 }
 
 func (t *connTable[_]) countTimers() map[string]int {
@@ -122,7 +127,7 @@ func (t *connTable[_]) countTimers() map[string]int {
 	}
 	counts := t.checks.variables.set.CountTimers()
 	for name := range counts {
-		if t.checks.isLocalFunction(name) {
+		if t.checks.localNames.HasFunction(name) || t.checks.activatedTimers[name] {
 			delete(counts, name)
 		}
 	}
@@ -147,21 +152,15 @@ func (t *connTable[_]) compareWithSource() (losses []loss) {
 		return nil
 	}
 	c.hasExpectation = false
-	// HandleActivate may start the work, but only after the release.
-	checksWork := t.server.HandleActivate == nil
-	isRebuilt := false
+	var missingWork []loss
 	t.waitForRebuild(func() bool {
-		losses = c.variables.findLosses(t.listAddresses())
-		isRebuilt = len(losses) == 0 && (!checksWork || t.hasAllWork())
-		return isRebuilt
+		losses, missingWork = c.variables.findLosses(t.listAddresses()), t.findMissingWork()
+		return len(losses)+len(missingWork) == 0
 	})
 	if len(losses) == 0 {
 		t.restoreNumbers()
 	}
-	if checksWork && !isRebuilt {
-		losses = append(losses, t.findMissingWork()...)
-	}
-	return losses
+	return append(losses, missingWork...)
 }
 
 // restoreNumbers waits until the restarts no longer count. After a loss it must not run, because a
@@ -178,37 +177,34 @@ func (t *connTable[_]) restoreNumbers() {
 	}
 }
 
-func (t *connTable[_]) findMissingTimers() []loss {
-	if len(t.checks.work.Timers) == 0 || t.checks.variables.set == nil {
-		return nil
-	}
-	return t.checks.work.findMissingTimers(t.countTimers())
-}
-
-func (t *connTable[_]) hasAllWork() bool {
-	return t.checks.work.hasAllGoroutines(t.checks.initialGoroutines) && len(t.findMissingTimers()) == 0
-}
-
-func (t *connTable[_]) findMissingWork() []loss {
-	losses := t.findMissingTimers()
-	if !t.checks.work.hasAllGoroutines(t.checks.initialGoroutines) {
-		losses = append(losses, t.checks.work.findMissingGoroutines()...)
-	}
-	return losses
-}
-
-// reportMissingWork follows a HandleActivate. Work may have ended by then, so it resets no stream.
-func (t *connTable[_]) reportMissingWork() {
-	t.context.Call(func() error {
-		for _, loss := range t.findMissingWork() {
-			log.Printf("the move may not be exact: %s", loss.cause)
+func (t *connTable[_]) findMissingWork() (losses []loss) {
+	work := t.checks.work
+	if len(work.Timers) > 0 && t.checks.variables.set != nil {
+		for _, name := range listMissingFunctions(work.Timers, t.countTimers()) {
+			losses = append(losses, describeWorkLoss("timer", name, nil))
 		}
+	}
+	return append(losses, work.findMissingGoroutines(t.checks.initialGoroutines)...)
+}
+
+// callHandleActivate runs on each holder, so the variables and timers that it sets need no move.
+func (t *connTable[_]) callHandleActivate(info InstanceInfo) error {
+	if t.server.HandleActivate == nil {
 		return nil
-	})
+	}
+	earlierCounts, activatedTimers := t.countTimers(), map[string]bool{}
+	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
+	for name, count := range t.countTimers() {
+		activatedTimers[name] = count > earlierCounts[name]
+	}
+	t.checks.activatedTimers = activatedTimers
+	return err
 }
 
 func (t *connTable[_]) waitForRebuild(isRebuilt func() bool) {
-	for deadline := time.Now().Add(rebuildTimeout); !isRebuilt() && time.Now().Before(deadline); {
+	// One call may outlast the timeout, so the last must start after it.
+	deadline := time.Now().Add(rebuildTimeout)
+	for isLast := false; !isRebuilt() && !isLast; isLast = time.Now().After(deadline) {
 		t.context.instance.waitWithTimeout(rebuildInterval, func() bool { return false })
 	}
 }

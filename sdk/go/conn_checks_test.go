@@ -22,11 +22,18 @@ func (r *failureRecorder) Fatalf(format string, arguments ...any) {
 
 func TestLossRefusesTheMove(t *testing.T) {
 	for _, row := range []struct{ arguments, command, expected string }{
-		{"plain", "sell", "variable `main.products.stockCount` would be lost"},
+		{"plain", "sell", "variable `main.products` would be lost"},
 		{"plain", "connect", "variable `main.isConnected` would be lost"},
 		{"plain", "open", "variable `main.descriptor` would be lost"},
 		{"plain", "query", "Count` would be lost"}, // No counter moves while `database` is nil.
 		{"plain", "edit", "variable `main.roomCache` would be lost"},
+		{"plain", "look up", "variable `main.lookupCache` would be lost"},
+		{"plain", "deposit", "variable `main.balances` would be lost"},
+		{"plain", "rank", "variable `main.ranking` would be lost"},
+		{"activated", "remind", "goroutine `main.sendReminder` is unfinished"},
+		{"activated", "timeout", ".scheduleTimeout."},
+		{"plain", "remind and leave", "goroutine `main.sendReminder` is unfinished"},
+		{"plain lookupCache", "look up", ""},
 		{"plain", "note", "variable `notes` would be lost"},
 		{"plain", "subscribe", "variable `main.topics` would be lost"},
 		{"plain", "subscribe among many", "variable `main.topics` would be lost"},
@@ -58,7 +65,7 @@ func TestLossRefusesTheMove(t *testing.T) {
 	}
 }
 
-func TestCountersMoveAndCachesStay(t *testing.T) {
+func TestCountersMove(t *testing.T) {
 	tester := splicetest.StartProgram(t, "./testdata/undeclared", "activated")
 	tester.CloseStream(tester.OpenStream(nil))
 	client := tester.OpenStream(nil)
@@ -66,5 +73,21 @@ func TestCountersMoveAndCachesStay(t *testing.T) {
 	tester.SendData(client, []byte("b\n"))
 	if actual := strings.Join(client.TakeMessages(), ""); actual != "1 2 1 \n2 2 1 \n" {
 		t.Fatal(actual)
+	}
+}
+
+func TestMoveWaitsForTheGoroutinesOfHandlers(t *testing.T) {
+	for _, mode := range []string{"reader", "writer", "heartbeat", "hub"} {
+		mode := mode
+		t.Run(mode, func(t *testing.T) {
+			t.Parallel()
+			tester := splicetest.StartProgram(t, "./testdata/goroutines", mode)
+			client := tester.OpenStream(nil)
+			tester.SendData(client, []byte("20ms\n"))
+			tester.SendData(client, []byte("150ms\n"))
+			if actual := strings.Join(client.TakeMessages(), ""); actual != "1\n2\n" || client.IsClosed {
+				t.Fatalf("the replies are %q, and IsClosed is %v", actual, client.IsClosed)
+			}
+		})
 	}
 }

@@ -13,10 +13,13 @@ import (
 	"runtime"
 	"runtime/debug"
 	"sort"
+	"sync"
 	"time"
 
 	"splice/internal/frame"
+	"splice/internal/goroutines"
 	"splice/internal/value"
+	"splice/internal/variables"
 )
 
 const (
@@ -25,6 +28,8 @@ const (
 	orderedRecoveryTimeout = time.Second
 	collectionDelay        = 50 * time.Millisecond
 	backlogLimitBytes      = 64 << 20
+	// A forced move carries at most this much unread input, so that no client can prevent it.
+	maxForcedInputBytes = 32 << 20
 	// With fewer restarts, changing GOMAXPROCS costs more than it saves.
 	minSingleThreadCount = 200
 	// snapshotPrefix cannot start the gob stream that release 0.2.0 wrote.
@@ -51,7 +56,8 @@ type ConnServer[ConnState any] struct {
 	// function stands for its goroutines and timers.
 	LocalVariables []string
 	// HandleActivate, if set, runs under the service lock once this process holds the service and
-	// has its connections. Start background goroutines there.
+	// has its connections, or once a restarted handler waits for another goroutine. Start
+	// background goroutines there.
 	HandleActivate func(*Context, InstanceInfo) error
 	// HandleFreeze and HandleAbort are those of [Service].
 	HandleFreeze, HandleAbort func() error
@@ -81,11 +87,15 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 		}
 	}
 	t := &connTable[ConnState]{server: s, checks: checks, context: context, conns: map[StreamID]*Conn[ConnState]{}}
+	t.checks.history.idleNames = map[string]bool{}
+	if checks.isEnabled {
+		context.instance.settleWork = t.settleGoroutines
+	}
 	return Service{
 		Settings:    Settings{BacklogLimitBytes: backlogLimitBytes},
 		HandleDrain: t.checkBeforePause,
 		HandleFreeze: func() error {
-			t.interruptAffectedConns(t.interruptsAtFreeze)
+			t.interruptAffectedConns(append(t.findExcessInput(), t.interruptsAtFreeze...))
 			return callIfSet(s.HandleFreeze)
 		},
 		HandleAbort: s.HandleAbort,
@@ -111,6 +121,9 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 		HandleOpen:     t.handleOpen,
 		HandleData: func(stream StreamID, data []byte) error {
 			return t.updateConn(stream, func(r *connRecord) {
+				if r.IsClosed {
+					return
+				}
 				if len(r.Input) == 0 {
 					r.Input = data
 				} else {
@@ -129,9 +142,11 @@ func (s ConnServer[ConnState]) createService(context *Context, checks processChe
 
 // connTable holds the connections whose handler has not returned. The service lock guards it.
 type connTable[ConnState any] struct {
-	server        ConnServer[ConnState]
-	context       *Context
-	conns         map[StreamID]*Conn[ConnState]
+	server  ConnServer[ConnState]
+	context *Context
+	conns   map[StreamID]*Conn[ConnState]
+	// busyCount is the number of conns with isBusy.
+	busyCount     int
 	hasPrefaulted bool
 	hasRestarted  bool
 	workers       workerPool
@@ -166,7 +181,11 @@ func (t *connTable[ConnState]) handleOpen(stream StreamID, info StreamInfo) erro
 		return errors.New("ConnServer serves byte streams; use Serve for WebSockets")
 	}
 	t.lastSequence++
-	t.addConn(connRecord{Stream: stream, Client: info.ClientInfo, Sequence: t.lastSequence}).startHandler()
+	conn := t.addConn(connRecord{Stream: stream, Client: info.ClientInfo, Sequence: t.lastSequence})
+	if history := &t.checks.history; t.checks.isEnabled && history.setupNames == nil {
+		history.setupNames, conn.recordsSetup = map[string]bool{}, true
+	}
+	conn.startHandler()
 	return nil
 }
 
@@ -223,7 +242,34 @@ func (t *connTable[ConnState]) encodeSnapshot() ([]byte, error) {
 	if err := gob.NewEncoder(snapshot).Encode(records); err != nil {
 		return nil, err
 	}
-	return value.Encode(snapshot.Bytes(), t.listStates(conns)...)
+	encoded := snapshot.Bytes()
+	encodeStates := func() { encoded, err = value.Encode(encoded, t.listStates(conns)...) }
+	if t.busyCount > 0 { // An interrupted handler has not returned.
+		runOnOneProcessor(encodeStates)
+	} else {
+		encodeStates()
+	}
+	return encoded, err
+}
+
+// findExcessInput selects, in a forced move, the streams with the most unread input.
+func (t *connTable[_]) findExcessInput() []loss {
+	if !t.context.IsMoveForced() {
+		return nil
+	}
+	conns := t.listConns()
+	sort.Slice(conns, func(left, right int) bool { return len(conns[left].record.Input) < len(conns[right].record.Input) })
+	var streams []StreamID
+	totalBytes := 0
+	for _, conn := range conns {
+		if totalBytes += len(conn.record.Input); totalBytes > maxForcedInputBytes {
+			streams = append(streams, conn.record.Stream)
+		}
+	}
+	if len(streams) == 0 {
+		return nil
+	}
+	return []loss{{fmt.Sprintf("the unread input of %d bytes exceeds %d", totalBytes, maxForcedInputBytes), streams}}
 }
 
 // restoreConns restarts the handlers before the release if they must rebuild something.
@@ -235,13 +281,31 @@ func (t *connTable[ConnState]) restoreConns(snapshot []byte) error {
 	i.defersCommands, i.isActivating = true, true
 	i.setPhase(active)
 	t.restartHandlers()
-	hasSettled := func() bool { return t.startingConn == nil && len(i.holds) == 0 }
-	if i.waitWithTimeout(earlyRecoveryTimeout, hasSettled); hasSettled() {
-		if losses := t.compareWithSource(); len(losses) > 0 {
-			return MoveRefusal(losses[0].cause)
-		}
+	i.waitWithTimeout(earlyRecoveryTimeout, t.haveRestartsEnded)
+	var losses []loss
+	if t.haveRestartsEnded() {
+		losses = t.compareWithSource()
+	} else if restartedCount := len(t.conns) - len(t.unstartedConns) - t.busyCount; restartedCount > 0 {
+		losses = t.checks.variables.findUntouchedValues()
+	}
+	if len(losses) > 0 {
+		return MoveRefusal(losses[0].cause)
 	}
 	return nil
+}
+
+// haveRestartsEnded ignores other holds, such as that of a Write, which may need an event to end.
+func (t *connTable[_]) haveRestartsEnded() bool { return t.startingConn == nil && t.busyCount == 0 }
+
+// isRestartBlocked returns whether a handler waits for another goroutine before its first Read.
+func isRestartBlocked() bool {
+	for _, goroutine := range goroutines.Dump() {
+		isHandler := !goroutine.IsStarted() && goroutine.GetName() != "main.main"
+		if isHandler && !goroutine.IsRunning() && goroutine.CanBeIdle() && !variables.IsLibraryName(goroutine.Stack[0]) {
+			return true
+		}
+	}
+	return false
 }
 
 func (t *connTable[ConnState]) restartHandlers() {
@@ -317,11 +381,24 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 	}
 	i := t.context.instance
 	t.restartHandlers()
-	i.waitWithTimeout(orderedRecoveryTimeout, func() bool { return t.startingConn == nil })
+	var err error
+	var once sync.Once
+	activate := func() { err = t.callHandleActivate(info) }
+	// The restarts may wait for a goroutine, such as a hub, that HandleActivate starts.
+	waitForRestarts := func(timeout time.Duration, haveEnded func() bool) {
+		for deadline := time.Now().Add(timeout); !haveEnded() && time.Now().Before(deadline); {
+			startingConn := t.startingConn
+			i.waitWithTimeout(rebuildTimeout, haveEnded)
+			if t.server.HandleActivate != nil && !haveEnded() && t.startingConn == startingConn && isRestartBlocked() {
+				once.Do(activate)
+			}
+		}
+	}
+	waitForRestarts(orderedRecoveryTimeout, func() bool { return t.startingConn == nil })
 	for t.startingConn != nil {
 		t.startNextHandler()
 	}
-	i.waitWithTimeout(recoveryTimeout, func() bool { return len(i.holds) == 0 })
+	waitForRestarts(recoveryTimeout, t.haveRestartsEnded)
 	t.interruptAffectedConns(t.compareWithSource())
 	for _, conn := range t.conns {
 		if conn.isBusy && !conn.isInterrupted {
@@ -329,13 +406,7 @@ func (t *connTable[ConnState]) handleActivate(info InstanceInfo) error {
 			t.context.Reset(conn.record.Stream, 0)
 		}
 	}
-	if t.server.HandleActivate == nil {
-		return nil
-	}
-	err := t.checks.variables.excludeChanges(func() error { return t.server.HandleActivate(t.context, info) })
-	if len(t.checks.work.Goroutines)+len(t.checks.work.Timers) > 0 {
-		time.AfterFunc(rebuildTimeout, t.reportMissingWork)
-	}
+	once.Do(activate)
 	return err
 }
 

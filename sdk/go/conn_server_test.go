@@ -109,3 +109,17 @@ func TestUnexportedStateIsRefused(t *testing.T) {
 		t.Fatal(err)
 	}
 }
+
+func TestReadReturnsAfterAnOversizedRequest(t *testing.T) {
+	tester := startLineServer(t, func(conn *splice.Conn[int], remainingCount *int) {
+		if !conn.IsRecovered {
+			fmt.Fprint(conn, *remainingCount)
+		}
+		conn.Read(make([]byte, 1))
+		*remainingCount--
+	})
+	tester.SendData(tester.OpenStream(nil), make([]byte, 1<<20+1))
+	if actual := fmt.Sprint(tester.OpenStream(nil).TakeMessages()); actual != "[1]" {
+		t.Fatal(actual)
+	}
+}

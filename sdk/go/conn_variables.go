@@ -2,7 +2,6 @@ package splice
 
 import (
 	"fmt"
-	"log"
 	"regexp"
 	"sort"
 	"strings"
@@ -11,11 +10,7 @@ import (
 )
 
 var (
-	// A client does not depend on the content of a variable with such a name. `roomCache`,
-	// `playerStats` or `roomSettings` may be the only copy of their data.
-	disposablePattern = regexp.MustCompile(
-		`(?i)metrics|latenc|histogram|memoiz|(?:dns|geo|lookup|regexp?|template|render|format|parse)_?cache`)
-	// Any other number may be a flag, a descriptor or a setting of its process.
+	// A number with any other name may be a flag, a descriptor or a setting of its process.
 	counterPattern = createWordPattern(
 		"count|counter|total|stats|statistics|hits|misses|sent|received|served|handled|processed|accepted|dropped|" +
 			"messages|requests|errors|bytes")
@@ -53,10 +48,9 @@ type variableChanges struct {
 // variableCheck moves counters, and finds other variables that the handlers' restarts do not rebuild.
 type variableCheck struct {
 	// set is nil if the variables are unknown.
-	set *variables.Set
-	// The pause reads only a sample of each variable. largeValues has those that exceed it.
-	initialSamples, largeValues map[string]variables.Value
-	expected                    variableChanges
+	set           *variables.Set
+	initialValues map[string]variables.Value
+	expected      variableChanges
 	// activatedResources are those that HandleActivate has set.
 	activatedResources []string
 }
@@ -65,13 +59,7 @@ func createVariableCheck(set *variables.Set) variableCheck {
 	if set == nil {
 		return variableCheck{}
 	}
-	samples, largeValues := set.ReadValues(variables.SampleCost), set.ReadValues(variables.FullCost)
-	for name, sample := range samples {
-		if largeValues[name] == sample {
-			delete(largeValues, name)
-		}
-	}
-	return variableCheck{set: set, initialSamples: samples, largeValues: largeValues}
+	return variableCheck{set: set, initialValues: set.ReadValues()}
 }
 
 // excludeChanges runs a function that each holder runs, so what it sets needs no move.
@@ -79,51 +67,44 @@ func (c *variableCheck) excludeChanges(function func() error) error {
 	if c.set == nil {
 		return function()
 	}
-	before, resources := c.set.ReadValues(variables.SampleCost), c.set.ListResources()
+	before, resources := c.set.ReadValues(), c.set.ListResources()
 	err := function()
 	for name, isSet := range c.set.ListResources() {
 		if isSet && !resources[name] {
 			c.activatedResources = append(c.activatedResources, name)
 		}
 	}
-	for name, value := range c.set.ReadValues(variables.SampleCost) {
+	for name, value := range c.set.ReadValues() {
 		if value.Checksum != before[name].Checksum {
-			c.initialSamples[name] = value
-			delete(c.largeValues, name)
+			c.initialValues[name] = value
 		}
 	}
 	return err
 }
 
-// findHiddenLosses reads all data, to find the changes that no sample shows. It needs no lock.
-func (c *variableCheck) findHiddenLosses() (losses []loss) {
-	if len(c.largeValues) == 0 {
-		return nil
-	}
-	values, samples := c.set.ReadValues(variables.FullCost), c.set.ReadValues(variables.SampleCost)
-	for _, name := range listSortedKeys(c.largeValues) {
-		isSampled := samples[name].Checksum != c.initialSamples[name].Checksum
-		if values[name].Checksum != c.largeValues[name].Checksum && !isSampled && !disposablePattern.MatchString(name) {
-			losses = append(losses, describeVariableLoss(name, nil))
+// findOversizedValues returns the variables whose changes a pause is too short to find.
+func (c *variableCheck) findOversizedValues() (losses []loss) {
+	for _, name := range listSortedKeys(c.initialValues) {
+		if c.initialValues[name].IsTooLarge {
+			const format = "the variable `%s` has over %d values, too many to compare; name it in LocalVariables"
+			losses = append(losses, loss{fmt.Sprintf(format, trimContentSuffix(name), variables.MaxCost), nil})
 		}
 	}
 	return losses
 }
+
+func trimContentSuffix(name string) string { return strings.TrimSuffix(name, variables.ContentSuffix) }
 
 func (c *variableCheck) captureChanges(ids map[uintptr]uint64) variableChanges {
 	changes := variableChanges{map[string]variables.Value{}, map[string]variables.References{}, nil}
 	if c.set == nil {
 		return changes
 	}
-	for name, value := range c.set.ReadValues(variables.SampleCost) {
-		if value.Checksum == c.initialSamples[name].Checksum {
+	for name, value := range c.set.ReadValues() {
+		if value.Checksum == c.initialValues[name].Checksum {
 			continue
 		}
-		if disposablePattern.MatchString(name) {
-			log.Printf("the variable `%s` stays in this process", name)
-			continue
-		}
-		if !isCounterName(name) || c.initialSamples[name].Number != 0 {
+		if !isCounterName(name) || c.initialValues[name].Number != 0 {
 			value.NumberBytes, value.Number = 0, 0
 		}
 		changes.Values[name] = value
@@ -155,7 +136,7 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 			}
 		}
 	}
-	values, hasAllResources := c.set.ReadValues(variables.SampleCost), c.hasAllResources()
+	values, hasAllResources := c.set.ReadValues(), c.hasAllResources()
 	for _, name := range listSortedKeys(c.expected.Values) {
 		actual, exists := values[name]
 		expected := c.expected.Values[name]
@@ -163,6 +144,7 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 		isMovable := c.isCounter(name, actual) && hasAllResources
 		if exists && actual.Checksum != expected.Checksum && !isMovable {
 			var streams []StreamID
+			name := trimContentSuffix(name)
 			if c.set.HoldsChannels(name) { // Any handler may have registered one.
 				for _, id := range ids {
 					streams = append(streams, StreamID(id))
@@ -174,10 +156,38 @@ func (c *variableCheck) findLosses(ids map[uintptr]uint64) (losses []loss) {
 	return losses
 }
 
+// findUntouchedValues is for restarts that outlast the pause. A variable that the first ones have
+// left at its initial value is not one that they rebuild.
+func (c *variableCheck) findUntouchedValues() (losses []loss) {
+	if c.set == nil {
+		return nil
+	}
+	values := c.set.ReadValues()
+	for _, name := range listSortedKeys(c.expected.Values) {
+		actual, exists := values[name]
+		isUntouched := exists && actual.Checksum == c.initialValues[name].Checksum
+		if isUntouched && actual.Checksum != c.expected.Values[name].Checksum && !c.isCounter(name, actual) &&
+			!c.holdsConnections(trimContentSuffix(name)) {
+			losses = append(losses, describeVariableLoss(trimContentSuffix(name), nil))
+		}
+	}
+	return losses
+}
+
+// holdsConnections returns whether a later restart may register in the variable or field.
+func (c *variableCheck) holdsConnections(name string) bool {
+	for holder := range c.expected.References {
+		if name == holder || strings.HasPrefix(name, holder+".") {
+			return true
+		}
+	}
+	return c.set.HoldsChannels(name)
+}
+
 // isCounter returns whether the source has sent the value as a counter, and it is one here too.
 func (c *variableCheck) isCounter(name string, actual variables.Value) bool {
 	isSameType := actual.NumberBytes > 0 && actual.NumberBytes == c.expected.Values[name].NumberBytes
-	return isSameType && c.initialSamples[name].Number == 0
+	return isSameType && c.initialValues[name].Number == 0
 }
 
 func (c *variableCheck) hasAllResources() bool {
@@ -199,11 +209,11 @@ func (c *variableCheck) listNumberWrites() (writes map[variables.Value]uint64, i
 		return nil, false
 	}
 	writes = map[variables.Value]uint64{}
-	for name, actual := range c.set.ReadValues(variables.SampleCost) {
+	for name, actual := range c.set.ReadValues() {
 		expected := c.expected.Values[name]
 		if c.isCounter(name, actual) && actual.Number != expected.Number {
 			writes[actual] = expected.Number
-			isRecounted = isRecounted || actual.Checksum != c.initialSamples[name].Checksum
+			isRecounted = isRecounted || actual.Checksum != c.initialValues[name].Checksum
 		}
 	}
 	return writes, isRecounted
@@ -213,13 +223,14 @@ func describeVariableLoss(name string, streams []StreamID) loss {
 	return loss{fmt.Sprintf("the variable `%s` would be lost; keep it in State, or name it in LocalVariables", name), streams}
 }
 
-func subtractIDs(expected, actual []uint64) (missing []StreamID) {
-	isPresent := make(map[uint64]bool, len(actual))
+// subtractIDs counts an ID as often as it occurs.
+func subtractIDs[ID ~uint64](expected, actual []ID) (missing []StreamID) {
+	counts := make(map[ID]int, len(actual))
 	for _, id := range actual {
-		isPresent[id] = true
+		counts[id]++
 	}
 	for _, id := range expected {
-		if !isPresent[id] {
+		if counts[id]--; counts[id] < 0 {
 			missing = append(missing, StreamID(id))
 		}
 	}

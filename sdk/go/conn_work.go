@@ -9,128 +9,122 @@ import (
 	"splice/internal/variables"
 )
 
-// A goroutine that ends within this time is not compared with the target's.
-const minGoroutineAge = 100 * time.Millisecond
+const (
+	feedSampleCount    = 7
+	feedSampleInterval = 20 * time.Millisecond
+)
+
+// streamsByFunction has, for each goroutine of a function, the stream of its handler.
+type streamsByFunction map[string][]StreamID
 
 // pendingWork is the application's code that will run later on the source.
 type pendingWork struct {
-	// Goroutines has, by function, the stream of the handler that has started each.
-	Goroutines map[string][]StreamID
+	// Goroutines has those that handlers have started.
+	Goroutines streamsByFunction
+	// NeverIdle has the handlers and their goroutines that were not idle in the whole pause. A loop
+	// around time.Sleep is not idle on the target either. Any other was in the middle of its work.
+	NeverIdle streamsByFunction
 	// Timers counts the pending calls of time.AfterFunc by function.
 	Timers map[string]int
 }
 
-// listLastingGoroutines returns those that handlers have started, and one that reads a feed.
-func listLastingGoroutines(canHaveFeed bool) (started map[string][]StreamID, feedReader string) {
-	if !canHaveFeed && len(countStartedGoroutines()) == 0 {
-		return nil, ""
-	}
-	earlierStarted, earlierReaders := listGoroutines()
-	if len(earlierStarted) == 0 && (!canHaveFeed || len(earlierReaders) == 0) {
-		return nil, ""
-	}
-	time.Sleep(minGoroutineAge)
-	laterStarted, laterReaders := listGoroutines()
-	started = map[string][]StreamID{}
-	for name, counts := range laterStarted {
-		for stream, count := range counts {
-			for index := 0; index < count && index < earlierStarted[name][stream]; index++ {
-				started[name] = append(started[name], stream)
-			}
-		}
-	}
-	for _, name := range listSortedKeys(laterReaders) {
-		if canHaveFeed && earlierReaders[name] {
-			return started, name
-		}
-	}
-	return started, ""
+func (w pendingWork) isEmpty() bool { return len(w.Goroutines)+len(w.NeverIdle)+len(w.Timers) == 0 }
+
+// goroutineList describes the goroutines of this process.
+type goroutineList struct {
+	// started has the goroutines that handlers have started, and busy those and the handlers that
+	// are not idle.
+	started, busy streamsByFunction
+	// handlerNames has the functions of all handlers and their goroutines.
+	handlerNames map[string]bool
+	// readers has the functions that read a socket or pipe.
+	readers map[string]bool
 }
 
-func countStartedGoroutines() map[string]int {
-	counts := goroutines.CountEntries()
-	for name := range counts {
-		if !isStartedFunction(name) {
-			delete(counts, name)
-		}
-	}
-	return counts
-}
-
-func isStartedFunction(name string) bool {
-	return name != "main.main" && variables.IsApplicationName(name)
-}
-
-// listGoroutines counts the started ones by function and stream.
-func listGoroutines() (started map[string]map[StreamID]int, readers map[string]bool) {
-	started, readers = map[string]map[StreamID]int{}, map[string]bool{}
+func listGoroutines() goroutineList {
+	list := goroutineList{streamsByFunction{}, streamsByFunction{}, map[string]bool{}, map[string]bool{}}
 	for _, group := range goroutines.List() {
-		name, stack := group.GetEntry(), strings.Join(group.Functions, " ")
-		if group.Stream != 0 && isStartedFunction(name) {
-			if started[name] == nil {
-				started[name] = map[StreamID]int{}
+		name, stream := group.GetName(), StreamID(group.Stream)
+		for index := 0; index < group.Count && stream != 0 && name != ""; index++ {
+			if list.handlerNames[name] = true; group.IsStarted() {
+				list.started[name] = append(list.started[name], stream)
 			}
-			started[name][StreamID(group.Stream)] += group.Count
+			if !group.CanBeIdle() {
+				list.busy[name] = append(list.busy[name], stream)
+			}
 		}
 		// An idle HTTP connection has a reader too.
-		isReader := strings.Contains(stack, "internal/poll.(*FD).Read") && !strings.HasPrefix(name, "net/http.")
-		if isReader && !variables.IsLibraryName(name) {
-			readers[name] = true
+		entry := group.Stack[len(group.Stack)-1]
+		isReader := strings.Contains(strings.Join(group.Stack, " "), "internal/poll.(*FD).Read")
+		if isReader && !strings.HasPrefix(entry, "net/http.") && !variables.IsLibraryName(entry) {
+			list.readers[entry] = true
 		}
 	}
-	return started, readers
+	return list
 }
 
-// hasAllGoroutines compares totals, because a revision may rename a function.
-func (w pendingWork) hasAllGoroutines(initialCounts map[string]int) bool {
-	if len(w.Goroutines) == 0 {
-		return true
-	}
-	missingCount := 0
-	for _, streams := range w.Goroutines {
-		missingCount += len(streams)
-	}
-	for name, count := range countStartedGoroutines() {
-		if count > initialCounts[name] {
-			missingCount -= count - initialCounts[name]
+// listFeedReaders returns the functions that wait for a socket or pipe most of the time.
+func listFeedReaders() (names []string) {
+	counts := map[string]int{}
+	for index := 0; index < feedSampleCount; index++ {
+		time.Sleep(feedSampleInterval)
+		for name := range listGoroutines().readers {
+			counts[name]++
 		}
 	}
-	return missingCount <= 0
+	for _, name := range listSortedKeys(counts) {
+		if counts[name] > feedSampleCount/2 {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
-// findMissingGoroutines is slow, so call hasAllGoroutines first.
-func (w pendingWork) findMissingGoroutines() (losses []loss) {
-	actual, _ := listGoroutines()
-	for _, name := range listSortedKeys(w.Goroutines) {
-		var missing []StreamID
-		for _, stream := range w.Goroutines[name] {
-			if actual[name][stream] == 0 {
-				missing = append(missing, stream)
-			} else {
-				actual[name][stream]--
-			}
-		}
-		if len(missing) > 0 {
-			losses = append(losses, describeWorkLoss("goroutine", name, missing))
+// listMissingFunctions returns those with a lower count in actual. A revision may rename a
+// function, so one that expected lacks may replace one that actual lacks, if their counts are equal.
+func listMissingFunctions(expected, actual map[string]int) (names []string) {
+	newFunctionCounts := map[int]int{}
+	for name, count := range actual {
+		if expected[name] == 0 {
+			newFunctionCounts[count]++
 		}
 	}
-	return losses
+	for _, name := range listSortedKeys(expected) {
+		if count := expected[name]; actual[name] == 0 && newFunctionCounts[count] > 0 {
+			newFunctionCounts[count]--
+		} else if actual[name] < count {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
-// findMissingTimers compares totals first, because a revision may rename a function.
-func (w pendingWork) findMissingTimers(actual map[string]int) (losses []loss) {
-	missingCount := 0
-	for _, count := range actual {
-		missingCount -= count
-	}
-	for _, name := range listSortedKeys(w.Timers) {
-		if missingCount += w.Timers[name]; actual[name] < w.Timers[name] {
-			losses = append(losses, describeWorkLoss("timer", name, nil))
-		}
-	}
-	if missingCount <= 0 {
+// findMissingGoroutines takes the counts that precede the restarts.
+func (w pendingWork) findMissingGoroutines(initialCounts map[string]int) (losses []loss) {
+	if len(w.Goroutines)+len(w.NeverIdle) == 0 {
 		return nil
 	}
+	expectedCounts, actualCounts := map[string]int{}, goroutines.CountStarted()
+	for name, streams := range w.Goroutines {
+		expectedCounts[name] = len(streams)
+	}
+	for name := range actualCounts {
+		actualCounts[name] -= initialCounts[name]
+	}
+	missingNames := listMissingFunctions(expectedCounts, actualCounts)
+	if len(missingNames)+len(w.NeverIdle) == 0 {
+		return nil
+	}
+	addLosses := func(names []string, expected, actual streamsByFunction) {
+		for _, name := range names {
+			if missing := subtractIDs(expected[name], actual[name]); len(missing) > 0 {
+				losses = append(losses, describeWorkLoss("goroutine", name, missing))
+			}
+		}
+	}
+	actual := listGoroutines()
+	addLosses(missingNames, w.Goroutines, actual.started)
+	addLosses(listSortedKeys(w.NeverIdle), w.NeverIdle, actual.busy)
 	return losses
 }
 

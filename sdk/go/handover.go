@@ -136,6 +136,12 @@ func (i *instance) drainService(m *move) error {
 		return err
 	}
 	i.waitForCurrentHolds(m)
+	// The pause of a forced move would interrupt the handlers that have started meanwhile.
+	if m.isForced && len(i.listOldHolds(drainTimeout)) < len(i.holds) {
+		m.suspendsQueues = true
+		i.changed.Broadcast()
+		i.waitForCurrentHolds(m)
+	}
 	if err := i.checkMovable(m); err != nil || i.isAborted(m) {
 		return err
 	}
@@ -151,8 +157,13 @@ func (i *instance) freezeService(m *move) error {
 	if err := callIfSet(i.service.HandleFreeze); err != nil {
 		return err
 	}
-	if m.isForced {
+	if m.isForced && !i.isAborted(m) {
 		i.interruptHolds(m)
+	}
+	if i.settleWork != nil {
+		if err := i.settleWork(m); err != nil {
+			return err
+		}
 	}
 	snapshot, isCurrent, err := i.takeSnapshot(m, active)
 	if err == nil && !isCurrent {

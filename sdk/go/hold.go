@@ -74,7 +74,10 @@ func (i *instance) listOldHolds(minAge time.Duration) (holds []*hold) {
 func (i *instance) waitForCurrentHolds(m *move) {
 	startTimes := map[*hold]time.Time{}
 	for h, startTime := range i.holds {
-		startTimes[h] = startTime
+		// Such a hold needs an event to end.
+		if !h.blocksOthers || !m.suspendsQueues {
+			startTimes[h] = startTime
+		}
 	}
 	for h, startTime := range startTimes {
 		i.waitWithTimeout(drainTimeout-time.Since(startTime), func() bool {

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"net"
 	"os"
 	"sync"
@@ -101,6 +102,8 @@ type instance struct {
 	// move is nil unless this instance is the source of a move.
 	move         *move
 	restoreError error
+	// settleWork, if set, waits in the pause for work that has no hold.
+	settleWork func(*move) error
 }
 
 func (i *instance) sendHello() {
@@ -164,7 +167,9 @@ func (i *instance) dispatchEvent(event frame.Frame) error {
 		i.scheduleMoveStep(event)
 	case frame.Resume:
 		i.abortMove()
-		return i.blockEventsDuring(func() error { return callIfSet(i.service.HandleAbort) })
+		if err := i.blockEventsDuring(func() error { return callIfSet(i.service.HandleAbort) }); err != nil {
+			log.Printf("HandleAbort failed: %v", err)
+		}
 	case frame.RestorePart, frame.RemovePart, frame.Sync, frame.Restore:
 		i.runRestoreStep(event)
 	default:

@@ -4,6 +4,7 @@ import (
 	"io"
 	"runtime"
 	"sync"
+	"time"
 
 	"splice/internal/frame"
 )
@@ -18,7 +19,9 @@ type output struct {
 	changed  sync.Cond
 	pending  []byte
 	isClosed bool
-	done     chan struct{}
+	// flushed, if set, is closed once pending has been written.
+	flushed chan struct{}
+	done    chan struct{}
 }
 
 func startOutput(socket io.Writer) *output {
@@ -35,6 +38,20 @@ func (o *output) writeFrame(frameType frame.Type, id uint64, pieces ...[]byte) {
 	o.changed.Signal()
 }
 
+// flushFrames needs the service lock, and waits at most for timeout.
+func (o *output) flushFrames(timeout time.Duration) {
+	flushed := make(chan struct{})
+	o.mutex.Lock()
+	o.flushed = flushed
+	o.changed.Signal()
+	o.mutex.Unlock()
+	select {
+	case <-flushed:
+	case <-o.done:
+	case <-time.After(timeout):
+	}
+}
+
 func (o *output) flushAndClose() {
 	o.mutex.Lock()
 	o.isClosed = true
@@ -48,7 +65,7 @@ func (o *output) writeUntilClosed(socket io.Writer) {
 	var batch []byte
 	for {
 		o.mutex.Lock()
-		for len(o.pending) == 0 && !o.isClosed {
+		for len(o.pending) == 0 && !o.isClosed && o.flushed == nil {
 			o.changed.Wait()
 		}
 		// The writer would otherwise run next, ahead of the other handlers of this batch of events.
@@ -59,12 +76,18 @@ func (o *output) writeUntilClosed(socket io.Writer) {
 			o.mutex.Lock()
 		}
 		batch, o.pending = o.pending, batch[:0]
+		flushed := o.flushed
+		o.flushed = nil
 		o.mutex.Unlock()
-		if len(batch) == 0 {
+		if len(batch) > 0 {
+			if _, err := socket.Write(batch); err != nil {
+				return // The reader reports the closed socket.
+			}
+		} else if flushed == nil {
 			return
 		}
-		if _, err := socket.Write(batch); err != nil {
-			return // The reader reports the closed socket.
+		if flushed != nil {
+			close(flushed)
 		}
 	}
 }

@@ -23,22 +23,24 @@ func Decode(input []byte, pointers ...any) (err error) {
 		d.shared = append(d.shared, reflect.ValueOf(pointer))
 	}
 	for _, pointer := range pointers {
-		target := reflect.ValueOf(pointer).Elem()
-		target.Set(reflect.Zero(target.Type()))
-		d.decodeValue(target)
+		d.decodeValue(reflect.ValueOf(pointer).Elem())
 	}
 	return nil
 }
 
-// decodeValue sets target, which is zero.
+// decodeValue sets target. A field that the input lacks keeps its value.
 func (d *decoder) decodeValue(target reflect.Value) {
 	valueTag := d.readTag()
+	if valueTag != structTag {
+		target.Set(reflect.Zero(target.Type()))
+	}
 	switch {
 	case valueTag == nilTag:
 		return
 	case valueTag == referenceTag:
 		target.Set(d.shared[d.readNumber()])
 		return
+	case valueTag == gobTag: // gob checks the type. Release 0.3.0 used it for more types.
 	case valueTag != getTag(target.Type()):
 		panic(fmt.Errorf("the snapshot has another kind of value in place of type %v", target.Type()))
 	}

@@ -131,10 +131,8 @@ func (w *referenceWalker) searchValue(valueType dwarf.Type, address uintptr) {
 		case isSlice(valueType):
 			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
 			w.searchElements(elementType, readWord(address), readWord(address+wordBytes))
-		case strings.HasPrefix(valueType.StructName, "hash<"):
-			w.searchBuckets(valueType, address)
-		case strings.HasPrefix(valueType.StructName, "map<"):
-			w.searchTables(valueType, address)
+		case mapPattern.MatchString(valueType.StructName):
+			mapReader{&w.remainingCost, w.searchEntry}.readMap(valueType, address)
 		case !strings.HasPrefix(valueType.StructName, libraryPath+"."):
 			for _, field := range valueType.Field {
 				if w.canHoldConnection(field.Type) && !w.IsIgnored(field.Name) {
@@ -149,5 +147,13 @@ func (w *referenceWalker) searchElements(elementType dwarf.Type, first, length u
 	for index := uintptr(0); index < length && w.remainingCost > 0; index++ {
 		w.remainingCost--
 		w.searchValue(elementType, first+index*uintptr(elementType.Size()))
+	}
+}
+
+func (w *referenceWalker) searchEntry(entry []variable) {
+	for _, part := range entry {
+		if w.canHoldConnection(part.valueType) {
+			w.searchValue(part.valueType, part.address)
+		}
 	}
 }

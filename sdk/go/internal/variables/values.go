@@ -2,7 +2,6 @@ package variables
 
 import (
 	"debug/dwarf"
-	"encoding/binary"
 	"hash/crc32"
 	"regexp"
 	"strconv"
@@ -12,12 +11,15 @@ import (
 )
 
 const (
+	// maxDepth limits the fields that have a name of their own.
 	maxDepth = 6
-	// maxElementDepth reaches the fields behind a pointer, but not its references to other elements.
-	maxElementDepth = 3
-	// SampleCost and FullCost limit the values, and words of strings, that are read of one variable.
-	SampleCost = 256
-	FullCost   = 1 << 24
+	// MaxCost limits the values that are read of one collection. A pointer counts as pointerCost
+	// values, and bytesPerCost bytes of text or numbers as one.
+	MaxCost      = 1 << 23
+	pointerCost  = 16
+	bytesPerCost = 64
+	// ContentSuffix ends the name of the Value that covers all data behind a variable or field.
+	ContentSuffix = "[]"
 )
 
 var (
@@ -33,7 +35,9 @@ type Value struct {
 	// NumberBytes is 0 unless the value is one number, which can be written without its lock.
 	NumberBytes uintptr `json:",omitempty"`
 	Number      uint64  `json:",omitempty"`
-	address     uintptr
+	// IsTooLarge means that the value exceeds MaxCost.
+	IsTooLarge bool `json:"-"`
+	address    uintptr
 }
 
 // SetNumber needs a NumberBytes above 0.
@@ -52,20 +56,19 @@ func (v Value) SetNumber(number uint64) {
 	}
 }
 
-// ReadValues returns each variable and field. A map counts by its length.
-func (s *Set) ReadValues(maxCost int) map[string]Value { return s.walkValues(maxCost).values }
+// ReadValues returns each variable and field.
+func (s *Set) ReadValues() map[string]Value { return s.walkValues(true).values }
 
 // HoldsChannels returns whether a variable or field is a map or slice of channels.
-func (s *Set) HoldsChannels(name string) bool { return s.walkValues(SampleCost).channelNames[name] }
+func (s *Set) HoldsChannels(name string) bool { return s.walkValues(false).channelNames[name] }
 
 // ListResources returns, for each interface and each pointer to a library's value outside a
 // collection, whether it is not nil.
-func (s *Set) ListResources() Names { return s.walkValues(SampleCost).resources }
+func (s *Set) ListResources() Names { return s.walkValues(false).resources }
 
-func (s *Set) walkValues(maxCost int) valueWalker {
-	w := valueWalker{Set: s, values: map[string]Value{}, channelNames: Names{}, resources: Names{}}
+func (s *Set) walkValues(readsContent bool) valueWalker {
+	w := valueWalker{s, map[string]Value{}, Names{}, Names{}, readsContent}
 	for name, value := range s.values {
-		w.remainingCost = maxCost
 		ignoreFaults(func() { w.addValue(name, value.valueType, value.address, maxDepth, false) })
 	}
 	return w
@@ -73,15 +76,19 @@ func (s *Set) walkValues(maxCost int) valueWalker {
 
 type valueWalker struct {
 	*Set
-	values        map[string]Value
-	channelNames  Names
-	resources     Names
-	remainingCost int
+	values       map[string]Value
+	channelNames Names
+	resources    Names
+	readsContent bool
 }
 
-// addValue records no number inside a collection, such as a slice or a container/list.
-func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintptr, depth int, isInCollection bool) {
-	if w.remainingCost--; depth == 0 || address == 0 || w.isInState(valueType, address) || w.IsIgnored(name) {
+// addValue records no number or resource if isPrivate is set, as inside an atomic.Bool.
+func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintptr, depth int, isPrivate bool) {
+	if address == 0 || w.isInState(valueType, address) || w.IsIgnored(name) {
+		return
+	}
+	if depth == 0 {
+		w.addContent(name, variable{valueType, address})
 		return
 	}
 	switch valueType := valueType.(type) {
@@ -89,81 +96,61 @@ func (w *valueWalker) addValue(name string, valueType dwarf.Type, address uintpt
 		size := uintptr(valueType.Basic().ByteSize)
 		w.addMemory(name, address, size)
 		_, isFlag := valueType.(*dwarf.BoolType)
-		if !isFlag && !isInCollection && size <= wordBytes && valueType.Basic().Name != "uintptr" {
-			w.values[name] = Value{w.values[name].Checksum, size, readNumber(address, size), address}
+		if !isFlag && !isPrivate && size <= wordBytes && valueType.Basic().Name != "uintptr" {
+			w.values[name] = Value{w.values[name].Checksum, size, readNumber(address, size), false, address}
 		}
 	case *dwarf.TypedefType:
-		w.addValue(name, valueType.Type, address, depth, isInCollection)
+		w.addValue(name, valueType.Type, address, depth, isPrivate)
 	case *dwarf.ArrayType:
-		w.addElements(name, valueType.Type, address, int(valueType.Count), depth)
+		w.addContent(name, variable{valueType, address})
 	case *dwarf.PtrType:
 		target := readWord(address)
 		structType, isStruct := valueType.Type.(*dwarf.StructType)
 		if !isStruct || !mapPattern.MatchString(structType.StructName) {
 			if w.isData(valueType.Type.Common().Name) {
 				w.addBytes(name, strconv.AppendBool(nil, target == 0))
-			} else if !isInCollection {
+			} else if !isPrivate {
 				w.resources[name] = target != 0
 			}
-			w.addValue(name, valueType.Type, target, depth-1, isInCollection)
+			w.addValue(name, valueType.Type, target, depth-1, isPrivate)
 		} else if !groupMapPattern.MatchString(structType.StructName) {
 			w.recordChannels(name, structType.StructName)
-			length := 0
-			if target != 0 {
-				length = int(readWord(target)) // As the compiler implements len.
-			}
-			w.addLength(name, length)
+			w.addContent(name, variable{valueType, address})
 		}
 	case *dwarf.StructType:
 		switch structName := valueType.StructName; {
-		case isString(valueType):
-			w.addString(name, readWord(address), int(readWord(address+wordBytes)))
-		case isSlice(valueType):
-			elementType := valueType.Field[0].Type.(*dwarf.PtrType).Type
+		case isString(valueType) || isSlice(valueType) || structName == "container/list.List":
 			w.recordChannels(name, structName)
-			w.addElements(name, elementType, readWord(address), int(readWord(address+wordBytes)), depth)
+			w.addContent(name, variable{valueType, address})
 		case structName == "runtime.iface" || structName == "runtime.eface":
-			if !isInCollection {
+			if !isPrivate {
 				w.resources[name] = readWord(address) != 0
 			}
 		case w.isData(structName):
-			isInCollection = isInCollection || structName == "container/list.List" || structName == "sync/atomic.Bool"
+			isPrivate = isPrivate || structName == "sync/atomic.Bool"
 			for _, field := range valueType.Field {
 				fieldAddress := address + uintptr(field.ByteOffset)
-				w.addValue(name+"."+field.Name, field.Type, fieldAddress, depth-1, isInCollection)
+				w.addValue(name+"."+field.Name, field.Type, fieldAddress, depth-1, isPrivate)
 			}
 		}
 	}
 }
 
-func (w *valueWalker) addElements(name string, elementType dwarf.Type, first uintptr, length, depth int) {
-	w.addLength(name, length)
-	if depth--; depth > maxElementDepth {
-		depth = maxElementDepth
+func (w *valueWalker) addContent(name string, value variable) {
+	if !w.readsContent {
+		return
 	}
-	for index := 0; index < length && w.remainingCost > 0; index++ {
-		w.addValue(name, elementType, first+uintptr(index)*uintptr(elementType.Size()), depth, true)
-	}
-}
-
-// addString reads a short string whatever the remaining cost, which other fields may have changed.
-func (w *valueWalker) addString(name string, address uintptr, length int) {
-	w.addLength(name, length)
-	if length > SampleCost && length > w.remainingCost*wordBytes {
-		length = SampleCost
-	}
-	w.remainingCost -= length / wordBytes
-	w.addMemory(name, address, uintptr(length))
+	// A fault leaves this entry, which counts as a change.
+	w.values[name+ContentSuffix] = Value{}
+	hasher := contentHasher{Set: w.Set, remainingCost: MaxCost}
+	checksum := uint32(mixHash(hasher.hashContent(value), 0) >> 32)
+	w.values[name+ContentSuffix] = Value{Checksum: checksum, IsTooLarge: hasher.remainingCost <= 0}
 }
 
 func (w *valueWalker) recordChannels(name, typeName string) {
 	if strings.Contains(typeName, "chan ") || strings.Contains(typeName, "chan<- ") {
 		w.channelNames[name] = true
 	}
-}
-
-func (w *valueWalker) addLength(name string, length int) {
-	w.addBytes(name, binary.AppendUvarint(nil, uint64(length)))
 }
 
 func (w *valueWalker) addMemory(name string, address, length uintptr) {
@@ -180,7 +167,7 @@ func (w *valueWalker) addBytes(name string, data []byte) {
 
 // isData is false for a library's type, such as a mutex, a connection or a database pool.
 func (s *Set) isData(typeName string) bool {
-	name, _, _ := strings.Cut(typeName, "[")
+	name, _, _ := strings.Cut(strings.TrimPrefix(typeName, "noalg."), "[")
 	path := strings.TrimSuffix(name[:strings.LastIndex(name, ".")+1], ".")
 	return strings.HasPrefix(name, "struct {") || path == "sync/atomic" || path == "container/list" ||
 		isApplicationPackage(path)

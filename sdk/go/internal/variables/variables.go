@@ -65,6 +65,7 @@ type Set struct {
 	processors               variable
 	stateAddress, stateBytes uintptr
 	holderTypes              map[dwarf.Type]bool
+	typeKinds                map[dwarf.Type]typeKind
 	// handler keeps the captured variables alive.
 	handler any
 }
@@ -96,6 +97,7 @@ func Find(ignoredNames Names, state, handler any) (*Set, error) {
 	}
 	loadOffset := uintptr(unsafe.Pointer(&origin)) - uintptr(originAddress)
 	s := &Set{Names: ignoredNames, values: map[string]variable{}, holderTypes: map[dwarf.Type]bool{}, handler: handler}
+	s.typeKinds = map[dwarf.Type]typeKind{}
 	if state != nil {
 		s.stateAddress, s.stateBytes = reflect.ValueOf(state).Pointer(), reflect.TypeOf(state).Elem().Size()
 	}

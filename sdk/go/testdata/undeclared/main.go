@@ -32,6 +32,8 @@ var (
 	database      net.Conn
 	roomCache     = map[string]string{}
 	lookupCache   = map[string]string{}
+	balances      = map[string]int{"ann": 0, "bob": 0}
+	ranking       = []*product{{name: "first"}, {name: "second"}}
 	topics        = map[string]map[net.Conn]bool{}
 	host          string
 	service       *splice.Context
@@ -86,7 +88,16 @@ func main() {
 		defer idleTimer.Stop()
 		for lines := bufio.NewScanner(conn); lines.Scan(); {
 			mutex.Lock()
-			switch lookupCache[lines.Text()] = "cached"; lines.Text() {
+			switch lines.Text() {
+			case "look up":
+				lookupCache["name"] = "cached"
+			case "deposit":
+				balances["ann"]++
+			case "rank":
+				ranking[0], ranking[1] = ranking[1], ranking[0]
+			case "remind and leave":
+				go sendReminder(conn)
+				conn.Close()
 			case "sell":
 				products[len(products)-1].stockCount--
 			case "connect":

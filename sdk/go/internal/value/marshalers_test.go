@@ -1,0 +1,55 @@
+package value
+
+import (
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+)
+
+type bid struct {
+	time.Time
+	Amount int
+}
+
+// account has the encoding that a cache client needs, which omits a field.
+type account struct{ Name, Password string }
+
+func (a account) MarshalBinary() ([]byte, error) { return []byte(a.Name), nil }
+
+func (a *account) UnmarshalBinary(data []byte) error {
+	a.Name = string(data)
+	return nil
+}
+
+func TestMarshalersDropNoField(t *testing.T) {
+	var source, target struct {
+		Bid     bid
+		Account account
+	}
+	source.Bid, source.Account = bid{time.Unix(1, 0).UTC(), 500}, account{"ann", "secret"}
+	if err := copyValue(t, &source, &target); err != nil || target != source {
+		t.Fatal(err, target.Bid.Amount, target.Account)
+	}
+}
+
+func TestPromotedMarshalerHidesNoUnexportedField(t *testing.T) {
+	type privateBid struct {
+		time.Time
+		amount int
+	}
+	err := CheckType(reflect.TypeOf(privateBid{}), map[reflect.Type]bool{})
+	if err == nil || !strings.Contains(err.Error(), "field amount") {
+		t.Fatal(err)
+	}
+}
+
+func TestNewFieldKeepsItsInitialValue(t *testing.T) {
+	target := struct {
+		Count int
+		Bans  map[string]bool
+	}{7, map[string]bool{}}
+	if err := copyValue(t, &struct{ Count int }{}, &target); err != nil || target.Count != 0 || target.Bans == nil {
+		t.Fatal(target)
+	}
+}
