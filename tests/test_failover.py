@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
+import websockets.asyncio.client
 from websockets.sync.client import connect
 
 from cluster import SPLICE_BINARY, Cluster, is_process_running, run_dev_cluster, wait_until
@@ -180,6 +181,31 @@ def test_backlog_of_a_slow_reader_survives_failovers(cluster: Cluster) -> None:
                 async with asyncio.timeout(TIMEOUT_S):
                     checker.check_reply(request, await channel.receive_reply())
             await channel.close_cleanly(len(requests))
+
+    asyncio.run(run_client())
+
+
+def test_large_messages_of_a_slow_reader_survive_failovers(cluster: Cluster) -> None:
+    ledger = create_ledger(cluster, "ws")
+    url = f"ws://{cluster.gateways[0].public_ip}:{ledger.ports['ws']}"
+    requests = [bytes([index]) * 900_000 for index in range(20)]
+
+    async def send_requests(client: websockets.asyncio.client.ClientConnection) -> None:
+        for request in requests:
+            await client.send(request)
+
+    async def run_client() -> None:
+        connection = websockets.asyncio.client.connect(
+            url, proxy=None, max_queue=1, ping_interval=None
+        )
+        async with connection as client, asyncio.TaskGroup() as tasks:
+            tasks.create_task(send_requests(client))
+            checker = ReplyChecker(ledger)
+            for index, request in enumerate(requests):
+                if index % 5 == 1:
+                    await asyncio.to_thread(lose_holder, cluster)
+                async with asyncio.timeout(TIMEOUT_S):
+                    checker.check_reply(request, await client.recv(decode=False))
 
     asyncio.run(run_client())
 

@@ -117,7 +117,7 @@ impl<'a> Client<'a> {
         }
         let reply_deadline = self.session.get_reply_deadline(self.script);
         if now >= reply_deadline {
-            return Err(Closure::Reset(ResetCause::Failure("reply_timeout_s passed".to_owned())));
+            return Err(Closure::Reset(ResetCause::ReplyTimeout));
         }
         let deadline = self.session.get_deadline().min(self.limiter.get_deadline(self.script));
         Ok(deadline.min(transport_deadline).min(reply_deadline))

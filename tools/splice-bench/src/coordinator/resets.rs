@@ -6,9 +6,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     telemetry::{FaultRecord, Reset, ResetCause},
-    time::Interval,
+    time::{Interval, Micros, SECOND},
     workload::FaultKind,
 };
+
+/// No default timeout that closes a connection or replaces a holder is shorter.
+const MIN_EXCUSING_PAUSE: Micros = 5 * SECOND;
 
 /// Connections that closed otherwise than by their scripted ending.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -71,12 +74,19 @@ fn classify_reset(reset: &Reset, faults: &[FaultRecord]) -> Verdict {
     }
     let faults = faults.iter().filter(|fault| may_explain_reset(fault, reset));
     let verdicts = faults.map(|fault| match fault.scope.kind {
-        GatewayCrash | GatewayPause | SourceCrash | SourcePause => Verdict::Excused,
+        GatewayCrash | SourceCrash => Verdict::Excused,
+        GatewayPause | SourcePause if has_outlasted_timeout(fault, reset) => Verdict::Excused,
         DestinationCrash | BackendCut => Verdict::HandoverFailed,
         ServiceReadStop if reset.cause == ResetCause::ClientOverflow => Verdict::Planned,
         _ => Verdict::Unexcused,
     });
     verdicts.max().unwrap_or(Verdict::Unexcused)
+}
+
+/// Returns whether the client gave up during `pause`, or the cluster may count the node as lost.
+fn has_outlasted_timeout(pause: &FaultRecord, reset: &Reset) -> bool {
+    matches!(reset.cause, ResetCause::ClientOverflow | ResetCause::ReplyTimeout)
+        || pause.interval.end - pause.interval.start >= MIN_EXCUSING_PAUSE
 }
 
 /// Returns whether the connection received nothing after the recovery limit of `fault`, or can only
@@ -94,6 +104,22 @@ mod tests {
     use super::*;
     use crate::{session::ClientLabel, telemetry::FaultScope, time::SECOND, workload::Protocol};
 
+    fn build_fault(kind: FaultKind, duration: Micros) -> FaultRecord {
+        let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
+        FaultRecord { id: 0, scope, interval: Interval { start: SECOND, end: SECOND + duration } }
+    }
+
+    fn build_reset(time: Micros) -> Reset {
+        let protocol = Protocol::Quic;
+        Reset {
+            label: ClientLabel { id: 0, service: 0, gateway: 0, protocol, is_probe: false },
+            lost_since: None,
+            silence: Interval { start: time, end: time },
+            reader_dial_time: None,
+            cause: ResetCause::Failure(String::new()),
+        }
+    }
+
     #[test]
     fn only_a_crash_during_its_session_excuses_a_slow_reader_with_later_input() {
         for (kind, reader_dial_time, expected) in [
@@ -102,17 +128,21 @@ mod tests {
             (FaultKind::GatewayCrash, None, Verdict::Unexcused),
             (FaultKind::GatewayPause, Some(0), Verdict::Unexcused),
         ] {
-            let scope = FaultScope { kind, gateways: vec![0], services: Vec::new(), share: 0.0 };
-            let interval = Interval { start: SECOND, end: 2 * SECOND };
-            let protocol = Protocol::Quic;
-            let reset = Reset {
-                label: ClientLabel { id: 0, service: 0, gateway: 0, protocol, is_probe: false },
-                lost_since: None,
-                silence: Interval { start: 9 * SECOND, end: 9 * SECOND },
-                reader_dial_time,
-                cause: ResetCause::Failure(String::new()),
-            };
-            assert_eq!(classify_reset(&reset, &[FaultRecord { id: 0, scope, interval }]), expected);
+            let reset = Reset { reader_dial_time, ..build_reset(9 * SECOND) };
+            assert_eq!(classify_reset(&reset, &[build_fault(kind, SECOND)]), expected);
+        }
+    }
+
+    #[test]
+    fn short_pause_excuses_only_a_client_that_gives_up() {
+        for kind in [FaultKind::GatewayPause, FaultKind::SourcePause] {
+            let mut reset = build_reset(2 * SECOND);
+            let classify =
+                |reset: &Reset, duration| classify_reset(reset, &[build_fault(kind, duration)]);
+            assert_eq!(classify(&reset, 4 * SECOND), Verdict::Unexcused);
+            assert_eq!(classify(&reset, MIN_EXCUSING_PAUSE), Verdict::Excused);
+            reset.cause = ResetCause::ReplyTimeout;
+            assert_eq!(classify(&reset, 4 * SECOND), Verdict::Excused);
         }
     }
 }

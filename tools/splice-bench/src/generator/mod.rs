@@ -138,6 +138,10 @@ impl<C> Generator<C> {
         self.connections[key].transport.is_some()
     }
 
+    pub fn is_in_tcp_handshake(&self, key: usize) -> bool {
+        matches!(&self.connections[key].transport, Some(AnyTransport::Tcp(it)) if it.is_handshaking())
+    }
+
     pub fn get_client(&mut self, key: usize) -> &mut C {
         &mut self.connections[key].client
     }

@@ -103,9 +103,12 @@ impl Players {
                 transport.receive(&mut player.response, now)
             });
             let result = result.and_then(|()| self.generator.send_data(key, &output, now));
+            let is_handshaking = self.generator.is_in_tcp_handshake(key);
             let player = self.generator.get_client(key);
             let progress = match result {
-                Err(closure) if player.response.bytes.is_empty() && is_refusal(&closure) => {
+                Err(closure)
+                    if player.response.bytes.is_empty() && is_refusal(&closure, is_handshaking) =>
+                {
                     Progress::Refused
                 }
                 result => result.map(|_| player.response.verify(&player.order.name))??,
@@ -191,10 +194,10 @@ impl Input for Response {
     }
 }
 
-/// The lobby resets a player that a stale gateway has sent to it.
-fn is_refusal(closure: &Closure) -> bool {
-    let text = closure.to_string().to_lowercase();
-    [ConnectionRefused, ConnectionReset].iter().any(|kind| text.contains(&kind.to_string()))
+/// After the handshake, the lobby resets a player that a stale gateway has sent to it.
+fn is_refusal(closure: &Closure, is_handshaking: bool) -> bool {
+    let kind = if is_handshaking { ConnectionRefused } else { ConnectionReset };
+    closure.to_string().to_lowercase().contains(&kind.to_string())
 }
 
 #[test]
@@ -213,6 +216,13 @@ fn response_is_accepted_only_with_the_bytes_of_its_match() {
     assert_eq!(verify("101", b"\x81\x01b", false), None);
     assert_eq!(verify("101", b"\x81\x01a", true), None);
     assert_eq!(verify("200", b"", false), None);
-    assert!(is_refusal(&std::io::Error::from(rustix::io::Errno::CONNREFUSED).into()));
-    assert!(!is_refusal(&std::io::Error::from(rustix::io::Errno::TIMEDOUT).into()));
+}
+
+#[test]
+fn reset_is_a_refusal_only_after_the_handshake() {
+    use rustix::io::Errno;
+    let classify =
+        |errno, is_handshaking| is_refusal(&std::io::Error::from(errno).into(), is_handshaking);
+    assert!(classify(Errno::CONNREFUSED, true) && classify(Errno::CONNRESET, false));
+    assert!(!classify(Errno::CONNRESET, true) && !classify(Errno::TIMEDOUT, true));
 }

@@ -106,6 +106,8 @@ pub enum ResetCause {
     /// The client had not yet received a byte from its service.
     #[error("in the dial, {0}")]
     FailedDial(String),
+    #[error("reply_timeout_s passed")]
+    ReplyTimeout,
 }
 
 /// Observations that are sent to the coordinator unchanged.

@@ -56,6 +56,10 @@ struct WebSocket {
 }
 
 impl TcpTransport {
+    pub fn is_handshaking(&self) -> bool {
+        self.phase == Phase::Handshaking
+    }
+
     pub fn connect(
         options: ConnectOptions,
         key: usize,
