@@ -9,7 +9,9 @@ from pathlib import Path
 
 import pytest
 
-from cluster import Cluster, run_splice, wait_until
+from cluster import Cluster, run_dev_cluster, run_splice, wait_until
+from node_maintenance import reload_node, rotate_authority
+from test_recovery import connect_to_new_service
 
 
 def open_link(cluster: Cluster, service: str, key_directory: Path) -> bool:
@@ -105,3 +107,44 @@ def test_revoked_operator_key_stays_revoked_after_a_restore(
         return False
 
     wait_until(is_dashboard_refused, "the refusal of the dashboard")
+
+
+def list_key_ids(cluster: Cluster, subject: str) -> list[str]:
+    return [key["key_id"] for key in cluster.run_json("key", "list") if key["subject"] == subject]
+
+
+def test_rotation_keeps_revocations_and_the_evidence_for_a_disk(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--gateways=1", "--hosts=1") as cluster:
+        # Control never learns of a key that is issued while it is down.
+        for node in cluster.control_nodes:
+            node.kill()
+        issued = cluster.run_json("key", "issue", "operator/unused", f"--directory={tmp_path}")
+        for node in cluster.control_nodes:
+            cluster.restart_node(node)
+        cluster.run_command("key", "revoke", "operator/unused", "--timeout=60")
+        rotate_authority(cluster)
+
+        stopped, restarted, _ = cluster.control_nodes
+        stopped.kill()
+        restarted.kill()
+        cluster.restart_node(restarted)
+        wait_until(restarted.is_ready, "a quorum of two nodes")
+        result = run_splice(f"--config={issued['config_file']}", "status", check=False)
+        assert "is revoked" in result.stderr
+
+
+def test_issued_and_reloaded_keys_are_recorded(tmp_path: Path) -> None:
+    with run_dev_cluster(tmp_path, "--control-nodes=1", "--gateways=1", "--hosts=1") as cluster:
+        cluster.run_command("key", "issue", "viewer/new", f"--directory={tmp_path}")
+        assert len(list_key_ids(cluster, "viewer/new")) == 1
+
+        client = connect_to_new_service(cluster, "ledger")
+        [old_key_id] = list_key_ids(cluster, "gateway/gateway-1")
+        for node in (*cluster.control_nodes, *cluster.gateways):
+            cluster.reissue_key(node)
+            assert reload_node(node).startswith("reloaded")
+        wait_until(lambda: list_key_ids(cluster, "control/control-1")[1:], "control's new key")
+        wait_until(lambda: list_key_ids(cluster, "gateway/gateway-1")[1:], "the gateway's new key")
+        cluster.run_command("key", "revoke", old_key_id)
+        connect_to_new_service(cluster, "later").verify_request()
+        client.verify_request()

@@ -1,6 +1,9 @@
 //! Cluster status, membership, the audit trail, and parameters that several calls share.
 
-use std::{collections::BTreeMap, net::SocketAddr};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    net::SocketAddr,
+};
 
 use serde::{Deserialize, Serialize};
 use splice_proto::id::MapVersion;
@@ -165,6 +168,11 @@ pub struct Revocations {
     pub keys: BTreeMap<String, String>,
     /// A subject's unused keys are revoked if their certificate predates this Unix time.
     pub min_issue_times_s: BTreeMap<String, u64>,
+    /// The subject of each key id that is valid despite that time. `None` before release 0.4.0.
+    pub exempt_keys: Option<BTreeMap<String, String>>,
+    /// The SHA-256 hashes of the revoked join tokens.
+    #[serde(default)]
+    pub token_hashes: BTreeSet<[u8; 32]>,
 }
 
 /// Revokes one key, or every key of a subject except the caller's own.

@@ -10,6 +10,7 @@ use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
     rt::{TokioExecutor, TokioTimer},
 };
+use parking_lot::Mutex;
 use splice_api::Announcement;
 use splice_identity::{CONTROL_SERVER_NAME, Credentials, Identity};
 use tokio::sync::watch;
@@ -30,10 +31,24 @@ const HEARTBEAT_RETRY_INTERVAL: Duration = Duration::from_millis(500);
 
 type ConnectionPool = Client<HttpsConnector<HttpConnector>, Full<Bytes>>;
 
+/// The connections that were authenticated with one key.
+struct KeyedPool {
+    key_id: Option<String>,
+    connect_timeout: Duration,
+    connections: Option<ConnectionPool>,
+}
+
+impl KeyedPool {
+    fn new(connect_timeout: Duration) -> Arc<Mutex<Self>> {
+        Arc::new(Mutex::new(Self { key_id: None, connect_timeout, connections: None }))
+    }
+}
+
 /// A handle to a cluster's control nodes. Clones share connections and the choice of node.
 #[derive(Clone)]
 pub struct ControlClient {
-    pub(crate) http: ConnectionPool,
+    pool: Arc<Mutex<KeyedPool>>,
+    credentials: Option<Credentials>,
     tls_config: Arc<rustls::ClientConfig>,
     pub(crate) nodes: Arc<Nodes>,
     pub(crate) timeout: Duration,
@@ -50,11 +65,11 @@ impl ControlClient {
             Identity::Agent { .. } => HEARTBEAT_RETRY_INTERVAL,
             _ => Duration::ZERO,
         };
-        Self::with_tls_config(
-            addresses,
-            credentials.build_control_client_config(),
-            max_retry_interval,
-        )
+        let tls_config = credentials.build_control_client_config();
+        Self {
+            credentials: Some(credentials.clone()),
+            ..Self::with_tls_config(addresses, tls_config, max_retry_interval)
+        }
     }
 
     /// Creates a client without a certificate. It can only join with a token.
@@ -78,8 +93,7 @@ impl ControlClient {
     /// Use it beside such calls: on its own it is slow to notice that a node is reachable again.
     #[must_use]
     pub fn with_long_timeouts(&self) -> Self {
-        let http = create_pool(&self.tls_config, LONG_TIMEOUT);
-        Self { http, timeout: LONG_TIMEOUT, ..self.clone() }
+        Self { pool: KeyedPool::new(LONG_TIMEOUT), timeout: LONG_TIMEOUT, ..self.clone() }
     }
 
     /// Returns a clone that calls only the nodes at `addresses`.
@@ -131,13 +145,25 @@ impl ControlClient {
         Request::new(self, Method::DELETE, path.into())
     }
 
+    /// Drops the connections of a key that a reload has replaced, which may be revoked next.
+    pub(crate) fn get_connection_pool(&self) -> ConnectionPool {
+        let mut pool = self.pool.lock();
+        let key_id = self.credentials.as_ref().map(|it| it.certificate_info().key_id);
+        if pool.key_id != key_id {
+            (pool.key_id, pool.connections) = (key_id, None);
+        }
+        let timeout = pool.connect_timeout;
+        pool.connections.get_or_insert_with(|| create_pool(&self.tls_config, timeout)).clone()
+    }
+
     fn with_tls_config(
         addresses: Vec<SocketAddr>,
         tls_config: rustls::ClientConfig,
         max_retry_interval: Duration,
     ) -> Self {
         Self {
-            http: create_pool(&tls_config, CONNECT_TIMEOUT),
+            pool: KeyedPool::new(CONNECT_TIMEOUT),
+            credentials: None,
             tls_config: Arc::new(tls_config),
             nodes: Arc::new(Nodes::new(
                 watch::Sender::new(AddressBook::new(addresses)),

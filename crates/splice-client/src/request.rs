@@ -167,7 +167,7 @@ impl<'a> Request<'a> {
         })?;
         let response = self
             .client
-            .http
+            .get_connection_pool()
             .request(request)
             .await
             .map_err(|error| convert_transport_error(&error))?;

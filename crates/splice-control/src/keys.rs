@@ -6,7 +6,7 @@ use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity};
 use splice_map::{Command, KeyUse};
 
-use crate::{consensus::Consensus, leader_request::LeaderRequest};
+use crate::{certificates::Certificates, consensus::Consensus, leader_request::LeaderRequest};
 
 const RECORD_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -40,7 +40,16 @@ impl Consensus {
         Ok(())
     }
 
-    pub async fn record_own_key(&self, certificate: &CertificateInfo) {
+    /// Records the node's key now and after each reload. It never returns.
+    pub async fn record_own_keys(&self, certificates: &Certificates) {
+        let mut reloads = certificates.issuer_id.subscribe();
+        loop {
+            self.record_own_key(&certificates.credentials.certificate_info()).await;
+            reloads.changed().await.expect("certificates has the sender");
+        }
+    }
+
+    async fn record_own_key(&self, certificate: &CertificateInfo) {
         loop {
             match self.admit_key(certificate).await {
                 Ok(()) => return,

@@ -7,6 +7,7 @@ use splice_map::{Command, FormatVersion, Reply, RouteMap, Scheduler};
 use tokio::sync::{MappedMutexGuard, MutexGuard};
 
 use crate::{
+    Peer,
     consensus::Consensus,
     error::build_unavailable_error,
     json::encode_json,
@@ -44,11 +45,14 @@ impl Consensus {
                 self.confirm_leadership().await?;
                 encode_json(&self.list_members())
             }
-            LeaderRequest::AddMember { actor, peer } => {
-                encode_json(&self.add_member(&actor, &peer).await?)
+            LeaderRequest::AddMember { actor, peer: Peer { name, address } } => {
+                encode_json(&self.change_member(actor, None, name, Some(address)).await?)
             }
             LeaderRequest::RemoveMember { actor, name } => {
-                encode_json(&self.remove_member(&actor, &name).await?)
+                encode_json(&self.change_member(actor, None, name, None).await?)
+            }
+            LeaderRequest::ChangeMember { actor, idempotency_key, name, address } => {
+                encode_json(&self.change_member(actor, idempotency_key, name, address).await?)
             }
             LeaderRequest::Rejoin(id, peer) => encode_json(&self.rejoin_member(id, &peer).await?),
             LeaderRequest::Promote(id, peer) => encode_json(&self.promote_member(id, &peer).await?),

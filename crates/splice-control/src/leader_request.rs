@@ -1,6 +1,6 @@
 //! The requests that a control node passes to the leader.
 
-use std::time::Duration;
+use std::{net::SocketAddr, time::Duration};
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
@@ -46,6 +46,13 @@ pub(crate) enum LeaderRequest {
     Diagnose {
         json: String,
     },
+    /// `AddMember`, or without an `address` `RemoveMember`, with an idempotency key.
+    ChangeMember {
+        actor: String,
+        idempotency_key: Option<String>,
+        name: String,
+        address: Option<SocketAddr>,
+    },
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -68,7 +75,15 @@ impl LeaderRequest {
         {
             **command = command.clone().restrict_to_version(version)?;
         }
-        Ok(self)
+        Ok(match self {
+            Self::ChangeMember { actor, name, address, .. } if version < FormatVersion::V4 => {
+                match address {
+                    Some(address) => Self::AddMember { actor, peer: Peer { name, address } },
+                    None => Self::RemoveMember { actor, name },
+                }
+            }
+            request => request,
+        })
     }
 
     /// Returns the time that the request may need beyond an election.
@@ -79,7 +94,7 @@ impl LeaderRequest {
             {
                 60
             }
-            Self::AddMember { .. } | Self::RemoveMember { .. } => 20,
+            Self::AddMember { .. } | Self::RemoveMember { .. } | Self::ChangeMember { .. } => 20,
             Self::Propose { .. } => 2,
             Self::Diagnose { .. } => splice_api::MAX_LOG_POLL_WAIT.as_secs(),
             _ => 0,

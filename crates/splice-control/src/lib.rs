@@ -22,6 +22,7 @@ mod keys;
 mod leader;
 mod leader_request;
 mod lifecycle;
+mod member_calls;
 mod membership;
 mod metrics;
 mod node;

@@ -12,7 +12,7 @@ use splice_node::{Readiness, ReloadSignal, retry_while_in_use, spawn_monitoring_
 use tokio::{
     runtime::{Builder, Handle, Runtime},
     sync::watch,
-    time::sleep,
+    time::{sleep, timeout},
 };
 
 use crate::{
@@ -28,7 +28,7 @@ use crate::{
     raft::{generate_member_id, transport::Connector},
     server,
     startup::{accept_disk, request_promotion},
-    storage::{Database, SnapshotFile},
+    storage::{Database, SnapshotFile, limit_log_size},
 };
 
 const RAFT_WORKER_COUNT: usize = 3;
@@ -123,6 +123,10 @@ pub async fn run_node(
         () = node.run_reloads(reload_signal) => {}
         () = shutdown => node.transfer_leadership().await,
     }
+    // No checksum covers the bit that selects one of redb's two commit slots, so fill both.
+    if let Some(consensus) = node.consensus.get() {
+        let _ = timeout(consensus.election_timeout, consensus.log.flush()).await;
+    }
     Ok(())
 }
 
@@ -145,9 +149,9 @@ impl Node {
         let mut metrics = consensus.raft.metrics();
         let (node, consensus) = (self.clone(), self.consensus.get_or_init(|| consensus).clone());
         tokio::spawn(async move {
-            let certificate = node.certificates.credentials.certificate_info();
             tokio::join!(
-                consensus.record_own_key(&certificate),
+                consensus.record_own_keys(&node.certificates),
+                limit_log_size(&consensus.raft, &consensus.log),
                 enable_elections(&consensus),
                 request_promotion(&node, &consensus),
                 consensus.run_scheduler(node.scheduler_config.subscribe()),

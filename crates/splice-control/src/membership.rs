@@ -10,18 +10,18 @@ use std::{
 
 use openraft::{ChangeMembers, Instant, LogIdOptionExt, metrics::RaftMetrics};
 use splice_api::{ApiError, ErrorCode, Member, Release};
-use splice_map::{Command, FormatVersion};
+use splice_map::{Command, FormatVersion, KeyUse};
 use tokio::{sync::MutexGuard, time::sleep};
 
 use crate::{
     Peer,
     consensus::Consensus,
     error::build_unavailable_error,
-    probe::probe_node,
+    keys::describe_key,
     raft::{MemberId, Types, convert_raft_error},
 };
 
-const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(2);
 const UPGRADE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 
 impl Consensus {
@@ -45,63 +45,6 @@ impl Consensus {
         let mut members: Vec<_> = membership.nodes().map(describe_member).collect();
         members.sort_by(|left, right| left.name.cmp(&right.name));
         members
-    }
-
-    /// Admits a waiting node, which then asks for its promotion. It fails as unavailable until then.
-    pub async fn add_member(&self, actor: &str, peer: &Peer) -> Result<Vec<Member>, ApiError> {
-        let Peer { name, address } = peer;
-        let report = probe_node(&self.connector, *address).await.map_err(|error| {
-            build_refusal(format!("no control node answers at {address}: {error}"))
-        })?;
-        if report.peer != *peer {
-            return Err(build_refusal(format!(
-                "the node at {address} is {:?}, not {peer:?}",
-                report.peer
-            )));
-        }
-        let (_guard, members) = self.lock_membership().await?;
-        match members.iter().find(|member| member.member_id == report.member_id) {
-            Some(member) if member.is_voter => return Ok(members),
-            Some(_) => {}
-            None if report.is_running => {
-                return Err(build_refusal(format!(
-                    "{name:?} runs as a removed member: restart it with an empty data directory"
-                )));
-            }
-            None => self.add_learner(actor, report.member_id, peer).await?,
-        }
-        Err(build_unavailable_error(format!("{name:?} is a learner that is still catching up")))
-    }
-
-    /// Removes every member id of `name`.
-    pub async fn remove_member(&self, actor: &str, name: &str) -> Result<Vec<Member>, ApiError> {
-        let (_guard, members) = self.lock_membership().await?;
-        let (removed, remaining): (Vec<_>, Vec<_>) =
-            members.into_iter().partition(|member| member.name == name);
-        if removed.is_empty() {
-            return Ok(remaining);
-        }
-        let voters: Vec<_> = remaining.iter().filter(|member| member.is_voter).collect();
-        let live_count = voters.iter().filter(|voter| self.is_member_live(voter.member_id)).count();
-        if live_count * 2 <= voters.len() {
-            return Err(build_refusal(format!(
-                "removing {name:?} leaves no quorum: {live_count} of the other {} voters are live",
-                voters.len()
-            )));
-        }
-        self.record_audit(actor, format!("remove control node {name}")).await?;
-        let revocation = Command::RevokeKeys {
-            target: format!("control/{name}"),
-            kept_key_id: None,
-            min_issue_time_s: None,
-        };
-        self.commit_command(actor.to_owned(), None, revocation).await?;
-        self.replace_members(
-            BTreeSet::new(),
-            removed.iter().map(|member| member.member_id).collect(),
-        )
-        .await?;
-        Ok(remaining)
     }
 
     /// Adds `member_id` as a learner if `peer` is a member. Once this commits, a quorum without the
@@ -190,12 +133,12 @@ impl Consensus {
             .map(drop)
     }
 
-    /// Fails if the node at `address` has a revoked key or cannot read `version`.
+    /// Returns the key of the node at `address`. Fails if it is revoked, or the node cannot read `version`.
     async fn check_member(
         &self,
         address: SocketAddr,
         version: FormatVersion,
-    ) -> Result<(), ApiError> {
+    ) -> Result<Option<KeyUse>, ApiError> {
         let connection = self.connector.create_client(address).get_connection().await;
         let connection = connection.map_err(build_unavailable_error)?;
         self.check_peer_key(&connection.certificate)?;
@@ -205,16 +148,20 @@ impl Consensus {
                 version as u8
             )));
         }
-        Ok(())
+        Ok(describe_key(&connection.certificate))
     }
 
-    async fn add_learner(
+    pub async fn add_learner(
         &self,
         actor: &str,
         member_id: MemberId,
         peer: &Peer,
     ) -> Result<(), ApiError> {
-        self.check_member(peer.address, self.get_format_version().await?).await?;
+        let key = self.check_member(peer.address, self.get_format_version().await?).await?;
+        // A member without a recorded key would pass for one whose removal was interrupted.
+        if let Some(key) = key.filter(|key| self.replica.get_keys().check_key(key) == Ok(false)) {
+            self.commit_command(actor.to_owned(), None, Command::RecordKey(key)).await?;
+        }
         self.change_members(ChangeMembers::AddNodes(BTreeMap::from([(member_id, peer.clone())])))
             .await?;
         self.record_audit(
@@ -224,7 +171,7 @@ impl Consensus {
         .await
     }
 
-    async fn replace_members(
+    pub async fn replace_members(
         &self,
         promoted: BTreeSet<MemberId>,
         removed: BTreeSet<MemberId>,
@@ -245,15 +192,15 @@ impl Consensus {
         task.await.map_err(build_unavailable_error)?.map(drop).map_err(convert_raft_error)
     }
 
-    async fn record_audit(&self, actor: &str, action: String) -> Result<(), ApiError> {
+    pub async fn record_audit(&self, actor: &str, action: String) -> Result<(), ApiError> {
         self.commit_command(actor.to_owned(), None, Command::RecordAudit { action }).await.map(drop)
     }
 }
 
-fn get_matched_index(metrics: &RaftMetrics<Types>, member_id: MemberId) -> Option<u64> {
+pub(crate) fn get_matched_index(metrics: &RaftMetrics<Types>, member_id: MemberId) -> Option<u64> {
     metrics.replication.as_ref()?.get(&member_id)?.index()
 }
 
-fn build_refusal(message: String) -> ApiError {
+pub(crate) fn build_refusal(message: String) -> ApiError {
     ApiError::new(ErrorCode::Refused, message)
 }

@@ -45,6 +45,9 @@ pub(crate) async fn accept_disk(
 ) -> anyhow::Result<AcceptedDisk> {
     let own = node.get_report();
     check_unique_identity(node, &own).await?;
+    if let Some(database) = &database {
+        Mark::rename_after_rotation(&node.certificates.mark_file, &database.header);
+    }
     let mark = Mark::read(&node.certificates.mark_file);
     if let Some(mark) = &mark
         && let Some(database) = database.take_if(|database| mark.is_reached_by(&database.header))

@@ -13,7 +13,7 @@ use rcgen::{
 };
 
 use crate::{
-    CONTROL_SERVER_NAME, Error, Identity, Role,
+    CONTROL_SERVER_NAME, Credentials, Error, Identity, Role,
     certificate::CLOCK_SKEW_ALLOWANCE,
     credentials::parse_certified_key,
     files::{read_pem_file, write_private_file},
@@ -123,6 +123,20 @@ impl Authority {
     ) -> Result<String, Error> {
         let public_key = CertificateSigningRequestParams::from_pem(csr_pem)?.public_key;
         self.sign_key(&build_identity_params(identity, ip_addresses, lifetime)?, &public_key)
+    }
+
+    /// Certifies the key of `credentials` for another `lifetime`. The issue time stays, because a
+    /// revocation recognizes an unused key by it.
+    pub fn recertify_key(
+        &self,
+        credentials: &Credentials,
+        lifetime: Duration,
+    ) -> Result<String, Error> {
+        let (info, request) =
+            (credentials.certificate_info(), credentials.create_renewal_request()?);
+        let mut params = build_identity_params(&info.identity, &info.ip_addresses, lifetime)?;
+        params.not_before = (info.issued_at - CLOCK_SKEW_ALLOWANCE).into();
+        self.sign_key(&params, &CertificateSigningRequestParams::from_pem(&request)?.public_key)
     }
 
     /// Creates a certificate that gateways show to clients in development. `names` are DNS names

@@ -12,7 +12,7 @@ use x509_parser::extensions::GeneralName;
 use crate::{Error, Identity};
 
 /// Validity starts this long before issuance, so that a peer with a slow clock accepts it.
-pub(crate) const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(1);
+pub const CLOCK_SKEW_ALLOWANCE: Duration = Duration::from_hours(1);
 
 /// What a cluster certificate states.
 #[derive(Debug, Clone, PartialEq, Eq)]

@@ -131,13 +131,7 @@ fn install_next_authority(directory: &Path, next_directory: &Path) -> Result<()>
         } else if member_directory.join("operator.toml").exists() {
             let files = CredentialFiles::default().resolve_paths(&member_directory);
             let credentials = Credentials::load(&files)?;
-            let request = credentials.create_renewal_request()?;
-            let chain = intermediate.sign_request(
-                &request,
-                credentials.identity(),
-                &[],
-                DEFAULT_LIFETIME,
-            )?;
+            let chain = intermediate.recertify_key(&credentials, DEFAULT_LIFETIME)?;
             credentials.replace_certificate(&chain)?;
         }
     }

@@ -3,6 +3,7 @@
 use std::{
     fs,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -10,6 +11,8 @@ use splice_client::OperatorConfig;
 use splice_identity::{Authority, CredentialFiles, DEFAULT_LIFETIME, Identity, Role};
 
 use crate::{cluster::create_private_directory, layout};
+
+const RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Writes a self-contained directory with a new key for `subject`, which is `ROLE/NAME`, and
 /// returns its configuration file.
@@ -40,5 +43,17 @@ pub fn issue_user_key(cluster_directory: &Path, subject: &str) -> Result<PathBuf
     config.credentials.resolve_paths(&directory).write(&ca_pem, &certificate)?;
     let config_file = directory.join("operator.toml");
     layout::write_atomically(&config_file, toml::to_string(&config)?)?;
+    // A cluster that is unreachable records the key at its first use.
+    let _ = record_key(&config, &config_file);
     Ok(config_file)
+}
+
+/// Makes one call with the key, so that its revocation does not depend on this machine's clock.
+fn record_key(config: &OperatorConfig, config_file: &Path) -> Result<()> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    runtime.block_on(async {
+        let client = config.create_client(config_file)?;
+        client.get("/v1/openapi.json").timeout(RECORD_TIMEOUT).send_for_bytes().await?;
+        Ok(())
+    })
 }

@@ -139,6 +139,11 @@ pub enum Command {
         #[serde(with = "serde_bytes")]
         backup: Vec<u8>,
     },
+    /// Gives the idempotency key of a `request` that acts outside the map its reply.
+    RecordReply {
+        request: String,
+        json: Vec<u8>,
+    },
 }
 
 /// A step that the [`Scheduler`](crate::Scheduler) chose. One that no longer applies is ignored.
@@ -257,12 +262,14 @@ pub enum Reply {
     Launch(#[serde(with = "As::<Box<Stored>>")] Box<Launch>),
     Changes(#[serde(with = "As::<Stored>")] ApplyResult),
     Restored(#[serde(with = "As::<Stored>")] RestoreResult),
+    Json(Vec<u8>),
 }
 
 impl Reply {
     /// Returns the body of the HTTP response.
     pub fn to_json(&self) -> Vec<u8> {
         let body = match self {
+            Self::Json(json) => return json.clone(),
             Self::Committed(document) => serde_json::to_vec(document),
             Self::Service(document) => serde_json::to_vec(document),
             Self::Move(document) => serde_json::to_vec(document),

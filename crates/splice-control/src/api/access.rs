@@ -6,7 +6,7 @@ use splice_api::{ApiError, ErrorCode};
 use splice_identity::{CertificateInfo, Identity, Role};
 use splice_proto::id::{InstanceId, ServiceId};
 
-use crate::consensus::Consensus;
+use crate::{consensus::Consensus, keys::describe_key};
 
 /// The verified client certificate of a connection, if it has one.
 #[derive(Clone)]
@@ -98,7 +98,19 @@ impl Caller {
             .is_some_and(|it| matches!(it.identity.role(), Role::Viewer | Role::Matchmaker))
     }
 
-    /// Fails if the caller's key is revoked.
+    /// Fails if a revocation of the caller's key was acknowledged before this call.
+    pub(super) async fn check_key_linearizably(
+        &self,
+        consensus: &Consensus,
+    ) -> Result<(), ApiError> {
+        if let Some(key) = self.0.as_deref().and_then(describe_key) {
+            consensus.replica.get_keys().check_key(&key)?;
+            consensus.wait_for_barrier().await?;
+        }
+        self.check_key(consensus).await
+    }
+
+    /// Fails if this node's copy of the map has the caller's key as revoked.
     pub(super) async fn check_key(&self, consensus: &Consensus) -> Result<(), ApiError> {
         match &self.0 {
             Some(certificate) => consensus.admit_key(certificate).await,

@@ -76,8 +76,15 @@ impl Content for NoBody {
 }
 
 impl RequestBody for NoBody {
-    fn decode(_: Bytes) -> Result<Self, ApiError> {
-        Ok(Self)
+    /// Refuses any field, since the caller may rely on it as a condition.
+    fn decode(bytes: Bytes) -> Result<Self, ApiError> {
+        let text: Vec<_> =
+            bytes.into_iter().filter(|byte| !byte.is_ascii_whitespace()).take(5).collect();
+        if matches!(&text[..], b"" | b"{}" | b"null") {
+            return Ok(Self);
+        }
+        let message = "this call takes no body: its options, if it has any, are query parameters";
+        Err(ApiError::new(ErrorCode::InvalidRequest, message))
     }
 }
 

@@ -5,11 +5,12 @@ use std::{sync::Arc, time::Duration};
 use axum::{
     RequestPartsExt,
     extract::{self, RawPathParams, Request},
+    http::header::{IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE},
 };
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splice_api::{
     ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery,
-    path::{GATEWAY_WATCH, IDEMPOTENCY_KEY_HEADER},
+    path::{AGENT_HEARTBEAT, GATEWAY_HEARTBEAT, GATEWAY_WATCH, IDEMPOTENCY_KEY_HEADER},
 };
 use splice_identity::Role;
 use splice_map::{Command, RouteMap, Topic};
@@ -27,7 +28,7 @@ use crate::{
 };
 
 const MAX_IDEMPOTENCY_KEY_BYTES: usize = 128;
-/// The body limit for instances, which run users' code, and for callers without a certificate.
+/// The body limit for instances and matchmakers, which run users' code, and for callers without a certificate.
 const MAX_UNTRUSTED_BODY_BYTES: usize = 64 << 10;
 
 pub(super) type JsonResult<T> = Result<Json<T>, ApiError>;
@@ -77,14 +78,30 @@ impl<Query: DeserializeOwned> Call<Query> {
                 )));
             }
         };
+        let mut conditions = [IF_MATCH, IF_NONE_MATCH, IF_UNMODIFIED_SINCE].into_iter();
+        if !head.method.is_safe()
+            && let Some(name) = conditions.find(|name| head.headers.contains_key(name))
+        {
+            return Err(build_error(format!(
+                "header {name} is not supported: use expected_version"
+            )));
+        }
         let max_bytes = match access {
+            _ if caller.get_matchmaker().is_some() => MAX_UNTRUSTED_BODY_BYTES,
             Access::Role(role) if role != Role::Instance => Body::MAX_BYTES,
             Access::OperatorOr(_) => Body::MAX_BYTES,
             _ => MAX_UNTRUSTED_BODY_BYTES,
         };
         let body = Body::decode(read_body(body, max_bytes).await?)?;
         let consensus = node.get_consensus()?.clone();
-        caller.check_key(&consensus).await.map_err(|error| match head.uri.path() {
+        let key_check = match head.uri.path() {
+            // A follower that is slow to apply the log must not make a live node look silent.
+            AGENT_HEARTBEAT | GATEWAY_HEARTBEAT if consensus.check_quorum().is_ok() => {
+                caller.check_key(&consensus).await
+            }
+            _ => caller.check_key_linearizably(&consensus).await,
+        };
+        key_check.map_err(|error| match head.uri.path() {
             // This code makes a gateway of any release stop serving its routes.
             GATEWAY_WATCH if error.code == ErrorCode::Forbidden => {
                 ApiError { code: ErrorCode::NotFound, ..error }

@@ -1,5 +1,7 @@
 //! Operators' calls on the cluster as a whole.
 
+use std::net::SocketAddr;
+
 use splice_api::{
     AddMemberRequest, ApiError, AuditEntry, AuditQuery, ErrorCode, Member, RestoreQuery,
     RestoreResult, Status,
@@ -10,7 +12,7 @@ use super::{
     body::{Binary, Json, NoBody},
     call::{Call, JsonResult},
 };
-use crate::{Peer, leader_request::LeaderRequest, replica::run_in_background};
+use crate::{leader_request::LeaderRequest, replica::run_in_background};
 
 pub(super) async fn get_status(call: Call, _: NoBody) -> JsonResult<Status> {
     call.call_leader(LeaderRequest::GetStatus).await
@@ -25,13 +27,20 @@ pub(super) async fn list_members(call: Call, _: NoBody) -> JsonResult<Vec<Member
 }
 
 pub(super) async fn add_member(call: Call, request: AddMemberRequest) -> JsonResult<Vec<Member>> {
-    let peer = Peer { name: request.name, address: request.address };
-    call.call_leader(LeaderRequest::AddMember { actor: call.caller.to_string(), peer }).await
+    change_member(&call, request.name, Some(request.address)).await
 }
 
 pub(super) async fn remove_member(call: Call, _: NoBody) -> JsonResult<Vec<Member>> {
-    let name = call.parameter.clone();
-    call.call_leader(LeaderRequest::RemoveMember { actor: call.caller.to_string(), name }).await
+    change_member(&call, call.parameter.clone(), None).await
+}
+
+async fn change_member(
+    call: &Call,
+    name: String,
+    address: Option<SocketAddr>,
+) -> JsonResult<Vec<Member>> {
+    let (actor, idempotency_key) = (call.caller.to_string(), call.idempotency_key.clone());
+    call.call_leader(LeaderRequest::ChangeMember { actor, idempotency_key, name, address }).await
 }
 
 pub(super) async fn get_backup(call: Call, _: NoBody) -> Result<Binary, ApiError> {

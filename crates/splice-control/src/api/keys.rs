@@ -1,10 +1,11 @@
 //! Operators' calls on keys.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use splice_api::{ApiError, Committed, ErrorCode, ForceQuery, Key, RevocationRequest};
-use splice_identity::Identity;
-use splice_map::Command;
+use splice_identity::{CLOCK_SKEW_ALLOWANCE, Identity};
+use splice_map::{Command, FormatVersion};
+use tokio::time::sleep;
 
 use super::{
     body::NoBody,
@@ -12,6 +13,9 @@ use super::{
     nodes::check_no_clients,
 };
 use crate::keys::to_unix_seconds;
+
+/// Certificates state whole seconds.
+const ISSUE_TIME_RESOLUTION: Duration = Duration::from_secs(1);
 
 pub(super) async fn list_keys(call: Call, _: NoBody) -> JsonResult<Vec<Key>> {
     call.read_list(|map, _| map.keys().list_keys()).await
@@ -39,7 +43,20 @@ pub(super) async fn revoke_keys(
         check_no_clients(&call, name).await?;
     }
     let kept_key_id = call.caller.0.as_ref().map(|certificate| certificate.key_id.clone());
-    let min_issue_time_s = Some(to_unix_seconds(SystemTime::now()));
-    // A repetition has another time, so it cannot share an idempotency key, and it is harmless.
-    call.propose_command(Command::RevokeKeys { target, kept_key_id, min_issue_time_s }, None).await
+    // The caller's certificate may show that the clock of the issuing machine is ahead.
+    let now = SystemTime::now();
+    let issued_at = call.caller.0.as_ref().map_or(now, |certificate| certificate.issued_at);
+    let issuer_time = issued_at.clamp(now, now + CLOCK_SKEW_ALLOWANCE);
+    let min_issue_time_s = Some(to_unix_seconds(issuer_time + ISSUE_TIME_RESOLUTION));
+    // A key that is issued after the reply must have a later issue time.
+    let delay = sleep(if target.contains('/') { ISSUE_TIME_RESOLUTION } else { Duration::ZERO });
+    let command = Command::RevokeKeys { target, kept_key_id, min_issue_time_s };
+    // An earlier version takes a repetition, which has another time, for a different request.
+    let version = call.consensus.replica.map.read().await.format_version();
+    let committed = match version >= FormatVersion::V4 {
+        true => call.write(command).await?,
+        false => call.propose_command(command, None).await?,
+    };
+    delay.await;
+    Ok(committed)
 }

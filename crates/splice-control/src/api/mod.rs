@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use axum::{
     Extension, Router,
-    extract::Request,
+    extract::{Request, State},
     http::StatusCode,
     response::{IntoResponse, Response},
     routing::get,
@@ -50,12 +50,13 @@ pub fn build_openapi_document() -> OpenApi {
 
 pub(crate) fn build_router(node: Arc<Node>) -> Router {
     let (router, document) = register_endpoints().finish();
-    let serve_document = async |Extension(caller): Extension<Caller>| {
-        caller
-            .authorize(Access::AnyRole)
-            .map(|()| axum::Json(document))
-            .map_err(build_error_response)
-            .into_response()
+    let serve_document = async |State(node): State<Arc<Node>>,
+                                Extension(caller): Extension<Caller>| {
+        let check = async {
+            caller.authorize(Access::AnyRole)?;
+            caller.check_key_linearizably(node.get_consensus()?).await
+        };
+        check.await.map(|()| axum::Json(document)).map_err(build_error_response).into_response()
     };
     router
         .route(OPENAPI_PATH, get(serve_document))

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use splice_api::{Committed, CreatedService, ServiceTemplate, TemplateServiceRequest};
+use splice_api::{
+    Committed, CreatedService, ServiceTemplate, TemplateServiceRequest, validate_name,
+};
 use splice_map::{Command, TemplateCommand};
 
 use super::{
@@ -30,6 +32,7 @@ pub(super) async fn create_from_template(
     call: Call,
     TemplateServiceRequest { name }: TemplateServiceRequest,
 ) -> JsonResult<CreatedService> {
+    validate_name("service", &name)?;
     let (template, matchmaker) =
         (call.parameter.clone(), call.caller.get_matchmaker().map(str::to_owned));
     call.write(Command::Template(TemplateCommand::CreateService { template, name, matchmaker }))

@@ -108,9 +108,11 @@ impl Database {
         Ok(entries)
     }
 
-    /// Applies `changes` in one transaction, and returns after its fsync.
+    /// Applies `changes` in one transaction, and returns once it is durable.
     pub fn commit(&mut self, changes: &[Change]) -> anyhow::Result<()> {
-        let transaction = self.database.begin_write()?;
+        let mut transaction = self.database.begin_write()?;
+        // Otherwise redb takes a corrupt last commit for an interrupted one, and discards it.
+        transaction.set_two_phase_commit(true);
         let mut log = transaction.open_table(LOG)?;
         for change in changes {
             match change {

@@ -24,6 +24,10 @@ impl EncodedEntries {
         self.locations.insert(entry.log_id.index, (entry.log_id, start..self.buffer.len()));
     }
 
+    pub fn count_bytes(&self) -> usize {
+        self.buffer.len()
+    }
+
     pub fn iter_log_ids(&self) -> impl DoubleEndedIterator<Item = LogId> {
         self.locations.values().map(|(log_id, _)| *log_id)
     }

@@ -70,6 +70,11 @@ impl LogStore {
         (cache.vote, cache.get_last_log_id())
     }
 
+    /// Returns the size of the retained entries.
+    pub fn count_bytes(&self) -> usize {
+        self.cache.read().entries.count_bytes()
+    }
+
     pub fn find_first_index_above(&self, log_id: LogId) -> Option<u64> {
         self.cache.read().entries.iter_log_ids().find(|id| *id > log_id).map(|id| id.index)
     }
@@ -91,7 +96,7 @@ impl LogStore {
     }
 }
 
-/// Commits all queued changes with one fsync. After a failure, it fails every later change too.
+/// Commits all queued changes in one transaction. After a failure, it fails every later change too.
 fn write_changes(
     mut database: Database,
     mut mark: MarkFile,

@@ -44,6 +44,20 @@ impl Mark {
         (mark.boot_id == fs::read_to_string(BOOT_ID_FILE).ok()?).then_some(mark)
     }
 
+    /// Moves the mark of the disk with `header` to `path`, unless a mark is there. The file's name
+    /// derives from the intermediate, so a rotation of the authority leaves it under another one.
+    pub fn rename_after_rotation(path: &Path, header: &Header) -> Option<()> {
+        Self::read(path).is_none().then_some(())?;
+        let (prefix, _) = path.to_str()?.rsplit_once('-')?;
+        let entries = fs::read_dir(path.parent()?).ok()?.flatten().map(|entry| entry.path());
+        let (old_path, _) = entries
+            .filter(|other| other.to_str().is_some_and(|other| other.starts_with(prefix)))
+            .filter_map(|other| Self::read(&other).map(|mark| (other, mark)))
+            .filter(|(_, mark)| mark.history_id == header.history_id)
+            .max_by_key(|(_, mark)| mark.commit_count)?;
+        fs::rename(old_path, path).ok()
+    }
+
     /// Returns whether the disk with `header` has every change that the node acknowledged.
     pub fn is_reached_by(&self, header: &Header) -> bool {
         header.history_id == self.history_id && header.commit_count >= self.commit_count

@@ -1,5 +1,6 @@
 //! The data directory: the Raft log in redb, the latest snapshot in a file.
 
+mod compaction;
 mod database;
 mod entries;
 mod install;
@@ -9,6 +10,7 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 
+pub(crate) use compaction::limit_log_size;
 pub(crate) use database::{Change, Database};
 pub(crate) use install::install_snapshot;
 pub(crate) use log::LogStore;

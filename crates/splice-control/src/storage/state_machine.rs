@@ -177,6 +177,10 @@ impl RaftStateMachine<Types> for StateMachine {
                         None
                     }
                     EntryPayload::Normal(proposal) => {
+                        // A large entry counts as several toward the next snapshot.
+                        let excess_count = proposal.0.len() as u64 / TYPICAL_ENTRY_BYTES;
+                        self.next_snapshot_index =
+                            self.next_snapshot_index.saturating_sub(excess_count.saturating_sub(1));
                         let applied = self.apply_proposal(&mut map, &proposal.0)?;
                         topics.extend(applied.topics);
                         Some(applied.reply)

@@ -150,3 +150,22 @@ proptest! {
         let _ = decode_record::<LeaderRequest>(&record);
     }
 }
+
+#[test]
+fn corrupt_page_never_rolls_back_the_last_commit() {
+    const PAGE_BYTES: usize = 4096;
+    let [directory, copy] = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let (mut database, _) = create_database(directory.path());
+    database.commit(&[super::Change::SaveVote(Vote::new(7, 1))]).unwrap();
+    let original = std::fs::read(directory.path().join("raft.redb")).unwrap();
+    let pages = original.chunks(PAGE_BYTES).enumerate();
+    for (index, _) in pages.filter(|(_, page)| page.iter().any(|&byte| byte != 0)) {
+        let mut contents = original.clone();
+        contents[index * PAGE_BYTES + 10] ^= 1;
+        std::fs::write(copy.path().join("raft.redb"), contents).unwrap();
+        // redb reads its system tables before it verifies them. Its panic stops the node too.
+        if let Ok(Ok(opened)) = std::panic::catch_unwind(|| Database::open(copy.path())) {
+            assert_eq!(opened.unwrap().header.vote, database.header.vote, "page {index}");
+        }
+    }
+}

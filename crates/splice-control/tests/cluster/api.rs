@@ -5,6 +5,7 @@ use splice_api::{AuditEntry, Committed, ErrorCode, Service, path};
 
 use crate::fixture::{
     Cluster, NodeProcess, build_spec, create_service, get_error_code, list_service_names,
+    wait_until,
 };
 
 #[tokio::test]
@@ -45,6 +46,9 @@ async fn malformed_request_gets_an_error_that_names_the_fault() {
         (client.post(path::SERVICES).bytes(vec![b' '; (8 << 20) + 1]), "limit 8388608 bytes"),
         (client.post(path::SERVICES).idempotency_key("k".repeat(129)), "1 to 128"),
         (client.post(path::JOIN).bytes(vec![b' '; (64 << 10) + 1]), "limit 65536 bytes"),
+        (client.delete("/v1/services/a").json(&json!({ "expected_version": 1 })), "takes no body"),
+        (client.post("/v1/services/a/restart").json(&json!({ "dry_run": true })), "takes no body"),
+        (client.delete("/v1/services/a").bytes(" {}\r\n"), "does not exist"),
         (client.post(path::RESTORE).bytes("text"), "invalid backup"),
         (client.get("/v1/moves/first"), "\"first\" is not an unsigned integer"),
         (client.get("/v1/moves?limit=-1"), "limit"),
@@ -75,6 +79,23 @@ async fn restore_recreates_a_service_at_a_higher_version() {
     let restored: Committed = client.post(path::RESTORE).bytes(backup).send().await.unwrap();
     assert!(restored.version > deleted.version);
     assert_eq!(list_service_names(client).await, ["saved"]);
+}
+
+#[tokio::test]
+async fn large_refused_requests_do_not_stay_in_the_log() {
+    let cluster = Cluster::start_with(1, |_| {}).await;
+    let matchmaker = cluster.create_client("matchmaker/lobby");
+    let body = json!({ "name": "x".repeat(1_000) });
+    let result = matchmaker.post("/v1/templates/a/services").json(&body).send_for_bytes().await;
+    assert_eq!(get_error_code(result), ErrorCode::InvalidRequest);
+
+    let spec = splice_api::ServiceSpec { command: vec!["x".repeat(1 << 20)], ..build_spec("a") };
+    for _ in 0..70 {
+        let result = cluster.operator.post(path::SERVICES).json(&spec).send_for_bytes().await;
+        assert_eq!(get_error_code(result), ErrorCode::InvalidRequest);
+    }
+    let node = &cluster.nodes[0];
+    wait_until("the purge", async || node.read_metric("log_entries").await < 40.0).await;
 }
 
 #[tokio::test]

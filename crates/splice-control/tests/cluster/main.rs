@@ -6,6 +6,7 @@ mod fixture;
 mod linearizability;
 mod memory;
 mod recovery;
+mod revocation;
 mod watch;
 
 #[test]

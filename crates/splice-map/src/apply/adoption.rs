@@ -31,6 +31,7 @@ impl RouteMap {
             | Command::ForceRestore { .. }
             | Command::RecordAudit { .. }
             | Command::RecordKey(_)
+            | Command::RecordReply { .. }
             | Command::RevokeKeys { .. }
             | Command::Schedule(_) => Ok(()),
             _ => self.cluster.check_adoption_finished(ErrorCode::Unavailable),

@@ -58,7 +58,7 @@ pub(super) fn describe_command(command: &Command) -> Option<String> {
             format!("restore a backup of {} bytes with force", backup.len())
         }
         Command::Template(command) => command.describe_action(),
-        Command::RecordKey(_) => return None,
+        Command::RecordKey(_) | Command::RecordReply { .. } => return None,
         Command::RevokeKeys { target, .. } => format!("revoke {target}"),
         Command::RecordAudit { action } => action.clone(),
         Command::Schedule(Decision::SetHostSilent { host, is_silent }) => {

@@ -53,6 +53,7 @@ impl RouteMap {
 
     pub(super) fn revoke_join_tokens(&mut self, name: &str) -> Result<(), ApiError> {
         let service_id = self.find_service(name)?.id();
+        self.record_revoked_tokens(service_id);
         self.update_definition(service_id, |service, _| service.join_tokens.clear());
         Ok(())
     }
@@ -94,6 +95,7 @@ impl RouteMap {
         let service = (self.index.join_tokens.get(token_hash))
             .map(|service_id| &*self.services[service_id])
             .filter(|service| service.join_tokens.get(token_hash) > Some(&now_ms))
+            .filter(|_| !self.keys().revoked_tokens.contains(token_hash))
             .ok_or_else(|| {
                 ApiError::new(ErrorCode::Unauthenticated, "the join token is unknown or expired")
             })?;

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use splice_api::ApiError;
+use splice_proto::id::ServiceId;
 
 use crate::{KeyRegistry, RouteMap, Topic, state::not_found_error};
 
@@ -23,6 +24,10 @@ impl RouteMap {
         min_issue_time_s: Option<u64>,
     ) -> Result<(), ApiError> {
         let version = self.version();
+        // A control node with a slow clock must not undo a part of an earlier revocation.
+        let previous_time_s =
+            if self.cluster.is_version_4() { self.keys().get_min_issue_time_s(target) } else { 0 };
+        let min_issue_time_s = min_issue_time_s.map(|time_s| time_s.max(previous_time_s));
         let keys = self.get_keys_mut();
         let gateway_key_count = keys.list_revoked_gateway_keys().len();
         if target.contains('/') {
@@ -31,7 +36,6 @@ impl RouteMap {
         } else if !keys.revoke_key(target) {
             return Err(not_found_error("key", target));
         }
-        keys.revocation_version = version;
         if keys.list_revoked_gateway_keys().len() > gateway_key_count {
             // Instances get the revoked keys with the roster.
             self.update_groups(|group| {
@@ -39,8 +43,22 @@ impl RouteMap {
                 true
             });
         }
-        self.cluster.topics.extend(self.cluster.hosts.keys().cloned().map(Topic::Host));
+        self.publish_revocations();
         Ok(())
+    }
+
+    /// Keeps a restore from making the join tokens of a service valid again.
+    pub(super) fn record_revoked_tokens(&mut self, service_id: ServiceId) {
+        if self.cluster.is_version_4() {
+            let tokens = self.services[&service_id].join_tokens.clone();
+            self.get_keys_mut().revoked_tokens.extend(tokens.into_keys());
+            self.publish_revocations();
+        }
+    }
+
+    fn publish_revocations(&mut self) {
+        self.get_keys_mut().revocation_version = self.version();
+        self.cluster.topics.extend(self.cluster.hosts.keys().cloned().map(Topic::Host));
     }
 
     /// A replacement that is registered under the same name keeps its key, which is the newest.

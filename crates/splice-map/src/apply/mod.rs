@@ -74,6 +74,16 @@ impl RouteMap {
         Applied { reply, topics }
     }
 
+    /// Returns the reply that a repetition of `command` with the idempotency `key` would get.
+    pub fn find_recorded_reply(
+        &self,
+        actor: &str,
+        key: &str,
+        command: &Command,
+    ) -> Option<Result<Reply, ApiError>> {
+        self.cluster.history.get_reply(&format!("{actor}/{key}"), command)
+    }
+
     fn execute_proposal(&mut self, proposal: Proposal) -> Result<Reply, ApiError> {
         let Proposal { time_ms, seed, actor, command, .. } = proposal;
         let previous_version = self.version();
@@ -165,6 +175,7 @@ impl RouteMap {
                 self.revoke_keys(&target, kept_key_id.as_deref(), min_issue_time_s)?;
             }
             Command::RecordAudit { .. } => {}
+            Command::RecordReply { json, .. } => return Ok(Reply::Json(json)),
             Command::Schedule(decision) => self.apply_decision(decision),
         }
         Ok(Reply::Committed(Committed { version: self.version() }))

@@ -45,6 +45,9 @@ impl RouteMap {
                            or use force";
             return Err(ApiError::new(ErrorCode::Refused, message));
         }
+        if self.cluster.is_version_4() {
+            self.get_keys_mut().extend_revocations_to_backup(&backup.keys);
+        }
         self.get_keys_mut().merge_backup(&backup.keys);
         // A template that still exists is kept, so that a removed matchmaker does not return.
         for (name, template) in std::mem::take(&mut backup.templates) {

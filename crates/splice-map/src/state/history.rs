@@ -58,7 +58,15 @@ pub(crate) struct CommandDigest {
 
 impl CommandDigest {
     pub fn new(command: &Command, version: FormatVersion) -> Self {
-        Self { checksum: crc32fast::hash(&version.encode_value(command)), version }
+        // These leave out what a control node has added to the caller's request.
+        let request = match command {
+            Command::RevokeKeys { target, kept_key_id, .. } if version >= FormatVersion::V4 => {
+                version.encode_value(&(target, kept_key_id))
+            }
+            Command::RecordReply { request, .. } => version.encode_value(request),
+            _ => version.encode_value(command),
+        };
+        Self { checksum: crc32fast::hash(&request), version }
     }
 }
 

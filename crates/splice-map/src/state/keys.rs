@@ -1,13 +1,13 @@
 //! The keys that nodes and operators have used, and those that are revoked.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use serde_with::As;
 use splice_api::{ApiError, ErrorCode, Key, Revocations};
 use splice_proto::id::MapVersion;
 
-use crate::Since3;
+use crate::{Since3, Since4, TokenHash};
 
 /// A subject is `ROLE/NAME`. A renewal keeps the key, so one key id covers all its certificates.
 #[derive(Debug, Default, Clone, Serialize, Deserialize)]
@@ -21,6 +21,12 @@ pub struct KeyRegistry {
     /// The version that last revoked anything, which agents must learn.
     #[serde(with = "As::<Since3>")]
     pub(crate) revocation_version: MapVersion,
+    /// The issue time of the certificate with which each active key was first used.
+    #[serde(with = "As::<Since4>")]
+    issue_times_s: BTreeMap<String, u64>,
+    /// The revoked join tokens, which a backup may still have.
+    #[serde(with = "As::<Since4>")]
+    pub(crate) revoked_tokens: BTreeSet<TokenHash>,
 }
 
 /// One certificate's claim to a subject.
@@ -78,6 +84,7 @@ impl KeyRegistry {
 
     pub(crate) fn record_key(&mut self, key: KeyUse) -> Result<(), ApiError> {
         if !self.check_key(&key)? {
+            self.issue_times_s.insert(key.key_id.clone(), key.issued_at_s);
             self.active.entry(key.subject).or_default().push(key.key_id);
         }
         Ok(())
@@ -90,6 +97,25 @@ impl KeyRegistry {
 
     pub(crate) fn revoke_unused_keys(&mut self, subject: &str, now_s: u64) {
         self.min_issue_times_s.insert(subject.to_owned(), now_s);
+    }
+
+    pub(crate) fn get_min_issue_time_s(&self, subject: &str) -> u64 {
+        self.min_issue_times_s.get(subject).copied().unwrap_or_default()
+    }
+
+    /// Revokes the keys that only `backup` has, if their subject was revoked here but not there.
+    pub(crate) fn extend_revocations_to_backup(&mut self, backup: &Self) {
+        for (subject, key_ids) in &backup.active {
+            let min_time_s = self.get_min_issue_time_s(subject);
+            for key_id in key_ids {
+                if min_time_s > backup.get_min_issue_time_s(subject)
+                    && backup.issue_times_s.get(key_id) < Some(&min_time_s)
+                    && !self.get_active_keys(subject).contains(key_id)
+                {
+                    self.revoked.insert(key_id.clone(), subject.clone());
+                }
+            }
+        }
     }
 
     /// Returns `false` if the key is unknown.
@@ -106,11 +132,16 @@ impl KeyRegistry {
                 key_ids.iter().filter(|id| !own_ids.contains(id)).cloned().collect();
             own_ids.splice(..0, missing_ids);
         }
-        self.merge_revocations(backup.copy_revocations());
+        self.merge_revocations(Revocations { exempt_keys: None, ..backup.copy_revocations() });
     }
 
     pub(crate) fn copy_revocations(&self) -> Revocations {
+        let exempt_keys = self.min_issue_times_s.keys().flat_map(|subject| {
+            self.get_active_keys(subject).iter().map(|key_id| (key_id.clone(), subject.clone()))
+        });
         Revocations {
+            exempt_keys: Some(exempt_keys.collect()),
+            token_hashes: self.revoked_tokens.clone(),
             keys: self.revoked.clone(),
             min_issue_times_s: self.min_issue_times_s.clone(),
         }
@@ -118,12 +149,40 @@ impl KeyRegistry {
 
     pub(crate) fn merge_revocations(&mut self, revocations: Revocations) {
         for (subject, time_s) in revocations.min_issue_times_s {
+            if let Some(exempt_keys) = &revocations.exempt_keys
+                && time_s >= self.get_min_issue_time_s(&subject)
+            {
+                self.replay_subject_revocation(&subject, time_s, exempt_keys);
+            }
             let own_time_s = self.min_issue_times_s.entry(subject).or_default();
             *own_time_s = time_s.max(*own_time_s);
         }
         self.revoked.extend(revocations.keys);
+        self.revoked_tokens.extend(revocations.token_hashes);
         for key_ids in self.active.values_mut() {
             key_ids.retain(|key_id| !self.revoked.contains_key(key_id));
+        }
+    }
+
+    /// Applies a lost cluster's revocation of `subject` to the keys that this cluster has admitted
+    /// without knowing it, and admits those that the revocation kept.
+    fn replay_subject_revocation(
+        &mut self,
+        subject: &str,
+        min_time_s: u64,
+        exempt_keys: &BTreeMap<String, String>,
+    ) {
+        let key_ids = self.active.entry(subject.to_owned()).or_default();
+        let is_covered = |key_id: &&String| {
+            !exempt_keys.contains_key(*key_id)
+                && self.issue_times_s.get(*key_id).is_some_and(|&time_s| time_s < min_time_s)
+        };
+        let covered = key_ids.iter().filter(is_covered);
+        self.revoked.extend(covered.map(|key_id| (key_id.clone(), subject.to_owned())));
+        for (key_id, owner) in exempt_keys {
+            if owner == subject && !key_ids.contains(key_id) {
+                key_ids.insert(0, key_id.clone());
+            }
         }
     }
 
@@ -133,6 +192,7 @@ impl KeyRegistry {
             self.revoked.extend(matches.map(|key_id| (key_id, subject.clone())));
             !key_ids.is_empty()
         });
+        self.issue_times_s.retain(|key_id, _| !self.revoked.contains_key(key_id));
     }
 }
 
@@ -161,6 +221,19 @@ mod tests {
             assert_eq!(keys.check_key(&build_key("kept", 1)), Ok(true));
             assert_eq!(keys.check_key(&build_key("reissued", 10)), Ok(false));
         }
+    }
+
+    #[test]
+    fn late_revocations_cover_a_key_that_was_admitted_meanwhile_and_spare_the_kept_one() {
+        let (unused, kept) = (build_key("unused", 1), build_key("kept", 2));
+        let mut lost = KeyRegistry::default();
+        lost.record_key(kept.clone()).unwrap();
+        lost.revoke_unused_keys("operator/a", 10);
+        let mut restored = KeyRegistry::default();
+        restored.record_key(unused.clone()).unwrap();
+        restored.merge_revocations(lost.copy_revocations());
+        assert!(restored.check_key(&unused).is_err());
+        assert_eq!(restored.check_key(&kept), Ok(true));
     }
 
     #[test]

@@ -146,3 +146,29 @@ fn revocation_and_end_of_a_match_outlast_the_loss_of_all_control_disks() {
     assert!(fleet.map.keys().check_key(&key).is_err());
     assert_eq!(fleet.map.list_services().len(), 1);
 }
+
+#[test]
+fn restore_revives_no_token_or_key_that_this_cluster_has_revoked() {
+    let mut fleet = Fleet::with_service();
+    let spec = ServiceSpec { command: Vec::new(), ..build_spec("room", "tcp://0.0.0.0:9") };
+    let (service, token_hash) = (spec.name.clone(), [1; 32]);
+    let key = KeyUse { subject: "operator/a".into(), key_id: "1".into(), issued_at_s: 0 };
+    fleet.apply(Command::CreateService(spec)).unwrap();
+    let addition =
+        Command::AddJoinToken { service: service.clone(), token_hash, lifetime_ms: None };
+    fleet.apply(addition).unwrap();
+    fleet.apply(Command::RecordKey(key.clone())).unwrap();
+    let backup = fleet.map.encode_snapshot();
+    fleet.apply(Command::RevokeJoinTokens { service }).unwrap();
+    fleet.apply(build_deletion("room")).unwrap();
+    fleet.run_for(1_000);
+    run_restore(&mut fleet, &backup, false);
+    let code = fleet.map.check_join(&token_hash, false, 0).err().map(|error| error.code);
+
+    let mut fleet = Fleet::with_hosts(0, Default::default());
+    let (target, min_issue_time_s) = (key.subject.clone(), Some(10));
+    fleet.apply(Command::RevokeKeys { target, kept_key_id: None, min_issue_time_s }).unwrap();
+    fleet.apply(Command::Restore { backup }).unwrap();
+    let is_key_revoked = fleet.map.keys().check_key(&key).is_err();
+    assert_eq!((code, is_key_revoked), (Some(ErrorCode::Unauthenticated), true));
+}

@@ -27,6 +27,7 @@ use super::{
 use crate::{clock::get_unix_time_ms, node::Node};
 
 const PAGE_PATH: &str = "/dashboard";
+const OVERVIEW_PATH: &str = "/dashboard/overview";
 const COOKIE_PREFIX: &str = "__Host-splice-session=";
 const SESSION_LIFETIME: Duration = Duration::from_hours(12);
 /// Tells the page its session, which it needs to read from another control node.
@@ -54,7 +55,7 @@ pub(super) fn build_router(node: Arc<Node>) -> Router<Arc<Node>> {
             "/dashboard/style.css",
             get(([(CONTENT_TYPE, "text/css")], include_str!("style.css"))),
         )
-        .route("/dashboard/overview", get(overview::get_overview))
+        .route(OVERVIEW_PATH, get(overview::get_overview))
         .route_layer(middleware::from_fn_with_state(node, authenticate_request))
 }
 
@@ -65,6 +66,13 @@ async fn authenticate_request(
     request: Request,
     next: Next,
 ) -> Response {
+    // Only the overview has data of the cluster, and this node may have missed a revocation.
+    if request.uri().path() == OVERVIEW_PATH
+        && let Ok(consensus) = node.get_consensus()
+        && let Err(error) = consensus.wait_for_barrier().await
+    {
+        return build_error_response(error);
+    }
     let (key, now_ms) = (derive_session_key(&node), get_unix_time_ms());
     let is_valid =
         |token: &str| key.as_ref().is_ok_and(|key| token::is_token_valid(key, token, now_ms));

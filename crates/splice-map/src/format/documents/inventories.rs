@@ -1,13 +1,13 @@
 //! The stored layouts of what nodes send after a restore.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde_with::As;
 use splice_api::*;
 use splice_proto::{id::*, route::Route};
 
 use super::{Stored, define_layouts};
-use crate::Since3;
+use crate::{Since3, Since4};
 
 define_layouts! {
     struct GatewayInventory {
@@ -53,6 +53,10 @@ define_layouts! {
     struct Revocations {
         keys: BTreeMap<String, String>,
         min_issue_times_s: BTreeMap<String, u64>,
+        #[serde(with = "As::<Since4>")]
+        exempt_keys: Option<BTreeMap<String, String>>,
+        #[serde(with = "As::<Since4>")]
+        token_hashes: BTreeSet<[u8; 32]>,
     }
 
     struct InstanceInventory {
