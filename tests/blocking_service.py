@@ -28,6 +28,21 @@ def stream_events() -> StreamingResponse:
     return StreamingResponse(generate_events())
 
 
+@app.get("/poll")
+async def wait_for_answer() -> None:
+    state["poll_count"] = state.get("poll_count", 0) + 1
+    while state.get("poll_command") != "answer":
+        await asyncio.sleep(0.05)
+
+
+@app.websocket("/polls")
+async def control_polls(websocket: WebSocket) -> None:
+    await websocket.accept()
+    async for command in websocket.iter_text():
+        state["poll_command"] = command
+        await websocket.send_json(state.get("poll_count", 0))
+
+
 @app.websocket("/feed")
 async def relay_feed(websocket: WebSocket) -> None:
     await websocket.accept()

@@ -30,6 +30,13 @@ impl Timers {
         self.queue.insert((deadline, key));
     }
 
+    /// Sets the timers that [`Self::take_changes`] has returned, in their order.
+    pub(crate) fn apply_changes(&mut self, timers: &[(u64, Duration)], now: Instant) {
+        for (deadline, key) in compute_deadlines(timers, now) {
+            self.set(key, deadline, Duration::ZERO);
+        }
+    }
+
     pub(crate) fn cancel(&mut self, key: u64) {
         if let Some(deadline) = self.deadlines.remove(&key) {
             self.queue.remove(&(deadline, key));
@@ -59,14 +66,16 @@ impl Timers {
 
     /// Returns the timers that were set since the last call, and the keys of those that are gone.
     pub(crate) fn take_changes(&mut self, now: Instant) -> (TimerSnapshot, Vec<u64>) {
-        let (mut timers, mut removed_keys) = (Vec::new(), Vec::new());
+        let (mut entries, mut removed_keys) = (Vec::new(), Vec::new());
         for key in self.deadlines.take_changed_keys() {
             match self.deadlines.get(&key) {
-                Some(deadline) => timers.push((key, deadline.duration_since(now))),
+                Some(&deadline) => entries.push((deadline, key)),
                 None => removed_keys.push(key),
             }
         }
-        (timers, removed_keys)
+        entries.sort_unstable();
+        let timers = entries.iter().map(|&(deadline, key)| (key, deadline.duration_since(now)));
+        (timers.collect(), removed_keys)
     }
 
     pub(crate) fn stop_tracking(&mut self) {
@@ -74,7 +83,7 @@ impl Timers {
     }
 
     pub(crate) fn restore(snapshot: TimerSnapshot, now: Instant) -> Self {
-        let entries = snapshot.iter().map(|&(key, delay)| (now + delay.min(MAX_DELAY), key));
+        let entries = compute_deadlines(&snapshot, now);
         Self {
             deadlines: entries
                 .clone()
@@ -84,6 +93,20 @@ impl Timers {
             queue: entries.collect(),
         }
     }
+}
+
+/// Every overdue timer has the delay zero, so a deadline grows by 1 ns where that keeps the order.
+fn compute_deadlines(
+    timers: &[(u64, Duration)],
+    now: Instant,
+) -> impl Iterator<Item = (Instant, u64)> + Clone {
+    timers.iter().scan((now, 0), move |previous, &(key, delay)| {
+        if !delay.is_zero() {
+            return Some((now + delay.min(MAX_DELAY), key));
+        }
+        *previous = (previous.0 + Duration::from_nanos((key < previous.1).into()), key);
+        Some(*previous)
+    })
 }
 
 #[cfg(test)]
@@ -114,6 +137,22 @@ mod tests {
         timers.set(1, now, Duration::ZERO);
         assert_eq!(timers.pop_expired(now), None);
         assert_eq!(timers.pop_expired(now + Duration::from_nanos(1)), Some(1));
+    }
+
+    #[test]
+    fn overdue_timers_keep_their_order_in_a_move_and_on_a_replica() {
+        let (mut timers, now) = (Timers::default(), Instant::now());
+        let expected_keys = [7, 2, 9, 1];
+        for (key, delay_s) in expected_keys.into_iter().zip(1..) {
+            timers.set(key, now, delay_s * SECOND);
+        }
+        let now = now + 9 * SECOND;
+        let mut replica = Timers::default();
+        replica.apply_changes(&timers.take_changes(now).0, now);
+        for snapshot in [timers.snapshot(now), replica.snapshot(now + SECOND)] {
+            let mut restored = Timers::restore(snapshot, now);
+            assert_eq!(drain_expired(&mut restored, now + SECOND), expected_keys);
+        }
     }
 
     #[test]

@@ -9,6 +9,8 @@ mod frame;
 mod hello;
 #[path = "../../../crates/splice-sidecar/src/bridge/input_quota.rs"]
 mod input_quota;
+#[path = "../../../crates/splice-sidecar/src/bridge/unanswered_requests.rs"]
+mod unanswered_requests;
 
 use commands::{PendingAnswers, apply_command};
 use frame::{Command, Frame};

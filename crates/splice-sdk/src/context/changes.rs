@@ -119,7 +119,7 @@ impl StreamCopies {
         }
         self.table.connections.extend(connections);
         removed_timers.into_iter().for_each(|key| self.timers.cancel(key));
-        timers.into_iter().for_each(|(key, delay)| self.timers.set(key, now, delay));
+        self.timers.apply_changes(&timers, now);
         removed_queues.iter().for_each(|client| drop(self.queues.remove(client)));
         self.queues.extend(queues);
         self.keepalive = keepalive;

@@ -29,6 +29,9 @@ const MIN_INTERVAL: Duration = Duration::from_millis(2);
 const SNAPSHOT_DURATION_MULTIPLE: u32 = 5;
 /// The interval is at least the time to send the changes of the snapshot and streams at this rate.
 const SNAPSHOT_BYTES_PER_SECOND: f64 = 25e6;
+/// The longest time from the end of a snapshot until the next one may start. A snapshot's duration
+/// includes the wait for handlers and holds, and output must not wait for a multiple of that.
+const MAX_GAP: Duration = Duration::from_millis(500);
 /// The interval while the service changes its state and no output waits.
 const LAZY_INTERVAL: Duration = Duration::from_millis(100);
 /// The holder delivers no events once it has waited this long for an acknowledgement.
@@ -254,9 +257,7 @@ impl Replicator {
         channel.write_records(&mut context.record_writer)?;
 
         let snapshot_duration = self.snapshot_durations.into_iter().min().unwrap_or_default();
-        self.interval = Duration::from_secs_f64(state_bytes as f64 / SNAPSHOT_BYTES_PER_SECOND)
-            .max(SNAPSHOT_DURATION_MULTIPLE * snapshot_duration)
-            .max(MIN_INTERVAL);
+        self.interval = compute_interval(snapshot_duration, state_bytes);
         self.checkpoint_time = Some(start_time);
         let now = context.read_clock();
         let end_offset = channel.written_bytes + context.record_writer.backlog_bytes() as u64;
@@ -289,6 +290,12 @@ impl Replicator {
     }
 }
 
+fn compute_interval(snapshot_duration: Duration, state_bytes: usize) -> Duration {
+    Duration::from_secs_f64(state_bytes as f64 / SNAPSHOT_BYTES_PER_SECOND)
+        .max(SNAPSHOT_DURATION_MULTIPLE * snapshot_duration)
+        .clamp(MIN_INTERVAL, snapshot_duration + MAX_GAP)
+}
+
 /// Opens the holder's end of the probes' path, and sends the other end to `replica`.
 fn start_probes(replica: &Placement, context: &mut Context, driver: &mut impl Driver) -> Result {
     let (holder_address, mut key) = (context.holder.placement().private_address, [0; 32]);
@@ -309,4 +316,16 @@ pub(crate) fn write_own_changes(replica: &Placement, context: &mut Context) -> R
     let streams = context.encode_stream_changes()?;
     context.record_writer.push(Kind::StreamChanges, 0, &streams);
     Ok(streams.len())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn output_waits_under_a_second_after_slow_handlers() {
+        let handler_duration = Duration::from_secs(3);
+        assert!(compute_interval(handler_duration, 0) - handler_duration < Duration::from_secs(1));
+        assert_eq!(compute_interval(Duration::from_millis(10), 0), Duration::from_millis(50));
+    }
 }

@@ -15,6 +15,7 @@ use splice_sdk::{ConnectionId, Context, Direction, HttpResponse, Message, Stream
 use super::{
     frame::{Command, Event, Frame},
     input_quota::InputQuotas,
+    unanswered_requests::UnansweredRequests,
 };
 
 /// The answers that the sidecar owes to the service. They travel with its snapshot, because the
@@ -31,6 +32,8 @@ pub(super) struct PendingAnswers {
     /// Streams that the service was not told of, and whose close it must not get.
     #[serde(default)]
     pub refused_streams: BTreeSet<StreamId>,
+    #[serde(default)]
+    pub unanswered_requests: UnansweredRequests,
     /// In a trailer, the length of the further events that precede its JSON as plain bytes.
     #[serde(default)]
     raw_event_bytes: usize,
@@ -41,16 +44,17 @@ const TRAILER_VERSION: u8 = 1;
 impl PendingAnswers {
     /// Appends the answers to the service's `snapshot`, then their length and the format version.
     /// The events that the service has returned with `snapshot` come first among them.
-    pub fn append_trailer(&self, snapshot: &mut Vec<u8>) -> Result<()> {
-        let mut events = take_unhandled_events(snapshot)?;
-        events.extend(&self.events);
+    /// Returns those events.
+    pub fn append_trailer(&self, snapshot: &mut Vec<u8>) -> Result<Vec<u8>> {
+        let unhandled_events = take_unhandled_events(snapshot)?;
+        let mut events = [&unhandled_events[..], &self.events].concat();
         let header = Self { events: Vec::new(), raw_event_bytes: events.len(), ..self.clone() };
         let trailer = serde_json::to_vec(&header)?;
         snapshot.append(&mut events);
         snapshot.extend(
             [&trailer[..], &(trailer.len() as u64).to_le_bytes(), &[TRAILER_VERSION]].concat(),
         );
-        Ok(())
+        Ok(unhandled_events)
     }
 
     /// Splits what [`Self::append_trailer`] made into the service's snapshot and the answers.
@@ -157,6 +161,7 @@ pub(super) fn apply_command(
         Command::FinishService => context.finish_service(),
         Command::CancelTimer => context.cancel_timer(id),
         Command::Respond | Command::StartResponse => {
+            answers.unanswered_requests.remove_request(stream);
             context.respond(stream, decode_response(command, stream, payload, answers)?);
         }
     }

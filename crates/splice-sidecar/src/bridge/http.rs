@@ -48,6 +48,7 @@ impl Bridge {
             [&(head.len() as u32).to_le_bytes(), head.as_bytes(), request.body()].concat();
         let event = if is_upgrade { Event::WebSocketUpgrade } else { Event::HttpRequest };
         self.channel.push_event(event, stream.0, &payload);
+        self.answers.unanswered_requests.add_request(stream, payload.len());
         self.closed_streams.record_request(stream, payload.len());
         self.record_event(context, context.client_id(stream), OPEN_BYTES + payload.len());
         HttpResponse::Deferred

@@ -63,8 +63,8 @@ impl InputQuotas {
         is_exhausted
     }
 
-    /// Charges the input among the `events` that came with a snapshot, so that a move does not
-    /// renew a quota. Returns the streams that need a `Ping`.
+    /// Charges the input among the `events` that came with a snapshot, so that no move or checkpoint
+    /// renews a quota. Returns the streams that need a `Ping`.
     pub fn record_moved_input(
         &mut self,
         context: &mut Context,

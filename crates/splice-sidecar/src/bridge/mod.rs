@@ -4,6 +4,7 @@ mod channel;
 mod closed_streams;
 mod commands;
 mod descriptions;
+mod early_pongs;
 mod event_window;
 mod frame;
 mod hello;
@@ -11,6 +12,7 @@ mod http;
 mod input_quota;
 mod preparation;
 mod requests;
+mod unanswered_requests;
 
 use std::{
     mem,
@@ -63,6 +65,10 @@ pub(crate) struct Bridge {
     has_unsynced_parts: bool,
     /// The answer to `Freeze` or `Checkpoint`, from its poll until `snapshot`.
     snapshot: Vec<u8>,
+    /// The events that the last snapshot has left queued in the service, until the turn's end.
+    unhandled_events: Vec<u8>,
+    /// The closed streams whose `Pong` came while `Checkpoint` was unanswered.
+    early_pongs: Vec<StreamId>,
     answers: PendingAnswers,
     quotas: InputQuotas,
     window: EventWindow,
@@ -100,6 +106,8 @@ impl Bridge {
             is_finished: false,
             has_unsynced_parts: false,
             snapshot: Vec::new(),
+            unhandled_events: Vec::new(),
+            early_pongs: Vec::new(),
             answers,
             closed_streams: ClosedStreams::new(quotas.total_quota_bytes),
             quotas,
@@ -146,8 +154,13 @@ impl Bridge {
                 return Ok(true);
             }
             if reply == Reply::Pong {
-                self.quotas.renew_quota(context, StreamId(id));
-                self.closed_streams.handle_stream_pong(StreamId(id));
+                let stream = StreamId(id);
+                self.quotas.renew_quota(context, stream);
+                if self.requests.is_checkpoint_pending() && context.stream_info(stream).is_none() {
+                    self.early_pongs.push(stream);
+                } else {
+                    self.closed_streams.handle_stream_pong(stream);
+                }
                 return Ok(true);
             }
             if self.requests.handle_reply(reply, payload)? {
@@ -305,6 +318,11 @@ impl Service for Bridge {
     }
 
     fn handle_turn_end(&mut self, context: &mut Context) {
+        // A background task may change the state at any time, and no frame tells.
+        context.request_checkpoint();
+        if self.requests.accepts_events() && context.is_active() {
+            self.repeat_early_pings(context);
+        }
         if self.has_deferred_frames {
             let result = self.apply_frames(context);
             self.check_child(context, result);
@@ -458,7 +476,7 @@ impl Service for Bridge {
 
     fn snapshot(&mut self) -> Result<Vec<u8>> {
         let mut snapshot = mem::take(&mut self.snapshot);
-        self.answers.append_trailer(&mut snapshot)?;
+        self.unhandled_events = self.answers.append_trailer(&mut snapshot)?;
         Ok(snapshot)
     }
 

@@ -52,8 +52,19 @@ impl Bridge {
             self.requests.start_request(Event::Drain);
             self.channel.push_event(Event::Drain, self.freeze_timeout.as_millis() as u64, &[]);
         } else {
-            return Poll::Ready(Ok(()));
+            return self.poll_unanswered_requests(context);
         }
         Poll::Pending
+    }
+
+    fn poll_unanswered_requests(&mut self, context: &mut Context) -> Poll<Result> {
+        let requests = &mut self.answers.unanswered_requests;
+        if !context.is_move_forced() {
+            return Poll::Ready(Ok(requests.check_size()?));
+        }
+        let streams = requests.take_excess();
+        streams.iter().for_each(|&stream| context.interrupt_stream(stream));
+        // Each `HttpClose` must reach the service before `Freeze`.
+        if streams.is_empty() { Poll::Ready(Ok(())) } else { Poll::Pending }
     }
 }

@@ -36,16 +36,17 @@ impl Requests {
 
     /// Returns whether an event sent now would reach an active service.
     pub fn accepts_events(&self) -> bool {
-        self.is_active
-            && !self.is_paused
-            && self.pending != Some(Event::Checkpoint)
-            && !self.has_checkpoint
+        self.is_active && !self.is_paused && !self.is_checkpoint_pending() && !self.has_checkpoint
     }
 
     /// Returns whether the answer to `Checkpoint` waits for the SDK. The service has gone on, and
     /// its later frames must not get into that checkpoint.
     pub fn has_checkpoint(&self) -> bool {
         self.has_checkpoint
+    }
+
+    pub fn is_checkpoint_pending(&self) -> bool {
+        self.pending == Some(Event::Checkpoint)
     }
 
     /// Records an activation, or the abort of a move.

@@ -57,6 +57,23 @@ def raise_if_cancelled() -> None:
         raise asyncio.CancelledError
 
 
+def is_waiting_for_event(task: "asyncio.Task[Any]") -> bool:
+    """Return whether `task` awaits an event, a queue or a plain future, and so no timer or I/O."""
+    # asyncio has no public view of what a task awaits.
+    while isinstance(future := getattr(task, "_fut_waiter", None), asyncio.Task):
+        task = future
+    coroutine: Any = task.get_coro()
+    modules = []
+    while frame := getattr(coroutine, "cr_frame", None):
+        if "-packages" in frame.f_code.co_filename and frame.f_globals is not globals():
+            return False  # A library's I/O.
+        modules.append(frame.f_globals.get("__name__", ""))
+        coroutine = coroutine.cr_await
+    return type(future) is asyncio.Future and all(
+        it in ("asyncio.locks", "asyncio.queues") for it in modules if it.startswith("asyncio.")
+    )
+
+
 async def wait_until_idle(state: InstanceState) -> None:
     """Return once no hold exists and the queued callbacks have run."""
     await run_queued_callbacks()

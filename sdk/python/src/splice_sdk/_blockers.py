@@ -5,7 +5,7 @@ import contextlib
 from collections.abc import Callable
 from time import monotonic
 
-from ._awaiting import wait_until_idle
+from ._awaiting import run_queued_callbacks, wait_until_idle
 from ._encoding import encode_frame
 from ._frames import Command
 from ._state import Hold, InstanceState, MoveRefusedError, logger
@@ -14,8 +14,7 @@ from ._state import Hold, InstanceState, MoveRefusedError, logger
 DRAIN_TIMEOUT_S = 5.0
 POLL_INTERVAL_S = 0.002
 REPORT_INTERVAL_S = 1
-# In the pause of a forced move: the time for young work, and for the cleanup after an interrupt.
-FORCED_WAIT_S = 0.3
+# In the pause of a forced move: the time for the cleanup after an interrupt.
 CLEANUP_WAIT_S = 0.1
 
 
@@ -36,23 +35,25 @@ async def wait_for_current_holds(state: InstanceState) -> None:
 
 
 async def interrupt_holds(state: InstanceState) -> None:
-    """End the holds of a forced move's pause, sparing those that can end by themselves."""
-    old_holds = {hold: state.holds[hold] for hold in list_holds(state, DRAIN_TIMEOUT_S)}
-    steps: list[tuple[Callable[[Hold], bool], float]] = [
-        (lambda hold: hold.blocks_others and hold in old_holds, CLEANUP_WAIT_S),
-        (lambda hold: state.holds[hold] == old_holds.get(hold), FORCED_WAIT_S),
-        (lambda hold: hold.blocks_others, CLEANUP_WAIT_S),
-        (lambda _: True, CLEANUP_WAIT_S),
-    ]
+    """End the holds of a forced move's pause. Each is awaited until it is old enough to block."""
+    deadline = monotonic() + DRAIN_TIMEOUT_S
     interrupted: set[Hold] = set()
-    for is_selected, wait_s in steps:
-        for hold in [hold for hold in state.holds if hold not in interrupted and is_selected(hold)]:
+    await run_queued_callbacks()
+    while state.holds.keys() - interrupted:
+        # Holds that always overlap never become old.
+        is_expired = monotonic() >= deadline
+        holds = list_holds(state, 0 if is_expired else DRAIN_TIMEOUT_S)
+        holds = [hold for hold in holds if hold not in interrupted]
+        blocking_holds = [hold for hold in holds if hold.blocks_others]
+        for hold in blocking_holds or holds:
             logger.warning("a forced move interrupts %s", hold.cause)
             interrupted.add(hold)
             (hold.interrupt or hold.release)()
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(wait_until_idle(state), wait_s)
-            return
+            async with asyncio.timeout(CLEANUP_WAIT_S):
+                await wait_until_idle(state)
+        if is_expired and not blocking_holds:
+            break
     state.holds.clear()
 
 

@@ -178,6 +178,8 @@ class Context:
     def finish_service(self) -> None:
         """Close every client cleanly after its output, and have the service deleted."""
         self._send_command(Command.FINISH_SERVICE, 0)
+        if self._state.is_active:
+            self._state.drain_output()  # The caller may exit at once.
 
     def set_timer(self, key: int, delay_s: float) -> None:
         """Call `handle_timer(key)` once. It replaces a timer with that key and survives moves."""

@@ -5,14 +5,20 @@ import contextlib
 import json
 from collections.abc import Awaitable
 
-from ._awaiting import get_awaitable, resolve_result, wait_until_idle
+from ._awaiting import (
+    SERVICE_ERRORS,
+    get_awaitable,
+    raise_if_cancelled,
+    resolve_result,
+    wait_until_idle,
+)
 from ._blockers import BlockerMonitor
 from ._clients import ClientEvents
 from ._context import Context
 from ._frames import HEADER, Event
 from ._handover import Source, Target
 from ._service import Service
-from ._state import InstanceState
+from ._state import InstanceState, logger
 from ._types import InstanceInfo, StopReason
 
 # Leaves `handle_stop` most of the 5 s after which the sidecar kills the process.
@@ -80,7 +86,7 @@ class Dispatcher:
                     self._source.schedule_step(Event.PREPARE)
             case Event.RESUME:
                 self._source.abort_steps()
-                return get_awaitable(self._service.handle_abort())
+                return self._handle_abort()
             case Event.STOP:
                 return self._handle_stop(json.loads(payload))
             case _:
@@ -90,6 +96,23 @@ class Dispatcher:
     async def _handle_activate(self, instance: InstanceInfo) -> None:
         await resolve_result(self._service.handle_activate(instance), "handle_activate")
         self._state.set_input_withheld(False)
+
+    def _handle_abort(self) -> Awaitable[None] | None:
+        """An aborted move costs no connection, so an error of the hook is only logged."""
+
+        async def finish_hook(awaitable: Awaitable[object]) -> None:
+            try:
+                await resolve_result(awaitable, None)
+            except SERVICE_ERRORS:
+                raise_if_cancelled()
+                logger.exception("handle_abort failed")
+
+        try:
+            awaitable = get_awaitable(self._service.handle_abort())
+        except SERVICE_ERRORS:
+            logger.exception("handle_abort failed")
+            return None
+        return None if awaitable is None else finish_hook(awaitable)
 
     async def _handle_stop(self, reason: StopReason) -> None:
         if reason in ("terminated", "finished"):

@@ -49,7 +49,7 @@ class Source:
     def schedule_step(self, event: int) -> None:
         self._steps.append(event)
         if len(self._steps) == 1:
-            self._task = asyncio.create_task(self._run_steps())
+            self._task = asyncio.Task(self._run_steps())  # Never starts eagerly.
 
     def abort_steps(self) -> None:
         """Answer the outstanding requests at once, because their steps may never finish."""
@@ -68,7 +68,12 @@ class Source:
         if self._task:
             self._task.cancel()
         self._steps.clear()
-        self._failure = None
+        self._task = self._failure = None
+
+    def _raise_if_aborted(self) -> None:
+        """Call it after each await, because the service's code may suppress the cancellation."""
+        if asyncio.current_task() is not self._task:
+            raise asyncio.CancelledError
 
     async def _run_steps(self) -> None:
         while self._steps:
@@ -76,8 +81,9 @@ class Source:
             try:
                 answer = self._failure or await self._run_step(event)
             except SERVICE_ERRORS as error:
-                raise_if_cancelled()
+                self._raise_if_aborted()
                 self._failure = report_failure(error)
+            self._raise_if_aborted()
             if event != Event.PREPARE:
                 self._state.write_frame(self._failure or answer)
             self._steps.popleft()
@@ -94,6 +100,7 @@ class Source:
         if event == Event.DRAIN:
             self._blockers.check_movable()
             await resolve_result(self._service.handle_drain(), None)
+            self._raise_if_aborted()
             self._blockers.check_movable()
             await wait_for_current_holds(self._state)
             self._blockers.check_movable()
@@ -101,6 +108,7 @@ class Source:
         if event in (Event.FREEZE, Event.CHECKPOINT):
             self._scheduler.suspend_queues()
             await (self._finish_work() if event == Event.FREEZE else wait_until_idle(self._state))
+            self._raise_if_aborted()
             return await self._take_snapshot()
         if event == Event.COPY:
             await self._copy_parts(SLICE_BYTES, SLICE_DURATION_S)
@@ -114,7 +122,7 @@ class Source:
         keys = await result if inspect.isawaitable(result) else result
         if isinstance(keys, AsyncIterable):
             keys = [key async for key in keys]
-        raise_if_cancelled()
+        self._raise_if_aborted()
         dirty_parts.update(dict.fromkeys(keys))
         if self._state.subscriptions:
             self._state.subscriptions.start_move()
@@ -141,14 +149,16 @@ class Source:
         state = self._state
         state.set_input_withheld(True)
         await resolve_result(self._service.handle_freeze(), "handle_freeze")
-        if state.is_move_forced:
-            await interrupt_holds(state)
-        else:
-            await wait_until_idle(state)
+        await self._end_holds()
         if state.subscriptions:
             await state.subscriptions.cut_input()
-            await (interrupt_holds if state.is_move_forced else wait_until_idle)(state)
+            await self._end_holds()
         self._blockers.check_movable()
+
+    async def _end_holds(self) -> None:
+        self._raise_if_aborted()
+        await (interrupt_holds if self._state.is_move_forced else wait_until_idle)(self._state)
+        self._raise_if_aborted()
 
     async def _take_snapshot(self) -> bytes:
         state = self._state
@@ -177,7 +187,7 @@ class Source:
         finally:
             self._state.rejects_commands = False
         value = await resolve_result(result, "a snapshot method")
-        raise_if_cancelled()  # The method may have suppressed the cancellation.
+        self._raise_if_aborted()
         return value
 
 

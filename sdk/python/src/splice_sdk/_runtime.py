@@ -3,6 +3,8 @@
 import asyncio
 import json
 import os
+import select
+import socket
 from collections.abc import Awaitable, Callable
 from typing import cast
 
@@ -62,6 +64,8 @@ class Connection(asyncio.BufferedProtocol):
     """Collects input into whole frames, and writes the frames of one batch of events together."""
 
     _transport: asyncio.Transport
+    # Output bypasses the transport, whose buffer only the event loop can write.
+    _socket: socket.socket
     _dispatcher: Dispatcher
     _hello: bytes
 
@@ -74,7 +78,9 @@ class Connection(asyncio.BufferedProtocol):
         self._chunks: list[bytes] = []
         self._missing_bytes = 0  # Until the first frame in `_chunks` is complete.
         self._output = bytearray()
+        self._is_write_blocked = False
         self._state = InstanceState(self._write_frame)
+        self._state.drain_output = self._drain_output
         # The restore, activation or stop that the frames in `_chunks` wait for.
         self._blocking_task: asyncio.Task[None] | None = None
 
@@ -88,6 +94,8 @@ class Connection(asyncio.BufferedProtocol):
             await self._result
         finally:
             self._flush_output()
+            self._loop.remove_writer(self._socket)
+            self._socket.close()
             self._transport.abort()
             if self._blocking_task:
                 self._blocking_task.cancel()
@@ -97,6 +105,8 @@ class Connection(asyncio.BufferedProtocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        self._socket = socket.socket(fileno=os.dup(transport.get_extra_info("socket").fileno()))
+        self._socket.setblocking(False)
         self._write_frame(self._hello)
 
     def connection_lost(self, error: Exception | None) -> None:
@@ -154,9 +164,27 @@ class Connection(asyncio.BufferedProtocol):
         self._output += frame
 
     def _flush_output(self) -> None:
-        output, self._output, self._is_flush_due = self._output, bytearray(), False
-        if output and not self._transport.is_closing():
-            self._transport.write(output)
+        self._is_flush_due = False
+        if self._socket.fileno() < 0 or not self._output:
+            return
+        try:
+            del self._output[: self._socket.send(self._output, socket.MSG_NOSIGNAL)]
+        except BlockingIOError:
+            pass
+        except OSError:  # The transport reports the closed socket.
+            self._output.clear()
+        if self._output and not self._is_write_blocked:
+            self._loop.add_writer(self._socket, self._flush_output)
+        elif self._is_write_blocked and not self._output:
+            self._loop.remove_writer(self._socket)
+        self._is_write_blocked = bool(self._output)
+
+    def _drain_output(self) -> None:
+        poller = select.poll()
+        poller.register(self._socket, select.POLLOUT)
+        while self._output:
+            poller.poll()
+            self._flush_output()
 
     def _set_result(self, error: BaseException | None) -> None:
         if self._result.done():

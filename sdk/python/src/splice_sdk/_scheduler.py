@@ -6,7 +6,13 @@ from collections.abc import Awaitable, Callable, Mapping
 from dataclasses import dataclass, field
 from functools import partial
 
-from ._awaiting import SERVICE_ERRORS, get_awaitable, resolve_result
+from ._awaiting import (
+    SERVICE_ERRORS,
+    SLOW_CALL_WARNING_S,
+    get_awaitable,
+    is_waiting_for_event,
+    resolve_result,
+)
 from ._encoding import encode_error_code, encode_frame
 from ._frames import HEADER, Command, Event
 from ._state import Hold, InstanceState, logger
@@ -15,6 +21,9 @@ from ._state import Hold, InstanceState, logger
 MAX_QUEUED_DATAGRAM_BYTES = 1 << 20
 EVENT_OVERHEAD_BYTES = 128
 
+ANSWER_EVENTS = {Event.WRITABLE, Event.STREAM_STATUS}
+# Below the key of every timer.
+FIRST_ANSWER_KEY = -(2**65)
 CONNECTION_EVENTS = {Event.CONNECTION_OPEN, Event.DATAGRAM}
 CLOSE_EVENTS = {Event.CLOSE, Event.CONNECTION_CLOSE, Event.HTTP_CLOSE}
 INPUT_EVENTS = {
@@ -40,6 +49,8 @@ class EventQueue:
     size_bytes: int = 0
     has_overflowed: bool = False
     is_interrupted: bool = False
+    handled_count: int = 0
+    deadlock_timer: asyncio.TimerHandle | None = None
 
 
 class Scheduler:
@@ -141,9 +152,30 @@ class Scheduler:
         if event != Event.DATAGRAM or queue.size_bytes < MAX_QUEUED_DATAGRAM_BYTES:
             queue.events.append((event, payload))
             queue.size_bytes += EVENT_OVERHEAD_BYTES + len(payload)
+            if event in ANSWER_EVENTS and not queue.deadlock_timer:
+                self._start_deadlock_timer(key, queue)
         elif not queue.has_overflowed:
             queue.has_overflowed = True
             logger.warning("dropping datagrams of connection %d, whose handler is behind", key)
+
+    def _start_deadlock_timer(self, key: int, queue: EventQueue) -> None:
+        queue.deadlock_timer = asyncio.get_running_loop().call_later(
+            SLOW_CALL_WARNING_S, self._resolve_deadlock, key, queue, queue.handled_count
+        )
+
+    def _resolve_deadlock(self, key: int, queue: EventQueue, handled_count: int) -> None:
+        """Deliver the answers that are queued behind a handler, if that may be waiting for them."""
+        queue.deadlock_timer = None
+        if not (answers := [it for it in queue.events if it[0] in ANSWER_EVENTS]):
+            return
+        is_stalled = queue.handled_count == handled_count and self._resumed.is_set()
+        if not (is_stalled and is_waiting_for_event(queue.task)):
+            self._start_deadlock_timer(key, queue)
+            return
+        for event, payload in answers:
+            queue.events.remove((event, payload))
+            queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
+            self.schedule_event(FIRST_ANSWER_KEY - key, event, queue.frame_id, payload)
 
     def _call_handler(
         self, key: int, event: int, frame_id: int, payload: bytes
@@ -179,6 +211,7 @@ class Scheduler:
             if not queue.events:
                 break
             hold.renew()
+            queue.handled_count += 1
             event, payload = queue.events.popleft()
             queue.size_bytes -= EVENT_OVERHEAD_BYTES + len(payload)
             awaitable = self._call_handler(key, event, frame_id, payload)

@@ -31,6 +31,8 @@ class InstanceState:
 
     def __init__(self, write_frame: Callable[[bytes], None]) -> None:
         self.write_frame = write_frame
+        # Blocks until the sidecar's socket has taken every frame.
+        self.drain_output: Callable[[], None] = lambda: None
         self.is_active = False
         self.has_stopped = False
         # Whether an inactive service's commands raise an error instead of being deferred.

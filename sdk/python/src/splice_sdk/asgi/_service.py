@@ -105,8 +105,10 @@ class AsgiService(Service):
             websocket.handle_close(code, reason["reason"])
 
     def handle_http_close(self, stream: int, reason: CloseReason) -> None:
-        # uvicorn would have started a complete request whose client has since left.
-        if (held := self._held_requests.pop(stream, None)) and held[1] is not None:
+        # uvicorn would have started a complete request whose client has since left. One that is
+        # finished has got status 503 from the sidecar.
+        held = self._held_requests.pop(stream, None)
+        if held and held[1] is not None and reason["name"] != "finished":
             self._run_request(stream, held[0], held[1])
         if request := self._requests.get(stream):
             request.handle_close()

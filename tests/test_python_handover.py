@@ -1,0 +1,121 @@
+"""The Python library's part in aborted and forced moves, against a scripted sidecar."""
+
+import asyncio
+import contextlib
+from collections.abc import Awaitable, Callable
+from typing import NoReturn
+
+import pytest
+
+from splice_sdk import Message, Service
+from splice_sdk._frames import Command, Event, Reply
+from splice_sdk._runtime import ServiceFactory
+from splice_sdk.testing._instance import Frame, LocalInstance
+
+TIMEOUT_S = 30
+
+
+class Echo(Service):
+    def snapshot(self) -> bytes:
+        return b""
+
+    def restore(self, snapshot: bytes) -> None:
+        pass
+
+    def handle_data(self, stream: int, data: bytes) -> None:
+        self.context.send(stream, data)
+
+
+def run_scenario(
+    factory: ServiceFactory, scenario: Callable[[LocalInstance], Awaitable[object]]
+) -> list[Frame]:
+    """Return the service's commands."""
+
+    async def run_instance() -> list[Frame]:
+        instance = LocalInstance()
+        await instance.create_service(factory)
+        await instance.activate_service(1)
+        await scenario(instance)
+        return instance.take_commands()
+
+    return asyncio.run(asyncio.wait_for(run_instance(), TIMEOUT_S))
+
+
+@pytest.mark.parametrize("step", [Event.DRAIN, Event.FREEZE])
+def test_aborted_step_ends_although_its_hook_suppresses_the_cancellation(step: Event) -> None:
+    class Suppressing(Echo):
+        async def handle_drain(self) -> None:
+            with contextlib.suppress(asyncio.CancelledError):
+                await asyncio.Future()
+
+        handle_freeze = handle_drain
+
+    async def abort_move(instance: LocalInstance) -> None:
+        for event in (Event.PREPARE, step, Event.RESUME):
+            await instance.send_event(event)
+            await instance.wait_until_idle()
+        await asyncio.sleep(0.3)  # A step that continues would freeze the service meanwhile.
+        assert instance._replies.get_nowait().type == Reply.FAILED
+        assert instance._replies.empty()
+        await instance.send_event(Event.DATA, 1, b"a")
+
+    assert run_scenario(Suppressing, abort_move) == [(Command.SEND_BINARY, 1, b"a")]
+
+
+@pytest.mark.parametrize("is_async", [False, True])
+def test_error_in_handle_abort_is_only_logged(
+    is_async: bool, caplog: pytest.LogCaptureFixture
+) -> None:
+    def raise_error() -> NoReturn:
+        raise ValueError("the hook's error")
+
+    class Failing(Echo):
+        def handle_abort(self) -> Awaitable[None] | None:
+            return asyncio.to_thread(raise_error) if is_async else raise_error()
+
+    async def abort_move(instance: LocalInstance) -> None:
+        await instance.copy_parts()
+        await instance.send_event(Event.RESUME)
+        await instance.send_event(Event.DATA, 1, b"a")
+
+    assert run_scenario(Failing, abort_move) == [(Command.SEND_BINARY, 1, b"a")]
+    assert "the hook's error" in caplog.text
+
+
+def test_forced_move_waits_for_a_young_handler() -> None:
+    class Slow(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await asyncio.sleep(1.2)
+            self.context.send(stream, message)
+
+    async def force_move(instance: LocalInstance) -> None:
+        await instance.copy_parts(Event.PREPARE, 1)
+        await instance.send_event(Event.BINARY_MESSAGE, 1, b"a")
+        await instance.request_answer(Event.FREEZE, {})
+
+    assert run_scenario(Slow, force_move) == [(Command.SEND_BINARY, 1, b"a")]
+
+
+def test_only_a_handler_that_awaits_an_event_is_overtaken_by_writable(
+    monkeypatch: pytest.MonkeyPatch,
+) -> None:
+    monkeypatch.setattr("splice_sdk._scheduler.SLOW_CALL_WARNING_S", 0.05, raising=False)
+    is_writable = asyncio.Event()
+
+    class Waiting(Echo):
+        async def handle_message(self, stream: int, message: Message) -> None:
+            await (is_writable.wait() if stream == 1 else asyncio.sleep(0.3))
+            self.context.send(stream, "end")
+
+        def handle_writable(self, stream: int) -> None:
+            self.context.send(stream, "writable")
+            is_writable.set()
+
+    async def send_events(instance: LocalInstance) -> None:
+        for stream in (1, 2):
+            await instance.send_event(Event.BINARY_MESSAGE, stream)
+            await instance.send_event(Event.WRITABLE, stream)
+            await instance.wait_until_idle()
+
+    payloads = [it.payload for it in run_scenario(Waiting, send_events)]
+    assert payloads == [b"writable", b"end", b"end", b"writable"]

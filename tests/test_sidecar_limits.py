@@ -1,0 +1,88 @@
+"""A Python service keeps its state and output at a finish, a failover and an oversized move."""
+
+import contextlib
+import itertools
+import os
+import signal
+import socket
+import threading
+from pathlib import Path
+
+from websockets import ConnectionClosed
+from websockets.sync.client import connect
+
+from cluster import Cluster, wait_until
+from sidecar_commands import build_python_command, wrap_in_sidecar
+from test_failover import SERVICE, wait_for_protection
+from test_libraries import TIMEOUT_S, Service
+
+
+def create_service(cluster: Cluster, name: str, *sidecar_options: str) -> Service:
+    command = build_python_command(Path(__file__).with_name("library_service.py"))
+    ports = cluster.create_service(name, "ws", command=wrap_in_sidecar(command, *sidecar_options))
+    return Service(cluster, "python", name, (cluster.gateways[0].public_ip, ports["ws"]))
+
+
+def test_exit_after_finish_service_loses_no_output(cluster: Cluster) -> None:
+    with create_service(cluster, "finishing").connect_client() as client:
+        client.send("context.send(stream, bytes(1_000_000)), context.finish_service(), exit()")
+        assert [len(message) for message in client] == [1_000_000]
+
+
+def test_background_change_without_a_command_reaches_the_replica(
+    isolated_cluster: Cluster, tmp_path: Path
+) -> None:
+    cluster, path = isolated_cluster, tmp_path / "snapshots"
+    service = create_service(cluster, SERVICE)
+    cluster.run_command("service", "update", SERVICE, "--replicas=1")
+    with service.connect_client() as client:
+        record_count = f"print(state.count, file=open({str(path)!r}, 'a'))"
+        service.set_snapshot(client, f"{record_count} or json.dumps(vars(state))")
+        client.send("[asyncio.create_task(increment_count(1))]")
+        wait_until(lambda: path.exists() and path.read_text().count("1") > 10, "later snapshots")
+        os.kill(wait_for_protection(cluster)["holder"]["pid"], signal.SIGKILL)
+        assert service.read_value(client, "state.count") == 1
+
+
+def test_checkpoint_renews_no_input_quota(isolated_cluster: Cluster) -> None:
+    service = create_service(isolated_cluster, SERVICE)
+    isolated_cluster.run_command("service", "update", SERVICE, "--replicas=1")
+    queued_bytes = (
+        "max([0] + [it.size_bytes for it in __import__('gc').get_objects()"
+        " if type(it).__name__ == 'EventQueue'])"
+    )
+    with service.connect_client() as client, service.connect_client() as uploader:
+
+        def upload_messages() -> None:
+            with contextlib.suppress(ConnectionClosed):
+                for message in itertools.repeat("increment_count(0.02)".ljust(16_000)):
+                    uploader.send(message)
+
+        threading.Thread(target=upload_messages, daemon=True).start()
+        try:
+            wait_until(lambda: service.read_value(client, "state.count") > 40, "the handlers")
+            assert service.read_value(client, queued_bytes) < 1 << 20
+        finally:
+            uploader.socket.shutdown(socket.SHUT_RDWR)
+
+
+def test_forced_move_answers_the_largest_waiting_requests_with_503(cluster: Cluster) -> None:
+    command = build_python_command(Path(__file__).with_name("blocking_service.py"))
+    port = cluster.create_service("polls", "ws", command=wrap_in_sidecar(command))["ws"]
+    address = cluster.gateways[0].public_ip, port
+    with contextlib.ExitStack() as stack:
+        client = stack.enter_context(connect("ws://{}:{}/polls".format(*address), proxy=None))
+        polls = []
+        for body_bytes in (60 << 20, 5 << 20):
+            polls.append(stack.enter_context(socket.create_connection(address, TIMEOUT_S)))
+            head = b"GET /poll HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\n\r\n" % body_bytes
+            polls[-1].sendall(head + bytes(body_bytes))
+
+        def count_polls() -> int:
+            client.send("count")
+            return int(client.recv(TIMEOUT_S))
+
+        wait_until(lambda: count_polls() == 2, "both requests")
+        cluster.run_command("move", "polls", "--force")
+        client.send("answer")
+        assert [poll.recv(12) for poll in polls] == [b"HTTP/1.1 503", b"HTTP/1.1 200"]
