@@ -1,0 +1,70 @@
+"""Shows each known issue of the README. A script exits with 0 once its bug is fixed."""
+
+import os
+import re
+import subprocess
+import sys
+import tomllib
+from pathlib import Path
+
+import pytest
+
+from cluster import REPOSITORY_ROOT, SPLICE_BINARY
+
+DIRECTORY = Path(__file__).parent
+BUGS = tomllib.loads((DIRECTORY / "symptoms.toml").read_text())
+FIRST_PORT, PORTS_PER_SCRIPT = 12_000, 300
+# The script stops its cluster on SIGINT.
+TIMEOUT_COMMAND = ["timeout", "--signal=INT", "--kill-after=20", "600"]
+
+
+class KnownBugError(Exception):
+    """A script has reported its bug's own symptom."""
+
+
+def run_script(script: Path, arguments: list[str], symptom: str, base_port: int) -> None:
+    environment = {
+        "SPLICE_BINARY": SPLICE_BINARY,
+        "SPLICE_BASE_PORT": str(base_port),
+        "SPLICE_NODE_SDK": str(REPOSITORY_ROOT / "sdk/typescript/dist/src/index.js"),
+        "PYTHONPATH": f"{script.parent}:{REPOSITORY_ROOT / 'sdk/python/src'}",
+    }
+    result = subprocess.run(
+        [*TIMEOUT_COMMAND, sys.executable, script, *arguments],
+        cwd=REPOSITORY_ROOT,
+        env=os.environ | environment,
+        stdin=subprocess.DEVNULL,
+        stdout=subprocess.PIPE,
+        stderr=subprocess.STDOUT,
+        text=True,
+    )
+    last_line = result.stdout.rstrip().rpartition("\n")[2]
+    if result.returncode == 1 and re.search(symptom, last_line):
+        raise KnownBugError(last_line)
+    assert result.returncode == 0, result.stdout
+
+
+@pytest.mark.known_bug
+@pytest.mark.xfail(raises=KnownBugError, reason="a known issue of the README")
+@pytest.mark.parametrize("name", BUGS)
+def test_known_bug_is_fixed(name: str) -> None:
+    bug, base_port = BUGS[name], FIRST_PORT + PORTS_PER_SCRIPT * list(BUGS).index(name)
+    script = DIRECTORY / f"scripts/{name}.py"
+    run_script(script, bug.get("arguments", []), bug["symptom"], base_port)
+
+
+@pytest.mark.parametrize(
+    ("output", "expected"), [("observed a loss", KnownBugError), ("no cluster", AssertionError)]
+)
+def test_only_the_symptom_is_an_expected_failure(
+    tmp_path: Path, output: str, expected: type[Exception]
+) -> None:
+    (tmp_path / "script.py").write_text(f"raise SystemExit({output!r})")
+    with pytest.raises(expected):
+        run_script(tmp_path / "script.py", [], "a loss", FIRST_PORT)
+
+
+def test_readme_lists_each_known_bug_once() -> None:
+    readme = (REPOSITORY_ROOT / "README.md").read_text()
+    items = readme.partition("## Known issues")[2].partition("\n## ")[0].split("\n- ")[1:]
+    assert [re.findall(r"scripts/(\w+)\.py", item) for item in items] == [[name] for name in BUGS]
