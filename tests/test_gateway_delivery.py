@@ -1,9 +1,11 @@
 """The gateway delivers a client's input completely, and only to the service that it dialled."""
 
+import fcntl
 import os
 import signal
 import socket
 import struct
+import termios
 from pathlib import Path
 
 import pytest
@@ -16,9 +18,31 @@ from scripted_client import (
     SegmentedTlsClient,
     check_echo,
 )
+from sidecar_commands import build_python_command, wrap_in_sidecar
 
 # More than a stream's initial credit, and less than a client's initial congestion window.
 REQUEST_COUNT = 4000
+# More than the window of a paused stream, and less than that plus the gateway's socket buffer.
+PAUSED_INPUT_BYTES = 24_000
+PAUSING_SERVICE = """
+import pathlib, sys
+from splice_sdk import Service, run
+
+class PausingService(Service):
+    received_bytes = 0
+    def snapshot(self): return b""
+    def restore(self, snapshot): pass
+    def handle_open(self, stream, info):
+        self.context.pause_reading(stream)
+        self.context.send(stream, b"!")
+    def handle_data(self, stream, data):
+        self.received_bytes += len(data)
+        self.context.pause_reading(stream)
+    def handle_close(self, stream, reason):
+        pathlib.Path(sys.argv[1]).write_text(f"{self.received_bytes} {reason['name']}")
+
+run(PausingService)
+"""
 
 
 @pytest.mark.parametrize("scheme", ["tcp", "tls"])
@@ -49,6 +73,26 @@ def test_input_that_precedes_a_reset_reaches_the_service(cluster: Cluster, schem
     finally:
         os.kill(holder_pid, signal.SIGCONT)
     wait_until(lambda: count_other_requests() == REQUEST_COUNT, "all requests of the reset client")
+
+
+def test_paused_service_gets_all_acknowledged_input_before_a_reset(
+    cluster: Cluster, tmp_path: Path
+) -> None:
+    script, result_file = tmp_path / "service.py", tmp_path / "result"
+    script.write_text(PAUSING_SERVICE)
+    command = wrap_in_sidecar([*build_python_command(script), str(result_file)])
+    port = cluster.create_service("pausing", "tcp", command=command)["tcp"]
+    address = cluster.gateways[0].public_ip, port
+    with socket.create_connection(address, SOCKET_TIMEOUT_S) as client:
+        assert client.recv(1) == b"!"
+        client.sendall(bytes(PAUSED_INPUT_BYTES))
+        wait_until(
+            lambda: fcntl.ioctl(client, termios.TIOCOUTQ, bytes(4)) == bytes(4),
+            "the acknowledgement of all input",
+        )
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    result = wait_until(lambda: result_file.exists() and result_file.read_text(), "the reset")
+    assert result == f"{PAUSED_INPUT_BYTES} client_reset"
 
 
 def test_service_that_was_deleted_during_a_handshake_serves_after_a_restore(tmp_path: Path) -> None:

@@ -141,6 +141,7 @@ impl<L: Copy> Backend<L> {
             | Event::Stopped { stream, .. }
             | Event::Aborted { stream, .. }
             | Event::DrainRequested { stream }
+            | Event::ResumeRequested { stream }
             | Event::Writable { stream } => (stream, None),
         };
         if let Some(&leg) = tunnel.context(owner) {

@@ -166,6 +166,14 @@ impl TcpRelay {
             (.., Some(error)) => Some(classify_error(error).into()),
             (Output::Closed(reason), ..) => {
                 let is_overdue = core.check_linger_timeout(key, Linger::BeforeReset, has_relayed);
+                if is_overdue
+                    && core.extend_linger_timeout(key)
+                    && let Some(StreamKey { tunnel, id }) = self.stream
+                    && let Some(tunnel) = core.get_tunnel(tunnel)
+                {
+                    tunnel.request_resume(id);
+                    return None;
+                }
                 is_overdue.then(|| reason.into())
             }
             // The kernel soon abandons a closed socket whose peer does not read, so it stays open.

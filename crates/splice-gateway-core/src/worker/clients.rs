@@ -22,7 +22,7 @@ use crate::{
     service::Service,
 };
 
-/// The longest that a client's reset waits for the service to take more of the input before it.
+/// How long a client's reset waits for the service to take more input, before that is requested.
 const MAX_RESET_DELAY: Duration = Duration::from_secs(10);
 const HALF_CLOSE_DELAY: Duration = Duration::from_secs(1);
 
@@ -41,6 +41,8 @@ pub(super) struct Client<L> {
     pub(super) phase: Phase,
     /// When the phase times out. An open client has one only while it lingers.
     pub(super) deadline: Option<Instant>,
+    /// Calls of [`WorkerCore::extend_linger_timeout`] since the last progress.
+    pub(super) linger_extension_count: u16,
     /// `None` while only a later request can select it.
     pub(super) service: Option<Arc<Service>>,
     pub(super) scheme: Scheme,
@@ -72,6 +74,7 @@ impl<L: Copy> WorkerCore<L> {
             leg: create_leg(key),
             phase: Phase::Handshaking,
             deadline: None,
+            linger_extension_count: 0,
             service: service.cloned(),
             scheme,
             address,
@@ -129,7 +132,24 @@ impl<L: Copy> WorkerCore<L> {
             Linger::BeforeHalfClose => HALF_CLOSE_DELAY,
         };
         self.set_client_timer(key, Some(timeout));
+        if let Some(client) = self.clients.get_mut(key) {
+            client.linger_extension_count = 0;
+        }
         false
+    }
+
+    /// Extends the expired linger timeout of a client whose service has not taken all input. The
+    /// driver then sends a resume request. Returns false once the extensions total `linger_timeout`.
+    pub fn extend_linger_timeout(&mut self, key: ClientKey) -> bool {
+        let Some(client) = self.clients.get_mut(key) else { return false };
+        let interval = self.settings.linger_timeout.min(MAX_RESET_DELAY);
+        let is_extended =
+            interval * client.linger_extension_count.into() < self.settings.linger_timeout;
+        if is_extended {
+            client.linger_extension_count = client.linger_extension_count.saturating_add(1);
+            self.set_client_timer(key, Some(interval));
+        }
+        is_extended
     }
 
     /// Removes a client and records why. Its stream is aborted unless both directions have ended.

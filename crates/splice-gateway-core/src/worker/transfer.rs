@@ -194,6 +194,7 @@ impl<L: Copy> WorkerCore<L> {
             leg: create_leg(key),
             phase,
             deadline: None,
+            linger_extension_count: 0,
             service: Some(backend.service.clone()),
             scheme: state.scheme,
             address: state.address,

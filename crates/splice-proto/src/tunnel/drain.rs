@@ -1,4 +1,4 @@
-//! The end of a stream in a gateway's paced drain.
+//! A gateway's requests to end a stream in a paced drain, or to drain the input of a closed client.
 
 use super::{Tunnel, stream::SendState};
 use crate::{
@@ -10,12 +10,21 @@ use crate::{
 pub const GATEWAY_ERROR_CODE: u64 = 0x5350;
 /// The payload that makes `Credit(0)` a drain request. An instance of release 0.2.0 ignores it.
 pub(super) const DRAIN_REQUEST: &[u8] = &[1];
+/// The payload that makes `Credit(0)` a resume request. An instance of release 0.3.0 ignores it.
+pub(super) const RESUME_REQUEST: &[u8] = &[2];
 
 impl<T> Tunnel<T> {
     /// Asks the instance to end the client connection `id` after its output.
     pub fn request_drain(&mut self, id: StreamId) {
         if self.streams.get(&id).is_some() {
             self.writer.send_frame(id, StreamFrame::Credit(0), DRAIN_REQUEST);
+        }
+    }
+
+    /// Asks the instance to read the paused stream `id`, whose close waits behind its last input.
+    pub fn request_resume(&mut self, id: StreamId) {
+        if self.streams.get(&id).is_some() {
+            self.writer.send_frame(id, StreamFrame::Credit(0), RESUME_REQUEST);
         }
     }
 

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use super::{
     Event, PausedEvents, Tunnel,
-    drain::DRAIN_REQUEST,
+    drain::{DRAIN_REQUEST, RESUME_REQUEST},
     get_initial_credit, is_opened_by_gateway,
     send::wait_for_capacity,
     stream::{Directions, Stream},
@@ -132,6 +132,9 @@ impl<T> Tunnel<T> {
         let stream = self.streams.get_mut(&id)?;
         let event = match frame {
             StreamFrame::Credit(0) if data == DRAIN_REQUEST => Event::DrainRequested { stream: id },
+            StreamFrame::Credit(0) if data == RESUME_REQUEST => {
+                Event::ResumeRequested { stream: id }
+            }
             StreamFrame::Credit(amount) => {
                 stream.send_credit = stream.send_credit.saturating_add(amount);
                 if std::mem::take(&mut stream.is_blocked) {

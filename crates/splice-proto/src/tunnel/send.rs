@@ -7,6 +7,7 @@ use smallvec::SmallVec;
 use super::{
     Event, Tunnel,
     backlog::{Backlog, Buffer},
+    is_opened_by_gateway,
     stream::{SendState, Stream},
     writer::Writer,
 };
@@ -51,6 +52,9 @@ impl<T> Tunnel<T> {
     }
 
     /// Sends `data`. What exceeds the stream's capacity joins its backlog.
+    ///
+    /// A gateway logs all `data` within the stream's credit, because a reset would drop a backlog.
+    /// The log's capacity may have fallen since the gateway polled it and read that much input.
     #[inline]
     pub fn send_data(&mut self, id: StreamId, data: &[u8]) -> Result<(), SendError> {
         self.send_or_queue(id, data, None)
@@ -197,7 +201,12 @@ impl<T> Tunnel<T> {
     ) -> Result<(), SendError> {
         let stream = self.streams.get_mut(&id).filter(|stream| is_open(stream));
         let stream = stream.ok_or(SendError::Closed)?;
-        let (logged, rest) = data.split_at(data.len().min(stream.send_capacity(&self.writer)));
+        let is_gateway = is_opened_by_gateway(StreamId(self.next_local_stream));
+        let capacity = match is_gateway && stream.backlog.is_none() {
+            true => stream.send_credit as usize,
+            false => stream.send_capacity(&self.writer),
+        };
+        let (logged, rest) = data.split_at(data.len().min(capacity));
         stream.log_data(id, logged, &mut self.writer);
         if stream.backlog_bytes() + rest.len() > self.settings.max_backlog {
             self.abort_for_overflow(id);

@@ -83,3 +83,25 @@ fn other_frame_at_the_position_of_an_unfinished_broadcast_is_an_error() {
     let (frame, now) = (Frame::Stream(CONNECTION, StreamFrame::Datagram), tunnel.writer.now);
     assert_eq!(tunnel.handle_frame(frame, b"data", 10, now), Err(ProtocolError::UnexpectedMessage));
 }
+
+#[test]
+fn gateway_logs_input_that_it_read_before_the_log_capacity_fell() {
+    let settings = create_settings();
+    let mut tunnel = create_tunnel(&settings);
+    let id = tunnel.open_stream(SUBSTREAM, ()).unwrap();
+    let input = vec![7; tunnel.poll_send_capacity(id) - 1];
+    let mut other_logs = settings.budget.logs.create_reservation();
+    other_logs.grow(settings.budget.logs.limit());
+    while tunnel.writer.capacity() > 0 {
+        tunnel.writer.send_frame(CONNECTION, StreamFrame::Datagram, &[0; 1000]);
+    }
+    tunnel.send_data(id, &input).unwrap();
+    tunnel.reset_stream(id, 5);
+
+    let (mut output, mut expected) = (Vec::new(), Vec::new());
+    tunnel.write_output(&mut 0, &mut output, usize::MAX);
+    let data_frame = Frame::Stream(id, StreamFrame::Data { offset: 0 });
+    Message::Logged(data_frame).encode(&input, &mut expected);
+    Message::Logged(Frame::Stream(id, StreamFrame::Reset { code: 5 })).encode(&[], &mut expected);
+    assert!(output.windows(expected.len()).any(|frames| frames == expected));
+}

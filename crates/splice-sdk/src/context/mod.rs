@@ -19,6 +19,7 @@ mod sweep;
 mod table;
 
 use std::{
+    collections::BTreeSet,
     io,
     os::fd::{AsRawFd, BorrowedFd},
     sync::Arc,
@@ -93,6 +94,8 @@ pub struct Context {
     request_limit_bytes: usize,
     next_sweep: Instant,
     next_progress_check: Instant,
+    /// Streams whose close waits at their gateway. After a move, that repeats its request.
+    resume_requests: BTreeSet<StreamId>,
     /// Scratch space for one decoded WebSocket message.
     payload_buffer: Vec<u8>,
     output_scratch: output::Scratch,
@@ -329,6 +332,7 @@ impl Context {
             request_limit_bytes: (framing_bytes / 8).saturating_add(extra_body_bytes),
             next_sweep: now + sweep::SWEEP_INTERVAL,
             next_progress_check: now,
+            resume_requests: BTreeSet::new(),
             payload_buffer: Vec::new(),
             output_scratch: output::Scratch::default(),
             options,

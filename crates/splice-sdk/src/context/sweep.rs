@@ -35,8 +35,17 @@ impl Context {
     }
 
     pub(super) fn get_progress_deadline(&self) -> Option<Instant> {
-        (self.is_reassembly_space_scarce() || !self.table.pending_failures.is_empty())
-            .then_some(self.next_progress_check)
+        let has_failures =
+            !self.table.pending_failures.is_empty() || !self.resume_requests.is_empty();
+        (self.is_reassembly_space_scarce() || has_failures).then_some(self.next_progress_check)
+    }
+
+    /// Resumes `stream` at each check from now on. Its gateway has already waited for the service.
+    pub(super) fn receive_resume_request(&mut self, stream: StreamId) {
+        if let Some(state) = self.table.streams.get_mut(&stream) {
+            state.failure_check_count = MAX_FAILURE_CHECK_COUNT;
+            self.resume_requests.insert(stream);
+        }
     }
 
     fn is_reassembly_space_scarce(&self) -> bool {
@@ -45,7 +54,9 @@ impl Context {
 
     /// A failure follows the unread input, so a service that never resumes would never learn of it.
     fn resume_failed_streams(&mut self) {
-        for stream in self.table.pending_failures.keys().copied().map(StreamId) {
+        self.resume_requests.retain(|stream| self.table.streams.get(stream).is_some());
+        let failed_streams = self.table.pending_failures.keys().copied().map(StreamId);
+        for stream in failed_streams.chain(self.resume_requests.iter().copied()) {
             let state = self.table.streams.get_mut(&stream);
             let Some(state) = state.filter(|state| state.is_paused) else { continue };
             if state.failure_check_count < MAX_FAILURE_CHECK_COUNT {

@@ -201,6 +201,19 @@ fn linger_timeout_starts_again_with_each_progress() {
 }
 
 #[test]
+fn extensions_of_a_linger_timeout_are_limited_until_the_next_progress() {
+    let mut fixture = Fixture::new();
+    let service = fixture.create_service(1, 1);
+    let client = fixture.connect_client(&service);
+    for _ in 0..2 {
+        fixture.core.check_linger_timeout(client, Linger::BeforeReset, true);
+        let extension_count =
+            (0..100).filter(|_| fixture.core.extend_linger_timeout(client)).count();
+        assert_eq!(extension_count, LINGER_TIMEOUT_S.div_ceil(10) as usize);
+    }
+}
+
+#[test]
 fn close_is_recorded_once_and_an_idle_service_loses_its_link() {
     let mut fixture = Fixture::new();
     let service = fixture.create_service(1, 1);

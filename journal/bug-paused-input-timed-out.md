@@ -1,0 +1,16 @@
+# The gateway discarded a closed client's input while its service had paused the stream
+
+Found by a model that compared the manual's pages: sdk.md promised all input before a reset, and the
+guarantees excepted a pause of 10 s. QUIC input was discarded after `linger_ms`.
+
+**Cause.** The SDK resumes a paused stream that has failed. But the failure waited at the gateway, behind
+input that had no credit, so the SDK learned of it only when the gateway had discarded that input.
+
+**Fix.** At the timeout the gateway sends a resume request, `Credit(0)` with the payload 2, and repeats it
+every 10 s. The SDK then resumes the stream like a failed one. The gateway gives up only if the
+instance takes nothing for another `linger_ms`, as a hung process does. Waiting without a request was
+rejected: a service that never resumes would never learn that its client is gone.
+
+**Cost.** An SDK of release 0.3.0 ignores the request, and learns of such a reset 60 s later than before.
+
+**Test.** `test_paused_service_gets_all_acknowledged_input_before_a_reset`.
