@@ -18,6 +18,9 @@ pub trait QuicStream: ClientSocket {
     /// Until then the socket accepts nothing.
     fn is_open(&self) -> bool;
 
+    /// Returns whether a read with a nonzero limit would yield bytes.
+    fn has_unread_input(&mut self) -> bool;
+
     /// Sends `STOP_SENDING`, unless the input has ended.
     fn stop_input(&mut self, code: u64);
 
@@ -41,7 +44,7 @@ impl QuicRelay {
         Self { relay, id, stop_code: 0, has_no_credit: false }
     }
 
-    /// Returns whether unread input may be waiting for credit.
+    /// Returns whether unread input waits for credit.
     pub fn is_blocked(&self) -> bool {
         self.has_no_credit && self.relay.input == Input::Open
     }
@@ -79,9 +82,9 @@ impl QuicRelay {
     pub fn relay_input<L>(&mut self, socket: &mut impl QuicStream, tunnel: &mut Tunnel<L>) {
         while self.relay.input == Input::Open && socket.is_open() {
             let capacity = tunnel.poll_send_capacity(self.id);
-            self.has_no_credit = capacity == 0;
             let read_len = self.relay.read_input(socket, capacity, tunnel, self.id).unwrap_or(0);
             if read_len < capacity.max(1) {
+                self.has_no_credit = capacity == 0 && socket.has_unread_input();
                 return;
             }
         }

@@ -24,7 +24,10 @@ use super::{
     session_event::{Event, SessionEnd},
     substreams::{Legs, Substreams, get_error_code},
 };
-use crate::leg::{Core, Leg, QuicClientKey, Tunnel};
+use crate::{
+    config::QuicOptions,
+    leg::{Core, Leg, QuicClientKey, Tunnel},
+};
 
 /// How long the last datagrams, and the answer to the end of a WebTransport session, may take.
 const SESSION_CLOSE_TIMEOUT: Duration = Duration::from_secs(3);
@@ -35,6 +38,8 @@ const CLOSE_CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const DELIVERY_ALLOWANCE: Duration = Duration::from_millis(100);
 /// Ends the delivery to a client that keeps sending, but never acknowledges its output.
 const DELIVERY_TIMEOUT: Duration = Duration::from_secs(60);
+/// Limit on a connection's unacknowledged control frames, besides two for each permitted stream.
+const MAX_CONTROL_FRAME_COUNT: u32 = 1024;
 
 enum Phase {
     Handshaking(
@@ -104,7 +109,17 @@ impl Client {
     }
 
     pub(super) fn get_deadline(&mut self) -> Option<Instant> {
-        self.session.quic.poll_timeout().into_iter().chain(self.deadline).min()
+        let is_open = matches!(self.phase, Phase::Open(_));
+        let credit_deadline = self.session.flow_control.get_deadline().filter(|_| is_open);
+        [
+            self.session.quic.poll_timeout(),
+            self.deadline,
+            credit_deadline,
+            self.streams.overflow_deadline,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     /// Returns whether nothing remains to be relayed or sent.
@@ -126,12 +141,16 @@ impl Client {
         while let Some(event) = self.session.poll_event() {
             self.handle_session_event(event, resources, core);
         }
+        self.enforce_queue_limits(&resources.config.quic, core);
         let blocking_tunnel = match self.phase {
             Phase::Open(stream) => (!self.relay_queues(stream.id, core)).then_some(stream.tunnel),
             _ => None,
         };
         if blocking_tunnel.is_some() {
             self.session.flow_control.release_credit(&mut self.session.quic);
+        }
+        if matches!(self.phase, Phase::Waiting | Phase::Open(_)) {
+            self.session.update_stream_limits(&resources.config.quic);
         }
         let is_complete = blocking_tunnel.is_none() && !matches!(self.phase, Phase::Waiting);
         self.enforce_memory_limit(is_complete, &resources.buffer_pool, core);
@@ -177,10 +196,10 @@ impl Client {
                 stream,
                 kind: StreamKind::Substream { is_bidirectional, .. },
             } => {
-                if self.streams.add_service_stream(self.key, legs, stream, is_bidirectional) {
-                    return;
+                if !self.streams.add_service_stream(self.key, legs, stream, is_bidirectional) {
+                    self.end_session(SessionEnd::Overflowed, now);
                 }
-                AbortReason::BacklogOverflow
+                return;
             }
             TunnelEvent::Finished { .. } | TunnelEvent::Stopped { .. } => {
                 self.is_service_closed = true;
@@ -215,7 +234,10 @@ impl Client {
             }
             _ => {}
         }
-        self.session.close(now, code, reason.as_str());
+        match abort_reason {
+            AbortReason::Service(_) => self.session.close_after_transmit(code, reason.as_str()),
+            _ => self.session.close(now, code, reason.as_str()),
+        }
         self.enter_closed_phase(reason, detail, now);
     }
 
@@ -229,8 +251,18 @@ impl Client {
     fn handle_session_event(&mut self, event: Event, resources: &QuicResources, core: &mut Core) {
         match event {
             Event::Connected => self.finish_handshake(resources, core),
+            // The connection's error ends this stream.
+            Event::Opened(_) if self.is_service_closed && self.is_draining => {}
+            // Without an error, the client would take the clean close for the stream's delivery.
+            Event::Opened(id) if self.is_service_closed => {
+                self.session.stop_stream(id, GATEWAY_ERROR_CODE);
+                if id.dir() == Dir::Bi {
+                    self.session.reset_stream(id, GATEWAY_ERROR_CODE);
+                }
+            }
             Event::Opened(id) => {
-                self.session.raise_stream_limit(id.dir(), &resources.config.quic);
+                // A stream that is read to its end at once no longer counts as open.
+                self.session.update_stream_limits(&resources.config.quic);
                 self.streams.queue_client_stream(id);
             }
             Event::DatagramReceived => {}
@@ -248,15 +280,23 @@ impl Client {
     }
 
     fn handle_client_end(&mut self, end: SessionEnd, core: &mut Core) {
+        if let (Phase::Closed, SessionEnd::Closed { .. }) = (&self.phase, &end) {
+            // Chromium reports an error if the QUIC close follows its answer at once.
+            self.deadline = self.deadline.min(Some(core.now() + CLOSE_CHECK_INTERVAL));
+            return;
+        }
         if !matches!(self.phase, Phase::Waiting | Phase::Open(_)) {
             return self.fail(CloseReason::HandshakeFailed, end.into_detail(), core);
         }
-        if let SessionEnd::Failed(_) = end {
-            self.session.close(
-                core.now(),
-                GATEWAY_ERROR_CODE,
-                AbortReason::ClientProtocol.as_str(),
-            );
+        self.end_session(end, core.now());
+    }
+
+    /// The service learns of `end` after the input that has arrived.
+    fn end_session(&mut self, end: SessionEnd, now: Instant) {
+        if let SessionEnd::Failed(_) | SessionEnd::Overflowed = end
+            && let Some(reason) = end.get_abort_reason()
+        {
+            self.session.close(now, GATEWAY_ERROR_CODE, reason.as_str());
         }
         // A browser closes the QUIC connection after its session, with another code.
         self.client_end.get_or_insert_with(|| end.into());
@@ -273,6 +313,20 @@ impl Client {
             self.session.finish();
             self.enter_closed_phase(reason, Some(format!("{status}: {cause}")), now);
             self.deadline = Some(now + SESSION_CLOSE_TIMEOUT);
+        }
+    }
+
+    /// Ends the session of a client that accepts no streams, or acknowledges no control frames.
+    fn enforce_queue_limits(&mut self, options: &QuicOptions, core: &mut Core) {
+        if self.streams.check_overflow(core.now()) {
+            self.end_session(SessionEnd::Overflowed, core.now());
+        }
+        let stream_count = u32::from(options.max_bidirectional_streams)
+            + u32::from(options.max_unidirectional_streams);
+        let (quic, limit) = (&self.session.quic, MAX_CONTROL_FRAME_COUNT + 2 * stream_count);
+        if quic.control_frame_count > limit && !quic.is_closed() {
+            let detail = format!("the client has left over {limit} control frames unacknowledged");
+            self.handle_client_end(SessionEnd::Failed(detail), core);
         }
     }
 
@@ -307,9 +361,6 @@ impl Client {
             (info.path, info.origin) = (Some(request.path), request.origin);
         }
         self.phase = Phase::Waiting;
-        for direction in [Dir::Bi, Dir::Uni] {
-            self.session.raise_stream_limit(direction, &resources.config.quic);
-        }
         if let Some(lease) = &self.lease {
             let stamp = destination.create_stamp(lease.service.id);
             core.open_client(self.key.client, &lease.service, info.into(), stamp);
@@ -338,43 +389,69 @@ impl Client {
     /// Relays new streams and datagrams, and completes a close. Returns whether the tunnel
     /// accepted everything.
     fn relay_queues(&mut self, connection: StreamId, core: &mut Core) -> bool {
-        let now = core.now();
-        let is_closing = self.client_end.is_some() || self.is_service_closed;
-        let has_progressed = self.session.adjust_windows(self.streams.blocked_count, now);
-        let is_overdue = is_closing
-            && core.check_linger_timeout(self.key.client, Linger::BeforeCleanClose, has_progressed);
-        if is_overdue && self.client_end.is_some() {
-            // Waiting longer for datagrams would fail the connection, and its complete streams too.
-            self.held_datagram = None;
-            while self.session.receive_datagram().is_some() {}
+        let is_complete = self.flush_queues(connection, core);
+        let has_progressed =
+            self.session.adjust_windows(self.streams.count_unread_streams(), core.now());
+        if self.client_end.is_some() || self.is_service_closed {
+            self.advance_close(connection, has_progressed, core);
+        }
+        is_complete
+    }
+
+    /// Returns whether the tunnel accepted all of the client's new streams and datagrams.
+    fn flush_queues(&mut self, connection: StreamId, core: &mut Core) -> bool {
+        if self.is_service_closed {
+            self.discard_datagrams();
         }
         self.held_datagram = self.held_datagram.take().or_else(|| self.session.receive_datagram());
-        if !is_closing && self.held_datagram.is_none() && !self.streams.has_queued_client_streams()
-        {
+        if !self.has_queued_input() && !self.streams.has_queued_writes() {
             return true;
         }
         let Some(tunnel) = self.get_tunnel(core) else { return false };
+        while self.held_datagram.as_ref().is_some_and(|data| tunnel.send_datagram(connection, data))
+        {
+            self.held_datagram = self.session.receive_datagram();
+        }
         let legs = &mut Legs { session: &mut self.session, tunnel };
-        let is_complete = self.is_service_closed || {
-            while self
-                .held_datagram
-                .as_ref()
-                .is_some_and(|data| legs.tunnel.send_datagram(connection, data))
-            {
-                self.held_datagram = legs.session.receive_datagram();
-            }
-            self.streams.open_client_streams(self.key, legs, connection)
-                && self.held_datagram.is_none()
-        };
-        let has_ended = match &self.client_end {
-            Some(end) => {
-                self.streams.end_drained_streams(legs, end.get_abort_reason()) && is_complete
-            }
-            None => self.is_service_closed && self.streams.end_if_delivered(legs),
-        };
-        // A timeout loses input, so the end must not look clean. Any other keeps its code and reason.
+        self.streams.flush_write_queue(legs);
+        self.streams.open_client_streams(self.key, legs, connection) && self.held_datagram.is_none()
+    }
+
+    fn has_queued_input(&self) -> bool {
+        self.held_datagram.is_some() || self.streams.has_queued_client_streams()
+    }
+
+    fn discard_datagrams(&mut self) {
+        self.held_datagram = None;
+        while self.session.receive_datagram().is_some() {}
+    }
+
+    /// Completes the close of either side once nothing remains to be relayed, or at its timeout.
+    fn advance_close(&mut self, connection: StreamId, has_progressed: bool, core: &mut Core) {
+        let (now, key) = (core.now(), self.key.client);
         let is_failure =
             self.client_end.as_ref().is_some_and(|end| end.get_abort_reason().is_some());
+        let linger = if is_failure { Linger::BeforeReset } else { Linger::BeforeCleanClose };
+        let is_stalled = core.check_linger_timeout(key, linger, has_progressed);
+        let has_input = is_failure || self.streams.count_unread_streams() > 0;
+        let is_overdue = is_stalled && !(has_input && core.extend_linger_timeout(key));
+        if is_overdue {
+            // Waiting longer for datagrams would fail the connection, and its complete streams too.
+            self.discard_datagrams();
+        }
+        let Some(tunnel) = self.get_tunnel(core) else { return };
+        if is_stalled {
+            self.streams.request_resume(tunnel);
+        }
+        let legs = &mut Legs { session: &mut self.session, tunnel };
+        let has_ended = match &self.client_end {
+            Some(end) => {
+                self.streams.end_drained_streams(legs, end.get_abort_reason())
+                    && !self.has_queued_input()
+            }
+            None => self.streams.end_if_delivered(legs),
+        };
+        // A timeout loses input, so the end must not look clean. Any other keeps its code and reason.
         if has_ended && self.is_draining && self.client_end.is_none() {
             let reason = AbortReason::GatewayShutdown;
             tunnel.remove_stream(connection, reason);
@@ -385,7 +462,6 @@ impl Client {
         } else if is_overdue {
             self.abort(CloseReason::LingerTimeout, None, Some(tunnel), now);
         }
-        is_complete
     }
 
     fn finish(&mut self, connection: StreamId, tunnel: &mut Tunnel, now: Instant) {

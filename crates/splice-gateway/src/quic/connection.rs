@@ -10,7 +10,10 @@ use quinn_proto::{ConnectionEvent, Dir, ReadError, Side, StreamId, Transmit, Var
 use rustc_hash::FxHashMap;
 
 use super::{
-    frame_scan::InputEnd, input_limits::InputLimits, packet_key::scan_decrypted_packets,
+    congestion::{self, NoTransmit},
+    frame_scan::InputEnd,
+    input_limits::InputLimits,
+    packet_key::scan_decrypted_packets,
     pause_recovery::MAX_RECOVERY_TIME,
 };
 
@@ -29,6 +32,11 @@ pub(super) struct Connection {
     ack_deadline: Option<Instant>,
     /// The highest number of a 1-RTT packet that the client has acknowledged.
     pub(super) largest_acknowledged: u64,
+    /// `STOP_SENDING`, `NEW_CONNECTION_ID` and `PATH_CHALLENGE` frames that the client has caused
+    /// since it last acknowledged a packet and all were sent. quinn does not limit their memory.
+    pub(super) control_frame_count: u32,
+    /// The client has acknowledged a packet since `control_frame_count` was last cleared.
+    has_new_acknowledgement: bool,
     /// No timer fires while it is set.
     delayed_validation: Option<Box<DelayedValidation>>,
 }
@@ -54,6 +62,8 @@ impl Connection {
             stream_ends: FxHashMap::default(),
             ack_deadline: None,
             largest_acknowledged: 0,
+            control_frame_count: 0,
+            has_new_acknowledgement: false,
             delayed_validation: None,
         }
     }
@@ -63,9 +73,15 @@ impl Connection {
         if self.limits.is_rate_exceeded(now) {
             return false;
         }
+        let previous_address = self.inner.remote_address();
         let handle_event = || self.inner.handle_event(event);
-        let (scan, is_accepted) = scan_decrypted_packets(self.limits.is_memory_full, handle_event);
+        let (scan, is_accepted) = scan_decrypted_packets(&self.limits, handle_event);
         self.limits.record_packet(&scan, is_accepted, now);
+        self.has_new_acknowledgement |=
+            is_accepted && scan.largest_acknowledged > self.largest_acknowledged;
+        self.control_frame_count = self.control_frame_count.saturating_add(
+            scan.retired_id_count + u32::from(self.inner.remote_address() != previous_address),
+        );
         self.largest_acknowledged = self.largest_acknowledged.max(scan.largest_acknowledged);
         if is_accepted && (scan.data_len > 0 || scan.has_datagram) {
             self.ack_deadline.get_or_insert(now + QUINN_ACK_DELAY);
@@ -102,7 +118,12 @@ impl Connection {
     pub(super) fn handle_timeout(&mut self, now: Instant) {
         if self.poll_validation_deadline().is_none_or(|deadline| deadline <= now) {
             self.delayed_validation = None;
+            let previous_address = self.inner.remote_address();
             self.inner.handle_timeout(now);
+            if self.inner.remote_address() != previous_address {
+                // quinn keeps the loss timer of a path that failed its validation. A packet resets it.
+                self.inner.ping();
+            }
         }
     }
 
@@ -118,8 +139,12 @@ impl Connection {
         now: Instant,
         max_count: usize,
         buffer: &mut Vec<u8>,
-    ) -> Option<Transmit> {
-        self.inner.poll_transmit(now, max_count, buffer).inspect(|_| self.ack_deadline = None)
+    ) -> Result<Transmit, NoTransmit> {
+        if self.has_new_acknowledgement && !self.inner.has_pending_retransmits() {
+            (self.control_frame_count, self.has_new_acknowledgement) = (0, false);
+        }
+        congestion::poll_transmit(&mut self.inner, now, max_count, buffer)
+            .inspect(|_| self.ack_deadline = None)
     }
 
     /// quinn reports only its earliest timer, so one that falls within [`EXTRA_ACK_DELAY`] waits too.
@@ -167,10 +192,19 @@ impl Connection {
         Some(end)
     }
 
+    /// Returns whether a read would yield bytes. Call it only directly after [`Self::read_stream`],
+    /// because it would consume the stream's end.
+    pub(super) fn has_unread_input(&mut self, id: StreamId) -> bool {
+        let mut stream = self.inner.recv_stream(id);
+        stream.read(true).is_ok_and(|mut chunks| matches!(chunks.next(0), Ok(Some(_))))
+    }
+
     /// Sends `STOP_SENDING`, unless the stream's input has already ended.
     pub(super) fn stop_stream(&mut self, id: StreamId, code: VarInt) {
         self.stream_ends.remove(&id);
-        let _ = self.inner.recv_stream(id).stop(code);
+        if self.inner.recv_stream(id).stop(code).is_ok() && id.initiator() == Side::Client {
+            self.control_frame_count = self.control_frame_count.saturating_add(1);
+        }
     }
 }
 
@@ -190,7 +224,10 @@ impl DerefMut for Connection {
 
 #[cfg(test)]
 mod tests {
-    use super::{super::test_peers::*, *};
+    use super::{
+        super::{test_peers::*, window::STREAM_WINDOW},
+        *,
+    };
 
     /// Returns a server that has read one packet from a new port after a pause, and the time.
     fn rebind_during_pause() -> (Peer, Peer, Instant) {
@@ -202,6 +239,39 @@ mod tests {
         let event = server.decode_packet(&packet, now).unwrap();
         server.get_connection().handle_backlog_packet(event, now);
         (client, server, now)
+    }
+
+    #[test]
+    fn unread_stream_holds_a_whole_window_of_any_message_sizes() {
+        for message_lens in [
+            &[500, 20, 20][..],
+            &[130, 1],
+            &[520, 1, 1],
+            &[1099, 1, 1, 1, 1],
+            &[1100, 1, 1, 1, 1],
+            &[1100, 600, 9, 9],
+        ] {
+            let ([mut client, mut server], mut now) = complete_handshake();
+            let quic = server.get_connection();
+            quic.set_receive_window(VarInt::from_u32(2 * STREAM_WINDOW as u32));
+            quic.limits.is_window_enlarged = true;
+            let id = client.get_connection().streams().open(Dir::Uni).unwrap();
+            let (mut sent_len, mut lens) = (0, message_lens.iter().cycle());
+            while sent_len < STREAM_WINDOW {
+                now += Duration::from_millis(10);
+                server.poll_packets(now).iter().for_each(|it| client.handle_packet(it, now));
+                let message = vec![1; *lens.next().unwrap()];
+                let result = client.get_connection().send_stream(id).write(&message);
+                sent_len +=
+                    result.unwrap_or_else(|_| panic!("{message_lens:?} fail at offset {sent_len}"));
+                client.poll_packets(now).iter().for_each(|it| server.handle_packet(it, now));
+            }
+            let mut input = Vec::new();
+            server
+                .get_connection()
+                .read_stream(id, usize::MAX, |data| input.extend_from_slice(data));
+            assert!(input == vec![1; STREAM_WINDOW]);
+        }
     }
 
     #[test]

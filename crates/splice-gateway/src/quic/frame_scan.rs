@@ -16,10 +16,13 @@ const STREAM_FIN_BIT: u64 = 1;
 const STREAM_LENGTH_BIT: u64 = 2;
 const STREAM_OFFSET_BIT: u64 = 4;
 const STREAM_WITH_ALL_BITS: u64 = 0x0f;
+const RETIRE_CONNECTION_ID: u64 = 0x19;
 const DATAGRAM: u64 = 0x30;
 const DATAGRAM_WITH_LENGTH: u64 = 0x31;
 /// quinn parses each padding byte as a frame. This many count as one other frame.
 const PADDING_LEN_PER_FRAME: usize = 64;
+/// A stream's window holds fewer than 512 fragments of this length.
+const MIN_BULK_FRAGMENT_LEN: usize = 1100;
 
 /// What one packet contains.
 #[derive(Debug, Default, PartialEq, Eq)]
@@ -27,6 +30,9 @@ pub(super) struct FrameScan {
     pub(super) frame_count: u32,
     /// `STREAM` frames that are not empty.
     pub(super) fragment_count: u32,
+    /// The length of the longest of them below [`MIN_BULK_FRAGMENT_LEN`].
+    pub(super) max_short_fragment_len: usize,
+    pub(super) retired_id_count: u32,
     /// Bytes of stream data and of datagrams.
     pub(super) data_len: usize,
     pub(super) has_datagram: bool,
@@ -62,6 +68,9 @@ impl FrameScan {
                 let data_len = skip_data(input, frame_type & STREAM_LENGTH_BIT != 0)?;
                 self.data_len += data_len;
                 self.fragment_count += u32::from(data_len > 0);
+                if data_len < MIN_BULK_FRAGMENT_LEN {
+                    self.max_short_fragment_len = self.max_short_fragment_len.max(data_len);
+                }
                 if frame_type & STREAM_FIN_BIT != 0 {
                     self.stream_ends.push((id.into(), InputEnd::Finished));
                 }
@@ -89,6 +98,10 @@ impl FrameScan {
                 fields.fill(0);
                 return Some(frame_len);
             }
+            RETIRE_CONNECTION_ID => {
+                skip_varints(input, 1)?;
+                self.retired_id_count += 1;
+            }
             frame_type => skip_control_frame(frame_type, input)?,
         }
         Some(frames.len() - input.len())
@@ -99,8 +112,8 @@ fn skip_control_frame(frame_type: u64, input: &mut &[u8]) -> Option<()> {
     let (varint_count, has_data, trailer_len) = match frame_type {
         // PING, HANDSHAKE_DONE, IMMEDIATE_ACK
         PADDING | 0x01 | 0x1e | 0x1f => (0, false, 0),
-        // MAX_DATA, MAX_STREAMS, DATA_BLOCKED, STREAMS_BLOCKED, RETIRE_CONNECTION_ID
-        0x10 | 0x12..=0x14 | 0x16 | 0x17 | 0x19 => (1, false, 0),
+        // MAX_DATA, MAX_STREAMS, DATA_BLOCKED, STREAMS_BLOCKED
+        0x10 | 0x12..=0x14 | 0x16 | 0x17 => (1, false, 0),
         // STOP_SENDING, MAX_STREAM_DATA, STREAM_DATA_BLOCKED
         0x05 | 0x11 | 0x15 => (2, false, 0),
         // ACK_FREQUENCY

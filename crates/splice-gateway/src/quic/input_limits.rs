@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use splice_proto::budget::{Pool, Reservation};
 
-use super::{frame_scan::FrameScan, packet_pool::PacketHandle};
+use super::{frame_scan::FrameScan, packet_pool::PacketHandle, window::BASE_WINDOW};
 
 /// A connection may send one frame per interval, besides those that its payload pays for.
 const FRAME_INTERVAL: Duration = Duration::from_micros(10);
@@ -28,6 +28,8 @@ pub(super) struct InputLimits {
     retained: Option<Box<RetainedPackets>>,
     /// While it is set, packets with stream data or datagrams are dropped.
     pub(super) is_memory_full: bool,
+    /// The receive window admits more fragments than quinn keeps of one stream.
+    pub(super) is_window_enlarged: bool,
 }
 
 /// The packets that unread frames refer to.
@@ -41,7 +43,13 @@ struct RetainedPackets {
 
 impl InputLimits {
     pub(super) fn new(now: Instant) -> Self {
-        Self { paced_time: now, fragment_count: 0, retained: None, is_memory_full: false }
+        Self {
+            paced_time: now,
+            fragment_count: 0,
+            retained: None,
+            is_memory_full: false,
+            is_window_enlarged: false,
+        }
     }
 
     pub(super) fn is_rate_exceeded(&self, now: Instant) -> bool {
@@ -72,6 +80,7 @@ impl InputLimits {
     /// Reserves what the unread input takes beyond the allowance of a receive window of
     /// `window_bytes`, and sets [`Self::is_memory_full`] if that fails.
     pub(super) fn reserve_memory(&mut self, window_bytes: usize, pool: &Pool) {
+        self.is_window_enlarged = window_bytes > BASE_WINDOW;
         let allowance = BASE_ALLOWANCE + 2 * window_bytes;
         let fragment_bytes = self.fragment_count as usize * FRAGMENT_OVERHEAD;
         if self.retained.is_none() && fragment_bytes <= allowance {

@@ -6,9 +6,11 @@
 
 mod attempts;
 mod client;
+mod congestion;
 mod connect_request;
 mod connection;
 mod connection_id;
+mod datagram_queue;
 mod deferred;
 mod forwarding;
 mod frame_scan;
@@ -33,6 +35,7 @@ mod session_parser;
 mod settings;
 mod sockets;
 mod stream_header;
+mod stream_limits;
 mod substreams;
 mod table;
 #[cfg(test)]

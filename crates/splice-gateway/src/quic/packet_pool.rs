@@ -3,6 +3,8 @@
 
 use bytes::BytesMut;
 
+use super::packet_key::compute_padded_len;
+
 const POOLED_LENS: std::ops::RangeInclusive<usize> = 1024..=1472;
 /// Exceeds the number of packets that wait for one relay to the tunnel.
 const MAX_BUFFER_COUNT: usize = 48;
@@ -30,11 +32,13 @@ impl PacketPool {
     pub(super) fn copy_packet(&mut self, packet: &[u8]) -> (BytesMut, PacketHandle) {
         let mut buffer = match POOLED_LENS.contains(&packet.len()) {
             true => self.0.pop().unwrap_or_else(|| BytesMut::with_capacity(*POOLED_LENS.end())),
-            false => BytesMut::with_capacity(packet.len()),
+            false => BytesMut::with_capacity(compute_padded_len(packet.len())),
         };
         let memory_bytes = buffer.capacity() + BUFFER_OVERHEAD;
         buffer.extend_from_slice(packet);
-        (buffer.split(), PacketHandle { buffer, memory_bytes })
+        // The packet keeps the spare capacity, for its padding.
+        let handle = PacketHandle { buffer: buffer.split_off(buffer.capacity()), memory_bytes };
+        (buffer, handle)
     }
 
     /// Reuses or frees the buffer of a released packet. Returns any other `packet`.

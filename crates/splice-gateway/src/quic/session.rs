@@ -11,22 +11,25 @@ use web_transport_proto::{error_from_http3, error_to_http3, http::StatusCode};
 use super::{
     connect_request::Request,
     connection::Connection,
+    datagram_queue::DatagramQueue,
     frame_scan::InputEnd,
     session_event::{Event, SessionEnd},
-    settings::DATAGRAM_QUEUE_LEN,
+    stream_limits::update_stream_limits,
     webtransport::{H3_INTERNAL_ERROR, H3_NO_ERROR, WebTransport},
     window::FlowControl,
 };
 use crate::config::QuicOptions;
-
-/// What quinn reports as the space of an empty datagram queue.
-const EMPTY_DATAGRAM_QUEUE_SPACE: usize = DATAGRAM_QUEUE_LEN - size_of::<quinn_proto::Datagram>();
 
 pub(super) struct Session {
     pub(super) quic: Connection,
     pub(super) flow_control: FlowControl,
     uses_webtransport: bool,
     is_finishing: bool,
+    datagrams: DatagramQueue,
+    /// Includes every stream whose `RESET_STREAM` the client has not acknowledged.
+    reset_streams: Vec<StreamId>,
+    /// The code and reason of a close that follows the packets that can be sent at once.
+    deferred_close: Option<Box<(u64, &'static str)>>,
     /// Present from the end of the QUIC handshake.
     webtransport: Option<Box<WebTransport>>,
 }
@@ -37,7 +40,16 @@ impl Session {
         flow_control: FlowControl,
         uses_webtransport: bool,
     ) -> Self {
-        Self { quic, flow_control, uses_webtransport, is_finishing: false, webtransport: None }
+        Self {
+            quic,
+            flow_control,
+            uses_webtransport,
+            is_finishing: false,
+            datagrams: DatagramQueue::default(),
+            reset_streams: Vec::new(),
+            deferred_close: None,
+            webtransport: None,
+        }
     }
 
     pub(super) fn poll_event(&mut self) -> Option<Event> {
@@ -87,35 +99,23 @@ impl Session {
         max_count: usize,
         buffer: &mut Vec<u8>,
     ) -> Option<Transmit> {
-        if self.is_finishing
-            && self.quic.datagrams().send_buffer_space() == EMPTY_DATAGRAM_QUEUE_SPACE
-        {
+        if self.is_finishing && !self.quic.has_pending_retransmits() {
             self.is_finishing = false;
             match &mut self.webtransport {
                 Some(webtransport) => webtransport.finish(&mut self.quic),
                 None => self.close(now, 0, ""),
             }
         }
-        self.quic.poll_transmit(now, max_count, buffer)
+        self.datagrams.poll_transmit(&mut self.quic, now, max_count, buffer).or_else(|| {
+            let (code, reason) = *self.deferred_close.take()?;
+            self.close(now, code, reason);
+            self.quic.poll_transmit(now, max_count, buffer).ok()
+        })
     }
 
-    /// Keeps the client's stream limit at four times its open streams or more, up to the maximum.
-    pub(super) fn raise_stream_limit(&mut self, direction: Dir, options: &QuicOptions) {
-        let max_count = match direction {
-            Dir::Bi => options.max_bidirectional_streams,
-            Dir::Uni => options.max_unidirectional_streams,
-        };
-        // A browser fails a stream that it cannot open at once.
-        let needed_count = if self.uses_webtransport {
-            u64::MAX
-        } else {
-            // quinn does not announce an increase of less than an eighth.
-            (4 * self.quic.streams().remote_open_streams(direction)).next_power_of_two()
-        };
-        let count = needed_count.min(max_count.into());
-        if count > self.quic.max_concurrent_streams(direction) {
-            self.quic.set_max_concurrent_streams(direction, VarInt::from_u32(count as u32));
-        }
+    /// See [`update_stream_limits`].
+    pub(super) fn update_stream_limits(&mut self, options: &QuicOptions) {
+        update_stream_limits(&mut self.quic, self.uses_webtransport, options);
     }
 
     /// Returns `None` while the client allows no further stream.
@@ -173,6 +173,21 @@ impl Session {
         let _ = self.quic.send_stream(id).reset(code);
     }
 
+    /// Makes [`Self::is_flushed`] wait for the acknowledgement of the reset of stream `id`.
+    pub(super) fn track_reset(&mut self, id: StreamId) {
+        if self.reset_streams.len() == self.reset_streams.capacity() {
+            self.remove_acknowledged_resets();
+            self.reset_streams.reserve(self.reset_streams.len());
+        }
+        self.reset_streams.push(id);
+    }
+
+    /// Returns whether all datagrams are sent, and all tracked resets are acknowledged.
+    pub(super) fn is_flushed(&mut self) -> bool {
+        self.remove_acknowledged_resets();
+        self.reset_streams.is_empty() && self.datagrams.is_empty(&mut self.quic)
+    }
+
     /// Sends `STOP_SENDING`, unless the stream's input has already ended.
     pub(super) fn stop_stream(&mut self, id: StreamId, code: u64) {
         let code = self.encode_error(code);
@@ -193,30 +208,39 @@ impl Session {
         }
     }
 
-    /// Queues a datagram, which displaces the oldest if the queue is full. It is dropped if
-    /// `payload` exceeds the path's limit or the client takes no datagrams.
+    /// See [`DatagramQueue::push_datagram`].
     pub(super) fn send_datagram(&mut self, payload: &[u8]) {
         let datagram = match &self.webtransport {
             Some(webtransport) => webtransport.encode_datagram(payload),
             None => Bytes::copy_from_slice(payload),
         };
-        let _ = self.quic.datagrams().send(datagram, true);
+        self.datagrams.push_datagram(&mut self.quic, datagram);
     }
 
-    /// Closes cleanly, after the queued datagrams. WebTransport's connection stays until the client
+    /// Closes cleanly, after the control frames. WebTransport's connection stays until the client
     /// answers with [`Event::Closed`], because a browser reports an earlier close as an error.
     pub(super) fn finish(&mut self) {
         self.is_finishing = true;
     }
 
+    /// Like [`Self::close`], but first sends the output that congestion control allows at once.
+    pub(super) fn close_after_transmit(&mut self, code: u64, reason: &'static str) {
+        self.deferred_close.get_or_insert_with(|| Box::new((code, reason)));
+    }
+
     /// Closes the QUIC connection at once. Any `code` but zero is a failure.
     pub(super) fn close(&mut self, now: Instant, code: u64, reason: &'static str) {
+        let (code, reason) = self.deferred_close.take().map_or((code, reason), |close| *close);
         let code = match (self.uses_webtransport, code) {
             (true, 0) => H3_NO_ERROR.into(),
             (true, _) => H3_INTERNAL_ERROR.into(),
             (false, _) => self.encode_error(code),
         };
         self.quic.close(now, code, reason.into());
+    }
+
+    fn remove_acknowledged_resets(&mut self) {
+        self.reset_streams.retain(|&id| self.quic.send_stream(id).stopped().is_ok());
     }
 
     fn convert_event(&mut self, event: quinn_proto::Event) -> Option<Event> {

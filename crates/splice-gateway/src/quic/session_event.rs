@@ -36,6 +36,8 @@ pub(super) enum SessionEnd {
     },
     TimedOut,
     Failed(String),
+    /// The client did not accept the streams that the service opened.
+    Overflowed,
 }
 
 impl SessionEnd {
@@ -46,6 +48,7 @@ impl SessionEnd {
         match *self {
             Self::Closed { code: 0, .. } => None,
             Self::Closed { code, .. } => Some(AbortReason::Client(code)),
+            Self::Overflowed => Some(AbortReason::BacklogOverflow),
             Self::TimedOut => Some(AbortReason::ClientTimeout),
             Self::Failed(_) => Some(AbortReason::ClientProtocol),
         }

@@ -7,6 +7,7 @@ use quinn_proto::{Endpoint, EndpointConfig, ServerConfig, TransportConfig, VarIn
 
 use super::{
     QUIC_VERSION,
+    congestion::HookedCubicFactory,
     connection_id::IdCodec,
     hmac_key::HmacKey,
     tls::TlsConfig,
@@ -130,6 +131,7 @@ pub(super) fn build_transport_config(config: &Config) -> TransportConfig {
         .send_window(BASE_WINDOW as u64)
         .datagram_receive_buffer_size(Some(DATAGRAM_QUEUE_LEN))
         .datagram_send_buffer_size(DATAGRAM_QUEUE_LEN)
+        .congestion_controller_factory(Arc::new(HookedCubicFactory::default()))
         .initial_rtt(INITIAL_ROUND_TRIP)
         .max_idle_timeout(idle_timeout.try_into().ok())
         .keep_alive_interval(Some((idle_timeout / 4).min(MAX_KEEPALIVE_INTERVAL)));

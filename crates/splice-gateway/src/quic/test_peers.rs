@@ -9,7 +9,10 @@ use std::{
 use quinn_proto::{ClientConfig, ConnectionEvent, DatagramEvent, Endpoint, ServerConfig};
 use rustls::RootCertStore;
 
-use super::{connection::Connection, settings::build_transport_config};
+use super::{
+    connection::Connection, packet_pool::PacketPool, settings::build_transport_config,
+    tls::TlsConfig,
+};
 use crate::config::Config;
 
 /// One end of a connection that runs on a simulated clock.
@@ -25,7 +28,7 @@ impl Peer {
         connection.handle_timeout(now);
         let poll_packet = || {
             let mut packet = Vec::new();
-            connection.poll_transmit(now, 1, &mut packet).map(|_| packet)
+            connection.poll_transmit(now, 1, &mut packet).ok().map(|_| packet)
         };
         std::iter::from_fn(poll_packet).collect()
     }
@@ -42,7 +45,14 @@ impl Peer {
 
     pub(super) fn decode_packet(&mut self, packet: &[u8], now: Instant) -> Option<ConnectionEvent> {
         let (address, buffer) = (self.remote_address, &mut Vec::new());
-        match self.endpoint.handle(now, address, None, None, packet.into(), buffer) {
+        match self.endpoint.handle(
+            now,
+            address,
+            None,
+            None,
+            PacketPool::default().copy_packet(packet).0,
+            buffer,
+        ) {
             Some(DatagramEvent::ConnectionEvent(_, event)) => Some(event),
             Some(DatagramEvent::NewConnection(incoming)) => {
                 let (_, connection) = self.endpoint.accept(incoming, now, buffer, None).unwrap();
@@ -59,8 +69,14 @@ pub(super) fn connect_peers(config: &Config, now: Instant) -> [Peer; 2] {
     let certificate = identity.cert.der().clone();
     let mut roots = RootCertStore::empty();
     roots.add(certificate.clone()).unwrap();
-    let mut server_config =
-        ServerConfig::with_single_cert(vec![certificate], identity.signing_key.into()).unwrap();
+    let provider = rustls::crypto::aws_lc_rs::default_provider().into();
+    let tls_config = rustls::ServerConfig::builder_with_provider(provider)
+        .with_safe_default_protocol_versions()
+        .unwrap()
+        .with_no_client_auth()
+        .with_single_cert(vec![certificate], identity.signing_key.into())
+        .unwrap();
+    let mut server_config = ServerConfig::with_crypto(Arc::new(TlsConfig(tls_config.into())));
     server_config.transport_config(Arc::new(build_transport_config(config)));
     let address = "127.0.0.1:1".parse().unwrap();
     let mut peers = [None, Some(Arc::new(server_config))].map(|server_config| Peer {

@@ -14,6 +14,7 @@ use super::withheld_credit::WithheldCredit;
 pub(super) const BASE_WINDOW: usize = 32 * 1024;
 /// quinn cannot change a stream's window, so the connection's window is the effective limit.
 pub(super) const STREAM_WINDOW: usize = 512 * 1024;
+/// With blocked streams, a window grows to this, or to a quarter of the pool if that is more.
 const MAX_WINDOW: usize = 4 * STREAM_WINDOW;
 
 /// A window that takes longer than this to pass through returns to [`BASE_WINDOW`].
@@ -52,7 +53,12 @@ impl FlowControl {
         BASE_WINDOW + self.receive_window.reservation.size()
     }
 
-    /// Resizes the windows, given that `blocked_count` streams wait for tunnel credit. Returns
+    /// Returns when [`Self::adjust_windows`] is due without any traffic.
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        self.withheld_credit.get_deadline()
+    }
+
+    /// Resizes the windows, given that `blocked_count` streams wait for the tunnel. Returns
     /// whether any byte was read or written since the last call.
     pub(super) fn adjust_windows(
         &mut self,
@@ -65,16 +71,21 @@ impl FlowControl {
             quic.set_send_window(self.send_window.size as u64);
         }
         let window = &mut self.receive_window;
+        window.has_blocked_streams = blocked_count > 0;
         let mut is_resized = read_len > 0 && window.record_transfer(read_len, now, quic.rtt());
         self.unread_len =
             if blocked_count == 0 { 0 } else { self.unread_len.saturating_sub(read_len) };
-        if self.unread_len > window.size / 2 {
-            // Blocked streams must not take the credit of the connection's other streams.
-            is_resized |= window.grow(blocked_count * STREAM_WINDOW + STREAM_WINDOW / 2);
+        // Blocked streams must not take the credit of the connection's other streams. quinn grants
+        // credit only once an eighth of the window is read.
+        let limit = blocked_count * STREAM_WINDOW / 7 * 8 + STREAM_WINDOW / 2;
+        while self.unread_len > window.size / 2 && window.grow(limit) {
+            is_resized = true;
         }
+        let is_client_idle = self.withheld_credit.get_deadline().is_some_and(|it| it <= now);
         let is_client_blocked =
             self.withheld_credit.record_blocked_frames(quic.stats().frame_rx.data_blocked);
-        if is_client_blocked || blocked_count > 0 || window.reservation.size() > 0 {
+        if is_client_blocked || is_client_idle || blocked_count > 0 || window.reservation.size() > 0
+        {
             is_resized |= self.withheld_credit.release();
         } else if read_len > 0 {
             is_resized |= self.withheld_credit.record_read(read_len, now, quic.rtt());
@@ -102,9 +113,11 @@ impl FlowControl {
 struct Window {
     size: usize,
     /// Bytes drawn from the pool. Credit cannot be withdrawn, so after a shrink they stay reserved
-    /// until as many have passed through. The window does not grow meanwhile, which also avoids
-    /// quinn's leak of credit when a shrunk window grows before that point.
+    /// until as many have passed through. quinn grants a growth meanwhile on top of that credit.
     reservation: Reservation,
+    max_size: u32,
+    /// The window does not shrink while it is set.
+    has_blocked_streams: bool,
     period_start: Instant,
     /// Bytes that passed through since `period_start`.
     period_len: usize,
@@ -115,6 +128,8 @@ impl Window {
         Self {
             size: BASE_WINDOW,
             reservation: pool.create_reservation(),
+            max_size: MAX_WINDOW.max(pool.limit() / 4).try_into().unwrap_or(u32::MAX),
+            has_blocked_streams: false,
             period_start: now,
             period_len: 0,
         }
@@ -123,10 +138,8 @@ impl Window {
     /// Records `len` bytes that passed through. Returns whether the size changed.
     fn record_transfer(&mut self, len: usize, now: Instant, rtt: Duration) -> bool {
         self.period_len += len;
-        if self.is_shrinking() {
-            if self.period_len >= self.reservation.size() {
-                self.reservation.shrink(self.period_len);
-            }
+        if let excess_len @ 1.. = self.reservation.size() - (self.size - BASE_WINDOW) {
+            self.reservation.shrink(len.min(excess_len));
             return false;
         }
         let elapsed = now - self.period_start;
@@ -136,23 +149,20 @@ impl Window {
         }
         (self.period_start, self.period_len) = (now, 0);
         if is_slow {
-            return std::mem::replace(&mut self.size, BASE_WINDOW) != BASE_WINDOW;
+            return !self.has_blocked_streams
+                && std::mem::replace(&mut self.size, BASE_WINDOW) != BASE_WINDOW;
         }
         elapsed < rtt.max(MIN_ROUND_TRIP) * GROWTH_ROUND_TRIPS && self.grow(STREAM_WINDOW)
     }
 
     /// Doubles the size, up to `limit`, if the pool allows. Returns whether the size changed.
     fn grow(&mut self, limit: usize) -> bool {
-        let increase = self.size.min(limit.min(MAX_WINDOW).saturating_sub(self.size));
-        let can_grow = increase > 0 && !self.is_shrinking() && self.reservation.try_grow(increase);
+        let increase = self.size.min(limit.min(self.max_size as usize).saturating_sub(self.size));
+        let can_grow = increase > 0 && self.reservation.try_grow(increase);
         if can_grow {
             self.size += increase;
         }
         can_grow
-    }
-
-    fn is_shrinking(&self) -> bool {
-        self.reservation.size() > self.size - BASE_WINDOW
     }
 }
 

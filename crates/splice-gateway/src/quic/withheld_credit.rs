@@ -59,6 +59,11 @@ impl WithheldCredit {
         std::mem::replace(&mut self.blocked_frame_count, count) != count
     }
 
+    /// Returns when the credit is due for release, because the client may be waiting for it.
+    pub(super) fn get_deadline(&self) -> Option<Instant> {
+        (self.len > 0).then(|| self.period_start + MAX_PERIOD)
+    }
+
     /// Returns whether any credit was withheld.
     pub(super) fn release(&mut self) -> bool {
         std::mem::take(&mut self.len) > 0

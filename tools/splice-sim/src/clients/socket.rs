@@ -130,6 +130,10 @@ impl QuicStream for PeerSocket<'_> {
         true
     }
 
+    fn has_unread_input(&mut self) -> bool {
+        !self.peer.input.is_empty()
+    }
+
     fn stop_input(&mut self, _: u64) {
         self.reset_output(0);
     }
