@@ -71,6 +71,36 @@ def test_holders_and_revocations_outlast_stale_gateways_and_lost_disks(tmp_path:
         assert "is revoked" in run_splice(*former_status, check=False).stderr
 
 
+def test_empty_control_cluster_stops_nothing_before_its_restore(tmp_path: Path) -> None:
+    options = ["--control-nodes=1", "--hosts=1", "--gateways=1"]
+    with run_dev_cluster(tmp_path / "cluster", *options) as cluster:
+        [control], [agent], [gateway] = cluster.control_nodes, cluster.agents, cluster.gateways
+        client, backup_file = connect_to_new_service(cluster, "lobby"), str(tmp_path / "backup")
+        cluster.run_command("backup", backup_file)
+        lost_version = cluster.run_json("status")["map_version"]
+        control.kill()
+        agent.kill()
+        nodes = [f"--control={control.ip}", f"--gateway={gateway.ip}", f"--host={agent.ip}"]
+        run_splice("init", f"--directory={tmp_path / 'new'}", *nodes)
+        shutil.rmtree(Path(control.config_file).with_name("run"))
+        shutil.rmtree(control.data_directory)
+        shutil.copytree(tmp_path / "new/nodes/control-1/data", control.data_directory)
+        cluster.restart_node(control)
+        cluster.restart_node(agent)
+        wait_until(control.is_ready, "the empty cluster")
+        wait_until(lambda: cluster.run_json("host", "list"), "the agent's registration")
+        # The gateway's version no longer shows that this is another cluster.
+        while cluster.run_json("host", "uncordon", agent.name)["version"] < lost_version + 10:
+            client.verify_request()
+        wait_until(
+            lambda: all("lost control" in Path(it.log_file).read_text() for it in (agent, gateway)),
+            "the refusals of the empty map",
+        )
+        cluster.run_command("restore", backup_file)
+        cluster.run_command("readdress", "lobby")
+        client.verify_request()
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can write to another user's directory")
 def test_override_by_root_leaves_the_directory_of_another_user_alone(tmp_path: Path) -> None:
     with run_dev_cluster(tmp_path / "cluster", "--control-nodes=1") as cluster:

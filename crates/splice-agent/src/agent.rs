@@ -34,6 +34,7 @@ use crate::{
 
 /// The agent reports that it is not ready after this long without a watch event.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
+const UNRESTORED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// Descriptors kept for control connections and launches. Each instance takes two more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
@@ -145,6 +146,14 @@ async fn follow_view(client: &ControlClient, host: Arc<Host>, readiness: &Readin
     let (mut has_adopted, mut revocations) = (false, None);
     loop {
         match timeout(STALE_VIEW_TIMEOUT, watch.next_event()).await {
+            Ok(Ok(event)) if !inventory::accept_cluster(&host.directory, &event)? => {
+                let reason = "the instances belong to a lost control cluster: restore a backup \
+                              into the new one, or stop them";
+                tracing::warn!("{reason}");
+                readiness.set_not_ready(reason);
+                tokio::time::sleep(UNRESTORED_RETRY_INTERVAL).await;
+                watch = client.watch(path::AGENT_WATCH);
+            }
             Ok(Ok(event)) => {
                 host.metrics.map_version.set(event.version().0 as i64);
                 if let WatchEvent::Snapshot { view, .. } | WatchEvent::Delta { view, .. } = &event {

@@ -6,7 +6,10 @@ use std::{
 };
 
 use anyhow::Result;
-use splice_api::{AgentInstance, AgentInventory, Directive, InventoryInstance, Revocations};
+use splice_api::{
+    AgentInstance, AgentInventory, AgentView, Directive, InventoryInstance, MIN_RESTORED_VERSION,
+    Revocations, WatchEvent,
+};
 use splice_proto::id::InstanceId;
 use tokio::task::spawn_blocking;
 
@@ -14,6 +17,8 @@ use crate::{directory::DataDirectory, directory::load_json, discovery, host::Hos
 
 /// In an instance's directory: its `AgentInstance` at the launch.
 const ASSIGNMENT_FILE_NAME: &str = "assignment.json";
+/// In the data directory: the `cluster_id` of the last view.
+const CLUSTER_FILE_NAME: &str = "cluster-id.json";
 
 /// Lists the instances with their `assignments`, and those that an earlier run of the agent left.
 pub(crate) fn build_inventory(
@@ -51,6 +56,33 @@ pub(crate) fn save_assignment(directory: &DataDirectory, assignment: AgentInstan
             tracing::warn!(%error, "cannot record the instance's command for a restore");
         }
     });
+}
+
+/// Records the control cluster of a snapshot. Returns `false` instead if it has replaced the cluster
+/// of running instances and has restored no backup yet, so that its view would kill them.
+pub(crate) fn accept_cluster(
+    directory: &DataDirectory,
+    event: &WatchEvent<AgentView>,
+) -> Result<bool> {
+    let WatchEvent::Snapshot { version, view: AgentView { cluster_id: Some(id), .. } } = event
+    else {
+        return Ok(true);
+    };
+    let path = directory.revocations_path().with_file_name(CLUSTER_FILE_NAME);
+    let previous_id: Option<u32> = load_json(&path);
+    if previous_id == Some(*id) {
+        return Ok(true);
+    }
+    if previous_id.is_some()
+        && *version < MIN_RESTORED_VERSION
+        && discovery::find_instances(directory, &HashSet::new())?.values().any(Option::is_some)
+    {
+        return Ok(false);
+    }
+    if let Err(error) = fs::write(path, id.to_string()) {
+        tracing::warn!(%error, "cannot record the control cluster's id");
+    }
+    Ok(true)
 }
 
 pub(crate) fn save_revocations(directory: &DataDirectory, revocations: &Revocations) {

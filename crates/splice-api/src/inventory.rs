@@ -8,10 +8,41 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use splice_proto::{
     id::{Epoch, InstanceId, LinkSecret, MapVersion, ServiceId},
-    route::Route,
+    route::{Placement, Route},
 };
 
-use crate::{AgentOrigin, ListenUrl, Revocations};
+use crate::{
+    AgentOrigin, GatewayPeer, GatewayService, GatewayView, ListenUrl, ReshufflePolicy, Revocations,
+};
+
+/// Only a control cluster that has restored another one's backup reaches this version.
+pub const MIN_RESTORED_VERSION: MapVersion = MapVersion(1 << 40);
+
+/// The settings of the cluster that gateways keep for a restore. They hold no secret.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ClusterSummary {
+    pub revocations: Revocations,
+    /// The names of the registered gateways, by group.
+    pub gateways: BTreeMap<String, Vec<String>>,
+    pub cordoned_hosts: Vec<String>,
+    pub policy: Option<ReshufflePolicy>,
+}
+
+/// The settings of a service that gateways keep for a restore. They hold no secret.
+#[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[cfg_attr(feature = "openapi", derive(utoipa::ToSchema))]
+pub struct ServiceSummary {
+    pub has_agent: bool,
+    pub replica_count: u32,
+    /// The replica, if it is in sync.
+    pub replica: Option<Placement>,
+    pub running_revision_index: u32,
+    pub latest_revision_index: u32,
+    pub is_latest_failed: bool,
+    /// During a trial, the revision with which the service would restart.
+    pub fallback_revision_index: Option<u32>,
+}
 
 /// The last view that a gateway applied. It is empty if the process has had none.
 #[derive(Debug, Default, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +54,28 @@ pub struct GatewayInventory {
     /// The names of the group's registered gateways.
     pub peers: Vec<String>,
     pub services: Vec<InventoryService>,
+    /// The records of `peers`. Empty before release 0.4.0.
+    #[serde(default)]
+    pub peer_records: Vec<GatewayPeer>,
+    /// `None` if the gateway or the lost cluster predates release 0.4.0.
+    pub summary: Option<Box<ClusterSummary>>,
+}
+
+impl GatewayInventory {
+    /// Describes the snapshot `view` of map `version`.
+    pub fn from_view(
+        version: MapVersion,
+        GatewayView { group, services, .. }: GatewayView,
+    ) -> Self {
+        let (quic_secret, peer_records, summary) =
+            group.map(|it| (Some(it.quic_secret), it.peers, it.summary)).unwrap_or_default();
+        let peers = peer_records.iter().map(|peer| peer.name.clone()).collect();
+        let describe_service = |GatewayService { name, listen, route, summary, .. }| {
+            InventoryService { name, listen, route, summary }
+        };
+        let services = services.into_iter().map(describe_service).collect();
+        Self { version, quic_secret, peers, services, peer_records, summary }
+    }
 }
 
 /// One service of a [`GatewayInventory`].
@@ -32,6 +85,7 @@ pub struct InventoryService {
     pub name: String,
     pub listen: Vec<ListenUrl>,
     pub route: Route,
+    pub summary: Option<ServiceSummary>,
 }
 
 /// The instances that an agent has started.

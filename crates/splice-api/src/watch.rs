@@ -85,6 +85,9 @@ pub struct GatewayGroup {
     pub quic_secret: LinkSecret,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub public_gateways: Vec<crate::PublicGateway>,
+    /// For `GatewayInventory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<Box<crate::ClusterSummary>>,
 }
 
 /// One registered gateway.
@@ -100,6 +103,9 @@ pub struct GatewayPeer {
     /// A draining gateway also closes its connections, evenly over this time.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub close_over_ms: Option<u64>,
+    /// Its registrations with lost control clusters, under which it may still have connections.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub lost_incarnations: Vec<Incarnation>,
 }
 
 /// One service, as gateways see it.
@@ -120,6 +126,9 @@ pub struct GatewayService {
     /// For DNS answers only. It may name gateways that are unavailable.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub preferred_gateways: Vec<String>,
+    /// For `GatewayInventory`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub summary: Option<crate::ServiceSummary>,
 }
 
 /// A service that has lost clients, which a stale gateway could still deliver to it.
@@ -148,6 +157,9 @@ pub struct AgentView {
     /// Present in each snapshot, and in a delta if it changed. It is for `AgentInventory`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub revocations: Option<crate::Revocations>,
+    /// Identifies the control cluster. Present in each snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub cluster_id: Option<u32>,
 }
 
 /// One instance, as its agent sees it. It stays in the view until `AgentReport::Exited`.

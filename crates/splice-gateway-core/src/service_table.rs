@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
 use splice_api::{
-    GatewayGroup, GatewayInventory, GatewayService, GatewayView, InventoryService, ListenUrl,
+    GatewayGroup, GatewayInventory, GatewayService, GatewayView, ListenUrl, MIN_RESTORED_VERSION,
     WatchEvent,
 };
 use splice_proto::id::{Incarnation, InstanceId, MapVersion, ServiceId};
@@ -166,19 +166,15 @@ impl ServiceTable {
 
     /// Returns what a restored control plane needs to know.
     pub fn build_inventory(&self) -> GatewayInventory {
-        let services = self.build_snapshot().services.into_iter();
-        GatewayInventory {
-            version: self.latest.version,
-            quic_secret: self.group.as_ref().map(|group| group.quic_secret),
-            peers: self.group.iter().flat_map(|it| &it.peers).map(|it| it.name.clone()).collect(),
-            services: services
-                .map(|GatewayService { name, listen, route, .. }| InventoryService {
-                    name,
-                    listen,
-                    route,
-                })
-                .collect(),
-        }
+        GatewayInventory::from_view(self.latest.version, self.build_snapshot())
+    }
+
+    /// Returns whether `event` comes from another control cluster that has restored no backup yet.
+    pub fn is_from_unrestored_cluster(&self, event: &WatchEvent<GatewayView>) -> bool {
+        let WatchEvent::Snapshot { version, view } = event else { return false };
+        let groups = self.group.as_ref().zip(view.group.as_ref());
+        *version < MIN_RESTORED_VERSION
+            && groups.is_some_and(|(old, new)| old.quic_secret != new.quic_secret)
     }
 
     /// Returns the changes since the last call, in order.
@@ -318,6 +314,7 @@ mod tests {
             pending_listen: Vec::new(),
             preferred_gateways: Vec::new(),
             is_holder_suspected: true,
+            summary: None,
         };
         let delta = GatewayView { services: vec![entry], ..GatewayView::default() };
         table.apply_delta(delta, MapVersion(1), Incarnation(1));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use splice_api::ApiError;
+use splice_api::{ApiError, ServiceSummary};
 use splice_proto::{
     id::{InstanceId, MapVersion, MoveId, ServiceId},
     route::Route,
@@ -36,6 +36,7 @@ struct PreviousView {
     query: Option<ActivityQuery>,
     replica_query: Option<MapVersion>,
     instances: Vec<InstanceRecord>,
+    summary: ServiceSummary,
 }
 
 impl Default for RouteMap {
@@ -123,6 +124,7 @@ impl RouteMap {
         let service_id = service.id();
         self.index.edit_definition(Edit::Insert, &service);
         self.services.insert(service_id, service);
+        self.cluster.is_unused = false;
         self.publish_service(service_id, &PreviousView::default());
         self.fence_listen_change(service_id, PreviousOwnership::default());
     }
@@ -141,6 +143,7 @@ impl RouteMap {
             query: service.recovery.query,
             replica_query: service.replication.get_query().map(|query| query.version),
             instances: service.instances.clone(),
+            summary: service.build_summary(),
         };
         let result = update(service, &mut self.cluster);
         let is_finished = service.recovery.is_finished;
@@ -185,6 +188,7 @@ impl RouteMap {
         if service.version == version
             || service.ownership.version == version
             || service.suspected_version != previous.suspected_version
+            || (self.cluster.is_version_4() && service.build_summary() != previous.summary)
         {
             service.view_version = version;
             let group = service.spec.group_name();

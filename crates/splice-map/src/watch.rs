@@ -5,8 +5,8 @@
 
 use ipnet::IpNet;
 use splice_api::{
-    AddressPool, AgentInstance, AgentOrigin, AgentView, ApiError, Directive, ErrorCode,
-    GatewayGroup, GatewayService, GatewayView, InstanceView, WatchEvent,
+    AddressPool, AgentInstance, AgentOrigin, AgentView, ApiError, ClusterSummary, Directive,
+    ErrorCode, GatewayGroup, GatewayService, GatewayView, InstanceView, WatchEvent,
 };
 use splice_proto::{
     id::{Epoch, InstanceId, MapVersion},
@@ -50,7 +50,8 @@ impl RouteMap {
                 .collect();
             return Ok(WatchEvent::Snapshot { version, view });
         };
-        view.group = (Some(group.settings_version) > since).then(|| self.describe_group(group));
+        view.group =
+            (Some(self.get_settings_version()) > since).then(|| self.describe_group(group));
         for service_id in changes {
             view.fences.extend(self.services.get(&service_id).and_then(|it| it.describe_fence()));
             match self.services.get(&service_id).filter(|service| !service.is_deleted) {
@@ -69,7 +70,15 @@ impl RouteMap {
     ) -> Result<WatchEvent<AgentView>, ApiError> {
         let version = self.check_not_behind(since)?;
         let origin = self.cluster.get_host(host)?.registration.origin;
+        if self.needs_host_registration(host) {
+            let message = format!("host {host} must register again after a restore");
+            return Err(ApiError::new(ErrorCode::NotFound, message));
+        }
         self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
+        if self.needs_agent_inventory(host) {
+            let message = format!("host {host} must list its instances after a restore");
+            return Err(ApiError::new(ErrorCode::Conflict, message));
+        }
         let has_revocation = Some(self.keys().revocation_version) > since;
         Ok(match since.and_then(|since| self.host_changes.get_changes(host, since)) {
             Some(changes) if changes.is_empty() && !has_revocation => {
@@ -83,7 +92,13 @@ impl RouteMap {
             None => {
                 let instances = self.index.host_instances.get(host).into_iter().flatten();
                 let revocations = Some(self.keys().copy_revocations());
-                let view = AgentView { revocations, ..self.build_agent_view(instances, origin) };
+                let cluster_id =
+                    self.cluster.quic_secret.map(|it| crc32fast::hash(&it.0.to_le_bytes()));
+                let view = AgentView {
+                    revocations,
+                    cluster_id,
+                    ..self.build_agent_view(instances, origin)
+                };
                 WatchEvent::Snapshot { version, view }
             }
         })
@@ -97,6 +112,10 @@ impl RouteMap {
     ) -> Result<WatchEvent<InstanceView>, ApiError> {
         let version = self.check_not_behind(since)?;
         self.cluster.check_adoption_finished(ErrorCode::Conflict)?;
+        if self.cluster.is_unused && version < splice_api::MIN_RESTORED_VERSION {
+            let message = "the instance belongs to a lost control cluster: restore its backup";
+            return Err(ApiError::new(ErrorCode::Unavailable, message));
+        }
         let Some((service, instance)) = self.find_instance(instance_id) else {
             let view = InstanceView {
                 route: None,
@@ -153,21 +172,50 @@ impl RouteMap {
         Ok(WatchEvent::Snapshot { version, view })
     }
 
-    /// Returns the current version, unless the watcher has seen a later one.
-    fn check_not_behind(&self, since: Option<MapVersion>) -> Result<MapVersion, ApiError> {
+    /// Returns the current version, unless the watcher has seen a later one. An adoption asks
+    /// such a watcher for its inventory too.
+    pub fn check_not_behind(&self, since: Option<MapVersion>) -> Result<MapVersion, ApiError> {
         let version = self.version();
         match since {
-            Some(since) if since > version => Err(ApiError::new(
-                ErrorCode::Unavailable,
-                format!("this node has map version {version}, below the watcher's {since}"),
-            )),
+            Some(since) if since > version && self.cluster.adoption.is_none() => {
+                Err(ApiError::new(
+                    ErrorCode::Unavailable,
+                    format!("this node has map version {version}, below the watcher's {since}"),
+                ))
+            }
             _ => Ok(version),
+        }
+    }
+
+    /// Returns the version that last changed a `GatewayGroup`, which summarizes the whole cluster.
+    fn get_settings_version(&self) -> MapVersion {
+        let cluster = &self.cluster;
+        (cluster.groups.values().map(|group| group.settings_version))
+            .chain([cluster.policy.version, cluster.cordon_version])
+            .fold(cluster.keys.revocation_version, Ord::max)
+    }
+
+    fn build_summary(&self) -> ClusterSummary {
+        let cluster = &self.cluster;
+        let list_names =
+            |group: &Group| group.iter_registered().map(|it| it.peer.name.clone()).collect();
+        let cordoned_hosts = cluster.hosts.iter().filter(|(_, host)| host.is_cordoned);
+        ClusterSummary {
+            revocations: cluster.keys.copy_revocations(),
+            gateways: cluster
+                .groups
+                .iter()
+                .map(|(name, it)| (name.clone(), list_names(it)))
+                .collect(),
+            cordoned_hosts: cordoned_hosts.map(|(name, _)| name.clone()).collect(),
+            policy: cluster.policy.policy.clone(),
         }
     }
 
     fn describe_group(&self, group: &Group) -> GatewayGroup {
         let networks = self.cluster.pools.keys().flat_map(AddressPool::to_networks).collect();
         GatewayGroup {
+            summary: Some(self.build_summary().into()),
             public_gateways: group
                 .iter_registered()
                 .filter_map(|it| it.describe_publicly())
@@ -226,6 +274,7 @@ fn describe_gateway_service(service: &ServiceRecord) -> GatewayService {
         pending_listen: service.ownership.list_pending_urls(),
         refusals: (refusals.version > MapVersion(0)).then(|| refusals.clone().into()),
         route: service.route.clone(),
+        summary: Some(service.build_summary()),
         is_holder_suspected: service.suspected_version.is_some(),
     }
 }

@@ -92,6 +92,11 @@ impl Caller {
         }
     }
 
+    pub(super) fn is_user(&self) -> bool {
+        let role = self.0.as_ref().map(|it| it.identity.role());
+        matches!(role, Some(Role::Operator | Role::Viewer | Role::Matchmaker))
+    }
+
     pub(super) fn needs_redaction(&self) -> bool {
         self.0
             .as_ref()

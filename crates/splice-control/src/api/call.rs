@@ -10,7 +10,10 @@ use axum::{
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use splice_api::{
     ApiError, ErrorCode, MAX_WAIT_MS, WaitQuery,
-    path::{AGENT_HEARTBEAT, GATEWAY_HEARTBEAT, GATEWAY_WATCH, IDEMPOTENCY_KEY_HEADER},
+    path::{
+        AGENT_HEARTBEAT, AGENT_INVENTORY, GATEWAY_HEARTBEAT, GATEWAY_INVENTORY, GATEWAY_WATCH,
+        IDEMPOTENCY_KEY_HEADER, STATUS,
+    },
 };
 use splice_identity::Role;
 use splice_map::{Command, RouteMap, Topic};
@@ -18,7 +21,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     access::{Access, Caller},
-    body::{Json, RequestBody, read_body},
+    body::{Json, MAX_BACKUP_BYTES, RequestBody, read_body},
 };
 use crate::{
     consensus::Consensus,
@@ -87,6 +90,7 @@ impl<Query: DeserializeOwned> Call<Query> {
             )));
         }
         let max_bytes = match access {
+            _ if matches!(head.uri.path(), AGENT_INVENTORY | GATEWAY_INVENTORY) => MAX_BACKUP_BYTES,
             _ if caller.get_matchmaker().is_some() => MAX_UNTRUSTED_BODY_BYTES,
             Access::Role(role) if role != Role::Instance => Body::MAX_BYTES,
             Access::OperatorOr(_) => Body::MAX_BYTES,
@@ -108,6 +112,10 @@ impl<Query: DeserializeOwned> Call<Query> {
             }
             _ => error,
         })?;
+        // The status says what a restore waits for.
+        if caller.is_user() && head.uri.path() != STATUS {
+            consensus.replica.map.read().await.check_revocations_known()?;
+        }
         Ok((Self { node, consensus, caller, parameter, query, idempotency_key }, body))
     }
 }

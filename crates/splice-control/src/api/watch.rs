@@ -56,7 +56,11 @@ struct Watcher {
 
 pub(super) async fn watch_gateway(call: Call<WatchQuery>, _: NoBody) -> WatchResult<GatewayView> {
     let name = call.caller.get_name()?;
-    let group = call.consensus.read_map().await?.get_gateway_group(&name)?.to_owned();
+    let map = call.consensus.read_map().await?;
+    // A gateway that is told to register again would accept a map that is older than its own.
+    map.check_not_behind(call.query.since)?;
+    let group = map.get_gateway_group(&name)?.to_owned();
+    drop(map);
     let feed = call.node.feeds.get_feed(&group);
     open_stream(call, Source::Gateway { name, feed }, [Topic::Group(group)]).await
 }

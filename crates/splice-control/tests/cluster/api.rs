@@ -99,6 +99,15 @@ async fn large_refused_requests_do_not_stay_in_the_log() {
 }
 
 #[tokio::test]
+async fn inventory_may_exceed_the_limit_of_other_bodies() {
+    let cluster = Cluster::start(1).await;
+    let mut body = serde_json::to_vec(&splice_api::GatewayInventory::default()).unwrap();
+    body.resize(9 << 20, b' ');
+    let gateway = cluster.create_client("gateway/g0");
+    gateway.post(path::GATEWAY_INVENTORY).bytes(body).send::<()>().await.unwrap();
+}
+
+#[tokio::test]
 async fn idle_single_node_keeps_its_scheduler() {
     let cluster = Cluster::start_with(1, |config| config.election_timeout_ms = 200).await;
     tokio::time::sleep(std::time::Duration::from_secs(1)).await;

@@ -38,6 +38,7 @@ use crate::{
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(2);
 /// Long enough for an election.
 const STOP_TIMEOUT: Duration = Duration::from_secs(3);
+const UNRESTORED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const MIN_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(20);
 
 /// How far the process is from its exit.
@@ -252,6 +253,15 @@ impl Session {
                     continue;
                 }
             };
+            if self.services.borrow().is_from_unrestored_cluster(&event) {
+                tracing::warn!(
+                    "keeping the routes of a lost control cluster: restore a backup into the new \
+                     one, or restart this gateway"
+                );
+                sleep(UNRESTORED_RETRY_INTERVAL).await;
+                watch = self.client.watch(path::GATEWAY_WATCH);
+                continue;
+            }
             self.last_event_time.set(Instant::now());
             let version = event.version();
             let delta = self.services.borrow().convert_to_delta(event);

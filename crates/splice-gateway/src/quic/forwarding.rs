@@ -43,6 +43,16 @@ impl Roster {
         {
             return peer.forwarding_address.map_or(Owner::Unknown, Owner::Peer);
         }
+        let has_lost_id = |peer: &&GatewayPeer| {
+            peer.lost_incarnations.iter().any(|&it| to_gateway_id(it) == gateway_id)
+        };
+        if let Some(peer) = self.peers.iter().find(has_lost_id) {
+            let own = self.own_incarnation;
+            if peer.incarnation == own || peer.lost_incarnations.contains(&own) {
+                return Owner::Nobody;
+            }
+            return peer.forwarding_address.map_or(Owner::Unknown, Owner::Peer);
+        }
         let newest = self.peers.iter().map(|peer| peer.incarnation).max().unwrap_or_default();
         let is_newer = gateway_id.wrapping_sub(to_gateway_id(newest)).cast_signed() > 0;
         if is_newer { Owner::Unknown } else { Owner::Nobody }
@@ -95,6 +105,7 @@ mod tests {
             forwarding_address: forwarding_address.parse().ok(),
             is_draining: false,
             close_over_ms: None,
+            lost_incarnations: Vec::new(),
         }
     }
 
@@ -127,6 +138,17 @@ mod tests {
             let ids = [10, own, own + 1].map(|it| to_gateway_id(Incarnation(it)));
             assert_eq!(ids.map(|id| roster.is_possible_own_id(id)), [true, true, false]);
         }
+    }
+
+    #[test]
+    fn id_from_a_lost_control_cluster_still_names_its_gateway() {
+        let peers = [10, 20].map(|incarnation| GatewayPeer {
+            lost_incarnations: vec![Incarnation(incarnation / 10)],
+            ..create_peer(incarnation, "127.0.0.1:2")
+        });
+        let roster = Roster { own_incarnation: Incarnation(10), peers: peers.into() };
+        let expected = [Owner::Nobody, Owner::Peer("127.0.0.1:2".parse().unwrap())];
+        assert_eq!([1, 2].map(|id| roster.find_owner(id)), expected);
     }
 
     #[test]

@@ -46,6 +46,7 @@ impl RouteMap {
     /// Returns whether an adoption lacks the inventory of the agent of `host`.
     pub fn needs_agent_inventory(&self, host: &str) -> bool {
         self.cluster.adoption.as_ref().is_some_and(|it| !it.answered_hosts.contains(host))
+            || self.cluster.unanswered_hosts.contains(host)
     }
 
     /// Returns whether an adoption lacks the inventory of an instance, and can record it.
@@ -78,6 +79,10 @@ impl RouteMap {
 
     pub(super) fn record_gateway_inventory(&mut self, name: String, inventory: GatewayInventory) {
         let Ok(group) = self.get_gateway_group(&name).map(str::to_owned) else { return };
+        let adoption = self.cluster.adoption.as_ref().filter(|_| self.cluster.is_version_4());
+        if adoption.is_some_and(|it| it.quic_secret == inventory.quic_secret) {
+            self.merge_gateway_inventory(&name, &inventory);
+        }
         let Some(adoption) = &mut self.cluster.adoption else { return };
         adoption.answered_gateways.insert(name);
         adoption.losses.clear();
@@ -90,6 +95,9 @@ impl RouteMap {
 
     pub(super) fn record_agent_inventory(&mut self, host: String, inventory: AgentInventory) {
         let cluster = &mut self.cluster;
+        if cluster.unanswered_hosts.remove(&host) && cluster.adoption.is_none() {
+            return self.merge_late_inventory(&host, inventory);
+        }
         let Some((adoption, record)) = cluster.adoption.as_mut().zip(cluster.hosts.get_mut(&host))
         else {
             return;
@@ -97,7 +105,9 @@ impl RouteMap {
         record.registration.origin = record.registration.origin.or(inventory.origin);
         let instances = inventory.instances.into_iter();
         adoption.instances.extend(instances.map(|it| (it.instance_id, (host.clone(), it))));
+        cluster.restored_hosts.remove(&host);
         adoption.answered_hosts.insert(host);
+        adoption.has_revocations = true;
         adoption.losses.clear();
         if inventory.revocations != Default::default() {
             self.get_keys_mut().merge_revocations(inventory.revocations);
@@ -135,22 +145,34 @@ impl RouteMap {
         let routes: BTreeMap<_, _> =
             adoption.resolve_routes().into_iter().map(|(id, route)| (id, route.clone())).collect();
         let mut services = std::mem::take(&mut adoption.services);
+        let is_version_4 = self.cluster.is_version_4();
+        let backup_urls: BTreeMap<_, _> =
+            services.iter().map(|(&id, service)| (id, service.spec.listen.clone())).collect();
+        let mut replicas: BTreeMap<_, _> = (services.iter())
+            .filter(|(id, service)| routes.get(id) == Some(&service.route))
+            .map(|(&id, service)| (id, service.build_summary().replica))
+            .collect();
+        if is_version_4 {
+            self.adopt_settings(&mut adoption);
+        }
         // These go first, so that a live service keeps a name or URL that a deleted one had.
         for (group, view) in &adoption.views {
             for entry in &view.services {
                 let service = services.remove(&entry.route.service_id);
-                let route = routes[&entry.route.service_id].clone();
-                let entry = &InventoryService { route, ..entry.clone() };
+                let route = &routes[&entry.route.service_id];
+                if let Some(summary) = entry.summary.as_ref().filter(|_| *route == entry.route) {
+                    replicas.insert(route.service_id, summary.replica);
+                }
                 let result = (service
-                    .map_or_else(|| self.rebuild_service(entry, group, &adoption), Ok))
-                .and_then(|service| self.adopt_service(service, entry, &adoption));
+                    .map_or_else(|| self.rebuild_service(entry, route, group, &adoption), Ok))
+                .and_then(|service| self.adopt_service(service, entry, route, &adoption));
                 self.record_if_skipped(&format!("service {}", entry.name), result);
             }
         }
         for mut service in services.into_values() {
             match routes.get(&service.id()) {
                 Some(route) if *route == service.route => service.adopt_replicas(&adoption),
-                Some(route) => self.adopt_route(&mut service, route, &adoption),
+                Some(route) => self.adopt_route(&mut service, route, None, &adoption),
                 // A later view lacks the service, so it was deleted, and its holder told to stop.
                 None if self.cluster.is_version_3()
                     && service.spec.labels.contains_key(TEMPLATE_LABEL) =>
@@ -159,13 +181,35 @@ impl RouteMap {
                 }
                 None => service.instances.clear(),
             }
+            if is_version_4
+                && !adoption.is_forced
+                && !routes.contains_key(&service.id())
+                && let Some(other) =
+                    self.find_shadowed_service(&service.spec, |id| backup_urls.get(id))
+            {
+                let message =
+                    format!("it would take clients of service {other}, which needs force");
+                let error = ApiError::new(ErrorCode::Refused, message);
+                self.record_if_skipped(&format!("service {}", service.spec.name), Err(error));
+                continue;
+            }
             let _ = self.restore_or_skip_service(service);
+        }
+        for (service_id, replica) in replicas {
+            if let Some(replica) = replica.filter(|_| is_version_4) {
+                self.update_service(service_id, |service, cluster| {
+                    service.adopt_replica(replica, &adoption, cluster)
+                });
+            }
         }
         if self.cluster.policy.policy.is_none()
             || adoption.is_forced
             || !self.cluster.is_version_3()
         {
             let _ = self.restore_policy(adoption.policy.policy);
+            if is_version_4 {
+                self.cluster.policy.halt_reason = adoption.policy.halt_reason;
+            }
         }
         self.fence_lost_history();
         self.invalidate_views();
@@ -175,16 +219,23 @@ impl RouteMap {
         &mut self,
         mut service: Box<ServiceRecord>,
         entry: &InventoryService,
+        route: &Route,
         adoption: &Adoption,
     ) -> Result<(), ApiError> {
         // The backup's URLs may belong to another service by now.
         service.spec.listen = entry.listen.clone();
-        self.adopt_route(&mut service, &entry.route, adoption);
+        self.adopt_route(&mut service, route, Some(entry), adoption);
         self.restore_service(service)
     }
 
-    fn adopt_route(&mut self, service: &mut ServiceRecord, route: &Route, adoption: &Adoption) {
-        if service.adopt_route(route, adoption, &mut self.cluster).is_none() {
+    fn adopt_route(
+        &mut self,
+        service: &mut ServiceRecord,
+        route: &Route,
+        entry: Option<&InventoryService>,
+        adoption: &Adoption,
+    ) {
+        if service.adopt_route(route, entry, adoption, &mut self.cluster).is_none() {
             service.instances.clear();
         }
     }
@@ -201,17 +252,30 @@ impl RouteMap {
     fn rebuild_service(
         &self,
         entry: &InventoryService,
+        route: &Route,
         group: &str,
         adoption: &Adoption,
     ) -> Result<Box<ServiceRecord>, ApiError> {
-        let listed = entry.route.holder.map(|holder| adoption.instances.get(&holder.instance_id));
+        let mut listed = route.holder.map(|holder| adoption.instances.get(&holder.instance_id));
+        let mut is_external = listed == Some(None) && !self.has_silent_agent(route, adoption);
+        if let Some(summary) = &entry.summary {
+            is_external = !summary.has_agent;
+            // A service without a holder may have an instance that is starting.
+            let mut instances = adoption.instances.values();
+            listed = listed.or_else(|| {
+                Some(instances.find(|(_, it)| it.service_id == Some(route.service_id)))
+            });
+        } else if let Some(holder) = route.holder.filter(|_| self.cluster.is_version_4()) {
+            is_external &= adoption.answers.contains_key(&holder.instance_id)
+                && !self.cluster.pools.keys().any(|pool| pool.contains(holder.private_address));
+        }
         let (command, environment, working_directory) = match listed {
             Some(Some((_, instance))) if !instance.command.is_empty() => (
                 instance.command.clone(),
                 instance.environment.clone(),
                 instance.working_directory.clone(),
             ),
-            Some(None) if !self.has_silent_agent(&entry.route, adoption) => Default::default(),
+            _ if is_external => Default::default(),
             _ => {
                 let message = "it was created after the backup, and no agent knows its command";
                 return Err(ApiError::new(ErrorCode::NotFound, message));

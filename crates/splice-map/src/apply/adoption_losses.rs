@@ -33,7 +33,31 @@ impl RouteMap {
             });
             !has_live_holder && !self.has_no_state(adoption, id, known_route)
         };
-        live_ids.iter().copied().filter(is_lost).map(|id| describe_loss(adoption, id)).collect()
+        let lost_ids = live_ids.iter().copied().filter(is_lost);
+        let mut losses: Vec<_> = lost_ids.map(|id| describe_loss(adoption, id)).collect();
+        if self.cluster.is_version_4() {
+            // A holder that is cut off from control may still serve the gateways that route to it.
+            for entry in adoption.views.values().flat_map(|view| &view.services) {
+                if let Some(id) = routes[&entry.route.service_id].holder.map(|it| it.instance_id)
+                    && !(live_ids.contains(&id) || adoption.has_ended(id))
+                    && result.find_instance(id).is_none()
+                {
+                    losses.push(format!(
+                        "stop the holder {id} of service {:?}, which may be live although its host \
+                         has not answered",
+                        entry.name
+                    ));
+                }
+            }
+            losses.extend(result.services.values().filter_map(|service| {
+                let (name, host) = (&service.spec.name, &service.get_replica()?.host);
+                Some(format!(
+                    "let the replica of service {name:?} on host {host:?} replace a holder that has \
+                     not answered, although its state is old if the lost cluster had dropped it"
+                ))
+            }));
+        }
+        losses
     }
 
     /// Returns whether the instance has answered, and has never held its service, is known as
@@ -51,6 +75,10 @@ impl RouteMap {
         };
         match known_route {
             Some(known) => known.generation > route.generation,
+            // The service may be in a gateway group, or a cluster, that no inventory describes.
+            None if self.cluster.is_version_4() => {
+                adoption.services.contains_key(&route.service_id)
+            }
             // A map that is later than its route lacks the service.
             None => {
                 let get_version = |group| adoption.views.get(group).map(|view| view.version);

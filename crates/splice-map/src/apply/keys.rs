@@ -56,9 +56,10 @@ impl RouteMap {
         }
     }
 
-    fn publish_revocations(&mut self) {
+    pub(super) fn publish_revocations(&mut self) {
         self.get_keys_mut().revocation_version = self.version();
         self.cluster.topics.extend(self.cluster.hosts.keys().cloned().map(Topic::Host));
+        self.cluster.topics.extend(self.cluster.groups.keys().cloned().map(Topic::Group));
     }
 
     /// A replacement that is registered under the same name keeps its key, which is the newest.

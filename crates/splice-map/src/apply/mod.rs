@@ -2,6 +2,7 @@
 
 mod adoption;
 mod adoption_losses;
+mod adoption_nodes;
 mod audit;
 mod clock;
 mod decisions;
@@ -91,6 +92,7 @@ impl RouteMap {
         self.set_time(time_ms, &command);
         let cluster = &mut self.cluster;
         cluster.random = Random::from_seed(seed);
+        cluster.is_unused |= cluster.is_version_4() && cluster.quic_secret.is_none();
         cluster.quic_secret.get_or_insert_with(|| LinkSecret(cluster.random.draw_id()));
 
         let action = audit::describe_command(&command);

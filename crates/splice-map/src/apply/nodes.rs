@@ -24,7 +24,9 @@ impl RouteMap {
         if let Some(domain) = &registration.failure_domain {
             validate_name("failure domain", domain)?;
         }
+        self.remove_outdated_hosts(&name, registration.pool)?;
         self.check_pool(&name, &registration)?;
+        self.cluster.restored_hosts.remove(&name);
         let pool = registration.pool;
         match self.cluster.hosts.get_mut(&name) {
             Some(host) => {
@@ -50,7 +52,9 @@ impl RouteMap {
 
     pub(super) fn cordon_host(&mut self, name: &str, is_cordoned: bool) -> Result<(), ApiError> {
         let host = self.cluster.hosts.get_mut(name).ok_or_else(|| not_found_error("host", name))?;
-        host.is_cordoned = is_cordoned;
+        if std::mem::replace(&mut host.is_cordoned, is_cordoned) != is_cordoned {
+            self.cluster.cordon_version = self.cluster.version;
+        }
         Ok(())
     }
 
@@ -102,6 +106,7 @@ impl RouteMap {
         let old_peer = self.cluster.get_gateway(&name).ok().map(|(_, old)| &old.peer);
         let is_draining = old_peer.is_some_and(|peer| peer.is_draining);
         let close_over_ms = old_peer.and_then(|peer| peer.close_over_ms);
+        let lost_incarnations = old_peer.map_or(Vec::new(), |peer| peer.lost_incarnations.clone());
         self.unregister_gateway(&name);
         self.cluster.expired_gateways.remove(&name);
         self.cluster.drained_expired_gateways.remove(&name);
@@ -118,8 +123,14 @@ impl RouteMap {
             }
         }
         let incarnation = Incarnation(version.0);
-        let peer =
-            GatewayPeer { name, incarnation, forwarding_address, is_draining, close_over_ms };
+        let peer = GatewayPeer {
+            name,
+            incarnation,
+            forwarding_address,
+            is_draining,
+            close_over_ms,
+            lost_incarnations,
+        };
         let group = self.cluster.groups.entry(group_name).or_insert_with(Group::new);
         let record = GatewayRecord {
             peer,
@@ -231,7 +242,7 @@ impl RouteMap {
     }
 
     /// Deletes the removed gateways that every instance rejects.
-    fn prune_removed_gateways(&mut self) {
+    pub(super) fn prune_removed_gateways(&mut self) {
         let mut gateways = self.cluster.groups.values().flat_map(|group| &group.gateways);
         if gateways.all(|gateway| gateway.removed_version.is_none()) {
             return;

@@ -34,7 +34,10 @@ impl RouteMap {
     ) -> Result<(), ApiError> {
         if let Some(policy) = &policy {
             check_range("interval_ms", policy.interval_ms, MIN_POLICY_INTERVAL_MS..=MAX_PERIOD_MS)?;
-            self.check_selected_names(&policy.selection)?;
+            // A restored policy may name a service that was deleted while it was in force.
+            if !self.cluster.is_version_4() {
+                self.check_selected_names(&policy.selection)?;
+            }
         }
         let rounds = self.get_unfinished_rounds();
         self.cancel_moves(|record| is_queued_in(record, &rounds));

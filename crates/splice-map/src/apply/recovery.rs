@@ -49,6 +49,8 @@ pub enum RecoveryStep {
         #[serde(with = "As::<Stored>")]
         inventory: InstanceInventory,
     },
+    /// Ends the wait of a restore for the revocations that the nodes remember.
+    AdmitUsers,
 }
 
 impl From<RecoveryStep> for Decision {
@@ -163,6 +165,7 @@ impl RouteMap {
             RecoveryStep::RecordInstanceInventory { service_id, instance_id, inventory } => {
                 self.record_instance_inventory(service_id, instance_id, inventory)
             }
+            RecoveryStep::AdmitUsers => self.admit_users(),
             RecoveryStep::FinishAdoption => self.finish_adoption(),
             // `Self::set_time` has applied it.
             RecoveryStep::StepClock { .. } => {}

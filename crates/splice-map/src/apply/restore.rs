@@ -21,13 +21,14 @@ use crate::{
 };
 
 /// Exceeds the versions that a cluster commits between a backup and its restore.
-const VERSION_INCREMENT: u64 = 1 << 40;
+const VERSION_INCREMENT: u64 = splice_api::MIN_RESTORED_VERSION.0;
 /// JSON parsers that use doubles are exact below this.
-const MAX_VERSION: u64 = 1 << 53;
+pub(super) const MAX_VERSION: u64 = 1 << 53;
 
 impl RouteMap {
     pub(super) fn restore_backup(&mut self, bytes: &[u8], force: bool) -> Result<Reply, ApiError> {
         let mut result = RestoreResult::default();
+        self.check_adopted_backup(bytes)?;
         if let Some(adoption) = &mut self.cluster.adoption {
             (adoption.is_forced, result.applied) = (true, std::mem::take(&mut adoption.losses));
             return Ok(self.build_restore_reply(result));
@@ -47,6 +48,13 @@ impl RouteMap {
         }
         if self.cluster.is_version_4() {
             self.get_keys_mut().extend_revocations_to_backup(&backup.keys);
+            // A restored service would wait for each replaced gateway that is still recorded.
+            self.prune_removed_gateways();
+            if backup.adoption.is_none() {
+                let mut map = Self::from_parts(backup, services);
+                map.prune_removed_gateways();
+                (backup, services) = (map.cluster, map.services);
+            }
         }
         self.get_keys_mut().merge_backup(&backup.keys);
         // A template that still exists is kept, so that a removed matchmaker does not return.
@@ -70,7 +78,7 @@ impl RouteMap {
             })
         });
         if is_other_cluster {
-            self.skip_lost_versions(backup.version);
+            self.skip_lost_versions(&backup);
             self.restore_nodes(backup);
         }
         if is_other_cluster && self.services.is_empty() && !self.cluster.is_version_1() {
@@ -79,9 +87,17 @@ impl RouteMap {
                 .applied
                 .push(format!("add {service_count} services, and adopt every live holder"));
             adoption.is_forced = force;
+            if self.cluster.is_version_4() {
+                adoption.awaits_revocations = true;
+                // The live QUIC connections depend on it, even if a gateway has registered here.
+                self.cluster.quic_secret = adoption.quic_secret.or(self.cluster.quic_secret);
+            }
             self.cluster.adoption = Some(adoption);
         } else {
             let changes = self.list_service_changes(&adoption.services);
+            if force && self.cluster.is_version_4() {
+                self.release_changed_urls(&adoption.services);
+            }
             for (mut service, mut change) in adoption.services.into_values().zip(changes) {
                 // This cluster would still have the record if one of its instances could be running.
                 // Without the gateways' inventories, a deposed holder could pass for the current one.
@@ -124,6 +140,26 @@ impl RouteMap {
         Ok(self.build_restore_reply(result))
     }
 
+    /// Fails if an adoption is in progress for a backup other than `bytes`.
+    fn check_adopted_backup(&self, bytes: &[u8]) -> Result<(), ApiError> {
+        let adoption = self.cluster.adoption.as_ref().filter(|_| self.cluster.is_version_4());
+        let Some(adoption) = adoption else { return Ok(()) };
+        let identity = decode_parts(bytes, self.format_version()).map(|(backup, _)| {
+            let own = (backup.version, backup.quic_secret);
+            backup.adoption.map_or(own, |it| (it.backup_version, it.quic_secret))
+        });
+        if identity == Ok((adoption.backup_version, adoption.quic_secret)) {
+            return Ok(());
+        }
+        let message = format!(
+            "the restore of another backup, of map version {}, must finish first. To force that \
+             one, pass its file, which is replaced-TIME.backup in the data directory after \
+             --force-new-cluster without --backup",
+            adoption.backup_version
+        );
+        Err(ApiError::new(ErrorCode::Refused, message))
+    }
+
     fn build_restore_reply(&self, result: RestoreResult) -> Reply {
         let version = self.version();
         match self.cluster.is_version_3() {
@@ -164,12 +200,22 @@ impl RouteMap {
     }
 
     /// Raises the version above any that the lost cluster can have reached.
-    fn skip_lost_versions(&mut self, backup_version: MapVersion) {
+    fn skip_lost_versions(&mut self, backup: &Cluster) {
+        // The version of a restored cluster is a time already. Adding the increment would put it
+        // days ahead of the clock, which then separates no restores.
+        let elapsed_us = self.cluster.time_ms.saturating_sub(backup.time_ms).saturating_mul(1_000);
+        let follows_clock =
+            self.cluster.is_version_4() && backup.version.0 >= VERSION_INCREMENT && elapsed_us > 0;
+        let increment = if follows_clock { elapsed_us } else { VERSION_INCREMENT };
         // Each epoch and generation took a version of its own, so this bounds them too. The time
         // in microseconds separates two restores of one backup into successive empty clusters.
         let version = (self.version().0)
-            .max(backup_version.0 + VERSION_INCREMENT)
+            .max(backup.version.0 + increment)
             .max(self.cluster.time_ms.saturating_mul(1_000));
+        self.raise_version(version);
+    }
+
+    pub(super) fn raise_version(&mut self, version: u64) {
         self.cluster.version = MapVersion(version);
         self.cluster.last_move_id = self.cluster.last_move_id.max(version);
     }
@@ -178,6 +224,11 @@ impl RouteMap {
     fn restore_nodes(&mut self, backup: Cluster) {
         if self.cluster.groups.is_empty() && backup.quic_secret.is_some() {
             self.cluster.quic_secret = backup.quic_secret;
+        }
+        let is_version_4 = self.cluster.is_version_4();
+        if is_version_4 {
+            self.cluster.failed_programs.extend(backup.failed_programs);
+            self.cluster.is_rebalancing_halted |= backup.is_rebalancing_halted;
         }
         for (name, host) in backup.hosts {
             if !self.cluster.hosts.contains_key(&name) {
@@ -189,6 +240,7 @@ impl RouteMap {
                     )
                     .and_then(|()| self.cordon_host(&name, host.is_cordoned));
                 self.record_if_skipped(&format!("host {name}"), result);
+                self.cluster.restored_hosts.extend(is_version_4.then_some(name));
             }
         }
         for (name, mut restored) in backup.groups {
@@ -219,7 +271,9 @@ impl RouteMap {
         let cluster = &mut self.cluster;
         service.ownership = Default::default();
         service.forget_replica();
-        (service.trial, service.activation, service.definition_version) = (None, None, None);
+        let trial = service.get_open_trial().filter(|_| cluster.is_version_4());
+        service.restart_trial(trial.map(|trial| trial.previous), cluster);
+        (service.activation, service.definition_version) = (None, None);
         service.version = cluster.version;
         service.last_epoch = Epoch(cluster.version.0);
         service.last_generation = Generation(cluster.version.0);

@@ -1,6 +1,11 @@
 //! What a restore would change, and which of those changes need the operator's force.
 
-use splice_api::{ApiError, ReshufflePolicy, RestoreResult, TEMPLATE_LABEL};
+use std::collections::BTreeSet;
+
+use splice_api::{
+    ApiError, ListenUrl, ReshufflePolicy, RestoreResult, ServiceSpec, TEMPLATE_LABEL,
+};
+use splice_proto::id::ServiceId;
 
 use super::service_diff::describe_change;
 use crate::{
@@ -57,6 +62,58 @@ impl RouteMap {
         })
     }
 
+    /// Returns the name of a service from which `spec` would take clients that it has gained since
+    /// the backup.
+    pub(super) fn find_shadowed_service<'a>(
+        &self,
+        spec: &ServiceSpec,
+        get_backup_urls: impl Fn(&ServiceId) -> Option<&'a Vec<ListenUrl>>,
+    ) -> Option<&str> {
+        spec.listen.iter().find_map(|url| {
+            let has_gained = |other: &ServiceRecord| {
+                get_backup_urls(&other.id()).is_none_or(|old_urls| {
+                    self.cluster.is_version_4()
+                        && other
+                            .spec
+                            .listen
+                            .iter()
+                            .any(|it| it.overlaps(url) && !old_urls.contains(it))
+                })
+            };
+            (self.index.listen_urls.list_shadowed(url).into_iter())
+                .map(|id| &self.services[id])
+                .find(|other| other.spec.group_name() == spec.group_name() && has_gained(other))
+                .map(|other| other.spec.name.as_str())
+        })
+    }
+
+    /// Takes from live services the URLs that `backup` does not give them, so that they can swap
+    /// URLs. A service that could not get all of its URLs in `backup` keeps its current ones.
+    pub(super) fn release_changed_urls(&mut self, backup: &Services) {
+        let is_changed = |id: &&ServiceId| {
+            self.services
+                .get(id)
+                .is_some_and(|it| !it.is_deleted && it.spec.listen != backup[id].spec.listen)
+        };
+        let mut ids: BTreeSet<_> = backup.keys().filter(is_changed).copied().collect();
+        loop {
+            let previous_ids = ids.clone();
+            ids.retain(|id| {
+                let urls = backup[id].spec.listen.iter();
+                urls.flat_map(|url| self.index.listen_urls.list_conflicts(url))
+                    .all(|owner| previous_ids.contains(owner))
+            });
+            if ids.len() == previous_ids.len() {
+                break;
+            }
+        }
+        for id in ids {
+            self.update_definition(id, |service, _| {
+                service.spec.listen.retain(|url| backup[&id].spec.listen.contains(url));
+            });
+        }
+    }
+
     fn describe_service_change(
         &self,
         service: &ServiceRecord,
@@ -70,17 +127,13 @@ impl RouteMap {
                 needs_force: true,
             });
         }
-        // A service that the backup has too did not have those clients then.
         let shadowed =
-            (spec.listen.iter().flat_map(|url| self.index.listen_urls.list_shadowed(url)))
-                .filter(|id| !backup.contains_key(id))
-                .map(|id| &self.services[id].spec)
-                .find(|other| other.group_name() == spec.group_name());
+            self.find_shadowed_service(spec, |id| backup.get(id).map(|it| &it.spec.listen));
         let has_ended = spec.labels.contains_key(TEMPLATE_LABEL)
             || self.cluster.history.finished_service_ids.contains(&service.id());
         let action = match shadowed {
             Some(other) => {
-                format!("add service {name}, which takes clients of service {}", other.name)
+                format!("add service {name}, which takes clients of service {other}")
             }
             None if has_ended => format!("add service {name}, a match that has ended"),
             None => format!("add service {name}"),

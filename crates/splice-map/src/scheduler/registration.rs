@@ -125,6 +125,10 @@ fn find_agent(
     origin: Option<AgentOrigin>,
 ) -> Option<Predecessor> {
     let Observation { map, config, heartbeats, .. } = observation;
+    // A backup names no process, and the heartbeats are those of the agent that registers again.
+    if map.needs_host_registration(name) {
+        return None;
+    }
     let previous = map.cluster.hosts.get(name)?.registration.origin;
     // Such an agent reports every instance as exited, which control takes as proof of a fence.
     let is_other_machine =

@@ -1,17 +1,24 @@
 //! Brings a record from a backup up to a route that the lost control cluster committed later.
 
 use splice_api::{
-    AddressState, AssignedAddress, Directive, InventoryInstance, MoveMode, MoveRequest,
+    AddressState, AssignedAddress, Directive, InventoryInstance, InventoryService, MoveMode,
+    MoveRequest, ReplicaState, ServiceSummary,
 };
 use splice_proto::route::{Grant, Placement, Route};
 
-use super::{InstanceRecord, MoveSchedule, Revision, ServiceRecord};
+use super::{Build, InstanceRecord, MoveSchedule, Revision, ServiceRecord, replica::ReplicaRecord};
 use crate::state::{Adoption, Cluster};
 
 /// The label of an instance without an agent that joined after the backup.
 const UNKNOWN_HOST: &str = "unknown";
 /// The `pid` of a running instance whose agent no longer knows it.
 pub(super) const UNKNOWN_PID: u32 = 0;
+/// The `move_refusal` of an instance that may run a revision from after the backup.
+const UNKNOWN_REVISION: &str =
+    "its revision is unknown since a restore, until its agent has answered";
+/// The `move_refusal` of an instance that runs a revision from after the backup.
+const LOST_REVISION: &str = "the restored backup lacks its revision, and no agent has reported it: \
+                             update the service before a forced move";
 
 impl From<&InventoryInstance> for Revision {
     fn from(instance: &InventoryInstance) -> Self {
@@ -21,9 +28,152 @@ impl From<&InventoryInstance> for Revision {
 }
 
 impl ServiceRecord {
+    pub fn build_summary(&self) -> ServiceSummary {
+        let (revisions, replication) = (&self.revisions, &self.replication);
+        ServiceSummary {
+            has_agent: self.has_agent(),
+            replica_count: self.spec.replicas,
+            replica: replication.get_ready_placement().filter(|_| replication.is_in_sync()),
+            running_revision_index: revisions.running.revision_index,
+            latest_revision_index: revisions.latest_index,
+            is_latest_failed: revisions.is_latest_failed,
+            fallback_revision_index: self.get_open_trial().map(|it| it.previous.revision_index),
+        }
+    }
+
+    /// Returns whether a new process would run the holder's revision.
+    pub(super) fn is_revision_known(&self) -> bool {
+        !matches!(self.get_move_refusal(), Some(UNKNOWN_REVISION | LOST_REVISION))
+    }
+
+    /// Adopts `route`, and the settings in a gateway's `entry`. Returns `None` if no holder remains.
+    pub fn adopt_route(
+        &mut self,
+        route: &Route,
+        entry: Option<&InventoryService>,
+        adoption: &Adoption,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        if !cluster.is_version_4() {
+            return self.adopt_instances(route, adoption, cluster);
+        }
+        let summary = entry.filter(|it| it.route == *route).and_then(|it| it.summary.as_ref());
+        // Only the indexes that the backup has mean the same here as in the lost cluster.
+        let is_from_backup = self.version < cluster.version;
+        let filter_known =
+            |index: u32| (is_from_backup && self.revisions.has_index(index)).then_some(index);
+        let running_index = summary.and_then(|it| filter_known(it.running_revision_index));
+        let latest_index = summary.and_then(|it| filter_known(it.latest_revision_index));
+        let backup_fallback = self.get_open_trial().map(|trial| trial.previous);
+        let fallback = match summary {
+            Some(summary) => summary.fallback_revision_index.and_then(filter_known).map(|index| {
+                Build { revision_index: index, ..backup_fallback.unwrap_or(self.revisions.running) }
+            }),
+            None => backup_fallback.filter(|_| self.route.holder == route.holder),
+        };
+        let mut known_ids: Vec<_> = self.instances.iter().map(InstanceRecord::id).collect();
+        if let Some(index) = running_index {
+            self.revisions.running.revision_index = index;
+            known_ids.extend(route.holder.map(|holder| holder.instance_id));
+        }
+        let result = self.adopt_instances(route, adoption, cluster);
+        self.restart_trial(fallback.filter(|&it| it != self.revisions.running), cluster);
+        if let Some(summary) = summary {
+            // A revision that is pending in the backup may have been undone or replaced since.
+            let index = latest_index.unwrap_or(self.revisions.running.revision_index);
+            self.revert_definition(index, cluster);
+            self.revisions.is_latest_failed = summary.is_latest_failed && latest_index.is_some();
+            self.spec.replicas = summary.replica_count;
+        }
+        let has_agent = self.has_agent();
+        for instance in
+            self.instances.iter_mut().filter(|it| has_agent && !known_ids.contains(&it.id()))
+        {
+            let is_holder = route.holder.is_some_and(|it| it.instance_id == instance.id());
+            instance.move_refusal = match adoption.instances.get(&instance.id()) {
+                Some((_, listed)) if !listed.command.is_empty() => None,
+                _ if is_holder && summary.is_some() => Some(LOST_REVISION.to_owned()),
+                Some(_) => None,
+                None => Some(UNKNOWN_REVISION.to_owned()),
+            };
+        }
+        result
+    }
+
+    /// Records the build of an instance whose agent has answered after the adoption.
+    pub fn adopt_late_instance(&mut self, listed: &InventoryInstance, cluster: &Cluster) {
+        let id = listed.instance_id;
+        let Some(instance) = self.get_instance(id) else { return };
+        let mut build = instance.build;
+        match (instance.move_refusal.as_deref(), listed.command.is_empty()) {
+            (Some(UNKNOWN_REVISION), true) => {}
+            (Some(UNKNOWN_REVISION | LOST_REVISION), false) => {
+                // An operator may have updated the service since the restore.
+                let pending_index = self.revisions.get_pending_index();
+                build = self.adopt_build(listed, build, cluster);
+                pending_index.into_iter().for_each(|index| self.revert_definition(index, cluster));
+            }
+            _ => return,
+        }
+        if self.is_holder(id) {
+            self.revisions.running = build;
+        }
+        if let Some(instance) = self.get_instance_mut(id) {
+            (instance.build, instance.move_refusal) = (build, None);
+        }
+    }
+
+    /// Keeps the replica at `placement`, which was last known as in sync, if it is live and the
+    /// holder is not known to be. It is dropped if the holder answers after all.
+    pub fn adopt_replica(
+        &mut self,
+        placement: Placement,
+        adoption: &Adoption,
+        cluster: &mut Cluster,
+    ) -> Option<()> {
+        let Placement { instance_id, private_address, .. } = placement;
+        let holder_id = self.get_holder()?.id();
+        let has_answered = adoption.answers.contains_key(&holder_id)
+            || adoption.instances.contains_key(&holder_id);
+        if (has_answered && !adoption.has_ended(holder_id))
+            || adoption.has_ended(instance_id)
+            || self.route.pending.is_some()
+        {
+            return None;
+        }
+        let host = &adoption.answers.get(&instance_id)?.1.host;
+        cluster
+            .get_allocator_mut(host)
+            .filter(|it| it.is_free(private_address))?
+            .reserve(private_address);
+        let mut record = self.build_instance(placement, host, cluster);
+        let listed = adoption.instances.get(&instance_id).map(|(_, listed)| listed);
+        if let Some(listed) = listed.filter(|it| !it.command.is_empty()) {
+            record.build = self.adopt_build(listed, record.build, cluster);
+        }
+        let pid = listed.and_then(|it| it.pid).or(Some(UNKNOWN_PID));
+        self.instances.push(InstanceRecord { pid, may_be_active: true, ..record });
+        let (state, changed_at_ms) = (ReplicaState::InSync, cluster.time_ms);
+        self.replication.replica =
+            Some(ReplicaRecord { placement, state, changed_at_ms, query: None });
+        Some(())
+    }
+
+    fn adopt_build(
+        &mut self,
+        listed: &InventoryInstance,
+        default: Build,
+        cluster: &Cluster,
+    ) -> Build {
+        Build {
+            revision_index: self.adopt_revision(listed.into(), cluster),
+            program_digest: listed.program_digest.unwrap_or(default.program_digest),
+        }
+    }
+
     /// Replaces the instances with the holder and the target of `route`. Returns `None` if it has
     /// no holder, or if the host of one of them is unknown.
-    pub fn adopt_route(
+    fn adopt_instances(
         &mut self,
         route: &Route,
         adoption: &Adoption,
@@ -71,9 +221,7 @@ impl ServiceRecord {
                     }
                 };
             if let Some((_, listed)) = listed.filter(|(_, it)| !it.command.is_empty()) {
-                record.build.revision_index = self.adopt_revision(listed.into(), cluster);
-                record.build.program_digest =
-                    listed.program_digest.unwrap_or(record.build.program_digest);
+                record.build = self.adopt_build(listed, record.build, cluster);
             }
             let pid = record.pid.or(listed.and_then(|(_, instance)| instance.pid));
             self.instances.push(InstanceRecord {

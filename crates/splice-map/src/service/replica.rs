@@ -183,6 +183,7 @@ impl ServiceRecord {
             && self.replication.replica.is_none()
             && self.is_idle()
             && self.get_holder().is_some_and(|holder| holder.replica_support == Some(Ok(())))
+            && self.is_revision_known()
     }
 
     pub fn apply_replica_step(&mut self, step: ReplicaStep, cluster: &mut Cluster) {

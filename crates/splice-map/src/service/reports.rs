@@ -242,6 +242,10 @@ impl ServiceRecord {
         }
         if self.recovery.is_unverified && self.is_holder(instance_id) {
             (self.recovery.query, self.recovery.is_unverified) = (None, false);
+            // The holder may have been told to drop a replica that the restore has kept.
+            if cluster.is_version_4() {
+                self.drop_replica();
+            }
             self.replication.dropped_epoch = self.last_epoch;
             if epoch != self.holder_epoch {
                 let reason = format!("the restored backup lacks the holder's epoch {epoch}");

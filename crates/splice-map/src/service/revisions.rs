@@ -118,6 +118,10 @@ impl Revisions {
         (self.latest_index != self.running.revision_index).then_some(self.latest_index)
     }
 
+    pub fn has_index(&self, index: u32) -> bool {
+        index == self.latest_index || self.others.contains_key(&index)
+    }
+
     pub fn has_failed_pending(&self) -> bool {
         self.is_latest_failed && self.get_pending_index().is_some()
     }

@@ -42,6 +42,20 @@ impl ServiceRecord {
         self.trial.as_deref().filter(|trial| !trial.has_passed)
     }
 
+    /// Replaces the trial by one without an operation that can return to `previous`, or ends it.
+    pub fn restart_trial(&mut self, previous: Option<Build>, cluster: &Cluster) {
+        let (subjects, started_at_ms) = (vec![TrialSubject::AnyChange], cluster.time_ms);
+        self.trial = previous.map(|previous| {
+            Box::new(Trial {
+                operation_id: None,
+                subjects,
+                previous,
+                started_at_ms,
+                has_passed: false,
+            })
+        });
+    }
+
     /// Returns what is untried if the target of `record` runs `build`.
     pub fn list_trial_subjects(&self, record: &MoveRecord, build: Build) -> Vec<TrialSubject> {
         let tried = self.get_tried_build(record);

@@ -5,7 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use serde_with::{As, Same};
 use splice_api::{
-    ApiError, ErrorCode, GatewayInventory, InstanceInventory, InventoryInstance, PolicyStatus,
+    ApiError, ClusterSummary, ErrorCode, GatewayInventory, InstanceInventory, InventoryInstance,
+    PolicyStatus,
 };
 use splice_proto::{
     id::{InstanceId, LinkSecret, MapVersion, ServiceId},
@@ -13,7 +14,7 @@ use splice_proto::{
 };
 
 use super::Cluster;
-use crate::{Since3, Stored, map::Services};
+use crate::{Since3, Since4, Stored, map::Services};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Adoption {
@@ -41,17 +42,55 @@ pub(crate) struct Adoption {
     pub losses: Vec<String>,
     #[serde(with = "As::<Since3>")]
     pub is_forced: bool,
+    /// Nodes may yet report revocations from after the backup, so no user's key can be trusted.
+    #[serde(with = "As::<Since4>")]
+    pub awaits_revocations: bool,
+    /// Some node has reported the revocations that it knows.
+    #[serde(with = "As::<Since4>")]
+    pub has_revocations: bool,
 }
 
 impl Adoption {
     /// Returns the gateways that have yet to answer, by the latest roster of each group.
     pub fn list_awaited_gateways<'a>(&'a self, cluster: &'a Cluster) -> Vec<&'a str> {
-        (cluster.iter_gateways().filter(|(group, _)| !self.views.contains_key(*group)))
-            .map(|(_, gateway)| &gateway.peer.name)
-            .chain(self.views.values().flat_map(|view| &view.peers))
-            .filter(|name| !self.answered_gateways.contains(*name))
-            .map(String::as_str)
-            .collect()
+        let other_groups = self.get_summary().into_iter().flat_map(|summary| &summary.gateways);
+        let other_groups = other_groups.filter(|(group, _)| !self.views.contains_key(*group));
+        let names: BTreeSet<_> =
+            (cluster.iter_gateways().filter(|(group, _)| !self.views.contains_key(*group)))
+                .map(|(_, gateway)| &gateway.peer.name)
+                .chain(self.views.values().flat_map(|view| &view.peers))
+                .chain(other_groups.flat_map(|(_, names)| names))
+                .filter(|name| !self.answered_gateways.contains(*name))
+                .map(String::as_str)
+                .collect();
+        names.into_iter().collect()
+    }
+
+    /// Returns the latest settings that a gateway has, if they are later than the backup.
+    pub fn get_summary(&self) -> Option<&ClusterSummary> {
+        let views = self.views.values().filter(|view| view.summary.is_some());
+        views.max_by_key(|view| view.version)?.summary.as_deref()
+    }
+
+    /// Returns whether the instance or its agent has reported that it has exited or must end.
+    pub fn has_ended(&self, id: InstanceId) -> bool {
+        self.instances.get(&id).is_some_and(|(_, it)| it.is_live == Some(false))
+            || self.answers.get(&id).is_some_and(|(_, it)| it.is_ending)
+    }
+
+    /// Returns whether the answers point to a host or a gateway group that the backup lacks, and
+    /// that has yet to answer.
+    fn has_unknown_nodes(&self) -> bool {
+        let routes = self.resolve_routes();
+        let is_unknown = |id| !routes.contains_key(&id) && !self.services.contains_key(&id);
+        let mut entries = self.views.values().flat_map(|view| &view.services);
+        self.iter_live_instances().filter_map(|id| self.get_service_id(id)).any(is_unknown)
+            || entries.any(|entry| {
+                let has_agent = self.services.get(&entry.route.service_id).map(|it| it.has_agent());
+                has_agent.or(entry.summary.as_ref().map(|it| it.has_agent)) != Some(false)
+                    && iter_placements(&entry.route)
+                        .any(|it| !self.instances.contains_key(&it.instance_id))
+            })
     }
 
     /// Returns the latest route that anyone knows of each service that is not known as deleted.
@@ -95,6 +134,9 @@ impl Adoption {
 
     /// Returns whether no further answer is to be expected from an agent or an instance.
     pub fn has_all_instances(&self, cluster: &Cluster) -> bool {
+        if cluster.is_version_4() && self.has_unknown_nodes() {
+            return false;
+        }
         if cluster.is_version_3() {
             let has_answered = |id| {
                 self.answers.contains_key(&id)

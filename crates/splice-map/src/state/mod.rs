@@ -82,6 +82,18 @@ pub(crate) struct Cluster {
     /// The digests of replaced programs that have failed a trial, and passed none since.
     #[serde(with = "As::<Since3>")]
     pub failed_programs: BTreeSet<u64>,
+    /// The hosts whose registration is that of a backup. Their agents must register again.
+    #[serde(with = "As::<crate::Since4>")]
+    pub restored_hosts: BTreeSet<String>,
+    /// The hosts whose inventory an adoption lacked. Their agents get no view until they send it.
+    #[serde(with = "As::<crate::Since4>")]
+    pub unanswered_hosts: BTreeSet<String>,
+    /// The version that last changed a host's cordon.
+    #[serde(with = "As::<crate::Since4>")]
+    pub cordon_version: MapVersion,
+    /// The cluster has never had a service.
+    #[serde(with = "As::<crate::Since4>")]
+    pub is_unused: bool,
     /// The encoding of snapshots, and the rules by which commands apply.
     #[serde(skip)]
     pub format_version: FormatVersion,

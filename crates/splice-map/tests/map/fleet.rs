@@ -180,6 +180,10 @@ impl Fleet {
             self.apply(RecoveryStep::RecordGatewayInventory { name, inventory }.into()).unwrap();
         }
         self.apply(RecoveryStep::FinishAdoption.into()).unwrap();
+        for Host { name: host, .. } in self.get_status().hosts {
+            let inventory = AgentInventory::default();
+            self.apply(RecoveryStep::RecordAgentInventory { host, inventory }.into()).unwrap();
+        }
     }
 
     pub fn count_takeovers(&self) -> u64 {
@@ -289,7 +293,10 @@ impl Fleet {
     pub fn list_instances(&self) -> Vec<(String, AgentInstance)> {
         let mut instances = Vec::new();
         for Host { name, .. } in self.scheduler.list_hosts(&self.map, self.now_ms) {
-            let view = unwrap_snapshot(self.map.watch_agent(&name, None));
+            // After a restore, an agent gets no view until it has answered.
+            let Ok(WatchEvent::Snapshot { view, .. }) = self.map.watch_agent(&name, None) else {
+                continue;
+            };
             instances.extend(view.instances.into_iter().map(|instance| (name.clone(), instance)));
         }
         instances

@@ -74,20 +74,8 @@ pub fn start_restore_with(
 }
 
 pub fn build_inventory(fleet: &Fleet) -> GatewayInventory {
-    let GatewayView { group, services, .. } = unwrap_snapshot(fleet.map.watch_gateway("g0", None));
-    let group = group.unwrap();
-    GatewayInventory {
-        version: fleet.map.version(),
-        quic_secret: Some(group.quic_secret),
-        peers: group.peers.into_iter().map(|peer| peer.name).collect(),
-        services: (services.into_iter())
-            .map(|GatewayService { name, listen, route, .. }| InventoryService {
-                name,
-                listen,
-                route,
-            })
-            .collect(),
-    }
+    let view = unwrap_snapshot(fleet.map.watch_gateway("g0", None));
+    GatewayInventory::from_view(fleet.map.version(), view)
 }
 
 pub fn send_inventory(fleet: &mut Fleet, name: &str, inventory: GatewayInventory) {

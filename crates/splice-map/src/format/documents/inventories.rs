@@ -4,7 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde_with::As;
 use splice_api::*;
-use splice_proto::{id::*, route::Route};
+use splice_proto::{
+    id::*,
+    route::{Placement, Route},
+};
 
 use super::{Stored, define_layouts};
 use crate::{Since3, Since4};
@@ -16,6 +19,30 @@ define_layouts! {
         peers: Vec<String>,
         #[serde(with = "As::<Vec<Stored>>")]
         services: Vec<InventoryService>,
+        #[serde(with = "As::<Since4<Vec<Stored>>>")]
+        peer_records: Vec<GatewayPeer>,
+        #[serde(with = "As::<Since4<Option<Box<Stored>>>>")]
+        summary: Option<Box<ClusterSummary>>,
+    }
+
+    struct ClusterSummary {
+        #[serde(with = "As::<Stored>")]
+        revocations: Revocations,
+        gateways: BTreeMap<String, Vec<String>>,
+        cordoned_hosts: Vec<String>,
+        #[serde(with = "As::<Option<Stored>>")]
+        policy: Option<ReshufflePolicy>,
+    }
+
+    struct ServiceSummary {
+        has_agent: bool,
+        replica_count: u32,
+        #[serde(with = "As::<Option<Stored>>")]
+        replica: Option<Placement>,
+        running_revision_index: u32,
+        latest_revision_index: u32,
+        is_latest_failed: bool,
+        fallback_revision_index: Option<u32>,
     }
 
     struct InventoryService {
@@ -23,6 +50,8 @@ define_layouts! {
         listen: Vec<ListenUrl>,
         #[serde(with = "As::<Stored>")]
         route: Route,
+        #[serde(with = "As::<Since4<Option<Stored>>>")]
+        summary: Option<ServiceSummary>,
     }
 
     struct AgentInventory {

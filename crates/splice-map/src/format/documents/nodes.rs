@@ -38,6 +38,8 @@ define_layouts! {
         is_draining: bool,
         #[serde(with = "As::<crate::Since3>")]
         close_over_ms: Option<u64>,
+        #[serde(with = "As::<crate::Since4>")]
+        lost_incarnations: Vec<Incarnation>,
     }
 
     enum AgentReport {

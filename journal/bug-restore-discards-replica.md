@@ -1,0 +1,13 @@
+# A restore discarded the replica of a holder that had died with the control majority
+
+Found by an independent tester of the known limits, a model. The restore asked for force, and then restarted the service
+empty.
+
+**Cause.** A restore forgot every replica, because the lost cluster may have dropped it.
+
+**Fix.** Nothing that survives can rule that out, so the operator decides. The restore names the replica and the risk,
+and force keeps it for an ordinary failover. A holder that answers after all drops it.
+
+**Cost.** None.
+
+**Test.** `force_keeps_the_replica_of_a_silent_holder_until_that_holder_answers`.
