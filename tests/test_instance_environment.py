@@ -222,7 +222,15 @@ def test_output_survives_a_reopened_stream_and_a_stopped_agent(cluster: Cluster,
 def test_stopping_the_instances_of_a_host_moves_their_services(tmp_path: Path) -> None:
     with run_dev_cluster(tmp_path / "cluster", "--hosts=2", "--control-nodes=1") as cluster:
         create_service(cluster, "leaving", *wrap_ledger(""))
-        create_service(cluster, "wrapped", "--", "sh", "-c", '"$@"; echo', "sh", *LEDGER_COMMAND)
+        scripts = [
+            '"$@"; echo',
+            'trap echo EXIT; "$@"',
+            '"$@" & trap "kill $!" TERM; wait; wait',
+            'timeout 600 "$@"; echo',
+        ]
+        for index, script in enumerate(scripts):
+            command = ["bash", "-c", script, "bash", *LEDGER_COMMAND]
+            create_service(cluster, f"wrapped-{index}", "--", *command)
         agent = cluster.get_node("host-1")
         run_splice("agent", f"--config={agent.config_file}", "--stop-instances")
         for service in cluster.run_json("service", "list"):

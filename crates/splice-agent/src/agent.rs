@@ -35,7 +35,7 @@ use crate::{
 /// The agent reports that it is not ready after this long without a watch event.
 const STALE_VIEW_TIMEOUT: Duration = Duration::from_secs(5);
 const UNRESTORED_RETRY_INTERVAL: Duration = Duration::from_secs(1);
-/// Descriptors kept for control connections and launches. Each instance takes two more.
+/// Descriptors kept for control connections and launches. Each instance takes four more.
 const RESERVED_DESCRIPTOR_COUNT: u64 = 160;
 
 /// Runs the agent. It returns only with an error.
@@ -129,7 +129,7 @@ fn read_origin(config: &Config) -> std::io::Result<AgentOrigin> {
 
 async fn register_host(client: &ControlClient, config: &Config, origin: AgentOrigin) -> Result<()> {
     let capacity =
-        splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 2;
+        splice_node::raise_descriptor_limit().saturating_sub(RESERVED_DESCRIPTOR_COUNT) / 4;
     let max_instances = config.max_instances.or(capacity.try_into().ok());
     let failure_domain = config.failure_domain.clone().or_else(|| splice_node::read_boot_id().ok());
     let registration =

@@ -20,7 +20,11 @@ pub struct AgentArguments {
 }
 
 /// Runs an agent until SIGTERM or SIGINT. Its instances keep running afterwards.
-pub fn run_agent(AgentArguments { node: arguments, stop_instances }: AgentArguments) -> Result<()> {
+pub fn run_agent(arguments: AgentArguments) -> Result<()> {
+    splice_node::run_with_queued_logging(arguments.node.log_format, |_| load_and_run(arguments))
+}
+
+fn load_and_run(AgentArguments { node: arguments, stop_instances }: AgentArguments) -> Result<()> {
     let config: Config = splice_node::load_config(&arguments.config)?;
     ensure!(!config.control_addresses.is_empty(), "control_addresses is empty");
     if let Some(domain) = &config.failure_domain {
@@ -29,7 +33,6 @@ pub fn run_agent(AgentArguments { node: arguments, stop_instances }: AgentArgume
     let credentials = Credentials::load(&config.credentials)?;
     let identity = credentials.identity();
     ensure!(identity.role() == Role::Agent, "certificate_file names {identity}, expected an agent");
-    splice_node::init_logging(arguments.log_format);
     if arguments.check {
         return create_sandbox(&arguments.config, &config).map(drop);
     }

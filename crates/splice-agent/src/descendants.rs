@@ -51,13 +51,18 @@ fn signal_descendants(instances: &[ExitedInstance]) -> usize {
     pids.filter(|&pid| is_descendant(pid, instances)).filter(signal_process).count()
 }
 
-fn is_descendant(pid: i32, instances: &[ExitedInstance]) -> bool {
+pub(crate) fn is_descendant(pid: i32, instances: &[ExitedInstance]) -> bool {
     let session_id = getsid(Some(nix::unistd::Pid::from_raw(pid))).map_or(0, |id| id.as_raw());
-    let directory = read_marker(pid).map(|(_, path)| path).or_else(|| read_launch_directory(pid));
+    let directory = read_instance_directory(pid);
     instances.iter().any(|instance| {
         directory.as_ref() == Some(&instance.directory)
             || (session_id == instance.leader.pid && !instance.leader.is_pid_reused())
     })
+}
+
+/// Returns the directory of the instance whose marker or launch file `pid` has inherited.
+pub(crate) fn read_instance_directory(pid: i32) -> Option<PathBuf> {
+    read_marker(pid).map(|(_, path)| path).or_else(|| read_launch_directory(pid))
 }
 
 fn read_launch_directory(pid: i32) -> Option<PathBuf> {

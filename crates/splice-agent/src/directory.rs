@@ -79,6 +79,16 @@ impl DataDirectory {
         load_json(&self.instance_path(instance_id).join(RECORD_FILE_NAME))
     }
 
+    /// Records an adopted process, in place of a record that is missing or incomplete.
+    pub fn save_record(&self, instance_id: InstanceId, record: &ProcessRecord) {
+        let directory = self.instance_path(instance_id);
+        let path = directory.join(RECORD_FILE_NAME);
+        let _ = fs::remove_file(&path);
+        if let Err(error) = create_private_directory(&directory).and_then(|()| record.save(&path)) {
+            tracing::warn!(%instance_id, %error, "cannot record the adopted process");
+        }
+    }
+
     pub fn list_instances(&self) -> io::Result<Vec<InstanceId>> {
         let entries = fs::read_dir(self.instances_path())?.collect::<io::Result<Vec<_>>>()?;
         Ok(entries.iter().filter_map(|entry| entry.file_name().to_str()?.parse().ok()).collect())

@@ -1,8 +1,9 @@
 //! Finds the processes that an earlier run of the agent started.
 //!
-//! Overlooking one would report a running instance as exited, so there are two independent sources.
+//! Overlooking one would report a running instance as exited, so there are three independent sources.
 //! The record on disk misses a process after a crash right behind its start, or a loss of the disk.
 //! The marker misses one that has both redirected its input and closed its other descriptors.
+//! The environment misses one that has overwritten it, as a change of the process title does.
 
 use std::collections::{HashMap, HashSet};
 
@@ -10,7 +11,8 @@ use anyhow::{Context, Result};
 use splice_proto::id::InstanceId;
 
 use crate::{
-    directory::{DataDirectory, read_marker},
+    descendants::read_instance_directory,
+    directory::DataDirectory,
     process::{Process, ProcessRecord, iter_pids},
 };
 
@@ -20,14 +22,17 @@ pub(crate) fn find_instances(
     directory: &DataDirectory,
     listed_ids: &HashSet<InstanceId>,
 ) -> Result<HashMap<InstanceId, Option<Process>>> {
-    let mut instances = HashMap::new();
+    let (mut instances, mut recorded_ids) = (HashMap::new(), HashSet::new());
     for instance_id in directory.list_instances()? {
         let record = directory.load_record(instance_id);
+        recorded_ids.extend(record.is_some().then_some(instance_id));
         instances.insert(instance_id, record.map_or(Ok(None), Process::adopt)?);
     }
     let mut marked_processes = Vec::new();
     for pid in iter_pids().context("cannot list /proc")? {
-        if let Some((instance_id, path)) = read_marker(pid)
+        if let Some(path) = read_instance_directory(pid)
+            && let Some(instance_id) = path.file_name().and_then(|it| it.to_str()?.parse().ok())
+            && !recorded_ids.contains(&instance_id)
             && (path == directory.instance_path(instance_id) || listed_ids.contains(&instance_id))
             && let Some(record) = ProcessRecord::read_from_proc(pid)?
         {
@@ -39,6 +44,7 @@ pub(crate) fn find_instances(
     for (instance_id, record) in marked_processes {
         if let process @ None = instances.entry(instance_id).or_default() {
             *process = Process::adopt(record)?;
+            process.iter().for_each(|it| directory.save_record(instance_id, it.record()));
         }
     }
     Ok(instances)
@@ -85,6 +91,24 @@ mod tests {
             assert_eq!(find_pid(root.path()), Some(process.record().pid));
             process.kill_group();
         }
+    }
+
+    #[test]
+    fn process_without_a_marker_is_found_and_recorded_in_another_directory() {
+        let root = tempfile::tempdir().unwrap();
+        let instance_id = InstanceId(std::process::id().into());
+        let launch_file = root.path().join(format!("lost/{instance_id}/launch.json"));
+        let mut command = Command::new("sleep");
+        command.arg("60").env(splice_api::LAUNCH_FILE_VARIABLE, launch_file);
+        let process = Process::spawn(&mut command).unwrap();
+        // The environment appears only at the end of the exec.
+        while read_instance_directory(process.record().pid).is_none() {}
+        let directory = DataDirectory::create(root.path()).unwrap();
+        let counts = [HashSet::from([instance_id]), HashSet::new()].map(|listed_ids| {
+            find_instances(&directory, &listed_ids).unwrap().into_values().flatten().count()
+        });
+        process.kill_group();
+        assert_eq!(counts, [1, 1]);
     }
 
     #[test]

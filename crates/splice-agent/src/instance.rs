@@ -45,9 +45,7 @@ pub(crate) async fn supervise_instance(
     let instance_id = initial.instance_id;
     let span = tracing::info_span!("instance", service = initial.service_name, %instance_id);
     let log = host.logs.get_log(&initial);
-    let working_directory =
-        host.working_directories.acquire_directory(&initial, matches!(origin, Origin::New));
-    let working_directory = Arc::new(working_directory);
+    let working_directory = Arc::new(host.working_directories.acquire_directory(&initial));
     let departure = mark_departure(assignment.clone(), working_directory.clone());
     let supervisor = Supervisor {
         host,
@@ -76,7 +74,8 @@ impl Supervisor {
             Origin::Exited => "the process exited while the agent was not running".into(),
             Origin::Adopted(process) => {
                 tracing::info!(pid = process.record().pid, "adopted the instance");
-                self.supervise_process(process, None).await
+                let relay = OutputRelay::adopt(self.instance_id, self.log.clone());
+                self.supervise_process(process, relay).await
             }
             Origin::New => match self.start_process().await {
                 Ok(Some((process, relay))) => self.supervise_process(process, Some(relay)).await,
@@ -126,7 +125,8 @@ impl Supervisor {
             ("SPLICE_STOP_TIMEOUT_MS".into(), config.stop_timeout_ms.to_string()),
             ("SPLICE_RETIRE_TIMEOUT_MS".into(), config.retire_timeout_ms.to_string()),
         ]);
-        let (log, directory) = (self.log.clone(), self.working_directory.path().to_owned());
+        let (log, directory) =
+            (self.log.clone(), self.working_directory.prepare_launch(&launch_file.launch));
         let (process, relay) =
             self.host.launcher.start_process(assignment, launch_file, log, directory).await?;
         crate::inventory::save_assignment(&self.host.directory, self.assignment.borrow().clone());
@@ -265,13 +265,13 @@ async fn enforce_directive(
     pending().await
 }
 
-/// Marks `directory` once the instance has released its service.
+/// Marks `directory` once the instance has released its service, or is told to stop.
 async fn mark_departure(
     mut assignment: watch::Receiver<AgentInstance>,
     directory: Arc<WorkingDirectory>,
 ) {
-    if assignment.wait_for(|it| it.directive == Directive::Retire).await.is_ok() {
-        directory.mark_departure();
+    if let Ok(latest) = assignment.wait_for(|it| it.directive != Directive::Run).await {
+        directory.mark_departure(latest.directive);
     }
 }
 

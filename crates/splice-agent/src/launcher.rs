@@ -116,7 +116,6 @@ fn spawn_command(
     let (program, arguments) = assignment.command.split_first().context("the command is empty")?;
     let marker = write_instance_files(directory, launch_file)
         .with_context(|| format!("cannot write to {}", directory.display()))?;
-    let log_file = log.open_for_append().context("cannot open the instance's log")?;
     create_private_directory(service_directory)
         .with_context(|| format!("cannot create {}", service_directory.display()))?;
     let working_directory =
@@ -147,7 +146,8 @@ fn spawn_command(
         .stdout(output.try_clone()?)
         .stderr(output);
     attach_marker(&mut command, marker);
-    let relay = OutputRelay::spawn(reader, log_file).context("cannot start the output relay")?;
+    let relay = OutputRelay::spawn(reader.into(), log.clone())
+        .context("cannot open the instance's log, or start its relay")?;
     let process =
         Process::spawn(&mut command).with_context(|| format!("cannot run {program:?}"))?;
     if let Err(error) = process.record().save(&directory.join(RECORD_FILE_NAME)) {

@@ -120,10 +120,12 @@ impl InstanceLog {
     /// Copies the last `limit_bytes` to the rotated file. Truncates the log even if that fails.
     fn rotate(&self, limit_bytes: u64) -> io::Result<()> {
         let _guard = ROTATION_LOCK.lock();
+        let log_file = self.open_for_append()?;
+        relay::lock_log(&log_file, relay::LOCK_TIMEOUT);
         let mut tail = self.open_tail(limit_bytes)?;
         let copied = File::create(self.rotated_path())
             .and_then(|mut rotated| io::copy(&mut tail, &mut rotated));
-        self.open_for_append()?.set_len(0)?;
+        log_file.set_len(0).and(log_file.unlock())?;
         let base_offset = self.read_base_offset() + tail.into_inner().stream_position()?;
         copied.and(fs::write(self.offset_path(), base_offset.to_string()))
     }

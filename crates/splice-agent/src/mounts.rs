@@ -1,18 +1,24 @@
 //! Finds the other paths at which bind mounts show a file.
 
-use std::path::{Path, PathBuf};
-
-use procfs::process::MountInfo;
+use std::{
+    ffi::OsString,
+    fs, io,
+    os::unix::ffi::OsStringExt,
+    path::{Path, PathBuf},
+};
 
 /// One directory or file of a file system, and where it is mounted.
 pub(crate) struct Mount {
-    device: String,
+    device: Vec<u8>,
     root: PathBuf,
     mount_point: PathBuf,
 }
 
-pub(crate) fn read_mounts() -> procfs::ProcResult<Vec<Mount>> {
-    Ok(procfs::process::Process::myself()?.mountinfo()?.into_iter().map(Mount::from).collect())
+/// A path may have any bytes, and `procfs` reads only UTF-8.
+pub(crate) fn read_mounts() -> io::Result<Vec<Mount>> {
+    let text = fs::read("/proc/self/mountinfo")?;
+    let mounts: Option<_> = text.split_inclusive(|&byte| byte == b'\n').map(parse_mount).collect();
+    mounts.ok_or_else(|| io::Error::other("a line of /proc/self/mountinfo is invalid"))
 }
 
 /// Returns the paths of `path`, which is canonical, and of anything below it that is mounted apart.
@@ -38,16 +44,32 @@ pub(crate) fn list_aliases(mounts: &[Mount], path: &Path) -> Vec<PathBuf> {
     aliases
 }
 
-impl From<MountInfo> for Mount {
-    fn from(info: MountInfo) -> Self {
-        // proc_pid_mountinfo(5) escapes these, and `procfs` leaves them so.
-        let escapes = [("\\040", " "), ("\\011", "\t"), ("\\012", "\n"), ("\\134", "\\")];
-        let parse_path = |text: &str| {
-            escapes.iter().fold(text.to_owned(), |text, (from, to)| text.replace(from, to)).into()
-        };
-        let mount_point = parse_path(&info.mount_point.to_string_lossy());
-        Self { root: parse_path(&info.root), device: info.majmin, mount_point }
+fn parse_mount(line: &[u8]) -> Option<Mount> {
+    let mut fields = line.split(|&byte| byte == b' ').skip(2);
+    let device = fields.next()?.to_vec();
+    Some(Mount {
+        device,
+        root: parse_path(fields.next()?)?,
+        mount_point: parse_path(fields.next()?)?,
+    })
+}
+
+/// Decodes the octal escapes of proc_pid_mountinfo(5).
+fn parse_path(field: &[u8]) -> Option<PathBuf> {
+    let mut pieces = field.split(|&byte| byte == b'\\');
+    let mut path = pieces.next()?.to_vec();
+    for piece in pieces {
+        let (digits, rest) = piece.split_at_checked(3)?;
+        path.push(u8::from_str_radix(str::from_utf8(digits).ok()?, 8).ok()?);
+        path.extend(rest);
     }
+    Some(OsString::from_vec(path).into())
+}
+
+#[test]
+fn mount_point_may_have_any_bytes() {
+    let mount = parse_mount(b"1 0 8:1 / /caf\xe9\\040\\134040 rw - ext4 none rw").unwrap();
+    assert_eq!(mount.mount_point.into_os_string().into_vec(), b"/caf\xe9 \\040");
 }
 
 #[test]
@@ -61,8 +83,7 @@ fn every_mount_of_a_directory_its_ancestors_and_its_contents_is_an_alias() {
         "8:3 /volume /var/lib/agent/data/services",
         "8:3 / /mnt/third",
     ];
-    let parse =
-        |text| MountInfo::from_line(&format!("1 0 {text} rw - ext4 none rw")).unwrap().into();
+    let parse = |text| parse_mount(format!("1 0 {text} rw - ext4 none rw").as_bytes()).unwrap();
     let aliases = list_aliases(&mounts.map(parse), Path::new("/var/lib/agent/data"));
     let expected = [
         "/mnt/data disk/agent/data",

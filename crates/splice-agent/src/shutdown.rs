@@ -1,38 +1,46 @@
 //! Has a host's instances move away before its machine shuts down.
 
-use std::collections::{HashMap, HashSet};
+use std::{collections::HashSet, fs};
 
 use anyhow::Result;
 use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
+use splice_api::CONTROL_THREAD_NAME;
 
-use crate::{Config, directory::DataDirectory, discovery, process::Process};
+use crate::{
+    Config,
+    descendants::{ExitedInstance, is_descendant},
+    directory::DataDirectory,
+    discovery,
+    process::iter_pids,
+};
 
 /// Sends SIGTERM to each instance, at which a holder asks for its own move, and waits for the exits.
 pub(crate) async fn stop_instances(config: &Config) -> Result<()> {
     let directory = DataDirectory::create(&config.data_directory)?;
     let instances = discovery::find_instances(&directory, &HashSet::new())?;
-    let processes: Vec<_> = instances.into_values().flatten().collect();
+    let processes: Vec<_> =
+        instances.iter().filter_map(|(id, it)| Some((*id, it.as_ref()?))).collect();
     eprintln!("Waiting for {} instances to move or exit", processes.len());
-    let handlers = list_signal_handlers()?;
-    for process in &processes {
-        // A wrapper script would die of the signal, and its exit would end the instance.
-        match handlers.get(&process.record().group_id) {
-            Some(pids) => pids.iter().for_each(|&pid| _ = kill_process(pid, Signal::TERM)),
+    let sdk_pids: Vec<_> = iter_pids()?.filter(|&pid| has_sdk_thread(pid)).collect();
+    for &(instance_id, process) in &processes {
+        let (directory, leader) = (directory.instance_path(instance_id), process.record().clone());
+        let instance = [ExitedInstance { directory, leader }];
+        // A wrapper would exit, which ends the instance, or forward a second signal, which does too.
+        match sdk_pids.iter().find(|&&pid| is_descendant(pid, &instance)) {
+            Some(&pid) => _ = Pid::from_raw(pid).map(|pid| kill_process(pid, Signal::TERM)),
             None => process.terminate_group(),
         }
     }
-    join_all(processes.iter().map(Process::wait_for_exit)).await;
+    join_all(processes.iter().map(|(_, process)| process.wait_for_exit())).await;
     Ok(())
 }
 
-/// Returns the processes that catch SIGTERM, by their process group.
-fn list_signal_handlers() -> Result<HashMap<i32, Vec<Pid>>> {
-    let mut handlers = HashMap::<_, Vec<_>>::new();
-    for stat in procfs::process::all_processes()?.filter_map(|process| process.ok()?.stat().ok()) {
-        if stat.sigcatch & 1 << (Signal::TERM.as_raw() - 1) != 0 {
-            handlers.entry(stat.pgrp).or_default().extend(Pid::from_raw(stat.pid));
-        }
-    }
-    Ok(handlers)
+/// Needs neither the agent nor control, which may have stopped already.
+fn has_sdk_thread(pid: i32) -> bool {
+    let mut threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    threads.any(|thread| {
+        fs::read_to_string(thread.path().join("comm"))
+            .is_ok_and(|name| name.trim_end() == CONTROL_THREAD_NAME)
+    })
 }

@@ -2,6 +2,9 @@
 //!
 //! The files of a service that has moved away are older than its state. They are kept, but as
 //! `SERVICE.previous.SERVICE_ID`, so that the service does not read them when it returns.
+//!
+//! A replica that starts beside another instance must not inherit that one's files either. It gets
+//! `SERVICE.next-INSTANCE_ID.SERVICE_ID`, which takes the directory's name once the other has exited.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -9,13 +12,10 @@ use std::{
     fs, io,
     os::{
         fd::{AsFd, BorrowedFd},
-        unix::ffi::OsStrExt,
+        unix::{ffi::OsStrExt, fs::symlink},
     },
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::Relaxed},
-    },
+    sync::Arc,
     time::{Duration, UNIX_EPOCH},
 };
 
@@ -25,9 +25,9 @@ use rustix::{
     fs::{CWD, Dir, Mode, OFlags, RenameFlags, openat, renameat_with},
     io::Errno,
 };
-use splice_api::{AgentInstance, path};
+use splice_api::{AgentInstance, Directive, Launch, path};
 use splice_client::ControlClient;
-use splice_proto::id::ServiceId;
+use splice_proto::id::{InstanceId, ServiceId};
 use tokio::{task::spawn_blocking, time::Instant};
 
 use crate::directory::create_private_directory;
@@ -44,10 +44,10 @@ pub(crate) struct WorkingDirectories {
 
 #[derive(Default)]
 struct DirectoryUse {
-    /// Above 0.
-    instance_count: usize,
-    /// The instances that have released the service, and may still write until they exit.
-    retired_count: usize,
+    /// An instance may still write after its directive has changed.
+    directives: HashMap<InstanceId, Directive>,
+    /// The latest replica with a directory of its own.
+    next_instance: Option<InstanceId>,
     /// The files are those of a holder that has moved to another host.
     is_outdated: bool,
 }
@@ -56,7 +56,7 @@ struct DirectoryUse {
 pub(crate) struct WorkingDirectory {
     directories: Arc<WorkingDirectories>,
     path: PathBuf,
-    is_retired: AtomicBool,
+    instance_id: InstanceId,
 }
 
 impl WorkingDirectories {
@@ -64,20 +64,16 @@ impl WorkingDirectories {
         Arc::new(Self { root, uses: Mutex::default() })
     }
 
-    /// `is_new` is false for an instance that an earlier run of the agent started.
-    pub fn acquire_directory(
-        self: &Arc<Self>,
-        instance: &AgentInstance,
-        is_new: bool,
-    ) -> WorkingDirectory {
+    pub fn acquire_directory(self: &Arc<Self>, instance: &AgentInstance) -> WorkingDirectory {
         let path = self.root.join(format!("{}.{}", instance.service_name, instance.service_id));
-        let mut uses = self.uses.lock();
+        let (instance_id, mut uses) = (instance.instance_id, self.uses.lock());
         let directory_use = uses.entry(path.clone()).or_default();
-        directory_use.instance_count += 1;
-        if std::mem::take(&mut directory_use.is_outdated) && is_new {
-            set_aside(&path);
+        if get_next_path(&path, instance_id).symlink_metadata().is_ok_and(|it| it.is_dir()) {
+            directory_use.next_instance = Some(instance_id);
+        } else {
+            directory_use.directives.insert(instance_id, Directive::Run);
         }
-        WorkingDirectory { directories: self.clone(), path, is_retired: false.into() }
+        WorkingDirectory { directories: self.clone(), path, instance_id }
     }
 
     /// Removes each directory whose service the map has not listed for `retention`, which leaves
@@ -131,44 +127,91 @@ impl WorkingDirectories {
 }
 
 impl WorkingDirectory {
-    pub fn path(&self) -> &Path {
-        &self.path
+    /// Returns the directory of a new instance, without files that are older than its state.
+    pub fn prepare_launch(&self, launch: &Launch) -> PathBuf {
+        let mut uses = self.directories.uses.lock();
+        let directory_use = uses.entry(self.path.clone()).or_default();
+        directory_use.directives.remove(&self.instance_id);
+        if launch.is_replica && !directory_use.directives.is_empty() {
+            directory_use.next_instance = Some(self.instance_id);
+            return get_next_path(&self.path, self.instance_id);
+        }
+        let is_held_elsewhere = launch.is_move_target && !directory_use.has_running_instance();
+        if std::mem::take(&mut directory_use.is_outdated) || is_held_elsewhere {
+            set_aside(&self.path, &self.path);
+        }
+        directory_use.directives.insert(self.instance_id, Directive::Run);
+        self.path.clone()
     }
 
-    /// Records that the instance has released its service. A target on this host keeps the files.
-    pub fn mark_departure(&self) {
-        self.is_retired.store(true, Relaxed);
-        if let Some(directory_use) = self.directories.uses.lock().get_mut(&self.path) {
-            directory_use.retired_count += 1;
-            directory_use.is_outdated = directory_use.retired_count == directory_use.instance_count;
+    /// Records that the instance no longer runs its service. A target on this host keeps the files.
+    pub fn mark_departure(&self, directive: Directive) {
+        if let Some(directory_use) = self.directories.uses.lock().get_mut(&self.path)
+            && let Some(recorded) = directory_use.directives.get_mut(&self.instance_id)
+        {
+            *recorded = directive;
+            directory_use.is_outdated |=
+                directive == Directive::Retire && !directory_use.has_running_instance();
         }
+    }
+}
+
+impl DirectoryUse {
+    fn has_running_instance(&self) -> bool {
+        self.directives.values().any(|&directive| directive == Directive::Run)
     }
 }
 
 impl Drop for WorkingDirectory {
     fn drop(&mut self) {
         let mut uses = self.directories.uses.lock();
+        let next_path = get_next_path(&self.path, self.instance_id);
+        if fs::remove_file(&next_path).is_err() {
+            set_aside(&next_path, &self.path);
+        }
         let Some(directory_use) = uses.get_mut(&self.path) else { return };
-        directory_use.instance_count -= 1;
-        directory_use.retired_count -= usize::from(self.is_retired.load(Relaxed));
-        if directory_use.instance_count == 0 {
-            match uses.remove(&self.path).is_some_and(|it| it.is_outdated) {
-                true => set_aside(&self.path),
-                false => _ = fs::remove_dir(&self.path),
-            }
+        directory_use.next_instance.take_if(|next| *next == self.instance_id);
+        directory_use.directives.remove(&self.instance_id);
+        if !directory_use.directives.is_empty() {
+            return;
+        }
+        let next_instance = directory_use.next_instance.take();
+        match std::mem::take(&mut directory_use.is_outdated) || next_instance.is_some() {
+            true => set_aside(&self.path, &self.path),
+            false => _ = fs::remove_dir(&self.path),
+        }
+        let Some(instance_id) = next_instance else { return drop(uses.remove(&self.path)) };
+        directory_use.directives.insert(instance_id, Directive::Run);
+        // The exchange leaves a link at the path that the replica has in `PWD` and `HOME`.
+        let next_path = get_next_path(&self.path, instance_id);
+        let exchange =
+            |()| Ok(renameat_with(CWD, &next_path, CWD, &self.path, RenameFlags::EXCHANGE)?);
+        let link =
+            create_private_directory(&next_path).and_then(|()| symlink(&self.path, &self.path));
+        if let Err(error) = link.and_then(exchange) {
+            tracing::warn!(%error, ?next_path, "cannot rename a replica's working directory");
+            _ = fs::remove_file(&self.path);
         }
     }
 }
 
+fn get_sibling_path(service_path: &Path, infix: &str) -> PathBuf {
+    service_path
+        .with_extension(infix)
+        .with_added_extension(service_path.extension().unwrap_or_default())
+}
+
+fn get_next_path(service_path: &Path, instance_id: InstanceId) -> PathBuf {
+    get_sibling_path(service_path, &format!("next-{instance_id}"))
+}
+
 /// Renames the directory at `path` unless it is empty. The files that were set aside before then
 /// join it in the background, except those that have a newer version.
-fn set_aside(path: &Path) {
+fn set_aside(path: &Path, service_path: &Path) {
     if !fs::remove_dir(path).is_err_and(|error| error.kind() == io::ErrorKind::DirectoryNotEmpty) {
         return;
     }
-    let get_path = |infix: &str| {
-        path.with_extension(infix).with_added_extension(path.extension().unwrap_or_default())
-    };
+    let get_path = |infix: &str| get_sibling_path(service_path, infix);
     let now_ns = UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos();
     let (previous_path, older_path) = (get_path("previous"), get_path(&format!("older-{now_ns}")));
     let has_older_files = fs::rename(&previous_path, &older_path).is_ok();

@@ -104,8 +104,9 @@ fn run_command(Arguments { command, options }: Arguments) -> anyhow::Result<()> 
         Command::Agent(arguments) => splice_agent::command::run_agent(arguments),
         Command::Reload(arguments) => splice_node::run_reload(arguments),
         Command::Example(arguments) => {
-            splice_node::init_logging(splice_node::LogFormat::Text);
-            splice_examples::command::run_example(arguments)
+            splice_node::run_with_queued_logging(splice_node::LogFormat::Text, |_| {
+                splice_examples::command::run_example(arguments)
+            })
         }
         Command::Gateway { command: None, node, upgrade } => {
             splice_gateway::command::run_gateway(node.expect("clap requires --config"), upgrade)

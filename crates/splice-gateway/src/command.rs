@@ -2,7 +2,7 @@
 
 use anyhow::{Result, ensure};
 use splice_identity::{Credentials, Identity};
-use splice_node::{LogQueue, ReloadSignal, init_queued_logging, load_config};
+use splice_node::{LogQueue, ReloadSignal, load_config, run_with_queued_logging};
 
 use crate::{Config, certificates::Certificates, control};
 
@@ -12,10 +12,9 @@ pub type GatewayArguments = splice_node::NodeArguments;
 /// Runs a gateway until it has shut down after SIGTERM or SIGINT, or a successor has replaced it.
 /// With `is_upgrade`, it replaces the process that runs with the same data directory.
 pub fn run_gateway(arguments: GatewayArguments, is_upgrade: bool) -> Result<()> {
-    let log_queue = init_queued_logging(arguments.log_format)?;
-    let result = load_and_run(&arguments, is_upgrade, log_queue.clone());
-    log_queue.wait_until_written();
-    result
+    run_with_queued_logging(arguments.log_format, |queue| {
+        load_and_run(&arguments, is_upgrade, queue)
+    })
 }
 
 fn load_and_run(arguments: &GatewayArguments, is_upgrade: bool, log_queue: LogQueue) -> Result<()> {

@@ -13,7 +13,7 @@ mod reload_request;
 
 pub use config::{NodeArguments, NodeConfig, load_config, load_toml};
 pub use log_queue::LogQueue;
-pub use logging::{LogFormat, init_logging, init_queued_logging};
+pub use logging::{LogFormat, init_logging, run_with_queued_logging};
 pub use machine::{read_boot_id, read_machine_id};
 pub use monitoring::{Readiness, spawn_monitoring_server, spawn_monitoring_task};
 pub use process::{ShutdownSignal, raise_descriptor_limit, retry_while_in_use};

@@ -24,11 +24,22 @@ pub fn init_logging(format: LogFormat) {
 }
 
 /// Like [`init_logging`], but drops lines instead of waiting for stderr.
-pub fn init_queued_logging(format: LogFormat) -> io::Result<LogQueue> {
+fn init_queued_logging(format: LogFormat) -> io::Result<LogQueue> {
     let queue = LogQueue::spawn()?;
     let writer = queue.clone();
     install_subscriber(format, move || writer.clone());
     Ok(queue)
+}
+
+/// Runs `function` with logs that never wait for stderr, and then writes the queued lines.
+pub fn run_with_queued_logging(
+    format: LogFormat,
+    function: impl FnOnce(LogQueue) -> anyhow::Result<()>,
+) -> anyhow::Result<()> {
+    let queue = init_queued_logging(format)?;
+    let result = function(queue.clone());
+    queue.wait_until_written();
+    result
 }
 
 fn install_subscriber(

@@ -57,7 +57,10 @@ pub struct SidecarArguments {
 
 /// Starts the child and serves through it until the instance has moved away or is stopped.
 pub fn run_sidecar(arguments: SidecarArguments) -> Result<()> {
-    splice_node::init_logging(arguments.log_format);
+    splice_node::run_with_queued_logging(arguments.log_format, |_| serve_instance(arguments))
+}
+
+fn serve_instance(arguments: SidecarArguments) -> Result<()> {
     splice_node::raise_descriptor_limit();
     let mut options = Options {
         freeze_timeout: Duration::from_millis(arguments.freeze_timeout_ms.into()),

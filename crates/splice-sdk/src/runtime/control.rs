@@ -88,7 +88,7 @@ impl Control {
         ));
         let (_stop_sender, stop_receiver) = oneshot::channel();
         thread::Builder::new()
-            .name("splice-control".into())
+            .name(splice_api::CONTROL_THREAD_NAME.into())
             .spawn(move || runtime.block_on(stop_receiver))?;
         let (queued_reports, runtime) = (Vec::new(), handle.clone());
         Ok((
