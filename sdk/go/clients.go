@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"log"
+	"time"
 
 	"splice/internal/frame"
 )
@@ -23,20 +24,36 @@ type clientTable struct {
 	closingCounts map[ConnectionID]int
 	// failedIDs holds the streams and connections that were reset for an error.
 	failedIDs map[uint64]bool
-	requests  map[StreamID]*request
+	// closeTimes holds the streams and connections that the service has closed recently.
+	closeTimes         map[uint64]time.Time
+	hasServiceFinished bool
+	requests           map[StreamID]*request
 }
+
+const (
+	// noConnection is in streamConnections for a TCP stream. The sidecar's ids never reach it.
+	noConnection = ^ConnectionID(0)
+	// After this time, no input that the sidecar sent before a close is still in the socket.
+	closeRetention = time.Minute
+)
 
 func newClientTable() clientTable {
 	return clientTable{
 		streamConnections:  map[StreamID]ConnectionID{},
 		openingConnections: map[ConnectionID]bool{},
 		closingCounts:      map[ConnectionID]int{},
+		closeTimes:         map[uint64]time.Time{},
 		failedIDs:          map[uint64]bool{},
 		requests:           map[StreamID]*request{},
 	}
 }
 
 func (i *instance) dispatchClientEvent(event frame.Frame) {
+	if event.Type == frame.Open {
+		info := struct{ Connection ConnectionID }{noConnection}
+		json.Unmarshal(event.Payload, &info) // The handler reports an invalid payload.
+		i.clients.streamConnections[StreamID(event.ID)] = info.Connection
+	}
 	if event.Type == frame.Ping && (event.ID == 0 || i.queues[queueKey{id: event.ID}] == nil) {
 		i.output.writeFrame(frame.Pong, event.ID)
 	} else {
@@ -55,7 +72,46 @@ func (i *instance) canStartHandler(event frame.Frame) bool {
 }
 
 func (i *instance) hasFailed(event frame.Frame) bool {
-	return event.Type != frame.Timer && i.clients.failedIDs[event.ID]
+	return event.Type != frame.Timer && (i.clients.failedIDs[event.ID] || i.isClosedByService(event.ID))
+}
+
+// isClosedByService is true for the streams of a closed connection too.
+func (i *instance) isClosedByService(id uint64) bool {
+	if len(i.clients.closeTimes) == 0 || i.clients.hasServiceFinished {
+		return i.clients.hasServiceFinished
+	}
+	connection := i.clients.streamConnections[StreamID(id)]
+	if q := i.queues[queueKey{id: id}]; q != nil && q.closingConnection != nil {
+		connection = *q.closingConnection
+	}
+	return !i.clients.closeTimes[id].IsZero() || connection != unknownConnection && !i.clients.closeTimes[uint64(connection)].IsZero()
+}
+
+// recordCommand applies at once what the sidecar would confirm only after further events.
+func (i *instance) recordCommand(command frame.Type, id uint64) {
+	switch command {
+	case frame.CloseStream, frame.CloseWebSocket, frame.Reset, frame.Interrupt, frame.CloseConnection:
+		i.clients.closeTimes[id] = time.Now()
+		i.endRequest(StreamID(id))
+	case frame.Respond, frame.FinishStream:
+		i.endRequest(StreamID(id))
+	case frame.FinishService:
+		i.clients.hasServiceFinished = true
+	}
+}
+
+// forgetOldCloses bounds closeTimes, because no event follows the close of a closed stream.
+func (i *instance) forgetOldCloses() {
+	for key, q := range i.queues {
+		if !key.isTimer && i.isClosedByService(key.id) {
+			i.discardInput(q)
+		}
+	}
+	for id, closeTime := range i.clients.closeTimes {
+		if time.Since(closeTime) > closeRetention {
+			delete(i.clients.closeTimes, id)
+		}
+	}
 }
 
 func (i *instance) trackClosingStream(q *queue) {
@@ -63,7 +119,7 @@ func (i *instance) trackClosingStream(q *queue) {
 	delete(i.clients.streamConnections, StreamID(q.key.id))
 	q.closingConnection = &connection
 	i.clients.closingCounts[connection]++
-	if connection != unknownConnection && i.clients.closingCounts[connection] == maxClosingStreamCount+1 {
+	if connection != unknownConnection && connection != noConnection && i.clients.closingCounts[connection] == maxClosingStreamCount+1 {
 		log.Printf("closing connection %d: over %d of its closed streams have unfinished handlers",
 			connection, maxClosingStreamCount)
 		i.context.CloseConnection(connection, 0)
@@ -96,6 +152,7 @@ func (i *instance) runHandler(event frame.Frame) {
 	case frame.Close, frame.ConnectionClose, frame.HTTPClose:
 		isClose = true
 		delete(i.clients.failedIDs, event.ID)
+		delete(i.clients.closeTimes, event.ID)
 	}
 	current := i.currentTask
 	err := catchPanic(func() error { return i.callHandler(event) })
@@ -173,7 +230,6 @@ func (i *instance) handleConnectionOpen(connection ConnectionID, info Connection
 func (i *instance) handleOpen(stream StreamID, info StreamInfo) error {
 	i.endRequest(stream)
 	if info.Connection != nil {
-		i.clients.streamConnections[stream] = *info.Connection
 		i.waitUntil(func() bool { return !i.clients.openingConnections[*info.Connection] })
 	}
 	return callWithValue(i.service.HandleOpen, stream, info)

@@ -237,6 +237,7 @@ func (c *Context) sendCommand(command frame.Type, id uint64, pieces ...[]byte) e
 	if length := frame.CountBytes(pieces); length > frame.MaxPayloadBytes {
 		return fmt.Errorf("payload length %d exceeds %d", length, frame.MaxPayloadBytes)
 	}
+	c.instance.recordCommand(command, id)
 	if i := c.instance; i.defersCommands {
 		i.deferredCommands = append(i.deferredCommands, frame.Frame{Type: command, ID: id, Payload: bytes.Join(pieces, nil)})
 		return nil

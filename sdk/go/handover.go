@@ -183,7 +183,12 @@ func (i *instance) freezeService(m *move) error {
 }
 
 func (i *instance) takeSnapshot(m *move, during phase) (snapshot []byte, isCurrent bool, err error) {
-	i.waitUntil(func() bool { return i.isAborted(m) || len(i.holds) == 0 })
+	isIdle := func() bool { return i.isAborted(m) || len(i.holds) == 0 }
+	// A wait that never blocks must not prevent a forced move.
+	deadline := time.Now().Add(forcedWait)
+	for i.waitUntil(isIdle); !i.isAborted(m) && !(m.isForced && time.Now().After(deadline)) && i.hasWokenRequest(); i.waitUntil(isIdle) {
+		i.waitWithTimeout(dumpInterval, func() bool { return false })
+	}
 	if i.isAborted(m) {
 		return nil, false, errMoveAborted
 	}

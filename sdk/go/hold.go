@@ -125,6 +125,7 @@ func (i *instance) reportBlockers() {
 		if err := catchPanic(func() error { i.reportBlocker(); return nil }); err != nil {
 			log.Printf("FindMoveBlocker failed: %v", err)
 		}
+		i.forgetOldCloses()
 		isStopped = i.phase == stopped
 		i.unlockService()
 	}

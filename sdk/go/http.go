@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"sync/atomic"
 
 	"splice/internal/frame"
+	"splice/internal/goroutines"
 )
 
 // ErrRequestEnded means that the request was answered, its client has left, or the service has
@@ -59,13 +61,32 @@ func (c *Context) WaitRestartable(stream StreamID, wait func(context.Context)) e
 	i.transferQueue(stream)
 	i.releaseTaskHold(request.handlerTask)
 	err := catchPanic(func() error {
-		c.Await(func() { wait(request.waitContext) })
+		defer request.hasWoken.Store(false)
+		c.Await(func() {
+			wait(request.waitContext)
+			request.hasWoken.Store(true)
+		})
 		return nil
 	})
 	if i.acquireHoldWhenActive(request.handlerTask) != nil || request.waitContext.Err() != nil {
 		return ErrRequestEnded
 	}
+	i.acquireQueue(stream)
 	return err
+}
+
+// hasWokenRequest returns whether a restartable wait has ended but lacks the service lock. It may
+// have consumed a message, so a snapshot must not restart it.
+func (i *instance) hasWokenRequest() bool {
+	if len(i.clients.requests) > 0 && goroutines.IsAnyRunningIn(".(*Context).WaitRestartable") {
+		return true
+	}
+	for _, request := range i.clients.requests {
+		if request.hasWoken.Load() {
+			return true
+		}
+	}
+	return false
 }
 
 // request is an HTTP request whose handler is unfinished.
@@ -75,13 +96,14 @@ type request struct {
 	handlerTask *task
 	waitContext context.Context
 	cancelWait  context.CancelFunc
+	hasWoken    atomic.Bool
 }
 
 func (i *instance) handleRequest(event frame.Frame) error {
 	stream := StreamID(event.ID)
 	waitContext, cancelWait := context.WithCancel(context.Background())
 	defer cancelWait()
-	i.clients.requests[stream] = &request{event, i.currentTask, waitContext, cancelWait}
+	i.clients.requests[stream] = &request{event: event, handlerTask: i.currentTask, waitContext: waitContext, cancelWait: cancelWait}
 	defer delete(i.clients.requests, stream)
 	err := catchPanic(func() error { return i.callRequestHandler(event) })
 	if err == nil || errors.Is(err, ErrRequestEnded) {

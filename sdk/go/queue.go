@@ -57,7 +57,10 @@ func (i *instance) scheduleEvent(event frame.Frame) {
 func (i *instance) drainQueue(q *queue) {
 	current := i.currentTask
 	for {
-		i.waitUntil(func() bool { return len(q.events) == 0 || i.canStartHandler(q.events[0]) })
+		i.waitUntil(func() bool { return q.owner != current || len(q.events) == 0 || i.canStartHandler(q.events[0]) })
+		if q.owner != current {
+			return
+		}
 		if len(q.events) == 0 || i.phase == stopped {
 			break
 		}
@@ -72,9 +75,7 @@ func (i *instance) drainQueue(q *queue) {
 		current.isHolding = true
 		i.runHandler(event)
 		i.releaseTaskHold(current)
-		if q.owner != current {
-			return
-		}
+		q = current.queue
 	}
 	delete(i.queues, q.key)
 	if q.closingConnection != nil {
@@ -87,6 +88,16 @@ func (i *instance) transferQueue(stream StreamID) {
 	if q := i.queues[queueKey{id: uint64(stream)}]; q != nil && q.owner == i.currentTask {
 		i.startSuccessor(q)
 	}
+}
+
+// acquireQueue undoes transferQueue.
+func (i *instance) acquireQueue(stream StreamID) {
+	key := queueKey{id: uint64(stream)}
+	if i.queues[key] == nil {
+		i.queues[key] = &queue{key: key}
+	}
+	i.queues[key].owner, i.currentTask.queue = i.currentTask, i.queues[key]
+	i.changed.Broadcast()
 }
 
 // interruptHandler abandons the handler that owner runs, since a goroutine cannot be cancelled.

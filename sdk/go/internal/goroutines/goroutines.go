@@ -143,7 +143,18 @@ func List() (groups []Group) {
 
 // Dump returns the other goroutines that run the application's code, all at one instant. Only a
 // dump tells a goroutine that waits from one that has been woken.
-func Dump() (list []Goroutine) {
+func Dump() []Goroutine {
+	return dumpMatching(func(entry Goroutine) bool { return entry.GetName() != "" })
+}
+
+// IsAnyRunningIn returns whether another goroutine runs inside a function whose name contains text.
+func IsAnyRunningIn(text string) bool {
+	return len(dumpMatching(func(entry Goroutine) bool {
+		return entry.IsRunning() && strings.Contains(strings.Join(entry.Stack, " "), text)
+	})) > 0
+}
+
+func dumpMatching(isMatch func(Goroutine) bool) (list []Goroutine) {
 	buffer := make([]byte, dumpBytesPerGoroutine*runtime.NumGoroutine())
 	length := runtime.Stack(buffer, true)
 	for ; length == len(buffer); length = runtime.Stack(buffer, true) {
@@ -161,7 +172,7 @@ func Dump() (list []Goroutine) {
 				entry.Stack = append(entry.Stack, line[:strings.LastIndex(line, "(")])
 			}
 		}
-		if entry.GetName() != "" {
+		if isMatch(entry) {
 			list = append(list, entry)
 		}
 	}

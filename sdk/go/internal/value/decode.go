@@ -7,18 +7,20 @@ import (
 	"fmt"
 	"math"
 	"reflect"
+	"time"
 )
 
 type decoder struct {
 	input []byte
 	// shared holds the pointers and maps by index. One in a field that was skipped is invalid.
-	shared []reflect.Value
+	shared    []reflect.Value
+	locations map[string]*time.Location
 }
 
 // Decode replaces what pointers point to by the values of [Encode].
 func Decode(input []byte, pointers ...any) (err error) {
 	defer recoverError(&err)
-	d := decoder{input: input}
+	d := decoder{input: input, locations: map[string]*time.Location{}}
 	for _, pointer := range pointers {
 		d.shared = append(d.shared, reflect.ValueOf(pointer))
 	}
@@ -108,7 +110,28 @@ func (d *decoder) decodeNew(valueType reflect.Type) reflect.Value {
 }
 
 func (d *decoder) decodeGob(pointer reflect.Value) {
-	panicOnError(gob.NewDecoder(bytes.NewReader(d.readBytes())).DecodeValue(pointer))
+	input := bytes.NewBuffer(d.readBytes())
+	panicOnError(gob.NewDecoder(input).DecodeValue(pointer))
+	instant, isTime := pointer.Interface().(*time.Time)
+	if name := input.String(); isTime && name != "" && name != instant.Location().String() {
+		*instant = instant.In(d.findLocation(name, *instant))
+	}
+}
+
+// findLocation returns a fixed zone unless this machine has the named one, with the offset of instant.
+func (d *decoder) findLocation(name string, instant time.Time) *time.Location {
+	location, isKnown := d.locations[name]
+	if !isKnown {
+		location, _ = time.LoadLocation(name)
+		d.locations[name] = location
+	}
+	_, offset := instant.Zone()
+	if location != nil {
+		if _, namedOffset := instant.In(location).Zone(); namedOffset == offset {
+			return location
+		}
+	}
+	return time.FixedZone(name, offset)
 }
 
 func (d *decoder) skipValue() {

@@ -14,6 +14,7 @@ import (
 	"reflect"
 	"runtime"
 	"sync"
+	"time"
 )
 
 type tag = byte
@@ -296,6 +297,10 @@ func (e *encoder) appendString(text string) {
 func (e *encoder) appendGob(pointer reflect.Value) {
 	var encoded bytes.Buffer
 	panicOnError(gob.NewEncoder(&encoded).EncodeValue(pointer))
+	// gob keeps only the offset of a zone, and ignores what follows its value.
+	if instant, isTime := pointer.Interface().(*time.Time); isTime {
+		encoded.WriteString(instant.Location().String())
+	}
 	e.appendString(encoded.String())
 }
 

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"time"
+	_ "time/tzdata"
 )
 
 type bid struct {
@@ -51,5 +52,16 @@ func TestNewFieldKeepsItsInitialValue(t *testing.T) {
 	}{7, map[string]bool{}}
 	if err := copyValue(t, &struct{ Count int }{}, &target); err != nil || target.Count != 0 || target.Bans == nil {
 		t.Fatal(target)
+	}
+}
+
+func TestTimeKeepsItsZone(t *testing.T) {
+	berlin, _ := time.LoadLocation("Europe/Berlin")
+	for _, location := range []*time.Location{berlin, time.FixedZone("EST", 60), time.UTC, time.Local} {
+		source, target := time.Date(2030, 1, 1, 12, 0, 0, 0, location), time.Time{}
+		err := copyValue(t, &source, &target)
+		if actual := target.AddDate(0, 6, 0).String(); err != nil || actual != source.AddDate(0, 6, 0).String() {
+			t.Fatal(err, actual)
+		}
 	}
 }
