@@ -98,7 +98,6 @@ mod tests {
             let mut queue = DatagramQueue::default();
             let (mut packet_count, mut stream_bytes, mut datagram_bytes) = (0, 0, 0);
             for _ in 0..200 {
-                now += Duration::from_millis(30);
                 let quic = server.get_connection();
                 for _ in 0..DATAGRAM_QUEUE_LEN / (ENTRY_LEN + datagram_len) {
                     queue.push_datagram(quic, vec![1; datagram_len].into());
@@ -111,8 +110,13 @@ mod tests {
                     if packet_count % 20 != 0 {
                         client.handle_packet(&packet, now);
                     }
+                    // The queue never runs empty.
+                    for _ in 0..packet.len().div_ceil(datagram_len) {
+                        queue.push_datagram(quic, vec![1; datagram_len].into());
+                    }
                     packet.clear();
                 }
+                now += Duration::from_millis(30);
                 let quic = client.get_connection();
                 quic.read_stream(id, usize::MAX, |data| stream_bytes += data.len());
                 datagram_bytes +=
@@ -120,7 +124,7 @@ mod tests {
                 client.poll_packets(now).iter().for_each(|it| server.handle_packet(it, now));
             }
             assert!(
-                stream_bytes.min(datagram_bytes) > (stream_bytes + datagram_bytes) / 10,
+                stream_bytes.min(datagram_bytes) > (stream_bytes + datagram_bytes) / 4,
                 "{stream_bytes} stream bytes, and {datagram_bytes} in datagrams of {datagram_len}"
             );
         }
