@@ -13,4 +13,5 @@ rejected: a service that never resumes would never learn that its client is gone
 
 **Cost.** An SDK of release 0.3.0 ignores the request, and learns of such a reset 60 s later than before.
 
-**Test.** `test_paused_service_gets_all_acknowledged_input_before_a_reset`.
+**Test.** `test_paused_service_gets_all_acknowledged_input_before_a_reset` and
+`test_paused_uploads_of_a_failed_connection_are_resumed`.

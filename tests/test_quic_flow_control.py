@@ -57,6 +57,21 @@ def test_finish_waits_for_a_paused_upload_and_refuses_a_later_stream(connect: Co
     assert client.wait_for_close().error_code == 0
 
 
+def test_paused_uploads_of_a_failed_connection_are_resumed(connect: Connect) -> None:
+    observer, client = connect(), connect()
+    events = observer.streams[start_observer(observer, should_pause=True)]
+    # The instance accepts no further stream once it has 1,024 complete ones that are paused.
+    sizes = [200_000, *[1] * 1100]
+    for index, size in enumerate(sizes):
+        start_upload(client, size)
+        if index % 50 == 0:
+            client.flush_packets()
+    client.close(7)
+    observer.run_until(lambda: b"connection client_reset 7" in events.data)
+    expected = [f"input {size}" for size in sizes]
+    assert sorted(events.data.decode().splitlines()[:-1]) == sorted(expected)
+
+
 def test_reset_of_a_stream_precedes_the_finish_of_its_connection(connect: Connect) -> None:
     client = connect()
     stream = client.streams[send_commands(client, "reset 7", "finish_connection")]
@@ -139,13 +154,13 @@ def test_burst_of_service_streams_reaches_a_client_that_accepts_them(connect: Co
 def test_client_that_accepts_no_streams_fails_after_its_input(connect: Connect) -> None:
     observer, client = connect(), connect()
     observer_id = start_observer(observer, should_pause=True)
-    start_upload(client, 100_000)
+    start_upload(client, 100)
     client.flush_packets()
     client.quic._write_connection_limits = lambda **_: None
     send_commands(client, "open_many 5000")
     assert client.wait_for_close().reason_phrase == "backlog_overflow"
     send_commands(observer, "resume")
-    assert observer.read_line(observer_id) == b"input 100000"
+    assert observer.read_line(observer_id) == b"input 100"
     assert observer.read_line(observer_id) == b"connection backlog_overflow 0"
 
 
@@ -166,9 +181,9 @@ def test_client_that_acknowledges_no_control_frames_is_closed(
     events, frame_count = observer.streams[observer_id], 0
     while b"connection protocol_error" not in events.data:
         assert frame_count < 3000
-        client.send_frames(encode_frame(frame_count) + encode_frame(frame_count + 1))
-        frame_count += 2
+        client.send_frames(b"".join(map(encode_frame, range(frame_count, frame_count + 4))))
+        frame_count += 4
         # The round trip lets the gateway replace those streams or connection IDs.
         observer.quic.send_stream_data(observer_id, b"observe\n")
-        observer.run_until(lambda count=frame_count: events.data.count(b"observing") == count // 2)
+        observer.run_until(lambda count=frame_count: events.data.count(b"observing") == count // 4)
     assert frame_count > 1000

@@ -293,10 +293,8 @@ impl Client {
 
     /// The service learns of `end` after the input that has arrived.
     fn end_session(&mut self, end: SessionEnd, now: Instant) {
-        if let SessionEnd::Failed(_) | SessionEnd::Overflowed = end
-            && let Some(reason) = end.get_abort_reason()
-        {
-            self.session.close(now, GATEWAY_ERROR_CODE, reason.as_str());
+        if let SessionEnd::Failed(_) | SessionEnd::Overflowed = end {
+            self.session.close(now, GATEWAY_ERROR_CODE, end.get_close_reason().as_str());
         }
         // A browser closes the QUIC connection after its session, with another code.
         self.client_end.get_or_insert_with(|| end.into());
@@ -440,8 +438,8 @@ impl Client {
             self.discard_datagrams();
         }
         let Some(tunnel) = self.get_tunnel(core) else { return };
-        if is_stalled {
-            self.streams.request_resume(tunnel);
+        if is_stalled && !is_overdue {
+            tunnel.request_resume(connection);
         }
         let legs = &mut Legs { session: &mut self.session, tunnel };
         let has_ended = match &self.client_end {
@@ -475,8 +473,7 @@ impl Client {
             tunnel.close_connection(connection, *code, reason);
         }
         tunnel.remove_stream(connection, removal_reason);
-        let close_reason = abort_reason.map_or(CloseReason::Finished, CloseReason::from);
-        self.enter_closed_phase(close_reason, end.into_detail(), now);
+        self.enter_closed_phase(end.get_close_reason(), end.into_detail(), now);
         if is_closed_by_client {
             self.session.close(now, 0, "");
         } else {

@@ -2,6 +2,7 @@
 
 use bytes::Bytes;
 use quinn_proto::StreamId;
+use splice_gateway_core::CloseReason;
 use splice_proto::frame::AbortReason;
 
 use super::connect_request::Rejection;
@@ -48,9 +49,17 @@ impl SessionEnd {
         match *self {
             Self::Closed { code: 0, .. } => None,
             Self::Closed { code, .. } => Some(AbortReason::Client(code)),
-            Self::Overflowed => Some(AbortReason::BacklogOverflow),
+            // A service sees this as `BacklogOverflow`, but only after its unread input.
+            Self::Overflowed => Some(AbortReason::BudgetExhausted),
             Self::TimedOut => Some(AbortReason::ClientTimeout),
             Self::Failed(_) => Some(AbortReason::ClientProtocol),
+        }
+    }
+
+    pub(super) fn get_close_reason(&self) -> CloseReason {
+        match self {
+            Self::Overflowed => AbortReason::BacklogOverflow.into(),
+            _ => self.get_abort_reason().map_or(CloseReason::Finished, CloseReason::from),
         }
     }
 

@@ -84,13 +84,6 @@ impl Substreams {
         self.blocked_count + self.client_queue.len()
     }
 
-    /// Asks the service to read the streams whose input waits for credit.
-    pub(super) fn request_resume(&self, tunnel: &mut Tunnel) {
-        for (_, stream) in self.streams.iter().filter(|(_, stream)| stream.relay.is_blocked()) {
-            tunnel.request_resume(stream.relay.id);
-        }
-    }
-
     pub(super) fn has_queued_writes(&self) -> bool {
         !self.write_queue.is_empty()
     }

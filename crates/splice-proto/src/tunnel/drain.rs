@@ -21,7 +21,7 @@ impl<T> Tunnel<T> {
         }
     }
 
-    /// Asks the instance to read the paused stream `id`, whose close waits behind its last input.
+    /// Asks the instance to resume the stream or connection `id`, whose close waits behind its input.
     pub fn request_resume(&mut self, id: StreamId) {
         if self.streams.get(&id).is_some() {
             self.writer.send_frame(id, StreamFrame::Credit(0), RESUME_REQUEST);

@@ -104,7 +104,7 @@ pub enum Event<'a> {
     Writable { stream: StreamId },
     /// The gateway asks the instance to end this client connection. It may repeat the request.
     DrainRequested { stream: StreamId },
-    /// The gateway asks the instance to read the rest of this stream. It may repeat the request.
+    /// The gateway asks the instance to read the rest of this connection. It may repeat the request.
     ResumeRequested { stream: StreamId },
 }
 

@@ -151,9 +151,7 @@ impl Context {
             Event::DrainRequested { stream } => {
                 self.receive_drain_request(service, find_id(stream)?)
             }
-            Event::ResumeRequested { stream } => {
-                self.receive_resume_request(StreamId(find_id(stream)?))
-            }
+            Event::ResumeRequested { stream } => self.receive_resume_request(find_id(stream)?),
             Event::Writable { stream } => self.report_writable(service, StreamId(find_id(stream)?)),
         }
         Some(())

@@ -8,7 +8,7 @@ use super::{
     Context,
     table::{Framing, InputState, Notification},
 };
-use crate::{CloseReason, StreamId};
+use crate::{CloseReason, ConnectionId, StreamId};
 
 /// A stream is ended if two consecutive sweeps find it in the same HTTP request, without an answer
 /// to its Close frame, or in the same large message while other streams wait for reassembly space.
@@ -40,11 +40,16 @@ impl Context {
         (self.is_reassembly_space_scarce() || has_failures).then_some(self.next_progress_check)
     }
 
-    /// Resumes `stream` at each check from now on. Its gateway has already waited for the service.
-    pub(super) fn receive_resume_request(&mut self, stream: StreamId) {
-        if let Some(state) = self.table.streams.get_mut(&stream) {
-            state.failure_check_count = MAX_FAILURE_CHECK_COUNT;
-            self.resume_requests.insert(stream);
+    /// Resumes the stream `id`, or the streams of that connection, at each check from now on. The
+    /// gateway has already waited for the service.
+    pub(super) fn receive_resume_request(&mut self, id: u64) {
+        let connection = self.table.connections.get(&ConnectionId(id));
+        let substreams = connection.into_iter().flat_map(|state| state.streams.iter().copied());
+        for stream in substreams.chain([StreamId(id)]) {
+            if let Some(state) = self.table.streams.get_mut(&stream) {
+                state.failure_check_count = MAX_FAILURE_CHECK_COUNT;
+                self.resume_requests.insert(stream);
+            }
         }
     }
 
