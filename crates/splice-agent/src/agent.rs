@@ -21,6 +21,7 @@ use tokio::{sync::watch, time::timeout};
 use crate::{
     Config,
     addresses::AddressManager,
+    control_endpoints::publish_endpoints,
     directory::DataDirectory,
     discovery, heartbeat,
     host::Host,
@@ -109,6 +110,7 @@ async fn serve_host(
     readiness: &Readiness,
 ) -> Result<()> {
     register_host(client, &host.get_config(), host.origin).await?;
+    tokio::spawn(publish_endpoints(client.clone(), credentials.clone(), host.directory.clone()));
     tokio::spawn(client.clone().renew_certificate_periodically(credentials.clone()));
     tokio::spawn(heartbeat::send_heartbeats(client.clone(), host.clone()));
     tokio::spawn(answer_log_queries(client.clone(), host.directory.logs_path()));

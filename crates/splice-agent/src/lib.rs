@@ -8,6 +8,7 @@ mod addresses;
 mod agent;
 mod announcement;
 mod config;
+mod control_endpoints;
 mod descendants;
 mod directory;
 mod discovery;

@@ -16,6 +16,8 @@ pub const REPORT_DIRECTORY_NAME: &str = "reports";
 pub const FINISH_FILE_PATH: &str = "reports/finished";
 /// The name of a thread that only the process with the SDK has, and no wrapper or child of it.
 pub const CONTROL_THREAD_NAME: &str = "splice-control";
+/// The agent writes [`ControlEndpoints`] to this file when they differ from the [`LaunchFile`]'s.
+pub const ENDPOINTS_FILE_PATH: &str = "reports/control.json";
 /// The current value of [`LaunchFile::format_version`].
 pub const LAUNCH_FILE_VERSION: u32 = 1;
 
@@ -28,6 +30,13 @@ pub struct LaunchFile {
     pub ca_certificate_pem: String,
     pub certificate_chain_pem: String,
     pub private_key_pem: String,
+}
+
+/// The part of a [`LaunchFile`] that can change while its instance runs.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlEndpoints {
+    pub control_addresses: Vec<SocketAddr>,
+    pub ca_certificate_pem: String,
 }
 
 /// A committed launch.

@@ -8,6 +8,8 @@ use std::fmt::Display;
 
 /// A write that repeats a recent key gets the first write's result and has no further effect.
 pub const IDEMPOTENCY_KEY_HEADER: &str = "idempotency-key";
+/// With `ErrorCode::NoVacancy`: the addresses of the control nodes, separated by commas.
+pub const MEMBERS_HEADER: &str = "splice-control-members";
 
 /// GET: `Status`.
 pub const STATUS: &str = "/v1/status";

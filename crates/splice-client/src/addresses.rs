@@ -74,6 +74,11 @@ impl ControlAddresses {
     }
 
     pub async fn resolve_in_background(&self) -> io::Result<Vec<SocketAddr>> {
+        if let Ok(addresses) = self.0.iter().map(|entry| entry.parse()).collect()
+            && !self.is_empty()
+        {
+            return Ok(addresses);
+        }
         let names = self.clone();
         spawn_blocking(move || names.resolve()).await?
     }

@@ -81,6 +81,11 @@ impl ControlClient {
         ))
     }
 
+    /// Returns an anonymous client that trusts `ca_pem`, and shares this one's control nodes.
+    pub fn with_anonymous_roots(&self, ca_pem: &str) -> Result<Self, Error> {
+        Ok(Self { nodes: self.nodes.clone(), ..Self::new_anonymous(Vec::new(), ca_pem)? })
+    }
+
     /// Returns a clone whose calls time out after `timeout` instead of 10 s.
     #[must_use]
     pub fn with_timeout(&self, timeout: Duration) -> Self {

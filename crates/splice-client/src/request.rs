@@ -6,7 +6,10 @@ use bytes::Bytes;
 use http_body_util::{BodyExt, Full, Limited};
 use hyper::{Method, StatusCode, body::Incoming, header::CONTENT_TYPE};
 use serde::{Serialize, de::DeserializeOwned};
-use splice_api::{ApiError, ErrorCode, path::IDEMPOTENCY_KEY_HEADER};
+use splice_api::{
+    ApiError, ErrorCode,
+    path::{IDEMPOTENCY_KEY_HEADER, MEMBERS_HEADER},
+};
 use tokio::time::sleep;
 
 use crate::{ControlClient, Error, error::convert_transport_error, failover::HEDGE_DELAY};
@@ -171,6 +174,9 @@ impl<'a> Request<'a> {
             .request(request)
             .await
             .map_err(|error| convert_transport_error(&error))?;
+        if let Some(Ok(list)) = response.headers().get(MEMBERS_HEADER).map(|it| it.to_str()) {
+            self.client.learn_members(address, list.split(',').flat_map(str::parse).collect());
+        }
         match response.status() {
             status if status.is_success() => Ok(response.into_body()),
             status => Err(decode_error(status, &collect_body(response.into_body()).await?)),

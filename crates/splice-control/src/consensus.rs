@@ -44,6 +44,8 @@ pub(crate) struct Consensus {
     /// The node votes for no candidate, itself included, whose log ends below this.
     pub election_floor: Option<LogId>,
     pub election_timeout: Duration,
+    /// Signalled when a peer shows that this node has started from an old disk.
+    pub fork_detection: Notify,
     leader_client: parking_lot::Mutex<Option<Arc<PeerClient>>>,
     pub heartbeats: BatchSender<Heartbeat>,
     barriers: BatchSender<()>,
@@ -99,6 +101,7 @@ impl Consensus {
             election_floor,
             election_timeout: Duration::from_millis(config.election_timeout_ms),
             leader_client: parking_lot::Mutex::default(),
+            fork_detection: Notify::new(),
             heartbeats,
             barriers,
             quorum: watch::Sender::new(Err(build_unavailable_error(

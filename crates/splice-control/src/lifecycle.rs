@@ -159,7 +159,17 @@ impl Node {
                 observe_map(&node, &consensus),
             )
         });
-        let stopped = metrics.wait_until(|metrics| metrics.running_state.is_err()).await;
+        let stopped = tokio::select! {
+            stopped = metrics.wait_until(|metrics| metrics.running_state.is_err()) => stopped,
+            () = self.get_consensus()?.fork_detection.notified() => {
+                Database::rename_as_forked(&self.config.data_directory)?;
+                bail!(
+                    "the disk was a copy from before the cluster grew, and the writes since this \
+                     start are lost: list the other members in control_addresses, and start the \
+                     node again to rejoin"
+                )
+            }
+        };
         sleep(EXIT_DELAY).await;
         stopped?.running_state.context("the node stopped because it cannot store changes")?;
         bail!("Raft stopped without an error")

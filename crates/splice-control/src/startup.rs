@@ -22,6 +22,7 @@ use crate::{
     error::build_unavailable_error,
     leader_request::LeaderRequest,
     node::Node,
+    old_disk::list_planned_members,
     probe::{NodeReport, probe_node},
     raft::{LogId, Membership, Vote, transport::LEADER_PATH},
     storage::{Change, Database, Mark},
@@ -56,6 +57,8 @@ pub(crate) async fn accept_disk(
     }
 
     let mut addresses = list_addresses(&own.position.membership);
+    let planned_members = list_planned_members(&node.config.data_directory, &own.position);
+    addresses.extend(planned_members.iter().map(|peer| peer.address));
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
         addresses.extend(
@@ -68,7 +71,8 @@ pub(crate) async fn accept_disk(
         let bound = match (&database, &mark) {
             (None, _) => Err("the disk is empty".to_owned()),
             (Some(_), Some(_)) => Err("the disk is below the high-water mark".to_owned()),
-            (Some(_), None) => compute_bound(&own, &reports),
+            (Some(_), None) => check_answers(planned_members.iter(), &own, &reports)
+                .and_then(|()| compute_bound(&own, &reports)),
         };
         if !bound.as_ref().is_ok_and(|bound| bound.last_log_id <= own.position.last_log_id) {
             let running =
@@ -152,13 +156,7 @@ fn compute_bound(own: &NodeReport, reports: &[NodeReport]) -> Result<Bound, Stri
     if newest.membership.get_node(&member_id).is_none() {
         return Err(format!("the disk's member id {member_id} is not in the cluster"));
     }
-    let has_answered =
-        |name: &&String| reports.iter().chain([own]).any(|report| report.peer.name == **name);
-    let names = newest.membership.nodes().map(|(_, peer)| &peer.name);
-    let missing: BTreeSet<_> = names.filter(|name| !has_answered(name)).collect();
-    if !missing.is_empty() {
-        return Err(format!("the disk cannot be checked against the silent members {missing:?}"));
-    }
+    check_answers(newest.membership.nodes().map(|(_, peer)| peer), own, reports)?;
     let highest_leader_id = positions().filter_map(|position| Some(position.vote?.leader_id)).max();
     let higher_vote = highest_leader_id
         .filter(|id| own.position.vote.is_none_or(|vote| vote.leader_id < *id))
@@ -167,6 +165,22 @@ fn compute_bound(own: &NodeReport, reports: &[NodeReport]) -> Result<Bound, Stri
     let voters = positions()
         .filter(|position| position.membership.voter_ids().any(|id| id == position.member_id));
     Ok(Bound { higher_vote, last_log_id: voters.filter_map(|position| position.last_log_id).max() })
+}
+
+/// Fails with the reason if one of `peers` is missing from `reports`.
+fn check_answers<'a>(
+    peers: impl Iterator<Item = &'a Peer>,
+    own: &NodeReport,
+    reports: &[NodeReport],
+) -> Result<(), String> {
+    let has_answered =
+        |name: &&String| reports.iter().chain([own]).any(|report| report.peer.name == **name);
+    let missing: BTreeSet<_> =
+        peers.map(|peer| &peer.name).filter(|name| !has_answered(name)).collect();
+    if !missing.is_empty() {
+        return Err(format!("the disk cannot be checked against the silent members {missing:?}"));
+    }
+    Ok(())
 }
 
 fn list_addresses(membership: &Membership) -> BTreeSet<SocketAddr> {

@@ -4,7 +4,7 @@ use std::{
     fs::{self, DirBuilder},
     net::SocketAddr,
     os::unix::fs::DirBuilderExt,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -61,8 +61,16 @@ pub fn initialize_cluster<'a>(
     kept_nodes.iter().try_for_each(|node| writer.check_kept_node(node))?;
     nodes.iter().try_for_each(|node| writer.write_node(node))?;
     writer.write_operator()?;
+    let members = list_control_nodes(directory, topology);
     if is_new_cluster {
-        bootstrap_control_nodes(directory, topology)?;
+        splice_control::bootstrap_cluster(&members)?;
+    } else if purpose != Purpose::Test && nodes.iter().any(|node| node.control_address().is_some())
+    {
+        // A founder that is installed again from its directory must not start without these.
+        let (peers, data_directories): (Vec<_>, Vec<_>) = members.into_iter().unzip();
+        for data_directory in data_directories.iter().filter(|it| it.exists()) {
+            splice_control::record_planned_members(data_directory, &peers)?;
+        }
     }
     Ok(nodes)
 }
@@ -220,13 +228,13 @@ fn issue_public_certificate(
     Ok(authority.issue_public_certificate(&names, lifetime)?)
 }
 
-fn bootstrap_control_nodes(directory: &Path, topology: &Topology) -> Result<()> {
+/// Returns each control node with its data directory.
+fn list_control_nodes(directory: &Path, topology: &Topology) -> Vec<(Peer, PathBuf)> {
     let describe_member = |node: &NodeSpec| {
         let peer = Peer { name: node.name.clone(), address: node.control_address()? };
         Some((peer, layout::get_node_directory(directory, &node.name).join(DATA_DIRECTORY)))
     };
-    let members: Vec<_> = topology.nodes.iter().filter_map(describe_member).collect();
-    splice_control::bootstrap_cluster(&members)
+    topology.nodes.iter().filter_map(describe_member).collect()
 }
 
 pub(crate) fn create_private_directory(directory: &Path) -> Result<()> {

@@ -10,7 +10,7 @@ use axum::{
     routing::{MethodRouter, post},
 };
 use bytes::Bytes;
-use openraft::raft::{VoteRequest, VoteResponse};
+use openraft::raft::{AppendEntriesRequest, VoteRequest, VoteResponse};
 use serde::{Serialize, de::DeserializeOwned};
 use splice_api::{ApiError, ErrorCode};
 use splice_identity::Role;
@@ -32,7 +32,8 @@ use crate::{
 };
 
 pub(super) fn build_router() -> Router<Arc<Node>> {
-    let append = serve_member(async |consensus, request| {
+    let append = serve_member(async |consensus, request: AppendEntriesRequest<Types>| {
+        consensus.check_single_history(Some(request.vote), None)?;
         consensus
             .raft
             .append_entries(request)
@@ -92,6 +93,7 @@ async fn handle_vote<const IS_PRE_VOTE: bool>(
         let message = format!("last_log_id {:?} is below the election floor", request.last_log_id);
         return Err(ApiError::new(ErrorCode::Refused, message));
     }
+    consensus.check_single_history(None, request.last_log_id)?;
     let raft = &consensus.raft;
     let result = if IS_PRE_VOTE { raft.pre_vote(request).await } else { raft.vote(request).await };
     result.map_err(build_internal_error)

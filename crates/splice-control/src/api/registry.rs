@@ -10,7 +10,10 @@ use axum::{
     routing::{MethodFilter, on},
 };
 use serde::de::DeserializeOwned;
-use splice_api::{ApiError, path::IDEMPOTENCY_KEY_HEADER};
+use splice_api::{
+    ApiError, ErrorCode,
+    path::{IDEMPOTENCY_KEY_HEADER, MEMBERS_HEADER},
+};
 use splice_identity::Role;
 use utoipa::{
     IntoParams, PartialSchema,
@@ -74,7 +77,15 @@ impl Registry {
                 let header = AppendHeaders(Reply::MEDIA_TYPE.map(|value| (CONTENT_TYPE, value)));
                 Ok((header, handler(call, body).await?.into_body()).into_response())
             };
-            let mut response = result.await.unwrap_or_else(build_error_response);
+            let mut response = result.await.unwrap_or_else(|error: ApiError| {
+                // A standby has no watch that would announce the members.
+                let header = (error.code == ErrorCode::NoVacancy).then(|| {
+                    let addresses = &node.announcement.borrow().member_addresses;
+                    let addresses: Vec<_> = addresses.iter().map(ToString::to_string).collect();
+                    [(MEMBERS_HEADER, addresses.join(","))]
+                });
+                (header, build_error_response(error)).into_response()
+            });
             if needs_redaction {
                 response = redact_response(response).await;
             }

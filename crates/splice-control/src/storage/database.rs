@@ -94,6 +94,12 @@ impl Database {
         Ok(database)
     }
 
+    /// Renames the database in `directory`, so that the next start finds none.
+    pub fn rename_as_forked(directory: &Path) -> std::io::Result<()> {
+        fs::rename(directory.join(DATABASE_FILE), directory.join("raft.redb.forked"))?;
+        sync_directory(directory)
+    }
+
     pub fn read_entries(&self) -> anyhow::Result<BTreeMap<u64, Entry>> {
         let table = self.database.begin_read()?.open_table(LOG)?;
         let mut entries = BTreeMap::new();

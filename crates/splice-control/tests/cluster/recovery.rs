@@ -201,3 +201,40 @@ async fn sigterm_transfers_leadership_and_exits_cleanly() {
     .await;
     assert_ne!(cluster.find_leader().await, leader);
 }
+
+#[tokio::test]
+async fn disk_from_before_the_cluster_grew_leaves_no_second_cluster() {
+    for is_growth_recorded in [true, false] {
+        let mut cluster = Cluster::start(1).await;
+        for index in 1..3 {
+            cluster.create_node().await.start();
+            let node = &cluster.nodes[index];
+            wait_until("the refusal", async || node.read_log().contains("must add it")).await;
+            let request =
+                AddMemberRequest { name: node.peer.name.clone(), address: node.peer.address };
+            cluster.operator.post(path::MEMBERS).json(&request).send_for_bytes().await.unwrap();
+        }
+        cluster.nodes[0].kill_and_remove_mark();
+        create_service(&cluster.operator, "kept").await.unwrap();
+        let peers: Vec<_> = cluster.nodes.iter().map(|node| node.peer.clone()).collect();
+        cluster.isolate_node(Some(0));
+        let founder = &mut cluster.nodes[0];
+        founder.restore_disk();
+        if is_growth_recorded {
+            splice_control::record_planned_members(&founder.config.data_directory, &peers).unwrap();
+        }
+        founder.start();
+        if is_growth_recorded {
+            wait_until("the wait", async || founder.read_log().contains("silent members")).await;
+            cluster.isolate_node(None);
+        } else {
+            list_service_names(&cluster.get_node_client(0)).await;
+            cluster.isolate_node(None);
+            let founder = &mut cluster.nodes[0];
+            wait_until("the exit", async || founder.read_log().contains("cluster grew")).await;
+            founder.kill();
+            founder.start();
+        }
+        assert_services_everywhere(&cluster, &["kept"]).await;
+    }
+}

@@ -68,6 +68,7 @@ impl Control {
         let reporter = client.spawn_instance_reporter();
         let (event_sender, events) = mpsc::channel();
         runtime.spawn(client.clone().renew_certificate_periodically(credentials.clone()));
+        runtime.spawn(startup.endpoints.clone().apply_changes(client.clone(), credentials.clone()));
         let (heartbeat_switch, should_send) = watch::channel(false);
         let health_check = HealthCheck::default();
         runtime.spawn(health_check.clone().run_checks(client.clone(), waker.clone(), should_send));

@@ -12,8 +12,8 @@ use std::{
 
 use mio::net::TcpListener;
 use splice_api::{
-    ErrorCode, FINISH_FILE_PATH, JoinRequest, LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION,
-    LaunchFile, LaunchResponse, path,
+    ControlEndpoints, ENDPOINTS_FILE_PATH, ErrorCode, FINISH_FILE_PATH, JoinRequest,
+    LAUNCH_FILE_VARIABLE, LAUNCH_FILE_VERSION, LaunchFile, LaunchResponse, path,
 };
 use splice_client::{ControlAddresses, ControlClient};
 use splice_identity::SigningRequest;
@@ -22,7 +22,11 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-use super::{RunError, acceptor::bind_listener};
+use super::{
+    RunError,
+    acceptor::bind_listener,
+    endpoints::{EndpointSource, EndpointWatcher},
+};
 
 const JOIN_TOKEN_VARIABLE: &str = "SPLICE_JOIN_TOKEN";
 const JOIN_RETRY_INTERVAL: Duration = Duration::from_millis(200);
@@ -32,6 +36,7 @@ const JOIN_ANSWER_TIMEOUT: Duration = Duration::from_secs(5);
 /// A committed launch, with the listener on its private address.
 pub(super) struct Startup {
     pub(super) file: LaunchFile,
+    pub(super) endpoints: EndpointWatcher,
     pub(super) listener: TcpListener,
     pub(super) has_agent: bool,
     /// Tells the agent, if there is one, that the service has finished.
@@ -48,7 +53,20 @@ pub(super) async fn obtain_launch(terminate: &mut Signal) -> Result<Startup, Run
         })?;
         let listener = bind_listener(file.launch.placement.private_address)?;
         let finish_file = Some(path.with_file_name(FINISH_FILE_PATH));
-        Ok(Startup { file, listener, has_agent: true, finish_file, is_terminated: false })
+        let source = EndpointSource::Agent(path.with_file_name(ENDPOINTS_FILE_PATH));
+        let LaunchFile { control_addresses, ca_certificate_pem, .. } = file.clone();
+        let endpoints = EndpointWatcher::new(
+            source,
+            ControlEndpoints { control_addresses, ca_certificate_pem },
+        );
+        Ok(Startup {
+            file,
+            endpoints,
+            listener,
+            has_agent: true,
+            finish_file,
+            is_terminated: false,
+        })
     } else if let Ok(token) = env::var(JOIN_TOKEN_VARIABLE) {
         join_cluster(token.trim().to_owned(), terminate).await
     } else {
@@ -70,9 +88,11 @@ fn read_launch_file(path: &Path) -> crate::Result<LaunchFile> {
 }
 
 async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, RunError> {
-    let control_addresses = parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
-    let ca_certificate_pem =
-        parse_variable("SPLICE_CA_FILE", None, |path| fs::read_to_string(path))?;
+    let (names, control_addresses) =
+        parse_variable("SPLICE_CONTROL_ADDRESSES", None, resolve_addresses)?;
+    let (ca_file, ca_certificate_pem) = parse_variable("SPLICE_CA_FILE", None, |path| {
+        std::io::Result::Ok((std::path::absolute(path)?, fs::read_to_string(path)?))
+    })?;
     let listener =
         bind_listener(parse_variable("SPLICE_PRIVATE_ADDRESS", None, parse_private_address)?)?;
     let private_address = listener.local_addr()?;
@@ -88,33 +108,53 @@ async fn join_cluster(token: String, terminate: &mut Signal) -> Result<Startup, 
     };
     let client = ControlClient::new_anonymous(control_addresses.clone(), &ca_certificate_pem)
         .map_err(|error| RunError::Join(error.into()))?;
+    let mut endpoints = EndpointWatcher::new(
+        EndpointSource::Environment { names, ca_file },
+        ControlEndpoints { control_addresses, ca_certificate_pem },
+    );
     let (LaunchResponse { launch, certificate_chain_pem }, is_terminated) =
-        repeat_join(&client, &request, terminate).await.map_err(RunError::Join)?;
+        repeat_join(client.clone(), &mut endpoints, &request, terminate)
+            .await
+            .map_err(RunError::Join)?;
+    // A connection from before a rotation may have brought a certificate of the new authority.
+    endpoints.reload_roots();
     let file = LaunchFile {
         format_version: LAUNCH_FILE_VERSION,
         launch,
-        control_addresses,
-        ca_certificate_pem,
+        control_addresses: client.addresses(),
+        ca_certificate_pem: endpoints.current.ca_certificate_pem.clone(),
         certificate_chain_pem,
         private_key_pem,
     };
-    Ok(Startup { file, listener, has_agent: false, finish_file: None, is_terminated })
+    Ok(Startup { file, endpoints, listener, has_agent: false, finish_file: None, is_terminated })
 }
 
 /// Repeats `request` until the service needs an instance. Also returns whether SIGTERM has arrived.
 async fn repeat_join(
-    client: &ControlClient,
+    mut client: ControlClient,
+    endpoints: &mut EndpointWatcher,
     request: &JoinRequest,
     terminate: &mut Signal,
 ) -> crate::Result<(LaunchResponse, bool)> {
+    // Control scopes the idempotency key by `csr_pem`. A call that a change interrupts keeps it.
+    let mut call_index = 0_u64;
+    let mut changes = endpoints.clone().subscribe();
     loop {
-        let call = client.post(path::JOIN).json(request);
+        let call_client = client.clone();
+        let call =
+            call_client.post(path::JOIN).json(request).idempotency_key(call_index.to_string());
         let mut answer = pin!(call.send_until_served());
         tokio::select! {
             result = &mut answer => match result {
-                Err(error) if error.code() == Some(ErrorCode::NoVacancy) => {}
+                Err(error) if error.code() == Some(ErrorCode::NoVacancy) => call_index += 1,
                 result => return Ok((result?, false)),
             },
+            Some(latest) = changes.recv() => {
+                endpoints.current = latest;
+                client.set_addresses(endpoints.current.control_addresses.clone().into()).await?;
+                client = client.with_anonymous_roots(&endpoints.current.ca_certificate_pem)?;
+                continue;
+            }
             _ = terminate.recv() => match timeout(JOIN_ANSWER_TIMEOUT, answer).await {
                 Ok(Ok(response)) => return Ok((response, true)),
                 _ => break,
@@ -147,9 +187,11 @@ fn parse_private_address(text: &str) -> crate::Result<SocketAddr> {
     Ok(address)
 }
 
-fn resolve_addresses(list: &str) -> crate::Result<Vec<SocketAddr>> {
+fn resolve_addresses(list: &str) -> crate::Result<(ControlAddresses, Vec<SocketAddr>)> {
     let entries = list.split(',').map(str::trim).filter(|entry| !entry.is_empty());
-    Ok(ControlAddresses::try_from(entries.map(str::to_owned).collect::<Vec<_>>())?.resolve()?)
+    let names = ControlAddresses::try_from(entries.map(str::to_owned).collect::<Vec<_>>())?;
+    let addresses = names.resolve()?;
+    Ok((names, addresses))
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod acceptor;
 mod control;
+mod endpoints;
 mod event_loop;
 mod health;
 mod launch;
