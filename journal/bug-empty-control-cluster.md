@@ -7,7 +7,8 @@ restarted agent killed its holders.
 
 **Fix.** They ignore the map of another cluster until its version shows a restore. Control also tells no gateway with a
 later version to register.
-A cluster that has never had a service stops no instance.
+A cluster that has never had a service stops no instance. Its id is drawn at its first start, because a first attempt
+missed a cluster that was installed again from the same directory.
 
 **Cost.** To abandon a cluster and keep its nodes, restart the gateways and stop the instances.
 

@@ -92,7 +92,10 @@ impl RouteMap {
         self.set_time(time_ms, &command);
         let cluster = &mut self.cluster;
         cluster.random = Random::from_seed(seed);
-        cluster.is_unused |= cluster.is_version_4() && cluster.quic_secret.is_none();
+        // Every cluster that starts from a copy of one initial disk has the same first proposal.
+        if cluster.is_version_4() && cluster.has_only_first_proposal() && self.services.is_empty() {
+            (cluster.is_unused, cluster.quic_secret) = (true, None);
+        }
         cluster.quic_secret.get_or_insert_with(|| LinkSecret(cluster.random.draw_id()));
 
         let action = audit::describe_command(&command);

@@ -45,7 +45,7 @@ pub(crate) struct Cluster {
     pub version: MapVersion,
     pub time_ms: u64,
     pub last_move_id: u64,
-    /// Drawn by the first proposal.
+    /// Drawn by the first proposal, and again by the first one after the creation of the cluster.
     pub quic_secret: Option<LinkSecret>,
     pub hosts: BTreeMap<String, HostRecord>,
     /// Has an entry for the pool of each host. No two overlap.
@@ -134,6 +134,15 @@ impl Cluster {
     #[allow(dead_code)]
     pub fn is_version_4(&self) -> bool {
         self.format_version >= FormatVersion::V4
+    }
+
+    /// Returns whether the cluster has been created, and has recorded nothing but keys since.
+    pub fn has_only_first_proposal(&self) -> bool {
+        !self.is_unused
+            && self.history.audit.len() == 1
+            && self.version < splice_api::MIN_RESTORED_VERSION
+            && self.hosts.is_empty()
+            && self.groups.is_empty()
     }
 
     pub fn get_host(&self, name: &str) -> Result<&HostRecord, ApiError> {

@@ -233,3 +233,19 @@ fn force_keeps_the_replica_of_a_silent_holder_until_that_holder_answers() {
         }
     }
 }
+
+#[test]
+fn clusters_from_one_initial_disk_have_different_ids() {
+    let [first, second] = [0, 1].map(|rejected_count| {
+        let mut fleet = Fleet::with_hosts(0, Default::default());
+        fleet.map = Default::default();
+        fleet.apply(Command::RecordAudit { action: "create the cluster".into() }).unwrap();
+        let disk = fleet.map.encode_snapshot();
+        // This only changes the seeds of the later proposals.
+        (0..rejected_count).for_each(|_| drop(fleet.apply(build_deletion("unknown"))));
+        fleet.map = splice_map::RouteMap::decode_snapshot(&disk).unwrap();
+        fleet.register_host("h0", "10.0.0.0/16:7000").unwrap();
+        unwrap_snapshot(fleet.map.watch_agent("h0", None)).cluster_id.unwrap()
+    });
+    assert_ne!(first, second);
+}
