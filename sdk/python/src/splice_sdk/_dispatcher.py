@@ -94,6 +94,8 @@ class Dispatcher:
         return None
 
     async def _handle_activate(self, instance: InstanceInfo) -> None:
+        if self._state.subscriptions:
+            self._state.subscriptions.handle_activate(instance)
         await resolve_result(self._service.handle_activate(instance), "handle_activate")
         self._state.set_input_withheld(False)
 

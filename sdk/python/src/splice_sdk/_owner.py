@@ -17,6 +17,8 @@ class Owner:
     is_closed = False
     # Whether a target would run its code again, but only after the activation.
     is_repeatable = False
+    # Whether it is such a repetition.
+    is_repeated = False
     # Whether it has existed in an earlier process too.
     is_recovered = True
     # Whether the code that runs now will run again on a move's target.
@@ -26,8 +28,16 @@ class Owner:
 
     def __init__(self, instance: InstanceState) -> None:
         self.instance = instance
-        # By task: the holds that end when it waits for a message of its client.
+        # By task: the holds that end when it waits for a message of its client. None is any task.
         self.input_holds: dict[asyncio.Task[Any] | None, Hold] = {}
+
+    def get_subscription_key(self) -> int:
+        """Return what identifies its subscriptions in each process."""
+        return self.stream
+
+    def is_in_setup(self) -> bool:
+        """Return whether a restart of the current task would repeat the code that runs now."""
+        return True
 
     def interrupt_client(self) -> None:
         """Close its connection, if it has one, because a forced move abandons its work."""

@@ -6,19 +6,24 @@ does not lengthen the pause.
 """
 
 import asyncio
+import io
+import itertools
+import json
 import pickle
 import secrets
 from abc import ABC, abstractmethod
 from collections import deque
-from collections.abc import Awaitable, Callable, Hashable
+from collections.abc import Awaitable, Callable, Hashable, Iterable, Iterator
 from dataclasses import dataclass, field
 from typing import Any, NamedTuple
 
 from ._state import InstanceState, logger
+from ._types import InstanceInfo
 
 SUBSCRIPTIONS_PART_KEY = 2**64 - 1
 MARKER_PREFIX = b"splice-marker-"
 MARKER_TIMEOUT_S = 5
+TOPIC_LIST_SUFFIX = b"-topics"
 # A moved subscription that the target's code has not repeated by then is lost.
 CLAIM_TIMEOUT_S = 5
 
@@ -44,6 +49,12 @@ class Inbox:
 
     owners: dict[Topic, int] = field(default_factory=dict)
     deliveries: deque[Delivery] = field(default_factory=deque)
+    # The function that has subscribed, and then `number`, tell the readers of one owner apart.
+    reader_name: str = ""
+    number: int = field(default_factory=itertools.count().__next__)
+
+    def replace_deliveries(self, deliveries: Iterable[Delivery]) -> None:
+        self.deliveries = deque(deliveries)
 
     def add_delivery(self, delivery: Delivery) -> None:
         self.deliveries.append(delivery)
@@ -67,6 +78,7 @@ class Subscriber(ABC):
         self.message_count = 0
         self.marker: Topic | None = None
         self.handle_marker: Callable[[], None] = lambda: None
+        self.handle_topic_list: Callable[[bytes], None] = lambda _: None
         self.has_reconnected = False
         # Set from a failure of the connection until the next one is established.
         self.is_disconnected = False
@@ -82,7 +94,8 @@ class Subscriber(ABC):
     def send_unsubscribe(self, topic: Topic) -> None: ...
 
     @abstractmethod
-    async def publish_marker(self, topic: Topic) -> None: ...
+    async def publish_message(self, topic: Topic, payload: bytes = b"") -> int:
+        """Return the number of recipients. `payload` is the last item of their message."""
 
     @abstractmethod
     async def close_connection(self) -> None: ...
@@ -110,6 +123,9 @@ class Subscriber(ABC):
         if topic == self.marker:
             self.handle_marker()
             return
+        if self.marker and topic.name == self.marker.name + TOPIC_LIST_SUFFIX:
+            self.handle_topic_list(message[-1])
+            return
         self.message_count += 1
         delivery = Delivery(self.message_count, topic, message)
         for inbox in self.inboxes.get(topic, ()):
@@ -119,7 +135,8 @@ class Subscriber(ABC):
         self.has_reconnected = self.is_disconnected = True
 
     def list_inboxes(self) -> list[Inbox]:
-        return list({inbox: None for inboxes in self.inboxes.values() for inbox in inboxes})
+        unique_inboxes = {inbox for inboxes in self.inboxes.values() for inbox in inboxes}
+        return sorted(unique_inboxes, key=lambda inbox: inbox.number)
 
 
 class Cut:
@@ -137,6 +154,30 @@ class Cut:
         self.confirmed_topics: set[Topic] = set()
         subscriber.handle_marker, subscriber.has_reconnected = self._handle_marker, False
         subscriber.has_failed_cut = False
+        self._list_topic = Topic(subscriber.marker_kind, marker_name + TOPIC_LIST_SUFFIX)
+        self._list_task: asyncio.Task[None] | None = None
+
+    async def request_marker(self, has_new_topics: bool) -> None:
+        """On the source. With new topics, the target publishes the marker once it has them all."""
+        topics = [(it.kind, it.name.hex()) for it in self.subscriber.inboxes if has_new_topics]
+        publish_message = self.subscriber.publish_message
+        if not topics or not await publish_message(self._list_topic, json.dumps(topics).encode()):
+            await publish_message(self.marker)
+
+    async def subscribe_topics(self, topics: Iterable[Topic]) -> None:
+        """On the target."""
+        self.subscriber.handle_topic_list = self._handle_topic_list
+        add_inbox = self.subscriber.add_inbox
+        confirmations = [add_inbox(self.inbox, it, 0) for it in (self._list_topic, *topics)]
+        await asyncio.gather(self.is_subscribed, *confirmations)
+
+    def _handle_topic_list(self, payload: bytes) -> None:
+        async def publish_marker() -> None:
+            names = json.loads(payload)
+            await self.subscribe_topics(Topic(kind, bytes.fromhex(name)) for kind, name in names)
+            await self.subscriber.publish_message(self.marker)
+
+        self._list_task = asyncio.Task(publish_marker())
 
     async def wait_for_marker(self) -> None:
         async with asyncio.timeout(MARKER_TIMEOUT_S):
@@ -167,6 +208,10 @@ class Subscriptions:
         self._subscribers: dict[tuple[type[Subscriber], Hashable], Subscriber] = {}
         self._cuts: dict[Subscriber, Cut] = {}
         self._is_cut = False
+        # A reader has subscribed since the move began.
+        self._has_new_topics = False
+        # This process has not held the service yet, so another one handles its messages.
+        self.is_standby = True
         # On a target: an inbox for each moved subscription, by topic and owner.
         self._unclaimed: dict[tuple[Subscriber, Topic], dict[int, list[Inbox]]] = {}
         self._expiry_timer: asyncio.TimerHandle | None = None
@@ -184,8 +229,17 @@ class Subscriptions:
         if is_recovered:
             self._claim_subscription(subscriber, inbox, topic, owner)
         if self.state.dirty_parts is not None:
+            self._has_new_topics = True
             self.start_move()
         return is_confirmed
+
+    def handle_activate(self, instance: InstanceInfo) -> None:
+        """After a takeover, the buffered messages are those that the last holder has handled."""
+        self.is_standby = False
+        if instance["activation"] == "fresh" and instance["generation"] > 1:
+            for subscriber in self._subscribers.values():
+                for inbox in subscriber.list_inboxes():
+                    inbox.replace_deliveries(())
 
     def wake_readers(self) -> None:
         for subscriber in self._subscribers.values():
@@ -221,14 +275,14 @@ class Subscriptions:
             reply = subscriber.subscriptions[cut.marker]
             subscriber.has_failed_cut |= reply.done() and reply.exception() is not None
             subscriber.remove_topics(cut.inbox)
-        self._cuts, self._is_cut = {}, False
+        self._cuts, self._is_cut, self._has_new_topics = {}, False, False
 
     async def cut_input(self) -> None:
         """On the source, while input is withheld."""
         for subscriber, cut in list(self._cuts.items()):
             subscriber.has_failed_cut = True
             await cut.is_subscribed
-            await subscriber.publish_marker(cut.marker)
+            await cut.request_marker(self._has_new_topics)
             await cut.wait_for_marker()
             subscriber.has_failed_cut = False
         self._is_cut = True
@@ -239,19 +293,22 @@ class Subscriptions:
                     self.handle_loss(owner)
 
     def encode_part(self) -> bytes:
-        entries = []
+        entries, reader_names = [], []
         for subscriber, cut in self._cuts.items():
             cut.check_connection()
+            readers = [inbox for inbox in subscriber.list_inboxes() if inbox is not cut.inbox]
+            reader_names += [inbox.reader_name for inbox in readers]
             inboxes = [
                 (inbox.owners, [it for it in inbox.deliveries if it.number <= cut.message_count])
-                for inbox in subscriber.list_inboxes()
-                if inbox is not cut.inbox
+                for inbox in readers
             ]
             entries.append((type(subscriber), subscriber.address, cut.marker.name, inboxes))
-        return pickle.dumps((self._is_cut, entries))
+        # Release 0.3.0 neither writes nor reads the second pickle.
+        return pickle.dumps((self._is_cut, entries)) + pickle.dumps(reader_names)
 
     async def restore_part(self, part: bytes) -> None:
-        is_cut, entries = pickle.loads(part)
+        is_cut, entries = pickle.load(file := io.BytesIO(part))
+        reader_names = iter(pickle.load(file) if file.tell() < len(part) else ())
         for subscriber_class, address, marker_name, inboxes in entries:
             subscriber = self.get_subscriber(subscriber_class, address)
             topics = {topic for owners, _ in inboxes for topic in owners}
@@ -261,18 +318,19 @@ class Subscriptions:
                     await cut.wait_for_marker()
                 if not cut or not topics <= cut.confirmed_topics & cut.inbox.owners.keys():
                     raise RuntimeError("a subscription began too shortly before the pause")
-                self._restore_inboxes(cut, inboxes)
+                self._restore_inboxes(cut, inboxes, reader_names)
                 continue
             if subscriber not in self._cuts:
                 self._cuts[subscriber] = Cut(subscriber, marker_name)
-            cut = self._cuts[subscriber]
-            confirmations = [subscriber.add_inbox(cut.inbox, topic, 0) for topic in topics]
-            await asyncio.gather(cut.is_subscribed, *confirmations)
+            await self._cuts[subscriber].subscribe_topics(topics)
         if is_cut:
             self.end_move()
 
     def _restore_inboxes(
-        self, cut: Cut, inboxes: list[tuple[dict[Topic, int], list[Delivery]]]
+        self,
+        cut: Cut,
+        inboxes: list[tuple[dict[Topic, int], list[Delivery]]],
+        reader_names: Iterator[str],
     ) -> None:
         subscriber = cut.subscriber
         early_inboxes = [inbox for inbox in subscriber.list_inboxes() if inbox is not cut.inbox]
@@ -284,8 +342,9 @@ class Subscriptions:
         # The source's numbers become negative, and so precede those of this process.
         offset = -max(numbers, default=0) - 1
         for owners, unread in inboxes:
+            reader_name = next(reader_names, "")
             for topic, owner in owners.items():
-                moved = Inbox()
+                moved = Inbox(reader_name=reader_name)
                 moved.deliveries += (
                     it._replace(number=it.number + offset) for it in unread if it.topic == topic
                 )
@@ -294,7 +353,7 @@ class Subscriptions:
                 unclaimed = self._unclaimed.setdefault((subscriber, topic), {})
                 unclaimed.setdefault(owner, []).append(moved)
         for inbox in early_inboxes:
-            inbox.deliveries = deque(it for it in inbox.deliveries if it.number > cut.message_count)
+            inbox.replace_deliveries(it for it in inbox.deliveries if it.number > cut.message_count)
             for topic, owner in list(inbox.owners.items()):
                 self._claim_subscription(subscriber, inbox, topic, owner)
 
@@ -305,11 +364,12 @@ class Subscriptions:
         if not (unclaimed := self._unclaimed.get((subscriber, topic))):
             return
         owner = next(it for it in (owner, 0, next(iter(unclaimed))) if it in unclaimed)
-        moved = unclaimed[owner].pop(0)
+        moved = max(unclaimed[owner], key=lambda it: it.reader_name == inbox.reader_name)
+        unclaimed[owner].remove(moved)
         if not unclaimed[owner]:
             del unclaimed[owner]
         others = [delivery for delivery in inbox.deliveries if delivery.topic != topic]
-        inbox.deliveries = deque(sorted([*others, *moved.deliveries], key=lambda it: it.number))
+        inbox.replace_deliveries(sorted([*others, *moved.deliveries], key=lambda it: it.number))
         subscriber.remove_topics(moved)
 
     def _drop_unclaimed(self) -> None:

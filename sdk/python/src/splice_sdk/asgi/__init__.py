@@ -47,7 +47,7 @@ class Options(TypedDict, total=False):
     restarts_ahead: bool
     # Names of variables that each process keeps for itself, such as caches.
     local_variables: Collection[str]
-    # Names of functions or classes whose threads and callbacks may miss or repeat events at a move.
+    # Names of functions or classes whose tasks, threads and callbacks may miss or repeat events.
     ignored_feeds: Collection[str]
 
 
@@ -89,8 +89,10 @@ async def create_service(
         ping_interval_ms=round(1000 * (options.get("ws_ping_interval", 20) or 0)),
         pong_timeout_ms=round(1000 * (options.get("ws_ping_timeout", 20) or 0)),
     )
+    host = Host(context, app)
+    host.tasks.ignored_names.update(options.get("ignored_feeds", ()))
     service = AsgiService(
-        Host(context, app),
+        host,
         settings,
         options.get("state"),
         options.get("hooks") or Hooks(),

@@ -58,6 +58,7 @@ class Baseline:
     def __init__(self, value: object, leaf_ids: Container[int]) -> None:
         self.value = value
         self.cost = 0
+        self.object_ids: set[int] = set()
         self._leaf_ids = leaf_ids
         # Each yields whether its slices have changed.
         self._checks: list[Callable[[], Iterator[bool]]] = []
@@ -65,7 +66,7 @@ class Baseline:
 
     def record_slices(self, max_cost: float = math.inf) -> Iterator[None]:
         """The record is incomplete if `cost` exceeds `max_cost`."""
-        visited_ids: set[int] = set()
+        visited_ids = self.object_ids
         pending: list[Iterator[Any]] = [iter([self.value])]
         group: list[Any] = []
         group_cost = 0

@@ -1,11 +1,12 @@
-"""Decides which variables have changed, without comparing large constants inside the pause.
+"""Decides which variables have changed.
 
 See journal/bounded-checks.md.
 """
 
 import asyncio
-import functools
 import itertools
+import os
+import uuid
 from collections.abc import Callable, Container, Iterable, Iterator
 from time import monotonic
 from types import FunctionType, ModuleType
@@ -18,9 +19,9 @@ from ._namespaces import Key, Namespaces, describe_variable, is_settings
 from ._nodes import SCALAR_TYPES, get_kind
 from ._usage import CACHE_PATTERN, Usage
 
-# What the pause spends on comparing unchanged variables, the smallest first.
+# What a target spends on comparing unchanged variables, the smallest first.
 MAX_COMPARED_COST = 100_000
-# What it spends on moving changed ones, and on those of them that are caches.
+# What the pause spends on moving changed ones, and on those of them that are caches.
 MAX_MOVED_COST = 200_000
 MOVED_COST_PER_CONNECTION = 100
 MAX_CACHE_COST = 10_000
@@ -48,7 +49,8 @@ class ChangeTracker:
         self._is_lazy = is_lazy
         # The variables that were empty at the startup, and have since been set.
         self._loaded_keys: set[Key] = set()
-        usage = Usage(namespaces.sources, namespaces.expand_names)
+        self._namespaces = namespaces
+        self.usage = Usage(namespaces.sources, namespaces.expand_names)
         self._baselines: dict[Key, Baseline] = {}
         # Caches whose entries a new revision may compute differently.
         self.memo_keys: set[Key] = set()
@@ -57,20 +59,22 @@ class ChangeTracker:
         self._local_keys: set[Key] = set()
         # Stores with deadlines of this host's clock, which can neither move nor stay.
         self._expiring_keys: set[Key] = set()
-        variables = dict(list_variables())
-        for key, value in variables.items():
-            self._classify_variable(key, value, usage, namespaces)
-        for key, value in variables.items():
-            if key not in self._local_keys:
-                self._baselines[key] = record_baseline(value, leaf_ids)
-        # The pause compares these at any cost, since a function may change them after the scan.
-        self._may_change = functools.cache(
-            lambda key: usage.may_change(get_source_name(key), includes_container=True)
-        )
+        # Constants that each process would generate anew, such as a signing key.
+        self.random_keys: set[Key] = set()
         # From the last scan: the cost of each changed variable.
         self._costs: dict[Key, int] = {}
-        # What the last pause has not compared.
-        self._unverified_keys: list[Key] = []
+
+    def add_variable(self, key: Key, value: Any) -> set[int]:
+        """Record an initial value, and return the ids of its objects."""
+        self._classify_variable(key, value, self.usage, self._namespaces)
+        if key in self._local_keys:
+            return set()
+        baseline = self._baselines[key] = record_baseline(value, self._leaf_ids)
+        object_ids, baseline.object_ids = baseline.object_ids, set()
+        return object_ids
+
+    def may_change(self, key: Key) -> bool:
+        return self.usage.may_change(get_source_name(key), includes_container=True)
 
     def is_small(self, key: Key) -> bool:
         """Return whether the initial value of a variable could move."""
@@ -91,7 +95,7 @@ class ChangeTracker:
             if value is None or (initial and initial.value is not None) or key in self._loaded_keys:
                 continue
             self._loaded_keys.add(key)
-            if self._is_lazy(key) and not self._may_change(key):
+            if self._is_lazy(key) and not self.may_change(key):
                 baseline = record_baseline(value, self._leaf_ids)
                 if baseline.cost > MAX_MOVED_COST:
                     self._baselines[key] = baseline
@@ -110,7 +114,7 @@ class ChangeTracker:
         return self._drop_large_values(values, connection_count)
 
     def find_changes(self, connection_count: int, is_source: bool) -> Changes:
-        """In the pause, a large variable that no function seems to change counts by its length."""
+        """A target compares only the length of a large variable."""
         values, unchanged = {}, []
         for key, value in self._list_candidates():
             baseline = self._baselines.get(key)
@@ -118,14 +122,12 @@ class ChangeTracker:
                 values[key] = value
             else:
                 unchanged.append((baseline.cost, key))
-        remaining_cost, self._unverified_keys = MAX_COMPARED_COST, []
+        remaining_cost = MAX_COMPARED_COST
         constant_ids = set()
         for cost, key in sorted(unchanged):
             baseline = self._baselines[key]
             remaining_cost -= cost
-            is_compared = remaining_cost >= 0 or (is_source and self._may_change(key))
-            if not is_compared:
-                self._unverified_keys.append(key)
+            is_compared = is_source or remaining_cost >= 0
             if any(baseline.compare_slices()) if is_compared else baseline.has_other_length():
                 values[key] = baseline.value
             elif cost > MOVED_COST_PER_CONNECTION and key not in self._loaded_keys:
@@ -140,13 +142,6 @@ class ChangeTracker:
     def forget_scan(self) -> None:
         self._costs = {}
 
-    def report_late_changes(self) -> None:
-        """After a move, compare what the pause has not."""
-        for key in self._unverified_keys:
-            if any(self._baselines[key].compare_slices()):
-                name = describe_variable(key)
-                logger.error("the move is not exact: `%s` has changed just before it", name)
-
     def _classify_variable(
         self, key: Key, value: Any, usage: Usage, namespaces: Namespaces
     ) -> None:
@@ -154,6 +149,9 @@ class ChangeTracker:
         kind = get_kind(type(value))
         is_data = type(value) in SCALAR_TYPES or kind in ("mapping", "list", "set")
         is_global = isinstance(namespaces.holders[path], ModuleType)
+        is_token = type(value) in (str, bytes, int, uuid.UUID) and value not in os.environ.values()
+        if is_token and is_global and usage.is_random_constant(name):
+            self.random_keys.add(key)
         if is_data and is_global and usage.is_write_only(name):
             self._disposable_keys.add(key)
         elif kind == "library" and CACHE_PATTERN.search(type(value).__name__):

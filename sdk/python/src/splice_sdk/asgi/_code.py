@@ -89,8 +89,12 @@ def list_frames(awaitable: Any, skips_libraries: bool = False) -> list[FrameType
             awaitable = gc.get_referents(awaitable)[0]
         elif awaitable_type is GeneratorType and (frame := awaitable.gi_frame):
             # `Tasks.drive_coroutine` steps its coroutine, and does not delegate to it.
-            is_driver = frame.f_code.co_qualname == "Tasks.drive_coroutine"
-            awaitable = frame.f_locals["coroutine"] if is_driver else awaitable.gi_yieldfrom
+            if frame.f_code.co_qualname == "Tasks.drive_coroutine":
+                awaitable = frame.f_locals["coroutine"]
+            elif frame.f_code.co_qualname == "Delegation.__await__":
+                awaitable = frame.f_locals["self"].coroutine
+            else:
+                awaitable = awaitable.gi_yieldfrom
             if skips_libraries and not has_application_variables(frame.f_code):
                 continue
         elif awaitable_type.__name__ != "FutureIter" and hasattr(awaitable, "cr_frame"):

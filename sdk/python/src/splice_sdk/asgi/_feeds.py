@@ -10,7 +10,7 @@ import gc
 import sys
 import threading
 from collections.abc import Callable, Collection, Iterable, Iterator
-from types import CodeType, FrameType, FunctionType, ModuleType
+from types import CodeType, FrameType, FunctionType, MethodType, ModuleType
 from typing import Any
 
 from .._owner import OWNER
@@ -171,6 +171,16 @@ class Feeds:
                 codes = search_functions(getattr(function, "__self__", function))
                 names.update(it.co_qualname for it in codes if not self._is_exempt([it]))
         return names
+
+
+def find_callback_code(coroutine: object) -> CodeType | None:
+    """Return an application's function among the arguments of a library's new coroutine."""
+    frame = getattr(coroutine, "cr_frame", None)
+    if not frame or get_package(frame) in STRUCTURED_PACKAGES:
+        return None
+    callable_types = (FunctionType, MethodType, functools.partial)
+    codes = (get_code(it) for it in frame.f_locals.values() if type(it) in callable_types)
+    return next((it for it in codes if it and is_application_file(it.co_filename)), None)
 
 
 def search_functions(root: object) -> Iterator[CodeType]:

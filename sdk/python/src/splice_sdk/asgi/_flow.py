@@ -14,6 +14,8 @@ JUMP_OPCODES = {*dis.hasjrel, *dis.hasjabs}
 TERMINATOR_PREFIXES = ("RETURN_V", "RETURN_C", "RAISE", "RERAISE", "JUMP_FORWARD", "JUMP_BACKWARD")
 LOAD_PREFIXES = ("LOAD_FAST", "LOAD_DEREF", "LOAD_CLOSURE")
 STORE_PREFIXES = ("STORE_FAST", "STORE_DEREF")
+# `COPY` starts an augmented assignment.
+ATTRIBUTE_OPNAMES = ("LOAD_ATTR", "LOAD_METHOD", "STORE_ATTR", "COPY")
 STATE_OPNAMES = ("STORE_ATTR", "STORE_SUBSCR", "STORE_GLOBAL")
 LITERAL_PREFIXES = ("BUILD_LIST", "BUILD_MAP", "BUILD_SET", "BUILD_CONST_KEY_MAP", "LIST_EXTEND")
 COMPUTATION_PREFIXES = ("FORMAT_", "CONVERT_VALUE", "BINARY_OP", *LITERAL_PREFIXES)
@@ -55,6 +57,14 @@ class Await(NamedTuple):
     outer_names: frozenset[str]
     loop_names: frozenset[str]
     loop_stored_names: frozenset[str]
+    # Those that the code before the loop names.
+    setup_names: frozenset[str]
+    # Variables to which the loop assigns the result of an await, or an item that it removes.
+    item_names: tuple[str, ...]
+    # The `object_names` of which the function only uses attributes, so nothing else refers to them.
+    private_names: tuple[str, ...]
+    # Whether `is_recovered` decides if the await is reached.
+    is_guarded: bool
 
 
 class Graph:
@@ -67,6 +77,11 @@ class Graph:
         self.successors: list[list[int]] = []
         self.handlers: list[list[int]] = []
         self.line_names: dict[int | None, set[str]] = defaultdict(set)
+        self._await_lines = {
+            self.get_line(index)
+            for index, it in enumerate(self.instructions)
+            if it.opname == "GET_AWAITABLE"
+        }
         entries = bytecode.exception_entries  # type: ignore[attr-defined]
         for index, it in enumerate(self.instructions):
             has_next = not it.opname.startswith(TERMINATOR_PREFIXES) and index + 1 < len(indexes)
@@ -78,9 +93,35 @@ class Graph:
             if it.opcode in dis.hasname:
                 self.line_names[it.positions and it.positions.lineno].add(it.argval)
 
-    def get_line_names(self, index: int) -> set[str]:
+    def get_line(self, index: int) -> int | None:
         positions = self.instructions[index].positions
-        return self.line_names[positions and positions.lineno]
+        return positions.lineno if positions else None
+
+    def get_line_names(self, index: int) -> set[str]:
+        return self.line_names[self.get_line(index)]
+
+    def takes_item(self, index: int) -> bool:
+        """Return whether the line of an instruction awaits a value, or removes one."""
+        is_removal = not REMOVAL_NAMES.isdisjoint(self.get_line_names(index))
+        return is_removal or self.get_line(index) in self._await_lines
+
+    def list_uses(self, name: str, prefixes: tuple[str, ...]) -> list[int]:
+        indexes = range(len(self.instructions))
+        return [it for it in indexes if name in self.list_variables(it, prefixes)]
+
+    def is_private(self, name: str) -> bool:
+        return all(
+            self.instructions[it + 1].opname in ATTRIBUTE_OPNAMES
+            for it in self.list_uses(name, LOAD_PREFIXES)
+        )
+
+    def is_guarded(self, position: int) -> bool:
+        return any(
+            sum(position in self.find_reachable(it, self.list_edges) for it in branches) == 1
+            for index, branches in enumerate(self.successors)
+            if "_IF_" in self.instructions[index].opname
+            and "is_recovered" in self.get_line_names(index)
+        )
 
     def list_variables(self, index: int, prefixes: tuple[str, ...]) -> list[str]:
         """From Python 3.13, one instruction can name two variables."""
@@ -246,6 +287,62 @@ def analyze_await(code: CodeType, offset: int) -> Await:
             for it in loop
             if graph.instructions[it].opname.startswith("STORE_")
         ),
+        setup_names=frozenset().union(*map(graph.get_line_names, set(range(position)) - later)),
+        item_names=tuple(
+            name
+            for name in changing_names
+            if any(it in loop and graph.takes_item(it) for it in stores[name])
+        ),
+        private_names=tuple(filter(graph.is_private, object_names)),
+        is_guarded=graph.is_guarded(position),
+    )
+
+
+@functools.cache
+def list_source_names(code: CodeType, variable: str) -> frozenset[str] | None:
+    """Return the globals and attributes that `variable` is computed from.
+
+    Return None if it is a parameter, or depends on an await.
+    """
+    graph, variables, names = build_graph(code), [variable], set[str]()
+    for name in variables:
+        for store in graph.list_uses(name, STORE_PREFIXES):
+            if graph.takes_item(store):
+                return None
+            # The value of a statement with several lines follows the line of its target.
+            for index in range(store, -1, -1):
+                if (graph.get_line(index) or 0) < (graph.get_line(store) or 0):
+                    break
+                names |= graph.get_line_names(index)
+                loaded_names = graph.list_variables(index, LOAD_PREFIXES)
+                variables += [it for it in loaded_names if it not in variables]
+    is_assigned = bool(graph.list_uses(variable, STORE_PREFIXES))
+    return frozenset(names | set(variables) & set(code.co_freevars)) if is_assigned else None
+
+
+@functools.cache
+def list_callee_names(code: CodeType, variable: str) -> frozenset[str]:
+    """Return the globals that get `variable` as their first argument, if it is an identifier."""
+    graph = build_graph(code)
+    if IDENTIFIER_NAMES.isdisjoint(list_source_names(code, variable) or ()):
+        return frozenset()
+    return frozenset(
+        graph.instructions[load - 1].argval
+        for load in graph.list_uses(variable, LOAD_PREFIXES)
+        if graph.instructions[load - 1].opname == "LOAD_GLOBAL"
+        and LOGGING_NAMES.isdisjoint(graph.get_line_names(load))
+    )
+
+
+@functools.cache
+def returns_formatted_parameter(code: CodeType) -> bool:
+    graph = build_graph(code)
+    opnames = enumerate(it.opname for it in graph.instructions)
+    return_lines = {graph.get_line(index) for index, it in opnames if it == "RETURN_VALUE"}
+    return any(
+        graph.get_line(load) in return_lines and graph.is_computed_with(load, name)
+        for name in code.co_varnames[: min(1, code.co_argcount)]
+        for load in graph.list_uses(name, LOAD_PREFIXES)
     )
 
 

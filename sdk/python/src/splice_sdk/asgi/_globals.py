@@ -4,7 +4,9 @@ The target restarts its endpoints first, and then gives each such variable the s
 value that cannot be rebuilt refuses the move. See journal/undeclared-state.md.
 """
 
+import asyncio
 import contextlib
+import functools
 import inspect
 import marshal
 import os
@@ -14,14 +16,17 @@ import sys
 import time
 import uuid
 import zlib
-from collections.abc import Collection, Container, Iterator
+from collections.abc import Collection, Container, Iterable, Iterator
 from types import CodeType
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
+from .._blockers import POLL_INTERVAL_S
 from .._state import MoveRefusedError, logger
-from ._changes import Changes, ChangeTracker, describe_large_variable
-from ._code import list_names, list_stored_names
-from ._flow import Await
+from ._anchors import Anchors
+from ._changes import Changes, ChangeTracker, describe_large_variable, record_baseline
+from ._code import list_stored_names
+from ._exclusions import Exclusions
+from ._flow import Await, list_source_names
 from ._hooks import Hooks
 from ._host import Host
 from ._merge import Merger, list_streams, rebase_node
@@ -29,13 +34,26 @@ from ._namespaces import (
     CONTAINER_KINDS,
     Key,
     Namespaces,
+    delete_variable,
     describe_variable,
+    has_cached_containers,
+    import_late_module,
     read_variables,
     write_variable,
 )
-from ._nodes import MISSING, SCALAR_TYPES, Encoder, Node, get_attributes, get_kind
+from ._nodes import (
+    MISSING,
+    SCALAR_TYPES,
+    Encoder,
+    Node,
+    dump_value,
+    get_attributes,
+    get_kind,
+    list_items,
+)
+from ._usage import RANDOM_NAMES
 from ._variables import MAX_COUNTER
-from ._waits import is_in_loop, list_awaits
+from ._waits import Wait, is_in_loop, list_awaits
 from ._websocket import WebSocket
 
 TOKEN_PATTERN = re.compile(r"[0-9a-f]{6}|[\w-]{11}")
@@ -43,6 +61,11 @@ ADDRESS_PATTERN = re.compile(rb"\bid\(")
 WORDS_PATTERN = re.compile(r"(?:[A-Z]?[a-z]++(?![A-Z])|[\W_])*+|[A-Z_]*")
 # An integer this close to the current Unix time is a timestamp.
 MAX_RESTART_AGE_S = 60
+# How long the last merge waits for the endpoints that only send to reach their loops.
+SENDER_TIMEOUT_S = 1
+ENVIRONMENT_NAMES = {"environ", "getenv"}
+FILE_NAMES = {"open", "read_text", "read_bytes"}
+DELETED = Node("deleted", "deleted variable", None, None, 0, [], {})
 
 
 class Capture(NamedTuple):
@@ -52,7 +75,7 @@ class Capture(NamedTuple):
     variables: dict[Key, tuple[int, Any]]
     # By stream: the endpoint's local variables that are scalars or parts of `variables`.
     bindings: dict[int, dict[str, Any]]
-    # The names in the cleanup code of endpoints that only send, whose restart follows the merge.
+    # The names in both the setup and the cleanup of endpoints that only send, which restart last.
     late_names: set[str]
     # The numbers that those endpoints may change, but only outside their loops.
     counter_keys: set[Key]
@@ -64,38 +87,61 @@ class Capture(NamedTuple):
 
 class Globals:
     def __init__(
-        self, host: Host, state: object, hooks: Hooks, local_names: Collection[str]
+        self, host: Host, constants: Anchors, hooks: Hooks, local_names: Collection[str]
     ) -> None:
         """Call it once the lifespan has started."""
         self._host = host
+        self._constants = constants
+        state = constants.roots["<state>"]
         roots: dict[str, object] = {"<app>": {"app": host.app}, "<lifespan>": host.lifespan_state}
         self.namespaces = namespaces = Namespaces(roots, [state, hooks])
-        restore_codes = (type(hooks).restore.__code__, type(hooks).restore_part.__code__)
-        hook_names = namespaces.expand_names(
-            it for code in restore_codes for it in list_names(code)
-        )
-        self._excluded_names = {*local_names, *hook_names}
-        self._local_paths = tuple(f":{it.replace('.', ':')}:" for it in local_names)
-        self._anchors = namespaces.holders | {"<state>": state, "<hooks>": hooks}
+        self._exclusions = Exclusions(namespaces, hooks, local_names)
+        self._anchors: dict[str, Any] = dict(constants.roots)
         self._anchor_names = {id(it): name for name, it in self._anchors.items()}
         self._reference_ids = set(self._anchor_names)
-        for key, value in self._list_variables():
-            if type(value) not in SCALAR_TYPES and id(value) not in self._anchor_names:
-                self._add_anchor(":".join(key) + ":", value)
-        self._initial_values = dict(self._list_variables())
+        self._state_ids = record_baseline(state, ()).object_ids
+        self._initial_values = constants.initial_values
+        self._initial_dumps: dict[Key, bytes] = {}
         self._tracker = ChangeTracker(
             namespaces, self._list_variables, self._reference_ids, self._is_lazy_table
         )
-        self._initial_dumps = {
-            key: dump_value(value, self._create_encoder())
-            for key, value in self._initial_values.items()
-            if self._tracker.is_small(key)
-        }
+        self._record_initial_values()
+        self._state_ids.clear()
+        constants.import_module, constants.create_encoder = import_late_module, self._create_encoder
+        namespaces.watch_imports(self._handle_import)
         # With `id(websocket)` as a key, even a parameter has another value after a restart.
         self._uses_addresses = any(ADDRESS_PATTERN.search(it) for it in namespaces.sources)
+        self._changes = Changes({}, [], set())
+        # What is merged after the restarts of the endpoints that only send.
         self._counters: dict[Key, Any] = {}
-        self._senders: list[WebSocket] = []
+        self._late_nodes: dict[Key, Any] = {}
+        self._sender_bindings: dict[WebSocket, dict[str, Any]] = {}
+        self._identifiers: dict[object, object] = {}
         self._program_checksum = compute_program_checksum(namespaces)
+
+    def _handle_import(self, source: bytes) -> None:
+        self._tracker.usage.add_source(source)
+        self._record_initial_values()
+
+    def _record_initial_values(self) -> None:
+        """Cover the namespaces that were added since the last call."""
+        holders = self.namespaces.holders
+        holders = {path: it for path, it in holders.items() if path not in self._anchors}
+        self._anchors |= holders
+        self._anchor_names |= {id(it): path for path, it in holders.items()}
+        self._reference_ids.update(map(id, holders.values()))
+        for path, holder in holders.items():
+            # The restarts may read an object of `state`, so that moves with it.
+            if get_kind(type(holder)) == "object" and id(holder) not in self._state_ids:
+                self._constants.roots[path] = holder
+        variables = {key: value for key, value in self._list_variables() if key[0] in holders}
+        for key, value in variables.items():
+            if type(value) not in SCALAR_TYPES and id(value) not in self._anchor_names:
+                self._add_anchor(":".join(key) + ":", value)
+        for key, value in variables.items():
+            self._constants.add_variable(key, value, self._tracker.add_variable(key, value))
+            if self._tracker.is_small(key):
+                self._initial_dumps[key] = dump_value(value, self._create_encoder())
 
     async def prepare_capture(self) -> None:
         """Call it before the pause."""
@@ -103,9 +149,6 @@ class Globals:
 
     def record_lazy_tables(self) -> None:
         self._tracker.record_lazy_tables()
-
-    def report_late_changes(self) -> None:
-        self._tracker.report_late_changes()
 
     def list_container_names(self) -> set[str]:
         """Return the variables through which other code could reach a connection."""
@@ -117,21 +160,42 @@ class Globals:
             if get_kind(type(value)) in (*CONTAINER_KINDS, "primitive")
         }
 
+    def find_changes(self, state_values: Iterable[object]) -> None:
+        """Call it in the pause, before `capture_changes`."""
+        self._changes = self._tracker.find_changes(len(self._host.websockets), is_source=True)
+        self._check_lost_keys(self._changes.lost_keys)
+        self._constants.moved_keys = set(self._changes.values)
+        for object_id in self._anchor_names.keys() & map(id, state_values):
+            if (path := self._anchor_names[object_id]) in self.namespaces.holders:
+                self._constants.roots.pop(path, None)
+
     def capture_changes(self, shared_ids: Container[int]) -> Capture:
         """`shared_ids` are those of the objects that the snapshot already has."""
-        changes = self._tracker.find_changes(len(self._host.websockets), is_source=True)
-        self._check_lost_keys(changes.lost_keys)
+        changes, values = self._changes, dict(self._list_variables())
+        root_ids = set(map(id, self._constants.roots.values()))
         aliases = {
             key: value
-            for key, value in self._list_variables()
+            for key, value in values.items()
             if id(value) in shared_ids and get_kind(type(value)) in CONTAINER_KINDS
+            if id(value) not in root_ids and not self._constants.is_constant(value)
         }
         changes.constant_ids.difference_update(map(id, aliases.values()))
+        # These move even if they equal their initial values.
+        aliases |= {key: values[key] for key in self._list_random_keys() & values.keys()}
+        aliases |= {
+            key: it for key, it in changes.values.items() if self._may_share_objects(key, it)
+        }
         encoder = self._create_encoder(shared_ids, changes.constant_ids)
+        encoder.find_path = self._constants.find_path
         variables = {
             key: (zlib.crc32(dump), encode_variable(value, dump, encoder))
             for key, value, dump in self._list_changes(changes, encoder, aliases)
         }
+        deleted_keys = self._initial_values.keys() - values.keys()
+        variables |= {key: (0, DELETED) for key in deleted_keys if key[1].isidentifier()}
+        initial_dumps = {key: dump for key in variables if (dump := self._get_plain_dump(key))}
+        for key in self._list_random_keys() & initial_dumps.keys() & values.keys():
+            initial_dumps[key] = dump_value(values[key], encoder)
         bindings = {
             stream: encode_bindings(websocket, encoder, self._anchor_names)
             for stream, websocket in self._host.websockets.items()
@@ -144,20 +208,36 @@ class Globals:
             id(it): it for sender in senders for it in list_awaits(sender.list_all_frames())
         }.values()
         late_names = self.namespaces.expand_names({n for it in awaits for n in it.cleanup_names})
+        setup_names = self.namespaces.expand_names({n for it in awaits for n in it.setup_names})
         return Capture(
             self._program_checksum,
             variables,
             bindings,
-            late_names,
+            late_names & setup_names,
             self._select_counters(variables, awaits),
-            {key: dump for key in variables if (dump := self._get_plain_dump(key))},
+            initial_dumps,
             {key for key in variables if self._tracker.is_cache(key, changes.values.get(key))},
         )
 
-    def apply_changes(self, capture: Capture, is_forced: bool) -> list[tuple[int, str]]:
+    def _may_share_objects(self, key: Key, value: Any) -> bool:
+        if type(value) not in SCALAR_TYPES and self._get_plain_dump(key):
+            return True
+        members = list_items(value, get_kind(type(value)))
+        return any(map(self._constants.is_constant, [value, *members]))
+
+    def _list_random_keys(self) -> set[Key]:
+        """Include the modules that have imported such a constant."""
+        keys = {(it[1], id(self._initial_values[it])) for it in self._tracker.random_keys}
+        return {key for key, value in self._initial_values.items() if (key[1], id(value)) in keys}
+
+    def apply_changes(
+        self, capture: Capture, unpickler: pickle.Unpickler, is_forced: bool
+    ) -> list[tuple[int, str]]:
         """Return the stream and the cause of each loss. Stream 0 stands for all."""
-        merger = Merger(self._anchors, self._host.websockets)
-        faults = self._bind_locals(capture, merger)
+        for path, _ in capture.variables:
+            import_late_module(path)
+        merger = Merger(self._anchors, self._constants, self._host.websockets)
+        faults = self._bind_locals(capture, unpickler, merger)
         changes = self._tracker.find_changes(len(self._host.websockets), is_source=False)
         self._tracker.forget_scan()
         own_changes = self._list_changes(
@@ -176,11 +256,19 @@ class Globals:
         if capture.program_checksum != self._program_checksum:
             self._keep_new_configuration(nodes, capture)
         self._counters = {key: nodes[key] for key in capture.counter_keys & nodes.keys()}
-        self._senders = [it for it in self._host.websockets.values() if not it.is_started]
-        skipped_names = set(capture.late_names)
+        self._constants.moved_keys, self._identifiers = set(nodes), merger.identifiers
+        self._sender_bindings = {
+            it: capture.bindings.get(stream, {})
+            for stream, it in self._host.websockets.items()
+            if not it.is_started
+        }
+        skipped_names: set[str] = set()
         # Flags come last, because one may only say that a resource is open.
         for key, node in sorted(nodes.items(), key=lambda it: type(it[1]) is bool):
             if key[1] in skipped_names and is_flat(node):
+                continue
+            if key[1] in capture.late_names and is_flat(node):
+                self._late_nodes[key] = node
                 continue
             try:
                 if not self._merge_variable(key, node, merger):
@@ -197,19 +285,44 @@ class Globals:
                     faults += ((it, cause) for it in (list_streams(node) if is_forced else [0]))
         return faults
 
-    def restore_counters(self) -> None:
-        """Undo what the restarts of endpoints that only send have counted a second time."""
-        if self._counters and all(is_in_loop(it.list_all_frames()) for it in self._senders):
-            merger = Merger(self._anchors, self._host.websockets)
-            for key, node in self._counters.items():
-                self._merge_variable(key, node, merger)
-        self._counters, self._senders = {}, []
+    async def merge_late_variables(self) -> None:
+        """Undo what the restarts of endpoints that only send have registered a second time."""
+        senders, nodes, counters = self._sender_bindings, self._late_nodes, self._counters
+        self._sender_bindings, self._late_nodes, self._counters = {}, {}, {}
+        if not nodes and not counters:
+            return
+        deadline = time.monotonic() + SENDER_TIMEOUT_S
+        while nodes and time.monotonic() < deadline and any(map(self._is_registering, senders)):
+            await asyncio.sleep(POLL_INTERVAL_S)
+        if all(is_in_loop(it.list_all_frames()) for it in senders):
+            nodes |= counters
+        merger = Merger(self._anchors, self._constants, self._host.websockets)
+        merger.identifiers = self._identifiers
+        for websocket, bindings in senders.items():
+            for name, actual in collect_locals(websocket).items() if bindings else ():
+                if is_regenerated(bindings.get(name), actual):
+                    merger.identifiers[bindings[name]] = actual
+        for key, node in nodes.items():
+            self._merge_variable(key, node, merger)
+
+    def _is_registering(self, sender: WebSocket) -> bool:
+        if not sender.task or sender.task.done() or is_in_loop(sender.list_all_frames()):
+            return False
+        return self._host.tasks.classify_task(sender.task) is Wait.WORK
 
     def _check_lost_keys(self, keys: list[Key]) -> None:
-        for key in keys:
+        causes = list(map(describe_large_variable, keys))
+        causes += (
+            f"the cached results of `{path.rpartition(':')[2]}` may have changed, and cannot move; "
+            "keep them in a dict, or name the function in `local_variables`"
+            for path, holder in self.namespaces.holders.items()
+            if has_cached_containers(holder) and not self._exclusions.is_excluded((path, "()"))
+            if self._tracker.may_change((path, "()"))
+        )
+        for cause in causes:
             if not self._host.instance.is_move_forced:
-                raise MoveRefusedError(describe_large_variable(key))
-            logger.warning("a forced move loses state: %s", describe_large_variable(key))
+                raise MoveRefusedError(cause)
+            logger.warning("a forced move loses state: %s", cause)
 
     def _select_counters(
         self, variables: dict[Key, tuple[int, Any]], awaits: Collection[Await]
@@ -228,8 +341,11 @@ class Globals:
         }
 
     def _keep_new_configuration(self, nodes: dict[Key, Any], capture: Capture) -> None:
+        random_keys = self._list_random_keys()
         for key in list(nodes):
             is_memo = key in capture.cache_keys and key in self._tracker.memo_keys
+            if key in random_keys:
+                continue
             if is_memo or self._is_lazy_configuration(key):
                 del nodes[key]
             elif (dump := self._get_plain_dump(key)) and capture.initial_dumps.get(
@@ -239,14 +355,16 @@ class Globals:
                 nodes[key] = rebase_node(nodes[key], old_base, load_dump(dump))
 
     def _is_lazy_configuration(self, key: Key) -> bool:
-        """Return whether only getters that read the environment replace the initial None."""
+        """Return whether only getters that read the environment or a file replace its None."""
         if self._initial_values.get(key, MISSING) is not None:
             return False
         codes = self._list_storing_codes(key[1])
+        # What the application changes after loading it from a file is state.
+        source_names = ENVIRONMENT_NAMES | (set() if self._tracker.may_change(key) else FILE_NAMES)
         return bool(codes) and all(
             not it.co_argcount
             and not it.co_flags & inspect.CO_COROUTINE
-            and {"environ", "getenv"} & set(it.co_names)
+            and source_names & set(it.co_names)
             for it in codes
         )
 
@@ -266,17 +384,33 @@ class Globals:
     def _merge_variable(self, key: Key, node: Any, merger: Merger) -> bool:
         """Return False if the variable holds a resource that this process has yet to open."""
         path, name = key
-        if (holder := self.namespaces.holders.get(path)) is None or self._is_excluded(key):
+        if (holder := self.namespaces.holders.get(path)) is None or self._exclusions.is_excluded(
+            key
+        ):
             return True
         existing = holder() if name == "()" else read_variables(holder).get(name, MISSING)
+        if type(node) is Node and node.kind == DELETED.kind:
+            if existing is not MISSING:
+                delete_variable(holder, name)
+            return True
         value = merger.merge_value(node, existing)
         if value is not MISSING and value is not existing:
             write_variable(holder, name, value)
         return value is not MISSING or type(node) is not Node
 
-    def _bind_locals(self, capture: Capture, merger: Merger) -> list[tuple[int, str]]:
+    def _bind_locals(
+        self, capture: Capture, unpickler: pickle.Unpickler, merger: Merger
+    ) -> list[tuple[int, str]]:
         faults = []
+        # A restart has read such a string from the state, and so has not generated it.
+        list_moved_strings = functools.cache(
+            lambda: {it for it in cast(Any, unpickler.memo).copy().values() if type(it) is str}
+        )
         is_rollout = capture.program_checksum != self._program_checksum
+        state = self._anchors["<state>"]
+        state_names = {name for _, name in capture.variables} | RANDOM_NAMES
+        if state is not None:
+            state_names.update(key[1] for key, it in self._initial_values.items() if it is state)
         for stream, bindings in capture.bindings.items():
             if not (websocket := self._host.websockets.get(stream)) or websocket.is_closed:
                 continue
@@ -293,13 +427,27 @@ class Globals:
                     continue
                 elif type(actual) is int and abs(actual - int(time.time())) < MAX_RESTART_AGE_S:
                     continue  # Unrelated data may have the same second, so it is not replaced.
-                elif is_kept := is_regenerated(expected, actual):
+                elif (
+                    is_kept := is_regenerated(expected, actual)
+                    and actual not in list_moved_strings()
+                ):
                     merger.identifiers[expected] = actual
                 else:
-                    is_kept = is_rollout or "." in name or type(expected) is float
+                    is_kept = "." in name or type(expected) is float
+                    is_kept = is_kept or (
+                        is_rollout and self._is_configuration(websocket, name, state_names)
+                    )
                 if not is_kept:
                     faults.append((stream, websocket.describe_lost_variable(name.split()[-1])))
         return faults
+
+    def _is_configuration(self, websocket: WebSocket, name: str, state_names: set[str]) -> bool:
+        """Return whether the local variable `name` depends on nothing that changes."""
+        function_name, variable = name.split()
+        codes = (it.f_code for it in websocket.list_all_frames() + websocket.list_frames())
+        code = next(it for it in codes if it.co_name == function_name)
+        names = list_source_names(code, variable)
+        return names is not None and state_names.isdisjoint(self.namespaces.expand_names(names))
 
     def _list_names_stored_with(self, name: str) -> set[str]:
         return {it for code in self._list_storing_codes(name) for it in list_stored_names(code)}
@@ -321,15 +469,10 @@ class Globals:
         reference_ids = self._reference_ids.union(constant_ids) if constant_ids else None
         return Encoder(self._anchor_names, reference_ids or self._reference_ids, shared_ids)
 
-    def _is_excluded(self, key: Key) -> bool:
-        return key[1] in self._excluded_names or any(
-            it in f"{key[0]}:{key[1]}:" for it in self._local_paths
-        )
-
     def _list_variables(self) -> Iterator[tuple[Key, Any]]:
         for path, holder in self.namespaces.holders.items():
             for name, value in read_variables(holder).items():
-                if not self._is_excluded((path, name)):
+                if not self._exclusions.is_excluded((path, name)):
                     yield (path, name), value
 
     def _list_changes(
@@ -340,19 +483,6 @@ class Globals:
             dump = dump_value(value, encoder)
             if not dump or dump != self._initial_dumps.get(key) or key in aliases:
                 yield key, value, dump
-
-
-def dump_value(value: Any, encoder: Encoder) -> bytes:
-    """Return bytes that change with `value`, or no bytes if it is unreadable."""
-    # `marshal` is faster, but only for built-in types.
-    if type(value) in SCALAR_TYPES or type(value) in (dict, list, set, tuple):
-        with contextlib.suppress(ValueError):
-            # Later versions depend on reference counts.
-            return marshal.dumps(value, 2)
-    try:
-        return pickle.dumps(encoder.encode_value(value))
-    except Exception:  # It exceeds the recursion limit, or a method of its class has failed.
-        return b""
 
 
 def encode_variable(value: Any, dump: bytes, encoder: Encoder) -> Any:

@@ -75,6 +75,9 @@ class HostedOwner(Owner):
         self.host = host
         self.create_task = host.tasks.create_task
 
+    def is_in_setup(self) -> bool:
+        return self.host.tasks.is_in_setup(asyncio.current_task(self.host.loop))
+
 
 def get_host() -> Host:
     if not isinstance(owner := OWNER.get(), HostedOwner):

@@ -4,12 +4,15 @@ Objects change in place, because restarted endpoints and tasks already refer to 
 """
 
 import asyncio
+import itertools
 import pickle
+import re
 import uuid
 from collections import defaultdict, deque
-from collections.abc import Iterable
-from typing import Any
+from collections.abc import Iterable, Iterator
+from typing import Any, cast
 
+from ._anchors import Anchors
 from ._nodes import (
     MISSING,
     SCALAR_TYPES,
@@ -23,16 +26,22 @@ from ._nodes import (
 )
 from ._websocket import WebSocket
 
+COUNTER_PATTERN = re.compile(r"count\((-?\d+)(?:, (-?\d+))?\)")
+MAX_COUNTER_STEP_COUNT = 10_000_000
+
 
 class MergeError(Exception):
     """The value cannot be rebuilt in this process."""
 
 
 class Merger:
-    def __init__(self, anchors: dict[str, Any], websockets: dict[int, WebSocket]) -> None:
+    def __init__(
+        self, anchors: dict[str, Any], constants: Anchors, websockets: dict[int, WebSocket]
+    ) -> None:
         # The identifiers that restarted endpoints have generated, by those that they replace.
         self.identifiers: dict[object, object] = {}
-        self._anchors = anchors
+        self._anchors: dict[Any, Any] = dict(anchors)
+        self._constants = constants
         self._websockets = websockets
         # By the id of a node: the object that must get its content, and the one that has got it.
         self._bound: dict[int, Any] = {}
@@ -43,13 +52,23 @@ class Merger:
         """Make `value` the counterpart of `node`. Return False if either has another one."""
         if node.kind in ("shared", "data", "resource", "tuple", "method"):
             return True
-        if node.anchor in self._anchors:
+        if self._has_anchor(node):
             return self._anchors[node.anchor] is value
         is_free = id(node) not in self._bound and id(value) not in self._claimed_ids
         if is_free and type(value).__qualname__ == node.type_name:
             self._bound[id(node)] = value
             self._claimed_ids.add(id(value))
         return self._bound.get(id(node), MISSING) is value
+
+    def _has_anchor(self, node: Node) -> bool:
+        is_new_path = type(path := cast(Any, node.anchor)) is tuple and path not in self._anchors
+        if is_new_path and (value := self._constants.find_constant(path)) is not MISSING:
+            self._anchors[path] = value
+        return node.anchor in self._anchors
+
+    def _is_claimed(self, value: object) -> bool:
+        """An object of an unchanged variable must not get the content of another."""
+        return id(value) in self._claimed_ids or self._constants.is_constant(value)
 
     def omit_node(self, node: Node) -> None:
         self._results[id(node)] = MISSING
@@ -62,9 +81,11 @@ class Merger:
             return self.identifiers.get(node, node)
         if id(node) in self._results:
             return self._results[id(node)]
+        if type(node.anchor) is tuple and node.kind != "shared" and self._has_anchor(node):
+            return self._anchors[node.anchor]
         if node.anchor in self._anchors or id(node) in self._bound:
             existing = self._bound.get(id(node), self._anchors.get(node.anchor or ""))
-        elif id(existing) in self._claimed_ids and node.kind != "resource":
+        elif self._is_claimed(existing) and node.kind != "resource":
             existing = MISSING
         if type(existing).__qualname__ != node.type_name:
             existing = MISSING
@@ -79,7 +100,8 @@ class Merger:
             value = merge_data(node.payload, value)
             return self.identifiers.get(value, value) if type(value) is uuid.UUID else value
         if node.kind == "resource":
-            if node.payload != summarize_state(value):
+            is_unused = value is MISSING and node.payload == 0
+            if node.payload != summarize_state(value) and not is_unused:
                 raise MergeError(f"the state of its {node.type_name} cannot move")
             return value
         if node.kind == "method":
@@ -242,6 +264,17 @@ def create_object(node: Node) -> Any:
     return value
 
 
+def advance_counter(counter: Any, expected: Any) -> bool:
+    """Make an `itertools.count` equal `expected`, since its `__next__` may be bound elsewhere."""
+    matches = [COUNTER_PATTERN.fullmatch(repr(it)) for it in (counter, expected)]
+    if not matches[0] or not matches[1]:
+        return False
+    step_count = (int(matches[1][1]) - int(matches[0][1])) // (int(matches[0][2] or 1) or 1)
+    if 0 <= step_count <= MAX_COUNTER_STEP_COUNT:
+        deque(itertools.islice(counter, step_count), maxlen=0)
+    return repr(counter) == repr(expected)
+
+
 def merge_data(payload: bytes, existing: Any) -> Any:
     if existing is not MISSING and pickle_data(existing) == payload:
         return existing
@@ -250,6 +283,8 @@ def merge_data(payload: bytes, existing: Any) -> Any:
     is_mutable = hash_method in (None, object.__hash__) and not callable(value)
     if type(existing) is not type(value) or not is_mutable:
         return value
+    if isinstance(value, Iterator) and not hasattr(value, "__dict__"):
+        return existing if advance_counter(existing, value) else value
     reduction = value.__reduce_ex__(2)
     if hasattr(existing, "__setstate__") and len(reduction) > 2:
         existing.__setstate__(reduction[2])

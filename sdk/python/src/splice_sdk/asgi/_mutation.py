@@ -93,7 +93,8 @@ def list_flows(node: ast.AST) -> Iterator[tuple[set[str], set[str]]]:
             names = set().union(*map(list_referents, targets))
             yield list_referents(value), names
             # A stored object stays reachable through its variable.
-            if any(not isinstance(it, ast.Name) for it in targets):
+            parts = (it for target in targets for it in ast.walk(target))
+            if any(isinstance(it, ast.Attribute | ast.Subscript) for it in parts):
                 yield names, names | ({value.id} if isinstance(value, ast.Name) else set())
         case ast.AnnAssign(value=ast.expr() as value) | ast.NamedExpr(value=value):
             yield list_referents(value), list_referents(node.target)

@@ -1,21 +1,53 @@
 """Finds the variables that outlive a connection: in modules, classes, closures and objects."""
 
+import contextlib
 import functools
+import gc
+import importlib
+import inspect
 import sys
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
+from importlib.machinery import ModuleSpec, PathFinder, SourceFileLoader
 from pathlib import Path
 from types import CodeType, FunctionType, ModuleType
 from typing import Any
 
-from ._code import is_application_file, is_application_module, list_names
+from ._baseline import SIZED_TYPES
+from ._code import is_application_file, is_application_module, list_names, list_stored_names
 from ._nodes import MISSING, get_attributes, get_kind
 
 CACHE_TYPE = type(functools.cache(int))
+LATE_MODULE_PREFIX = "+"
 CONTAINER_KINDS = ("mapping", "list", "set", "queue", "object")
 
 # The path of a namespace, and a name in it.
 Key = tuple[str, str]
+
+
+class ImportWatcher:
+    def __init__(self, handle_import: Callable[[ModuleType], None]) -> None:
+        self._handle_import = handle_import
+
+    def find_spec(self, name: str, path: Any, target: Any = None) -> ModuleSpec | None:
+        spec = PathFinder.find_spec(name, path, target)
+        loader: Any = spec and spec.loader
+        if isinstance(loader, SourceFileLoader) and is_application_file(loader.path):
+            execute_module = loader.exec_module
+
+            def execute_and_report(module: ModuleType) -> None:
+                execute_module(module)
+                self._handle_import(module)
+
+            loader.exec_module = execute_and_report  # type: ignore[method-assign]
+        return spec
+
+
+def import_late_module(path: str) -> None:
+    """Import the module of a namespace that the source has imported after its startup."""
+    if path.startswith(LATE_MODULE_PREFIX):
+        with contextlib.suppress(ModuleNotFoundError):
+            importlib.import_module(path.removeprefix(LATE_MODULE_PREFIX).partition(":")[0])
 
 
 class Namespaces:
@@ -31,6 +63,18 @@ class Namespaces:
         modules = (it for it in self.holders.values() if isinstance(it, ModuleType))
         self.sources = list(map(read_source, modules))
         self._expansions: dict[frozenset[str], set[str]] = {}
+
+    def watch_imports(self, handle_import: Callable[[bytes], None]) -> None:
+        """Add each module that the application imports from now on, and pass on its source."""
+
+        def add_module(module: ModuleType) -> None:
+            # Another thread may import while the event loop iterates.
+            self.holders = dict(self.holders)
+            self._add_holder(LATE_MODULE_PREFIX + module.__name__, module)
+            self._expansions.clear()
+            handle_import(read_source(module))
+
+        sys.meta_path.insert(sys.meta_path.index(PathFinder), ImportWatcher(add_module))
 
     def expand_names(self, names: Iterable[str]) -> set[str]:
         """Add the names that the application's functions of these names use, recursively."""
@@ -68,6 +112,8 @@ class Namespaces:
         elif get_kind(value_type) == "method":
             self._visit_value(f"{path}:__self__", value.__self__)
         elif any(it.__name__ in ("Starlette", "Router", "Mount") for it in value_type.__mro__):
+            if list_framework_attributes(value_type):
+                self._add_holder(path, value)
             # The endpoints of an application factory are reachable only through its routes.
             self._visit_value(f"{path}:state", getattr(value, "state", None))
             for route in getattr(value, "routes", ()):
@@ -113,7 +159,45 @@ def read_variables(holder: Any) -> dict[str, Any]:
             if get_kind(type(it)) in CONTAINER_KINDS
         }
         return get_attributes(holder) | vars(holder) | mutable_defaults
+    if framework_names := list_framework_attributes(type(holder)):
+        return {name: it for name, it in vars(holder).items() if name not in framework_names}
     return get_attributes(holder)
+
+
+def select_framework_attributes(value_type: type) -> set[str]:
+    """Return the attributes that the classes of a Starlette application set, or else none."""
+    if all(it.__name__ != "Starlette" for it in value_type.__mro__):
+        return set()
+    bases = (it for it in value_type.__mro__ if not is_application_module(it.__module__))
+    methods = (it for base in bases for it in vars(base).values() if type(it) is FunctionType)
+    codes = (inspect.unwrap(it).__code__ for it in methods)
+    return {"middleware_stack"}.union(*map(list_stored_names, codes))
+
+
+list_framework_attributes: Callable[[type], set[str]] = functools.cache(select_framework_attributes)
+
+
+def has_cached_containers(holder: Any) -> bool:
+    """Return whether `holder` is a cached function with parameters and a mutable result."""
+    code = getattr(holder.__wrapped__, "__code__", None) if type(holder) is CACHE_TYPE else None
+    if not code or not code.co_argcount + code.co_kwonlyargcount:
+        return False
+    # The collector lists the keys and results of a bounded cache, and then the cache's own dict.
+    *values, entries = (
+        it
+        for it in gc.get_referents(holder)
+        if isinstance(it, SIZED_TYPES) and it is not vars(holder)
+    )
+    return bool(values) or any(isinstance(it, SIZED_TYPES) for it in gc.get_referents(entries))
+
+
+def delete_variable(holder: Any, name: str) -> None:
+    if (items := get_items(holder)) is not None:
+        del items[name]
+    elif type(holder) is FunctionType and name in holder.__code__.co_freevars:
+        del (holder.__closure__ or ())[holder.__code__.co_freevars.index(name)].cell_contents
+    else:
+        delattr(holder, name)
 
 
 def read_singleton(function: Any) -> Any:

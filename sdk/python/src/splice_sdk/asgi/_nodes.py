@@ -1,16 +1,20 @@
 """Describes a graph of objects that may hold connections and resources, which `pickle` rejects."""
 
+import array
 import asyncio
+import contextlib
 import copyreg
 import functools
 import io
 import itertools
+import marshal
 import pickle
 import queue
 import sys
 import weakref
+import zlib
 from collections import defaultdict, deque
-from collections.abc import Callable, Container
+from collections.abc import Callable, Container, Hashable
 from types import FunctionType, GeneratorType, MethodType
 from typing import Any, NamedTuple
 
@@ -25,6 +29,8 @@ PLAIN_PACKAGES = {"builtins", "abc", "typing", "collections", "pydantic", "pydan
 RESOURCE_PACKAGES = {"asyncio", "_asyncio", "anyio", "threading", "logging", "os"}
 # A larger object of a library, such as a model, counts as a resource.
 MAX_DATA_BYTES = 16 << 20
+# Deeper plain data, such as a client's JSON, is one node, which keeps the recursion short.
+MAX_NODE_DEPTH = 32
 KINDS: list[tuple[Any, str]] = [
     (WebSocket, "connection"),
     (dict | weakref.WeakKeyDictionary | weakref.WeakValueDictionary, "mapping"),
@@ -45,8 +51,8 @@ class Node(NamedTuple):
 
     kind: str
     type_name: str
-    # The name under which each process has had the object since its startup.
-    anchor: str | None
+    # The name or path under which each process has had the object since its startup.
+    anchor: Hashable
     # The pickled class or data, a resource's summary, a method's name, or an object of `state`.
     payload: Any
     stream: int
@@ -117,6 +123,8 @@ class Encoder:
         self._anchors = anchors
         self._references = references
         self._shared = shared
+        self._depth = 0
+        self.find_path: Callable[[object], Hashable] = lambda _: None
 
     def encode_reference(self, anchor: object) -> Node:
         return Node(
@@ -140,16 +148,45 @@ class Encoder:
         ):
             payload = pickle_data(value)
             kind, payload = ("data", payload) if payload else ("resource", summarize_state(value))
+        elif self._depth >= MAX_NODE_DEPTH and (payload := pickle_data(MarshalledValue(value))):
+            kind = "data"
         else:
             payload = value.__name__ if kind == "method" else pickle_class(value_type)
-        anchor = self._anchors.get(id(value))
+        anchor = self._anchors.get(id(value)) or self.find_path(value)
         node = Node(kind, value_type.__qualname__, anchor, payload, find_stream(value), [], {})
         self.nodes[id(value)] = value, node
         if kind not in ("reference", "shared", "data", "resource"):
-            node.items.extend(map(self.encode_value, list_items(value, kind)))
-            for name, attribute in (get_attributes(value) | get_settings(value)).items():
-                node.attributes[name] = self.encode_value(attribute)
+            self._depth += 1
+            try:
+                node.items.extend(map(self.encode_value, list_items(value, kind)))
+                for name, attribute in (get_attributes(value) | get_settings(value)).items():
+                    node.attributes[name] = self.encode_value(attribute)
+            finally:
+                self._depth -= 1
         return node
+
+
+def dump_value(value: Any, encoder: Encoder) -> bytes:
+    """Return bytes that change with `value`, or no bytes if it is unreadable."""
+    # `marshal` is faster, but only for built-in types.
+    if type(value) in SCALAR_TYPES or type(value) in (dict, list, set, tuple):
+        with contextlib.suppress(ValueError):
+            # Later versions depend on reference counts.
+            return marshal.dumps(value, 2)
+    try:
+        return pickle.dumps(encoder.encode_value(value))
+    except Exception:  # It exceeds the recursion limit, or a method of its class has failed.
+        return b""
+
+
+class MarshalledValue:
+    """Pickles a value that is too deep for `pickle`."""
+
+    def __init__(self, value: Any) -> None:
+        self._value = value
+
+    def __reduce__(self) -> Any:
+        return marshal.loads, (marshal.dumps(self._value),)
 
 
 def list_items(value: Any, kind: str) -> list[Any]:
@@ -178,6 +215,10 @@ def summarize_state(resource: Any) -> object:
         return [frame.f_lasti, *map(encode_plain_value, frame.f_locals.values())] if frame else []
     if isinstance(resource, itertools.count):
         return repr(resource)
+    if isinstance(resource, queue.SimpleQueue):
+        return resource.qsize()
+    if isinstance(resource, bytearray | array.array):
+        return zlib.crc32(resource)
     if (sqlite := sys.modules.get("sqlite3")) and isinstance(resource, sqlite.Connection):
         try:
             path = tuple(sqlite.Cursor(resource).execute("PRAGMA database_list").fetchone())[2]

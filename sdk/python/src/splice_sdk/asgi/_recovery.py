@@ -5,7 +5,7 @@ import contextlib
 import functools
 import gc
 from collections import Counter
-from collections.abc import Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator
 from time import monotonic
 
 from .._state import MoveRefusedError, logger
@@ -13,6 +13,7 @@ from ._code import Position
 from ._host import Host
 from ._tasks import get_name
 from ._variables import Checksums, find_difference
+from ._waits import Wait
 from ._websocket import WebSocket
 
 # Until the release, a failed check refuses the move. That time counts against the freeze timeout,
@@ -30,10 +31,10 @@ class Recovery:
         variables: dict[int, Checksums],
         pending_work: list[tuple[str, int]],
         merge_globals: Callable[[], list[tuple[int, str]]],
-        restore_counters: Callable[[], None],
+        merge_late_variables: Callable[[], Awaitable[None]],
     ) -> None:
-        """`merge_globals` follows the restarts of readers, and `restore_counters` all others."""
-        self._restore_counters = restore_counters
+        """`merge_globals` follows the restarts of readers, `merge_late_variables` all others."""
+        self._merge_late_variables = merge_late_variables
         self._host = host
         self._merge_globals = functools.cache(merge_globals)
         self._positions = positions
@@ -41,7 +42,9 @@ class Recovery:
         self._pending_work = pending_work
         self._unchecked = [it for it in host.websockets.values() if not it.is_closed]
 
-    async def restart_early(self, is_forced: bool, has_activate_hook: bool) -> None:
+    async def restart_early(
+        self, is_forced: bool, is_started_by_hook: Callable[[str], bool]
+    ) -> None:
         """An endpoint that only sends would act at once, so it waits for the activation."""
         deadline = monotonic() + EARLY_TIMEOUT_S
         readers = [
@@ -55,12 +58,17 @@ class Recovery:
         if is_forced:
             return
         faults = self._find_endpoint_faults()
+        if all(it.is_started for it in readers) and self._is_stalled():
+            cause = "waits for another task before its first `receive`, and no task runs in a pause"
+            faults += (
+                (0, f"the endpoint of {it.describe()} {cause}") for it in self._host.unsettled
+            )
         if not faults and not self._host.unsettled and all(it.is_started for it in readers):
             idle_streams = {it.stream for it in self._unchecked}
             work = [
                 (name, stream)
                 for name, stream in self._pending_work
-                if stream not in idle_streams and (stream or not has_activate_hook)
+                if stream not in idle_streams and (stream or not is_started_by_hook(name))
             ]
             with suspend_garbage_collection():
                 losses = self._merge_globals()
@@ -75,9 +83,23 @@ class Recovery:
                 await start_endpoints(
                     [it for it in unstarted if it.is_reader == is_reader and not it.is_started]
                 )
-            await self._host.wait_until_settled(TIMEOUT_S)
+            deadline = monotonic() + TIMEOUT_S
+            while self._host.unsettled and monotonic() < deadline:
+                await self._host.wait_until_settled(EARLY_TIMEOUT_S)
+                if self._is_stalled():
+                    break
             self._merge_globals()
-        self._restore_counters()
+        await self._merge_late_variables()
+
+    def _is_stalled(self) -> bool:
+        """Return whether the unsettled endpoints wait for tasks that run only after them."""
+        tasks = self._host.tasks
+        waits = {tasks.classify_task(it.task) for it in self._host.unsettled if it.task}
+        is_working = any(
+            it.owner in self._host.unsettled and it.wait in (Wait.SLEEP, Wait.WORK)
+            for it in tasks.records.values()
+        )
+        return bool(waits) and waits <= {Wait.EVENT, Wait.ITEM} and not is_working
 
     def close_faulty_connections(self) -> None:
         faults = self._find_endpoint_faults() + self._find_lost_variables()

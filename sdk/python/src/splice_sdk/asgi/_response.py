@@ -27,7 +27,13 @@ class Response:
                 self._context.finish(self._stream)
                 self.detach_stream()
         else:
-            self._context.start_response(self._stream, event["status"], event.get("headers", ()))
+            # The sidecar chooses the coding, and refuses this header beside `Content-Length`.
+            headers = [
+                (name, value)
+                for name, value in event.get("headers", ())
+                if (name.lower(), value.strip().lower()) != (b"transfer-encoding", b"chunked")
+            ]
+            self._context.start_response(self._stream, event["status"], headers)
             self.has_started = True
 
     def detach_stream(self) -> None:

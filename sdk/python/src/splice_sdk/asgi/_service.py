@@ -1,13 +1,13 @@
 """The service that runs an ASGI application. Each accepted WebSocket is a part."""
 
 import asyncio
-import io
+import inspect
 import pickle
-from collections.abc import Awaitable, Callable, Collection, Iterable, MutableMapping
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Any
 
 from .._awaiting import resolve_result
-from .._blockers import DRAIN_TIMEOUT_S, list_holds, wait_for_current_holds
+from .._blockers import DRAIN_TIMEOUT_S, POLL_INTERVAL_S, list_holds, wait_for_current_holds
 from .._encoding import encode_payload
 from .._owner import OWNER
 from .._service import Service
@@ -23,14 +23,17 @@ from .._types import (
     StopReason,
 )
 from . import _engine_io
-from ._code import Position
+from ._anchors import Anchors
+from ._code import Position, list_names
+from ._declared_state import DeclaredState
 from ._fastapi import can_route_ahead
 from ._feeds import Feeds, describe_feed
 from ._globals import Globals
 from ._hooks import Hooks
 from ._host import APPLICATION_PART_BIT, Host, HostedOwner, encode_part_key
 from ._lifespan import Lifespan
-from ._recovery import TIMEOUT_S, Recovery, suspend_garbage_collection
+from ._pickling import decode_snapshot, encode_snapshot
+from ._recovery import EARLY_TIMEOUT_S, TIMEOUT_S, Recovery, suspend_garbage_collection
 from ._request import Request
 from ._variables import compute_checksums
 from ._waits import FEED_CAUSE
@@ -41,7 +44,9 @@ SNAPSHOT_VERSION = 2
 ERROR_CLOSE_CODES = {"message_too_large": 1009, "protocol_error": 1002}
 # Work of this age might not end within a pause.
 SLOW_WORK_AGE_S = 0.1
-# A shutdown that waits for the application's tasks lets them run after this time.
+# The pause waits this long for tasks that poll a queue.
+QUEUE_TIMEOUT_S = 0.3
+# After a move, a shutdown may wait for the lifespan's tasks. They are cancelled after this time.
 SHUTDOWN_DELAY_S = 0.1
 
 
@@ -54,10 +59,8 @@ class AsgiService(Service):
         super().__init__(host.library_context)
         self._host = host
         self._settings = settings
-        self._state = get_state_items(state)
-        # An object keeps the attributes that only a newer revision defines.
-        self._is_state_mapping = self._state is state
-        self._state_object = state
+        self._state = DeclaredState(state)
+        self._anchors = Anchors(state, hooks)
         self._hooks = hooks
         self._globals: Globals | None = None
         self._restarts_ahead = restarts_ahead
@@ -67,6 +70,8 @@ class AsgiService(Service):
         # From `handle_drain`, new requests wait here and move. An upgrade has no body.
         self._held_requests: dict[int, tuple[HttpRequest, bytes | None]] = {}
         self._holds_requests = False
+        # The requests that an earlier process has started.
+        self._repeated_streams: set[int] = set()
         self._recovery: Recovery | None = None
         # The owner of timers and hooks, but for the tasks of a snapshot or restore.
         self._timer_owner, self._transfer_owner = HostedOwner(host), HostedOwner(host)
@@ -76,13 +81,14 @@ class AsgiService(Service):
         if subscriptions := self._host.instance.subscriptions:
             subscriptions.handle_loss = self._interrupt_websocket
         await self._lifespan.run_startup()
+        self._state.record_initial_names()
         _engine_io.track_servers()
 
     def track_process(
         self, local_variables: Collection[str], ignored_feeds: Collection[str]
     ) -> None:
         """Cover modules and threads too. This must be the only service of its process."""
-        self._globals = Globals(self._host, self._state_object, self._hooks, local_variables)
+        self._globals = Globals(self._host, self._anchors, self._hooks, local_variables)
         self._host.tasks.feeds = Feeds(ignored_feeds, self._globals.namespaces.expand_names)
         self._host.tasks.feeds.observe_loop()
 
@@ -186,6 +192,7 @@ class AsgiService(Service):
     async def handle_freeze(self) -> None:
         self._holds_requests = True
         await self._check_feeds()
+        await self._wait_for_polled_queues()
         for websocket in self._websockets.values():
             websocket.window.wake_senders()
             if not websocket.is_racing_feed():
@@ -206,6 +213,10 @@ class AsgiService(Service):
 
     async def snapshot(self) -> bytes:
         self._host.tasks.set_running(False)
+        self._host.tasks.has_snapshot = True
+        if not self.context.is_move_forced:
+            for record, name in self._host.tasks.list_unread_queues():
+                raise MoveRefusedError(f"{record.description} has not emptied its queue `{name}`")
         application = await run_as(self._transfer_owner, self._hooks.snapshot)
         with suspend_garbage_collection():
             return self._encode_snapshot(application)
@@ -224,8 +235,9 @@ class AsgiService(Service):
             pending_work += ((name, 0) for name in host.tasks.feeds.list_scheduled_functions())
         snapshot = {
             "version": SNAPSHOT_VERSION,
-            "state": dict(self._state),
+            **self._state.export_fields(),
             "requests": [(stream, *it) for stream, it in (requests | self._held_requests).items()],
+            "repeated_streams": set(requests),
             "states": {it.stream: it.get_own_state() for it in websockets},
             "inputs": {it.stream: exported for it in websockets if (exported := it.export_input())},
             "application": encode_payload(application),
@@ -247,19 +259,16 @@ class AsgiService(Service):
             "is_forced": self.context.is_move_forced,
             "has_globals": bool(self._globals),
         }
-        output = io.BytesIO()
-        pickler = pickle.Pickler(output)
-        pickler.dump(snapshot)
         if self._globals:
-            # The second pickle refers to objects of the first. Older releases ignore it.
-            pickler.dump(self._globals.capture_changes(pickler.memo.copy()))
-        return output.getvalue()
+            self._globals.find_changes(self._state.get_items().values())
+        return encode_snapshot(
+            snapshot, self._anchors, self._globals.capture_changes if self._globals else None
+        )
 
     async def restore(self, snapshot: bytes) -> None:
         host = self._host
         with suspend_garbage_collection():
-            unpickler = pickle.Unpickler(io.BytesIO(snapshot))
-            restored = unpickler.load()
+            restored, unpickler = decode_snapshot(snapshot, self._anchors)
             capture = unpickler.load() if restored.get("has_globals") else None
         if restored["version"] not in (1, SNAPSHOT_VERSION):
             raise ValueError(f"unknown snapshot version {restored['version']}")
@@ -281,14 +290,23 @@ class AsgiService(Service):
             restored.get("variables", {}),
             restored.get("pending_work", []),
             lambda: (
-                self._globals.apply_changes(capture, is_forced) if self._globals and capture else []
+                self._globals.apply_changes(capture, unpickler, is_forced)
+                if self._globals and capture
+                else []
             ),
-            self._globals.restore_counters if self._globals else lambda: None,
+            self._globals.merge_late_variables if self._globals else lambda: asyncio.sleep(0),
         )
-        has_activate_hook = type(self._hooks).handle_activate is not Hooks.handle_activate
         # The endpoints' output follows the activation.
         with host.instance.allow_deferred_commands():
-            await self._recovery.restart_early(is_forced, has_activate_hook)
+            await self._recovery.restart_early(is_forced, self._is_started_by_hook)
+
+    def _is_started_by_hook(self, name: str) -> bool:
+        """Return whether `handle_activate` may start the task or callback `name`."""
+        hook = type(self._hooks).handle_activate
+        if hook is Hooks.handle_activate or not self._globals:
+            return hook is not Hooks.handle_activate
+        names = self._globals.namespaces.expand_names(list_names(inspect.unwrap(hook).__code__))
+        return not {*names, "handle_activate"}.isdisjoint(name.split("."))
 
     async def handle_activate(self, instance: InstanceInfo) -> None:
         recovery, self._recovery = self._recovery, None
@@ -299,17 +317,31 @@ class AsgiService(Service):
         await run_as(self._lifespan, self._hooks.handle_activate, instance)
         self._lifespan.is_starting = False
         if recovery:
+            await self._host.wait_until_settled(EARLY_TIMEOUT_S)
             recovery.close_faulty_connections()
         self._resume_application()
 
     async def handle_stop(self, reason: StopReason) -> None:
-        self._host.tasks.set_running(reason != "moved" and self._host.tasks.is_running)
-        if self._globals and reason == "moved":
-            self._globals.report_late_changes()
-        loop = asyncio.get_running_loop()
-        timer = loop.call_later(SHUTDOWN_DELAY_S, self._host.tasks.set_running, True)
-        await self._lifespan.run_shutdown()
-        timer.cancel()
+        tasks = self._host.tasks
+        tasks.set_running(reason != "moved" and tasks.is_running)
+        if not tasks.is_running:
+            self._host.loop.call_later(SHUTDOWN_DELAY_S, tasks.cancel_lifespan_tasks)
+        try:
+            await self._lifespan.run_shutdown()
+        except RuntimeError:
+            if reason != "moved":
+                raise
+            # The error would unwind the endpoints, whose clients are still connected.
+            logger.exception("the lifespan's shutdown failed")
+
+    async def _wait_for_polled_queues(self) -> None:
+        deadline = self._host.loop.time() + QUEUE_TIMEOUT_S
+        while (
+            queues := self._host.tasks.list_unread_queues()
+        ) and self._host.loop.time() < deadline:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        for record, _ in queues if self.context.is_move_forced else ():
+            record.owner.interrupt_client()
 
     async def _check_feeds(self) -> None:
         if not self._globals or not (feeds := self._host.tasks.feeds):
@@ -335,7 +367,9 @@ class AsgiService(Service):
             self._run_request(stream, head, body)
 
     def _run_request(self, stream: int, head: HttpRequest, body: bytes) -> None:
-        request = self._requests[stream] = Request(self._host, stream, head, body)
+        request = self._requests[stream] = Request(
+            self._host, stream, head, body, stream in self._repeated_streams
+        )
         request.task.add_done_callback(lambda _: self._requests.pop(stream))
 
     def _interrupt_websocket(self, stream: int) -> None:
@@ -361,10 +395,9 @@ class AsgiService(Service):
             websocket.task.cancel()
 
     def _apply_snapshot(self, snapshot: dict[str, Any]) -> None:
-        if self._is_state_mapping:
-            self._state.clear()
-        self._state.update(snapshot["state"])
+        self._state.import_fields(snapshot)
         self._held_requests = {stream: (head, body) for stream, head, body in snapshot["requests"]}
+        self._repeated_streams = snapshot.get("repeated_streams", set())
         self._host.timers.restore_calls(*snapshot.get("timers", (0, {})))
         self._host.tasks.persistent_names |= snapshot.get("task_names", set())
         for stream, state in snapshot["states"].items():
@@ -393,13 +426,3 @@ async def run_as(owner: HostedOwner, function: Callable[..., object], *arguments
         return await resolve_result(function(*arguments), None)
     finally:
         OWNER.reset(token)
-
-
-def get_state_items(state: object) -> MutableMapping[Any, Any]:
-    if state is None:
-        return {}
-    if isinstance(state, MutableMapping):
-        return state
-    if not hasattr(state, "__dict__"):
-        raise TypeError(f"state must be a dict or have attributes, not a {type(state).__name__}")
-    return vars(state)

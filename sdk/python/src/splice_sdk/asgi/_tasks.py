@@ -6,7 +6,7 @@ import asyncio
 import contextvars
 import functools
 import types
-from collections.abc import Callable, Coroutine, Generator
+from collections.abc import Coroutine, Generator
 from dataclasses import dataclass
 from time import monotonic
 from typing import Any
@@ -14,36 +14,26 @@ from typing import Any
 from .._blockers import DRAIN_TIMEOUT_S
 from .._owner import OWNER, Owner
 from .._state import Hold, InstanceState
-from ._code import find_application_code, is_application_file, list_frames
-from ._feeds import Feeds
-from ._waits import can_send, find_unfinished_work, is_sleeping, is_waiting_for_input
+from ._callbacks import list_callbacks, track_timers
+from ._code import find_application_code, is_inside_for_loop, list_frames
+from ._feeds import Feeds, find_callback_code
+from ._task_record import TaskRecord
+from ._waits import (
+    Wait,
+    classify_wait,
+    find_unread_queue,
+    get_awaited_future,
+    has_endless_loop,
+    is_in_loop,
+    is_sleeping,
+    list_awaited_futures,
+    list_awaited_tasks,
+)
 
 # A move waits for a task until this age, which is below that of a blocker.
 MAX_AWAITED_AGE_S = DRAIN_TIMEOUT_S - 0.5
-
-
-@dataclass(eq=False)
-class TaskRecord:
-    name: str
-    owner: Owner
-    parent: "asyncio.Task[Any] | None"
-    hold: Hold
-    description: str = ""
-    # False while an endpoint's own task may call `receive`, where the endpoint's hold applies.
-    is_tracked: bool = True
-    # For an endpoint: whether it has state that moves, in which a loop could keep its progress.
-    has_state: Callable[[], bool] = bool
-    # Until then, a move waits for the task to end.
-    deadline: float = 0
-    expiry_timer: asyncio.TimerHandle | None = None
-    has_sent: bool = False
-    uses_call: bool = False
-    # It has waited in `Queue.get`. Wherever else it waits, it has an item that cannot move.
-    is_consumer: bool = False
-    # One of its iterations has held the move. Those of many such tasks would always overlap, so it
-    # starts no further one in the pause.
-    has_long_steps: bool = False
-    is_between_steps: bool = False
+# A library's task tells nobody of its steps, so a task that awaits one is checked this often.
+RECHECK_INTERVAL_S = 0.02
 
 
 @dataclass
@@ -67,14 +57,19 @@ class Tasks:
         self._finite_names: set[str] = set()
         self._instance = instance
         self.feeds: Feeds | None = None
+        self.ignored_names: set[str] = set()
         # The application's tasks take no step while this process does not have the current state.
         self.is_running = True
+        # The lifespan's startup runs, or this process has taken the snapshot of a move.
+        self.is_starting = self.has_snapshot = False
         self._resumed = asyncio.Event()
         self._pause_ended = asyncio.Event()
         install_task_factory()
+        track_timers(asyncio.get_running_loop())
 
     def set_running(self, is_running: bool) -> None:
         self.is_running = is_running
+        self.has_snapshot &= not is_running
         (self._resumed.set if is_running else self._resumed.clear)()
 
     def end_pause(self) -> None:
@@ -104,27 +99,74 @@ class Tasks:
         if record := self.records.get(task):
             record.has_sent = True
 
+    def is_in_setup(self, task: Any) -> bool:
+        record = self.records.get(task)
+        return not record or (record.is_from_setup and record.is_in_setup)
+
     def list_pending_work(self) -> list[tuple[str, int]]:
         """Return the name and stream of each task and callback that a target must start itself."""
+        parents = self.records.keys() & {record.parent for record in self.records.values()}
+        # The hold of such a task's parent covers it, as it covers a call.
+        awaited = {child for parent in parents for child in list_children(parent)}
         work = [
             (record.name, record.owner)
             for task, record in self.records.items()
-            if record.parent not in self.records and not task.done() and not task.cancelling()
+            if not (task.done() or task.cancelling() or task in awaited)
+            and not (
+                record.is_from_setup and (record.parent in parents or is_lifespan(record.owner))
+            )
         ]
-        work += ((name, owner) for name, owner, _ in self._list_callbacks())
+        work += (
+            (it.name, it.owner)
+            for it in list_callbacks(self._instance)
+            if not (it.is_from_setup and is_lifespan(it.owner))
+        )
+        return [(name, owner.stream) for name, owner in work if not owner.is_repeatable]
+
+    def list_unread_queues(self) -> list[tuple[TaskRecord, str]]:
+        """Return each task that sleeps beside a local queue with items, and the queue's name."""
         return [
-            (name, owner.stream)
-            for name, owner in work
-            if not is_lifespan(owner) and not owner.is_repeatable
+            (record, name)
+            for task, record in (self.records | self.endpoint_records).items()
+            if record.is_tracked and record.is_between_steps
+            if (name := find_unread_queue(list_frames(task.get_coro())))
         ]
+
+    def needs_background_tasks(self, task: "asyncio.Task[Any]") -> bool:
+        """Return whether `task` may be waiting for a loop that does not run during the startup."""
+        frames = list_frames(task.get_coro())
+        if task in self.records and self.records[task].is_loop:
+            return True
+        if children := list_children(task):
+            return any(map(self.needs_background_tasks, children))
+        wait = self.classify_task(task)
+        return not task.done() and (is_in_loop(frames) if wait is Wait.SLEEP else wait < Wait.WORK)
+
+    def classify_task(self, task: "asyncio.Task[Any]") -> Wait:
+        if (future := get_awaited_future(task)) is None:
+            return Wait.WORK  # Its next step is due.
+        return classify_wait(list_frames(task.get_coro()), future, self._classify_child)
+
+    def _classify_child(self, task: "asyncio.Task[Any]") -> Wait:
+        if record := self.records.get(task):
+            return Wait.EVENT if record.wait is Wait.WORK else record.wait  # It has its own hold.
+        return self.classify_task(task)
+
+    def cancel_lifespan_tasks(self) -> None:
+        """End them without an error, for a shutdown that awaits them after a move."""
+        for task, record in self.records.items():
+            if is_lifespan(record.owner) and not task.cancelling():
+                record.is_abandoned = True
+                task.cancel()
 
     async def wait_for_callbacks(self) -> None:
         """Wait for the current callbacks of `loop.call_later` that are due soon."""
         loop = asyncio.get_running_loop()
         handles = [
-            handle
-            for name, owner, handle in self._list_callbacks()
-            if handle.when() < loop.time() + MAX_AWAITED_AGE_S and not is_lifespan(owner)
+            it.handle
+            for it in list_callbacks(self._instance)
+            if it.handle.when() < loop.time() + MAX_AWAITED_AGE_S
+            and not (it.is_from_setup and is_lifespan(it.owner))
         ]
         while any(not it.cancelled() and it.when() >= loop.time() for it in handles):
             await asyncio.sleep(0.01)
@@ -132,7 +174,10 @@ class Tasks:
     def create_task(
         self, owner: Owner, coroutine: Coroutine[Any, Any, Any], **options: Any
     ) -> "asyncio.Task[Any]":
-        if not (code := find_application_code(coroutine)):
+        code = find_application_code(coroutine)
+        if not code and is_lifespan(owner):
+            code = find_callback_code(coroutine)
+        if not code:
             return asyncio.Task(coroutine, **options)
         if self.feeds:
             self.feeds.check_caller(code)
@@ -140,13 +185,23 @@ class Tasks:
         hold = Hold(self._instance, description, lambda: interrupt_task())
         parent = asyncio.current_task(options["loop"])
         record = TaskRecord(code.co_qualname, owner, parent, hold, description)
+        record.is_loop = has_endless_loop(code) or has_endless_loop(
+            getattr(coroutine, "cr_code", code)
+        )
+        record.is_from_setup = self.is_in_setup(parent)
+        record.uses_call = not self.ignored_names.isdisjoint(record.name.split("."))
         if owner.is_starting:
             self.persistent_names.add(record.name)
         if record.name in self._finite_names or record.name not in self.persistent_names:
             record.deadline = monotonic() + MAX_AWAITED_AGE_S
 
         async def run_task() -> Any:
-            result = await self.drive_coroutine(coroutine, record)
+            try:
+                result = await self.drive_coroutine(coroutine, record)
+            except asyncio.CancelledError:
+                if record.is_abandoned:
+                    return None
+                raise
             if owner.stream == 0 or not owner.is_closed:
                 self._finite_names.add(record.name)
             return result
@@ -175,7 +230,9 @@ class Tasks:
     ) -> Generator[Any, Any, Any]:
         error: BaseException | None = None
         while True:
-            while record.is_tracked and (event := self._find_gate(record, error)):
+            while (record.is_tracked or self.has_snapshot) and (
+                event := self._find_gate(record, error)
+            ):
                 try:
                     yield from event.wait().__await__()
                 except asyncio.CancelledError as cancellation:
@@ -184,6 +241,7 @@ class Tasks:
                 future = coroutine.throw(error) if error else coroutine.send(None)
             except StopIteration as end:
                 return end.value
+            record.future = None if type(future) is Delegation else future
             if record.is_tracked:
                 self.update_hold(coroutine, record)
             error = None
@@ -200,65 +258,66 @@ class Tasks:
     def _find_gate(self, record: TaskRecord, error: BaseException | None) -> asyncio.Event | None:
         """Return the event that the task must wait for before its next step, if there is one."""
         task = asyncio.current_task()
-        if task not in self.endpoint_records and not self._may_run(record, error):
+        if not self.is_running and task and not self._may_run(task, record):
             return self._resumed
         is_pausing = self._instance.withholds_input and not self._instance.has_stopped
-        if is_pausing and record.is_between_steps and record.has_long_steps and not error:
+        is_due = record.is_tracked and record.is_between_steps and record.has_long_steps
+        if is_pausing and is_due and not error:
             has_input = record.owner.input_holds.get(task) in self._instance.holds
             return None if has_input else self._pause_ended
         return None
 
-    def _may_run(self, record: TaskRecord, error: BaseException | None) -> bool:
-        """A restarted endpoint may need its tasks to reach `receive`, and a shutdown cancels."""
+    def _may_run(self, task: "asyncio.Task[Any]", record: TaskRecord) -> bool:
+        """Return whether `task` runs although this process does not have the current state."""
+        owner = record.owner
         if self._instance.has_stopped:
-            return self.is_running or error is not None
-        return self.is_running or (
-            record.owner.stream != 0 and record.owner.is_starting and record.owner.is_recovered
-        )
+            # `asgi.run` exits without unwinding a connection's code. Other callers must cancel it.
+            return bool(task.cancelling()) and not (self.feeds and owner.stream)
+        if task not in self.records:
+            return not self.has_snapshot
+        if self.is_starting:
+            return not record.is_loop
+        # A restarted endpoint may need its tasks to reach `receive`.
+        return owner.stream != 0 and owner.is_starting and owner.is_recovered
 
-    def update_hold(self, coroutine: object, record: TaskRecord) -> None:
-        frames, hold = list_frames(coroutine), record.hold
-        remaining_s = record.deadline - monotonic()
-        record.is_consumer |= frames[-1].f_code is asyncio.Queue.get.__code__
-        work = None
-        if record.has_sent or can_send(frames):
-            work = find_unfinished_work(frames, record.uses_call, record.has_state())
-        hold.cause = f"{record.description}, which {work}," if work else record.description
-        if work:
-            is_held = record.has_long_steps = True
-        elif record.uses_call or is_waiting_for_input(frames):
-            is_held = False
-        elif record.is_consumer:
-            is_held = True
-        elif is_sleeping(frames):
-            is_held = frames[-1].f_locals["delay"] < remaining_s
-        else:
-            is_held = remaining_s > 0
-        record.is_between_steps = not is_held and is_sleeping(frames)
-        if not is_held:
-            hold.release()
+    def update_hold(self, coroutine: object, record: TaskRecord, recheck_count: int = 0) -> None:
+        if record.recheck_timer:
+            record.recheck_timer.cancel()
+        if not record.is_tracked or not (frames := list_frames(coroutine)):
             return
-        hold.acquire()
-        if remaining_s > 0 and not record.expiry_timer:
+        record.wait = classify_wait(frames, record.future, self._classify_child)
+        is_held = record.should_hold(frames)
+        record.is_between_steps = not is_held and is_sleeping(frames)
+        has_children = bool(list_awaited_futures(frames, record.future))
+        if record.is_in_setup:
+            is_input = record.wait in (Wait.MESSAGE, Wait.ITEM)
+            is_event = record.wait is Wait.EVENT and not has_children
+            is_repeated = is_in_loop(frames) and not is_inside_for_loop(frames)
+            record.is_loop |= is_repeated
+            record.is_in_setup = not (is_input or is_event or is_repeated)
+        record.hold.acquire() if is_held else record.hold.release()
+        loop = asyncio.get_running_loop()
+        if has_children and (is_held or (record.wait is Wait.WORK and recheck_count <= 1)):
+            recheck = functools.partial(self.update_hold, coroutine, record, recheck_count + 1)
+            # The first step of a new child precedes the first check.
+            record.recheck_timer = (
+                loop.call_later(RECHECK_INTERVAL_S, recheck)
+                if recheck_count > 1
+                else loop.call_soon(recheck)
+            )
+        remaining_s = record.deadline - monotonic()
+        if is_held and remaining_s > 0 and not record.expiry_timer:
 
             def end_wait() -> None:
                 record.deadline = 0
                 self.persistent_names.add(record.name)
                 self.update_hold(coroutine, record)
 
-            record.expiry_timer = asyncio.get_running_loop().call_later(remaining_s, end_wait)
+            record.expiry_timer = loop.call_later(remaining_s, end_wait)
 
-    def _list_callbacks(self) -> list[tuple[str, Owner, asyncio.TimerHandle]]:
-        callbacks = []
-        # asyncio has no public view of its timers.
-        for handle in getattr(asyncio.get_running_loop(), "_scheduled", ()):
-            function = handle._callback
-            function = function.func if isinstance(function, functools.partial) else function
-            code = getattr(function, "__code__", None)
-            owner = code and is_application_file(code.co_filename) and handle._context.get(OWNER)
-            if code and owner and owner.instance is self._instance:
-                callbacks.append((code.co_qualname, owner, handle))
-        return callbacks
+
+def list_children(task: Any) -> list["asyncio.Task[Any]"]:
+    return list_awaited_tasks(list_frames(task.get_coro()), get_awaited_future(task))
 
 
 def is_lifespan(owner: Owner) -> bool:

@@ -5,18 +5,19 @@ from collections.abc import Callable
 
 from .._context import Context
 
+Call = tuple[Callable[..., object], tuple[object, ...]]
+
 
 class Timers:
     def __init__(self, context: Context) -> None:
         self.last_key = 0
-        # The pickled function and arguments, by key.
-        self.calls: dict[int, bytes] = {}
+        self.calls: dict[int, Call] = {}
         self._context = context
 
     def add_call(
         self, delay_s: float, function: Callable[..., object], arguments: tuple[object, ...]
     ) -> int:
-        call = pickle.dumps((function, arguments))
+        pickle.dumps(call := (function, arguments))  # Fails here, and not in a move.
         self._context.set_timer(self.last_key + 1, delay_s)
         self.last_key += 1
         self.calls[self.last_key] = call
@@ -28,12 +29,13 @@ class Timers:
 
     def run_call(self, key: int) -> object:
         if call := self.calls.pop(key, None):
-            function, arguments = pickle.loads(call)
+            function, arguments = call
             return function(*arguments)
         return None
 
-    def restore_calls(self, last_key: int, calls: dict[int, bytes]) -> None:
-        """Raise an error if this revision lacks one of the functions."""
-        for call in calls.values():
-            pickle.loads(call)
-        self.last_key, self.calls = last_key, calls
+    def restore_calls(self, last_key: int, calls: dict[int, Call | bytes]) -> None:
+        """Release 0.3.0 pickles each call by itself."""
+        self.last_key = last_key
+        self.calls = {
+            key: pickle.loads(it) if isinstance(it, bytes) else it for key, it in calls.items()
+        }

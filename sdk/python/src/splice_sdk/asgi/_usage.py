@@ -6,7 +6,7 @@ import re
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 
-from ._flow import CLOCK_NAMES, IDENTIFIER_NAMES, LOGGING_NAMES, REMOVAL_NAMES, UNREPEATABLE_NAMES
+from ._flow import CLOCK_NAMES, IDENTIFIER_NAMES, REMOVAL_NAMES, UNREPEATABLE_NAMES
 from ._mutation import Mutations
 
 CACHE_PATTERN = re.compile(r"cache|memo(?!ry)", re.IGNORECASE)
@@ -17,6 +17,15 @@ RANDOM_NAMES = UNREPEATABLE_NAMES | IDENTIFIER_NAMES
 IMPURE_NAMES = RANDOM_NAMES | CLOCK_NAMES | REMOVAL_NAMES | {"len"}
 # Code with one of these can read a variable without naming it.
 REFLECTION_NAMES = {"globals", "vars", "eval", "exec", "modules", "__dict__"}
+GENERATOR_NAMES = {
+    "token_hex",
+    "token_bytes",
+    "token_urlsafe",
+    "urandom",
+    "uuid4",
+    "randint",
+    "randbelow",
+}
 HOST_CLOCK_NAMES = {"monotonic", "monotonic_ns", "perf_counter"}
 FUNCTION_TYPES = (ast.FunctionDef, ast.AsyncFunctionDef, ast.Lambda)
 
@@ -33,10 +42,40 @@ class Usage:
         self._mutations = Mutations()
         self._is_complete = True
         for source in sources:
-            self._is_complete &= self._add_source(source)
+            self.add_source(source)
+
+    def add_source(self, source: bytes) -> None:
+        self._is_complete &= self._add_source(source)
+
+    def is_random_constant(self, name: str) -> bool:
+        """Return whether a module generates the variable, and no startup code derives from it."""
+        targets = (it for it in self._uses.get(name, ()) if not self._find_function(it))
+        values = filter(None, map(self._find_assigned_value, targets))
+        if all(GENERATOR_NAMES.isdisjoint(list_tree_names(it)) for it in values):
+            return False
+        startup_names = (
+            it for it, uses in self._uses.items() if any(map(self._is_startup_read, uses))
+        )
+        return name not in self._expand_names(startup_names)
+
+    def _find_assigned_value(self, target: ast.AST) -> ast.AST | None:
+        match self._parents[target]:
+            case ast.Assign(value=value) | ast.AnnAssign(value=value):
+                return value
+            case ast.Tuple(elts=targets) as parent:
+                values = getattr(self._find_assigned_value(parent), "elts", ())
+                return dict[ast.AST, ast.AST](zip(targets, values, strict=False)).get(target)
+        return None
+
+    def _is_startup_read(self, node: ast.AST) -> bool:
+        """A context manager may be the lifespan."""
+        function = self._find_function(node)
+        decorators = map(get_name, getattr(function, "decorator_list", ()))
+        is_read = isinstance(getattr(node, "ctx", None), ast.Load)
+        return is_read and (not function or "asynccontextmanager" in decorators)
 
     def is_write_only(self, name: str) -> bool:
-        """Return whether a module's variable is only updated and logged, as a metric is."""
+        """Return whether a module's variable is only updated, and never read."""
         has_reflection = not REFLECTION_NAMES.isdisjoint(self._uses)
         uses = self._uses.get(name, ())
         return self._is_complete and not has_reflection and all(map(self._is_write, uses))
@@ -95,10 +134,7 @@ class Usage:
             return not isinstance(parent, ast.NamedExpr)
         if isinstance(parent, ast.Attribute) and parent.attr in WRITE_METHODS:
             return isinstance(self._parents[self._parents[parent]], ast.Expr)
-        while not isinstance(parent, ast.stmt):
-            parent = self._parents[parent]
-        call = parent.value if isinstance(parent, ast.Expr) else None
-        return isinstance(call, ast.Call) and get_name(call.func) in LOGGING_NAMES
+        return False
 
     def _is_keyed(self, node: ast.AST) -> bool:
         """An eviction may take the length, or the first key."""

@@ -3,14 +3,15 @@
 import enum
 import itertools
 import re
+import sys
 import uuid
 import zlib
 from collections import deque
 from collections.abc import Collection, Iterable
-from types import FrameType
+from types import FrameType, FunctionType
 
 from ._code import has_application_class, is_application_file
-from ._flow import analyze_await
+from ._flow import analyze_await, list_callee_names, list_source_names, returns_formatted_parameter
 
 MAX_DEPTH = 6
 SCALAR_TYPES = (int, float, str, bytes, bytearray, type(None), enum.Enum, uuid.UUID)
@@ -41,6 +42,24 @@ def find_reset_variable(frames: Iterable[FrameType]) -> str | None:
             if text and text not in map(encode_plain_value, constants):
                 return name
     return None
+
+
+def read_private_objects(frames: Iterable[FrameType]) -> dict[str, str | None]:
+    """Return the attributes of the objects that a loop's function has created only for itself."""
+    values: dict[str, object] = {}
+    for frame in frames:
+        if not is_application_file(frame.f_code.co_filename):
+            continue
+        analysis = analyze_await(frame.f_code, frame.f_lasti)
+        for name in analysis.private_names:
+            value = frame.f_locals.get(name)
+            is_created_here = type(value).__name__ in (list_source_names(frame.f_code, name) or ())
+            # The frame, its `f_locals` before Python 3.13, `value` and the argument refer to it.
+            if is_created_here and has_application_class(value) and sys.getrefcount(value) <= 4:
+                values |= collect_attributes(name, value)
+        if analysis.is_in_loop:
+            return {name: encode_plain_value(it) for name, it in values.items()}
+    return {}
 
 
 def compute_checksums(frames: Iterable[FrameType]) -> Checksums:
@@ -84,15 +103,38 @@ def collect_values(frame: FrameType) -> dict[str, object]:
         is_created_here = is_literal or type(value).__name__ in code.co_names
         if is_created_here and not isinstance(value, SCALAR_TYPES):
             values |= collect_attributes(name, value)
+        elif isinstance(value, SCALAR_TYPES) and is_formatted_by_callee(frame, name):
+            values[name] = value
     return values
 
 
-def collect_attributes(name: str, value: object) -> dict[str, object]:
+def is_formatted_by_callee(frame: FrameType, name: str) -> bool:
+    callees = map(frame.f_globals.get, list_callee_names(frame.f_code, name))
+    codes = (it.__code__ for it in callees if isinstance(it, FunctionType))
+    return any(
+        is_application_file(it.co_filename) and returns_formatted_parameter(it) for it in codes
+    )
+
+
+def is_created_by(member: object, owner: object) -> bool:
+    """Return whether the constructor of `owner` creates an object of the class of `member`."""
+    if not has_application_class(member) or isinstance(member, SCALAR_TYPES):
+        return False
+    fields = getattr(type(owner), "__dataclass_fields__", {}).values()
+    code = getattr(type(owner).__init__, "__code__", None)
+    is_named = code is not None and type(member).__name__ in code.co_names
+    return is_named or any(it.default_factory is type(member) for it in fields)
+
+
+def collect_attributes(name: str, value: object, depth: int = MAX_DEPTH) -> dict[str, object]:
     """Identifiers and timestamps are left out, since each restart generates its own."""
     if type(value) is dict:
         items = {f"{name}[{key!r}]": it for key, it in value.items() if type(key) in (str, int)}
     elif has_application_class(value):
         items = {f"{name}.{key}": it for key, it in getattr(value, "__dict__", {}).items()}
+        for key, member in list(items.items()):
+            if depth and is_created_by(member, value):
+                items |= collect_attributes(key, member, depth - 1)
     else:
         return {name: value}
     return {key: it for key, it in items.items() if not is_generated(it)}

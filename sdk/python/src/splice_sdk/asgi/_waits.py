@@ -1,12 +1,21 @@
 """Tells from the frames of a suspended task whether a restart would continue it exactly."""
 
 import asyncio
+import enum
 import functools
 import itertools
+from collections.abc import Callable
 from types import CodeType, FrameType
+from typing import Any
 
-from ._code import is_application_file, is_inside_for_loop, list_frames
-from ._flow import Await, analyze_await
+from ._code import (
+    has_application_variables,
+    is_application_file,
+    is_inside_for_loop,
+    list_for_loops,
+    list_frames,
+)
+from ._flow import Await, analyze_await, build_graph
 from ._variables import find_reset_variable
 
 INTERNAL_MODULES = {f"asyncio.{name}" for name in ("tasks", "queues", "locks", "taskgroups")}
@@ -16,14 +25,104 @@ THREAD_WAIT_NAME = "run_sync_in_worker_thread"
 MOVING_INPUT_NAMES = {"WebSocket._receive_event", "Reader.read_response"}
 FEED_CAUSE = "waits for input from outside that cannot move"
 SEND_NAMES = {"send_text", "send_bytes", "send_json", "broadcast", "put", "put_nowait"}
+RECEIVE_NAMES = {
+    f"{prefix}_{suffix}" for prefix in ("receive", "iter") for suffix in ("text", "bytes", "json")
+} | {"receive"}
+EVENT_CODES = (asyncio.Event.wait.__code__, asyncio.Condition.wait.__code__)
+
+
+class Wait(enum.IntEnum):
+    """What a suspended task waits for. Among several, the highest counts."""
+
+    SLEEP = enum.auto()
+    # An event or a plain future, which only other code of this process can set.
+    EVENT = enum.auto()
+    # A message of a client or a subscription, which has a hold of its own.
+    MESSAGE = enum.auto()
+    # An item that only the task will have: from a queue, or a message that another task receives.
+    ITEM = enum.auto()
+    # Anything else.
+    WORK = enum.auto()
+
+
+def classify_wait(
+    frames: list[FrameType], future: Any, find_wait: Callable[["asyncio.Task[Any]"], Wait]
+) -> Wait:
+    """`future` is what `frames` have yielded. `find_wait` classifies a task that they await."""
+    if has_moving_input(frames):
+        return Wait.MESSAGE
+    if children := list_awaited_futures(frames, future):
+        waits = (
+            find_wait(it) if isinstance(it, asyncio.Task) else classify_wait([], it, find_wait)
+            for it in children
+            if not it.done()
+        )
+        wait = max(waits, default=Wait.WORK)
+        return Wait.ITEM if wait is Wait.MESSAGE else wait
+    if frames and (future is None or is_sleeping(frames)):
+        return Wait.SLEEP
+    if is_waiting_for_other_process(frames):
+        return Wait.WORK
+    names = {it.f_code.co_qualname for it in frames[-4:]}
+    code = frames[-1].f_code if frames else None
+    if code is asyncio.Queue.get.__code__ or "MemoryObjectReceiveStream.receive" in names:
+        return Wait.ITEM
+    if code in EVENT_CODES or "TaskGroup.__aexit__" in names:
+        return Wait.EVENT
+    # The future of `shield` or `run_in_executor` has a callback that passes its cancellation on.
+    callback_names = (getattr(it, "__qualname__", "") for it, _ in future._callbacks or ())
+    is_plain = not any(it.startswith(("shield.", "_chain_future.")) for it in callback_names)
+    is_own = not code or is_application_file(code.co_filename) or code.co_name == "wait_for"
+    return Wait.EVENT if is_plain and is_own else Wait.WORK
+
+
+def get_awaited_future(task: "asyncio.Task[Any]") -> Any:
+    # asyncio has no public view of it.
+    return getattr(task, "_fut_waiter", None)
+
+
+def find_unfinished_item(frames: list[FrameType]) -> str | None:
+    """Return why a task that sleeps or waits for an event has work that a restart would skip."""
+    for frame in (it for it in frames if is_application_file(it.f_code.co_filename)):
+        for name in analyze_await(frame.f_code, frame.f_lasti).item_names:
+            if frame.f_locals.get(name) is not None:
+                return f"keeps its progress in the local variable `{name}`"
+    return None
+
+
+def is_starting_endpoint(frames: list[FrameType]) -> bool:
+    """Return whether an endpoint that has not called `receive` is in code that runs only once."""
+    will_receive = any(
+        has_application_variables(it.f_code) and not RECEIVE_NAMES.isdisjoint(it.f_code.co_names)
+        for it in frames
+    )
+    is_delayed = will_receive and is_sleeping(frames) and not is_in_loop(frames)
+    return is_delayed or any(it.is_guarded for it in list_awaits(frames))
+
+
+def find_unread_queue(frames: list[FrameType]) -> str | None:
+    """Return a local variable with a queue that the code polls, unless that is empty."""
+    for frame in frames:
+        if "get_nowait" in frame.f_code.co_names and is_application_file(frame.f_code.co_filename):
+            for name, value in frame.f_locals.items():
+                if isinstance(value, asyncio.Queue) and not value.empty():
+                    return name
+    return None
+
+
+@functools.cache
+def has_endless_loop(code: CodeType) -> bool:
+    """Return whether `code` awaits in a `while` or `async for` loop."""
+    return any(
+        analyze_await(code, it.offset).is_in_loop
+        and not any(it.offset in loop for loop in list_for_loops(code))
+        for it in build_graph(code).instructions
+        if it.opname == "YIELD_VALUE"
+    )
 
 
 def is_sleeping(frames: list[FrameType]) -> bool:
     return frames[-1].f_code is asyncio.sleep.__code__
-
-
-def is_waiting_for_input(frames: list[FrameType]) -> bool:
-    return frames[-1].f_code is asyncio.Queue.get.__code__ or has_moving_input(frames)
 
 
 def has_moving_input(frames: list[FrameType]) -> bool:
@@ -74,20 +173,27 @@ def find_unfinished_work(frames: list[FrameType], uses_call: bool, has_state: bo
     return None
 
 
-def list_awaited_tasks(frame: FrameType) -> list[asyncio.Task[object]]:
-    """Return the tasks of `asyncio.wait`, or the one that `wait_for` has in Python 3.11."""
-    name = frame.f_code.co_name
-    if name not in ("wait_for", "_wait") or frame.f_globals["__name__"] != "asyncio.tasks":
-        return []
-    futures = frame.f_locals.get("fs") or [frame.f_locals.get("fut")]
-    return [it for it in futures if isinstance(it, asyncio.Task)]
+def list_awaited_futures(frames: list[FrameType], future: Any) -> list[Any]:
+    """Return those of `gather` or `wait`, an awaited task, or that of Python 3.11's `wait_for`."""
+    if isinstance(future, asyncio.Task):
+        return [future]
+    if frames and frames[-1].f_code.co_name in ("wait_for", "_wait"):
+        variables = frames[-1].f_locals
+        futures = list(filter(asyncio.isfuture, variables.get("fs") or [variables.get("fut")]))
+        if futures and frames[-1].f_globals["__name__"] == "asyncio.tasks":
+            return futures
+    return list(getattr(future, "_children", ()))
+
+
+def list_awaited_tasks(frames: list[FrameType], future: Any = None) -> list[asyncio.Task[Any]]:
+    return [it for it in list_awaited_futures(frames, future) if isinstance(it, asyncio.Task)]
 
 
 def is_waiting_for_other_process(frames: list[FrameType]) -> bool:
     """A client library may wait in a queue of asyncio, so its frames count too."""
     if has_moving_input(frames) or any("PubSub." in it.f_code.co_qualname for it in frames):
         return False
-    children = (list_frames(task.get_coro()) for task in list_awaited_tasks(frames[-1]))
+    children = (list_frames(task.get_coro()) for task in list_awaited_tasks(frames))
     # The application's own tasks are checked by themselves.
     if any(it and not list_awaits(it) and is_waiting_for_other_process(it) for it in children):
         return True

@@ -30,7 +30,8 @@ from ._scope import (
     ClientDisconnectedError,
     build_scope,
 )
-from ._tasks import Delegation, TaskRecord
+from ._task_record import TaskRecord
+from ._tasks import Delegation
 from ._waits import is_in_loop, is_waiting_for_other_process, list_awaited_tasks
 from ._window import REQUEST_BYTES, SendWindow
 
@@ -73,6 +74,7 @@ class WebSocket(HostedOwner):
         # Tracks the endpoint's own task if that only sends.
         hold = Hold(host.instance, self._hold.cause, self.interrupt_endpoint)
         self._record = TaskRecord("", self, None, hold, hold.cause, is_tracked=False, has_sent=True)
+        self._record.is_before_receive = True
         self._record.has_state = lambda: bool(self.get_own_state())
         self.scope = build_scope("websocket", request, self.state)
         self.scope[RECOVERED_KEY] = is_recovered
@@ -150,7 +152,7 @@ class WebSocket(HostedOwner):
                 self._frames = list_frames(self._coroutine, skips_libraries=True)
             return self._frames
         frames = self.list_all_frames()
-        if self._record.is_tracked and is_in_loop(frames):
+        if self._is_send_loop() and is_in_loop(frames):
             frames = []  # A restart runs that loop's first step, so the source checks it.
         if self._waiter and self._receiver and self._receiver is not self.task:
             frames += list_frames(self._receiver.get_coro())
@@ -162,7 +164,7 @@ class WebSocket(HostedOwner):
     def get_live_variables(self) -> dict[str, Any]:
         """Return the local variables that the endpoint reads after its current await."""
         variables = {}
-        is_send_loop = self._record.is_tracked
+        is_send_loop = self._is_send_loop()
         for frame in self.list_all_frames() if is_send_loop else self.list_frames():
             if has_application_variables(frame.f_code):
                 analysis, values = analyze_await(frame.f_code, frame.f_lasti), frame.f_locals
@@ -183,12 +185,13 @@ class WebSocket(HostedOwner):
 
     def is_racing_feed(self) -> bool:
         """Return whether `asyncio.wait` awaits both a message and input that cannot move."""
-        if not self._waiter or self._receiver is self.task or self._record.is_tracked:
+        if not self._waiter or self._receiver is self.task or self._is_send_loop():
             return False
         frames = list_frames(self._coroutine)
-        return bool(frames and list_awaited_tasks(frames[-1])) and is_waiting_for_other_process(
-            frames
-        )
+        return bool(list_awaited_tasks(frames)) and is_waiting_for_other_process(frames)
+
+    def _is_send_loop(self) -> bool:
+        return self._record.is_tracked and not self._record.holds_only_items
 
     def interrupt_client(self) -> None:
         self.interrupt_endpoint()
@@ -317,7 +320,8 @@ class WebSocket(HostedOwner):
         """If a task of the application reads, the endpoint's own task may be a send loop."""
         self._receiver = receiver
         is_running = self.task and not self.task.done() and not self.is_interrupted
-        self._set_tracked(bool(is_running and receiver in self.host.tasks.records))
+        self._record.holds_only_items = receiver not in self.host.tasks.records
+        self._set_tracked(bool(is_running and receiver is not self.task))
 
     async def _receive_event(self) -> AsgiEvent:
         if not self._is_connect_delivered:
@@ -327,6 +331,7 @@ class WebSocket(HostedOwner):
             self.is_reader = True
             self._hold.acquire()
             self._mark_dirty()
+        self._record.is_before_receive = False
         if self.is_starting:
             self._end_start()
         while not self._inbox or (self.instance.withholds_input and self._can_leave_input()):
@@ -335,8 +340,10 @@ class WebSocket(HostedOwner):
             self._waiter = self.host.loop.create_future()
             if (receiver := current_task(self.host.loop)) is not self._receiver:
                 self._set_receiver(receiver)
-            if self.input_holds and (hold := self.input_holds.get(self._receiver)):
-                hold.release()
+            if self.input_holds:
+                holds = (self.input_holds.get(self._receiver), self.input_holds.pop(None, None))
+                for hold in filter(None, holds):
+                    hold.release()
             self._hold.release()
             try:
                 await self._waiter

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import functools
+import sys
 import weakref
 from collections import deque
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, cast
 
 import redis.client
 from redis import ConnectionError as RedisConnectionError
@@ -18,6 +20,7 @@ from ._subscriber import Address, RedisSubscriber, get_address
 
 # Redis itself disconnects a subscriber that is 32 MiB behind.
 MAX_UNREAD_BYTES = 32 << 20
+FRAMEWORK_PACKAGES = {"splice_sdk", "redis", "starlette", "fastapi"}
 READER_ATTRIBUTE = "_splice_reader"
 
 # Each PubSub with a subscription that cannot be handed over, and the reason.
@@ -29,25 +32,53 @@ def find_blocker() -> str | None:
     return next((f"{cause} cannot be handed over" for cause in causes), None)
 
 
+def measure_delivery(delivery: Delivery) -> int:
+    return len(delivery.message[-1]) + 128
+
+
+def find_caller_name() -> str:
+    """Return the functions on the current task's stack outside `FRAMEWORK_PACKAGES`."""
+    names, frame = [], sys._getframe()
+    while frame.f_back and frame.f_code is not asyncio.Handle._run.__code__:
+        if frame.f_globals.get("__name__", "").split(".")[0] not in FRAMEWORK_PACKAGES:
+            names.append(frame.f_code.co_qualname)
+        frame = frame.f_back
+    return " ".join(names)
+
+
 class Reader(Inbox):
     """What one PubSub reads. Its task holds the move from taking a message until its next read."""
 
     def __init__(self, subscriptions: Subscriptions, address: Address) -> None:
-        super().__init__()
+        super().__init__(reader_name=find_caller_name())
         self._subscriptions = subscriptions
         self._state = subscriptions.state
-        self._subscriber = subscriptions.get_subscriber(RedisSubscriber, address)
+        subscriber = subscriptions.get_subscriber(RedisSubscriber, address)
+        self._subscriber = cast(RedisSubscriber, subscriber)
         self._replies: deque[list[Any]] = deque()
         self._changed = asyncio.Event()
         self._unread_bytes = 0
+        # Its messages are this process's to handle, even before the activation.
+        self._has_claimed = False
         self._hold = Hold(self._state, "the handling of a Redis message")
         self._task: asyncio.Task[Any] | None = None
 
     def add_delivery(self, delivery: Delivery) -> None:
         if self._unread_bytes <= MAX_UNREAD_BYTES:
-            self._unread_bytes += len(delivery.message[-1]) + 128
+            self._unread_bytes += measure_delivery(delivery)
             self.deliveries.append(delivery)
+        while (
+            self._subscriptions.is_standby
+            and self._unread_bytes > MAX_UNREAD_BYTES
+            and not self._has_claimed
+        ):
+            self._unread_bytes -= measure_delivery(self.deliveries.popleft())
         self._changed.set()
+
+    def replace_deliveries(self, deliveries: Iterable[Delivery]) -> None:
+        super().replace_deliveries(deliveries)
+        self._unread_bytes = sum(map(measure_delivery, self.deliveries))
+        self._has_claimed = True
 
     def wake_reader(self) -> None:
         self._changed.set()
@@ -55,6 +86,7 @@ class Reader(Inbox):
     async def run_command(self, command: str, names: list[bytes]) -> None:
         kind = command.lower().removesuffix("subscribe")
         if command.lower() == "ping":
+            self._subscriber.send_ping()
             self._replies.append([b"pong", b"".join(names)])
         elif kind.endswith("un"):
             kind = kind.removesuffix("un")
@@ -82,8 +114,9 @@ class Reader(Inbox):
         if self._replies or not self._is_readable():
             return self._replies.popleft() if self._replies else None
         self._hold_current_task()
-        response: list[Any] = self.deliveries.popleft().message
-        self._unread_bytes = max(0, self._unread_bytes - len(response[-1]) - 128)
+        delivery = self.deliveries.popleft()
+        self._unread_bytes -= measure_delivery(delivery)
+        response: list[Any] = delivery.message
         return response
 
     def close_reader(self) -> None:
@@ -98,10 +131,10 @@ class Reader(Inbox):
         owner = OWNER.get() or Owner(self._state)
         confirmations = []
         for topic in topics:
-            is_recovered = owner.is_recovered and topic not in self.owners
+            is_recovered = (owner.is_recovered or owner.is_repeated) and topic not in self.owners
             confirmations.append(
                 self._subscriptions.subscribe_inbox(
-                    self._subscriber, self, topic, owner.stream, is_recovered
+                    self._subscriber, self, topic, owner.get_subscription_key(), is_recovered
                 )
             )
             self._replies.append([command.lower().encode(), topic.name, len(self.owners)])
@@ -123,7 +156,11 @@ class Reader(Inbox):
 
             def release_hold(_: object) -> None:
                 holds.pop(task, None)
-                if self._task is task:
+                if self._task is not task:
+                    return
+                if not task.cancelled() and not task._exception and task.result() is not None:
+                    holds[None] = hold  # It has returned the message, as to `wait_for`.
+                else:
                     hold.release()
 
             task.add_done_callback(release_hold)

@@ -12,6 +12,9 @@ from .._subscriptions import MARKER_PREFIX, Subscriber, Topic
 
 RECONNECT_DELAY_S = 0.2
 CONNECT_TIMEOUT_S = 5
+# A silent connection gets a PING at this interval, and is replaced after this many.
+PING_INTERVAL_S = 2
+MAX_UNANSWERED_PING_COUNT = 10
 CONNECTION_CLASSES = (Connection, SSLConnection, UnixDomainSocketConnection)
 ADDRESS_KEYS = ("host", "port", "path", "username", "password", "credential_provider")
 
@@ -41,6 +44,7 @@ class RedisSubscriber(Subscriber):
         self._commands: asyncio.Queue[tuple[str, bytes]] = asyncio.Queue()
         # One for each command that has no reply yet.
         self._replies: deque[asyncio.Future[None] | None] = deque()
+        self._silent_interval_count = 0
         self._publisher = self._create_connection()
         self._task = asyncio.Task(self._run_connections())
 
@@ -53,10 +57,13 @@ class RedisSubscriber(Subscriber):
     def send_unsubscribe(self, topic: Topic) -> None:
         self._queue_command(f"{topic.kind}unsubscribe", topic.name, None)
 
-    async def publish_marker(self, topic: Topic) -> None:
+    def send_ping(self) -> None:
+        self._queue_command("ping", b"splice", None)
+
+    async def publish_message(self, topic: Topic, payload: bytes = b"") -> int:
         try:
-            await self._publisher.send_command("PUBLISH", topic.name, b"")
-            await self._publisher.read_response()
+            await self._publisher.send_command("PUBLISH", topic.name, payload)
+            return int(await self._publisher.read_response())
         finally:
             await self._publisher.disconnect(nowait=True)
 
@@ -85,6 +92,7 @@ class RedisSubscriber(Subscriber):
                 self.is_disconnected = False
                 async with asyncio.TaskGroup() as group:
                     group.create_task(self._write_commands(connection))
+                    group.create_task(self._check_health())
                     await self._read_replies(connection)
             except* (RedisError, OSError) as errors:
                 self._handle_error(errors.exceptions[0])
@@ -102,6 +110,15 @@ class RedisSubscriber(Subscriber):
         for topic in self.subscriptions:
             self.subscriptions[topic] = self.send_subscribe(topic)
 
+    async def _check_health(self) -> None:
+        self._silent_interval_count = 0
+        while self._silent_interval_count <= MAX_UNANSWERED_PING_COUNT:
+            if self._silent_interval_count:
+                self.send_ping()
+            self._silent_interval_count += 1
+            await asyncio.sleep(PING_INTERVAL_S)
+        raise TimeoutError(f"{MAX_UNANSWERED_PING_COUNT} PING commands had no reply")
+
     async def _write_commands(self, connection: Any) -> None:
         while True:
             await connection.send_command(*await self._commands.get(), check_health=False)
@@ -111,10 +128,13 @@ class RedisSubscriber(Subscriber):
             try:
                 response = await connection.read_response()
             except ResponseError as error:
+                self._silent_interval_count = 0
                 if reply := self._replies.popleft():
                     reply.set_exception(error)
                 continue
-            if not response[0].endswith(b"message"):
+            self._silent_interval_count = 0
+            # Without a subscription, the reply to PING is no array.
+            if not isinstance(response, list) or not response[0].endswith(b"message"):
                 if reply := self._replies.popleft():
                     reply.set_result(None)
             elif response[0] == b"message" or not response[-2].startswith(MARKER_PREFIX):

@@ -1,0 +1,3 @@
+"""A module that identity_service.py imports after its startup."""
+
+totals = [0]

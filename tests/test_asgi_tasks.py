@@ -1,0 +1,253 @@
+"""A move waits for the work of an ASGI application's tasks, or is refused with its cause."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Callable, Coroutine
+from typing import Any
+
+import anyio
+import pytest
+from starlette.applications import Starlette
+from starlette.requests import Request
+from starlette.responses import Response
+from starlette.routing import Route, WebSocketRoute
+from starlette.websockets import WebSocket
+
+from splice_sdk import asgi
+from splice_sdk.testing import MoveError, ServiceTester
+from test_asgi import create_tester, serve_endpoint
+from test_asgi_restarts import LONG_DELAY_S, Endpoint
+
+Worker = Callable[[asyncio.Queue[Any]], Coroutine[Any, Any, None]]
+
+
+def serve_with_worker(endpoint: Endpoint, worker: Worker) -> ServiceTester:
+    """The lifespan runs `worker` on a queue, which endpoints find in `websocket.state`."""
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[dict[str, object]]:
+        queue: asyncio.Queue[Any] = asyncio.Queue()
+        task = asyncio.create_task(worker(queue))
+        yield {"queue": queue}
+        task.cancel()
+
+    return create_tester(WebSocketRoute("/", endpoint), lifespan=run_lifespan)
+
+
+async def queue_messages(websocket: WebSocket) -> None:
+    await websocket.accept()
+    async for text in websocket.iter_text():
+        websocket.state.queue.put_nowait(text)
+
+
+async def remind_later() -> None:
+    await asyncio.sleep(LONG_DELAY_S)
+
+
+async def echo_in_wait_loop(websocket: WebSocket) -> None:
+    await websocket.accept()
+    queue: asyncio.Queue[str] = asyncio.Queue()
+    incoming = asyncio.create_task(websocket.receive_text())
+    outgoing = asyncio.create_task(queue.get())
+    while True:
+        await asyncio.wait({incoming, outgoing}, return_when=asyncio.FIRST_COMPLETED)
+        if incoming.done():
+            queue.put_nowait(incoming.result())
+            incoming = asyncio.create_task(websocket.receive_text())
+        if outgoing.done():
+            await asyncio.sleep(0.2)
+            await websocket.send_text(outgoing.result())
+            outgoing = asyncio.create_task(queue.get())
+
+
+async def echo_through_wait_for(websocket: WebSocket) -> None:
+    async def write_messages() -> None:
+        while True:
+            text = await asyncio.wait_for(queue.get(), LONG_DELAY_S)
+            await asyncio.sleep(0.2)
+            await websocket.send_text(text)
+
+    async def read_messages() -> None:
+        async for text in websocket.iter_text():
+            queue.put_nowait(text)
+
+    queue: asyncio.Queue[str] = asyncio.Queue()
+    await websocket.accept()
+    await asyncio.gather(write_messages(), read_messages())
+
+
+async def echo_through_memory_stream(websocket: WebSocket) -> None:
+    async def write_messages() -> None:
+        async for text in receiver:
+            await anyio.sleep(0.2)
+            await websocket.send_text(text)
+
+    await websocket.accept()
+    sender, receiver = anyio.create_memory_object_stream[str](10)
+    async with sender, receiver, anyio.create_task_group() as group:
+        group.start_soon(write_messages)
+        async for text in websocket.iter_text():
+            await sender.send(text)
+
+
+async def echo_through_executor(websocket: WebSocket) -> None:
+    async def write_messages() -> None:
+        while True:
+            await has_message.wait()
+            await asyncio.get_running_loop().run_in_executor(None, time.sleep, 0.2)
+            has_message.clear()
+            await websocket.send_text(websocket.state.text)
+
+    has_message = asyncio.Event()
+    await websocket.accept()
+    async with asyncio.TaskGroup() as group:
+        group.create_task(write_messages())
+        async for text in websocket.iter_text():
+            websocket.state.text = text
+            has_message.set()
+
+
+@pytest.mark.parametrize(
+    "endpoint",
+    [echo_in_wait_loop, echo_through_wait_for, echo_through_memory_stream, echo_through_executor],
+)
+def test_move_waits_for_a_message_that_a_task_has_taken(endpoint: Endpoint) -> None:
+    with serve_endpoint(endpoint) as tester:
+        client = tester.connect_websocket()
+        for text in "ab":
+            tester.send_message(client, text)
+    assert client.messages == ["a", "b"]
+
+
+def test_move_waits_for_a_slow_start() -> None:
+    async def greet_slowly(websocket: WebSocket) -> None:
+        await websocket.accept()
+        if not asgi.is_recovered(websocket):
+            await asyncio.sleep(1)
+            await websocket.send_text("welcome")
+        await websocket.receive()
+
+    with serve_endpoint(greet_slowly) as tester:
+        assert tester.connect_websocket().messages == ["welcome"]
+
+
+@pytest.mark.parametrize("name", ["remind_later", "set.discard"])
+def test_delayed_work_of_a_lifespan_task_refuses_the_move(name: str) -> None:
+    async def schedule_work(queue: asyncio.Queue[str]) -> None:
+        tasks: set[object] = set()
+        while await queue.get() == "remind_later":
+            tasks.add(asyncio.create_task(remind_later()))
+        asyncio.get_running_loop().call_later(LONG_DELAY_S, tasks.discard, None)
+
+    with serve_with_worker(queue_messages, schedule_work) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match=f"{name} is unfinished"):
+            tester.send_message(client, name)
+
+
+def test_worker_with_a_feed_refuses_the_move_although_it_sends_nothing() -> None:
+    async def read_jobs(queue: asyncio.Queue[str]) -> None:
+        await queue.get()
+        await asyncio.StreamReader().readline()
+
+    with serve_with_worker(queue_messages, read_jobs) as tester:
+        client = tester.connect_websocket()
+        with pytest.raises(MoveError, match="read_jobs, which waits for input from outside"):
+            tester.send_message(client, "start")
+
+
+def test_restart_that_waits_for_a_lifespan_task_refuses_the_move() -> None:
+    async def confirm_members(queue: asyncio.Queue[asyncio.Event]) -> None:
+        while True:
+            (await queue.get()).set()
+
+    async def join_room(websocket: WebSocket) -> None:
+        await websocket.accept()
+        websocket.state.queue.put_nowait(is_confirmed := asyncio.Event())
+        await is_confirmed.wait()
+        await websocket.receive()
+
+    with (
+        serve_with_worker(join_room, confirm_members) as tester,
+        pytest.raises(MoveError, match="waits for another task before its first `receive`"),
+    ):
+        tester.connect_websocket()
+
+
+def test_lifespan_loop_runs_only_in_the_holder() -> None:
+    events = []
+
+    async def pay_rounds() -> None:
+        while True:
+            if not asgi.get_context().is_active:
+                events.append("payment outside the holder")
+            await asyncio.sleep(0.01)
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        task = asyncio.create_task(pay_rounds())
+        await asyncio.sleep(0.1)
+        yield
+        await asyncio.sleep(0.3)
+        task.cancel()
+        events.append("shutdown")
+
+    with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
+        assert events == ["shutdown"]
+
+
+def test_library_task_with_a_callback_runs_only_in_the_holder() -> None:
+    source = "async def repeat_call(function):\n while True: await sleep(0.001); function()"
+    library: dict[str, Any] = {"sleep": asyncio.sleep}
+    exec(compile(source, "/site-packages/scheduler.py", "exec"), library)
+    active_states = set()
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        context = asgi.get_context()
+        calls = library["repeat_call"](lambda: active_states.add(context.is_active))
+        task = asyncio.create_task(calls)
+        await asyncio.sleep(0.1)
+        yield
+        task.cancel()
+
+    with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
+        assert False not in active_states
+
+
+def test_startup_and_shutdown_may_wait_for_a_lifespan_loop() -> None:
+    events = []
+
+    @contextlib.asynccontextmanager
+    async def run_lifespan(_: Starlette) -> AsyncIterator[None]:
+        async def run_loop() -> None:
+            while not is_stopping.is_set():
+                is_ready.set()
+                await asyncio.sleep(0.01)
+
+        is_ready, is_stopping = asyncio.Event(), asyncio.Event()
+        task = asyncio.create_task(run_loop())
+        await is_ready.wait()
+        yield
+        is_stopping.set()
+        await task
+        events.append("shutdown")
+
+    with create_tester(WebSocketRoute("/", queue_messages), lifespan=run_lifespan):
+        assert events == ["shutdown"]
+
+
+def test_move_waits_for_a_long_poll_that_has_taken_an_item() -> None:
+    start_counts = [0]
+
+    async def poll_queue(_: Request) -> Response:
+        start_counts[0] += 1
+        queue: asyncio.Queue[str] = asyncio.Queue()
+        asyncio.get_running_loop().call_later(0.7, queue.put_nowait, "item")
+        item = await queue.get()
+        await asyncio.sleep(0.3)
+        return Response(item)
+
+    with create_tester(Route("/", poll_queue)) as tester:
+        assert (tester.send_request("GET", "/").messages, start_counts) == ([b"item"], [1])
