@@ -156,7 +156,7 @@ def test_client_that_accepts_no_streams_fails_after_its_input(connect: Connect) 
     observer_id = start_observer(observer, should_pause=True)
     start_upload(client, 100)
     client.flush_packets()
-    client.quic._write_connection_limits = lambda **_: None
+    client.quic._write_connection_limits = lambda **_: None  # type: ignore[method-assign]
     send_commands(client, "open_many 5000")
     assert client.wait_for_close().reason_phrase == "backlog_overflow"
     send_commands(observer, "resume")
@@ -185,5 +185,5 @@ def test_client_that_acknowledges_no_control_frames_is_closed(
         frame_count += 4
         # The round trip lets the gateway replace those streams or connection IDs.
         observer.quic.send_stream_data(observer_id, b"observe\n")
-        observer.run_until(lambda count=frame_count: events.data.count(b"observing") == count // 4)
+        observer.run_until(lambda count=frame_count: events.data.count(b"observing") == count // 4)  # type: ignore[misc]
     assert frame_count > 1000
