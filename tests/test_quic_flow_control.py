@@ -60,13 +60,20 @@ def test_finish_waits_for_a_paused_upload_and_refuses_a_later_stream(connect: Co
 def test_paused_uploads_of_a_failed_connection_are_resumed(connect: Connect) -> None:
     observer, client = connect(), connect()
     events = observer.streams[start_observer(observer, should_pause=True)]
-    # The instance accepts no further stream once it has 1,024 complete ones that are paused.
-    sizes = [200_000, *[1] * 1100]
-    for index, size in enumerate(sizes):
-        start_upload(client, size)
-        if index % 50 == 0:
-            client.flush_packets()
+    # The instance accepts at most 1,024 complete streams that are paused. The next ones wait at the
+    # gateway, and use up the client's limit.
+    sizes: list[int] = []
+    client.run_until(lambda: client.is_connected)
+    while len(sizes) < (stream_limit := client.quic._remote_max_streams_uni):
+        for index in range(len(sizes), stream_limit):
+            sizes.append(1 if index else 200_000)
+            start_upload(client, sizes[index])
+        client.flush_packets()
+        client.run_for(0.1)
     client.close(7)
+    observer.run_until(lambda: b"input 200000" in events.data)
+    # A complete upload that the service pauses only now has not failed, so it stays paused.
+    send_commands(observer, "resume")
     observer.run_until(lambda: b"connection client_reset 7" in events.data)
     expected = [f"input {size}" for size in sizes]
     assert sorted(events.data.decode().splitlines()[:-1]) == sorted(expected)
