@@ -167,7 +167,7 @@ impl RouteMap {
                 && instance.replica_support.is_none(),
             replica: service.replication.get_ready_placement(),
             dropped_replica_epoch: service.replication.dropped_epoch,
-            replica_query: service.replication.get_query().map(|query| query.version),
+            replica_query: service.get_replica_query(instance_id),
         };
         Ok(WatchEvent::Snapshot { version, view })
     }

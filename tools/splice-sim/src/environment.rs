@@ -31,6 +31,9 @@ pub struct Options {
     /// Give each service a replica, and also fail single hosts while the replicas are in sync.
     #[arg(long = "replicas")]
     pub has_replicas: bool,
+    /// With `--replicas`: fail restores and single hosts around moves instead, with spare addresses.
+    #[arg(long = "move-faults", requires = "has_replicas")]
+    pub has_move_faults: bool,
     /// Also run reshuffles, rollouts and rollbacks.
     #[arg(long = "operations")]
     pub has_operations: bool,

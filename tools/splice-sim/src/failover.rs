@@ -90,7 +90,7 @@ impl World {
         }
     }
 
-    fn wait_for_protection(&mut self) -> Vec<Service> {
+    pub fn wait_for_protection(&mut self) -> Vec<Service> {
         let start_ms = self.environment.now_ms;
         let (mut instance_ids, mut change_ms) = (None, start_ms);
         while instance_ids.is_none() || self.environment.now_ms < change_ms + SETTLE_TIME_MS {
@@ -322,12 +322,12 @@ impl World {
         self.environment.count_event("repeated crashes");
     }
 
-    fn get_service(&self, service_id: ServiceId) -> Service {
+    pub fn get_service(&self, service_id: ServiceId) -> Service {
         let mut services = self.environment.control.map.list_services().into_iter();
         services.find(|service| service.service_id == service_id).expect("no round deletes one")
     }
 
-    fn run_until(&mut self, time_ms: u64) {
+    pub fn run_until(&mut self, time_ms: u64) {
         while self.environment.now_ms < time_ms {
             self.run_step(MAX_STEP_MS);
         }

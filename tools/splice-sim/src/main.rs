@@ -12,6 +12,7 @@ mod gateway;
 mod history;
 mod instance;
 mod loss_oracle;
+mod move_faults;
 mod network;
 mod operations;
 mod routes;
@@ -148,6 +149,15 @@ mod tests {
             "releases",
             "readdresses",
         ] {
+            assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
+        }
+    }
+
+    #[test]
+    fn one_failure_around_a_move_costs_a_replicated_service_nothing() {
+        let options = Options { has_replicas: true, has_move_faults: true, ..Options::default() };
+        let coverage = run_seeds(0..200, options).expect("seed failed");
+        for name in ["failed restores", "releases"] {
             assert!(coverage.get(name) > Some(&20), "too few {name}: {coverage:?}");
         }
     }

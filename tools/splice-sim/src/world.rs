@@ -64,7 +64,9 @@ pub fn run_simulation(seed: u64, options: Options) -> Coverage {
         }
         world.run_step(max_step_ms);
     }
-    if options.has_replicas {
+    if options.has_move_faults {
+        world.run_move_fault_rounds();
+    } else if options.has_replicas {
         world.run_failover_rounds();
     }
     world.end_faults();
@@ -119,7 +121,8 @@ impl World {
         // One or two spare addresses, shared by all hosts, force immediate reuse.
         // A lost host may keep an address of each service, which its next replica then needs.
         let lost_count = count_instances(options) - SERVICE_COUNT;
-        let last_port = 7000 + count_instances(options) + lost_count + environment.draw_index(2);
+        let spare_count = lost_count + 2 * SERVICE_COUNT * usize::from(options.has_move_faults);
+        let last_port = 7000 + count_instances(options) + spare_count + environment.draw_index(2);
         let pool = format!("127.0.0.1:7000-{last_port}").parse().expect("valid pool");
         let hosts = agents.iter().map(|agent| Command::RegisterHost {
             name: agent.host.clone(),

@@ -169,6 +169,14 @@ impl ServiceRecord {
         self.get_instance(self.replication.replica.as_ref()?.placement.instance_id)
     }
 
+    /// Returns the query that `instance_id` must answer. A replica stops storing checkpoints to
+    /// answer, so it is not asked about its release.
+    pub fn get_replica_query(&self, instance_id: InstanceId) -> Option<MapVersion> {
+        let query = self.replication.get_query()?;
+        (self.is_holder(instance_id) || self.is_replica(instance_id) && !query.is_for_release())
+            .then_some(query.version)
+    }
+
     pub fn is_replicated(&self) -> bool {
         self.spec.replicas > 0 && !self.is_deleted && !self.recovery.is_finished
     }

@@ -100,8 +100,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
 
     /// Takes the connection of the service's authenticated holder, if this instance waits for one.
     pub fn accept_source(&mut self, socket: K) -> Option<&mut K> {
-        let is_expected = (self.target.is_some()
-            || self.replica.as_ref().is_some_and(Replica::is_empty))
+        let is_expected = self.replica.as_ref().map_or(self.target.is_some(), Replica::is_empty)
             && self.channel.is_none()
             && !self.context.holder.is_promoted();
         is_expected.then(|| &mut self.channel.insert(Channel::new(socket)).socket)
@@ -208,7 +207,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         self.exit_reason().is_some()
             || (has_tasks || self.context.has_queued_events()) && self.is_delivering()
             || self.links.has_input() && !self.is_paused()
-            || self.is_replica() && self.context.holder.is_promoted()
+            || self.is_replica() && self.target.is_none() && self.context.holder.is_promoted()
     }
 
     fn run_mailbox_tasks(&mut self) {

@@ -22,14 +22,24 @@ impl<S: Service, K: Socket> Instance<S, K> {
         if has_input { Some(now) } else { replica.next_deadline(now) }
     }
 
-    /// Stores checkpoints, or restores the last one after the promotion.
+    /// Returns whether this replica has restored its last checkpoint, so that only the activation is left.
+    pub(super) fn is_replica_restored(&self) -> bool {
+        self.target.as_ref().is_some_and(Target::is_staged)
+    }
+
+    /// Stores checkpoints, and restores the last one before it offers to replace the holder. A failed
+    /// restore then costs only the replica.
     pub(super) fn advance_replica(&mut self, driver: &mut impl Driver) {
-        let result = match self.context.holder.is_promoted() {
-            true => self.restore_replica(driver),
-            false => self.store_checkpoints(driver),
-        };
+        if !self.is_replica() {
+            return;
+        }
+        let is_promoted = self.context.holder.is_promoted();
+        let mut result = if is_promoted { Ok(()) } else { self.store_checkpoints(driver) };
+        if is_promoted || self.target.is_some() || self.is_query_answer_due() {
+            result = result.and_then(|()| self.restore_replica(driver));
+        }
         if let Err(error) = result {
-            (self.replica, self.target) = (None, None);
+            (self.replica, self.target, self.query_responder) = Default::default();
             self.context.fail(format!("the replica failed: {error}"));
         }
     }
@@ -55,19 +65,21 @@ impl<S: Service, K: Socket> Instance<S, K> {
     }
 
     fn restore_replica(&mut self, driver: &mut impl Driver) -> Result {
-        if let Some(replica) = self.replica.take() {
+        if let Some(replica) = self.replica.as_mut().filter(|_| self.target.is_none()) {
             let epoch = self.context.holder.placement().epoch;
-            tracing::info!(%epoch, "promoted");
+            tracing::info!(%epoch, "restoring the last checkpoint");
             // No checkpoint is acknowledged after the one that is restored.
             self.channel = None;
-            driver.stop_probes();
-            self.context.peak_delay = replica.get_inherited_delay(self.context.now);
-            let records = replica.into_store().into_records(epoch, self.context.now)?;
+            let records = replica.take_records(epoch, self.context.now)?;
             self.target = Some(Target::from_records(records));
         }
         if let Some(target) = &mut self.target
             && target.apply_stored_records(&mut self.service, &mut self.context)?
+            && let Some(replica) = self.replica.take_if(|_| self.context.holder.is_promoted())
         {
+            tracing::info!(epoch = %self.context.holder.placement().epoch, "promoted");
+            driver.stop_probes();
+            self.context.peak_delay = replica.get_inherited_delay(self.context.now);
             self.context.holder.activate_replica();
         }
         Ok(())

@@ -17,13 +17,16 @@ const MIN_ANSWER_DELAY: Duration = Duration::from_millis(75);
 /// A peer that stays silent this long after a query is lost, even if it reaches control. It is
 /// below `REQUEST_INTERVAL`, so the second request decides.
 const PERSISTENT_SILENCE: Duration = Duration::from_millis(750);
+/// A replica that still hears its holder answers this much later, because an answer ends its
+/// replication. Control waits longer than this for the holder anyway.
+const UNREQUESTED_ANSWER_DELAY: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub(super) struct QueryResponder {
     /// The query in the last view.
     query: Option<MapVersion>,
     /// When to answer `query`. `None` once that is done.
-    pub(super) answer_time: Option<Instant>,
+    answer_time: Option<Instant>,
     /// The time of the first query since this instance has reported its peer as lost.
     first_query_time: Option<Instant>,
 }
@@ -63,14 +66,36 @@ impl<S: Service, K: Socket> Instance<S, K> {
         true
     }
 
+    /// Returns `None` during a restore, which the service's own input advances.
+    pub(super) fn get_query_deadline(&self) -> Option<Instant> {
+        let is_restoring =
+            self.is_replica() && self.target.is_some() && !self.is_replica_restored();
+        self.get_answer_time().filter(|_| !is_restoring)
+    }
+
+    pub(super) fn is_query_answer_due(&self) -> bool {
+        self.get_answer_time().is_some_and(|time| time <= self.context.now)
+    }
+
+    fn get_answer_time(&self) -> Option<Instant> {
+        let time = self.query_responder.answer_time?;
+        match &self.replica {
+            Some(replica) if !replica.has_requested_promotion() => {
+                Some(time + UNREQUESTED_ANSWER_DELAY)
+            }
+            _ => Some(time),
+        }
+    }
+
     pub(super) fn advance_replica_query(&mut self, driver: &mut impl Driver) {
         if self.query_responder.first_query_time.is_some() && !self.is_peer_lost() {
             self.query_responder.first_query_time = None;
         }
-        let QueryResponder { query, answer_time, .. } = &mut self.query_responder;
-        if answer_time.take_if(|time| *time <= self.context.now).is_some()
-            && let Some(query) = *query
+        if self.is_query_answer_due()
+            && (!self.is_replica() || self.is_replica_restored())
+            && let Some(query) = self.query_responder.query
         {
+            self.query_responder.answer_time = None;
             driver.queue_report(InstanceReport::ReplicaQueryAnswered { query });
         }
     }

@@ -185,7 +185,7 @@ impl<S: Service, K: Socket> Instance<S, K> {
         let deadline =
             channel.map(|(it, channel)| it.next_deadline(&channel.socket, &self.context));
         let keepalive_time = keepalive_time.map(|time| time + KEEPALIVE_INTERVAL);
-        [deadline, *next_request_time, keepalive_time, self.query_responder.answer_time]
+        [deadline, *next_request_time, keepalive_time, self.get_query_deadline()]
             .into_iter()
             .flatten()
             .min()

@@ -68,11 +68,15 @@ impl<S: Service> Harness<S> {
         self.activate_instance(service, context, placement);
     }
 
-    pub(super) fn restore_replica(&self, replica: TestReplica, service: &mut S) -> Result<Context> {
+    pub(super) fn restore_replica(
+        &self,
+        mut replica: TestReplica,
+        service: &mut S,
+    ) -> Result<Context> {
         let (epoch, now) = (replica.placement.epoch, self.context.now);
         let mut context = create_context(epoch.0, self.context.options.clone(), now);
         service.handle_start(&mut context)?;
-        let records = replica.store.into_records(epoch, now)?;
+        let records = replica.store.take_records(epoch, now)?;
         let result = Target::from_records(records).apply_stored_records(service, &mut context);
         assert!(result?, "poll_restore is pending");
         Ok(context)

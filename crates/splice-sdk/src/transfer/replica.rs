@@ -156,8 +156,13 @@ impl Replica {
         delay
     }
 
-    pub(crate) fn into_store(self) -> CheckpointStore {
-        self.store
+    /// Call it once, after the channel is closed. The probes continue.
+    pub(crate) fn take_records(
+        &mut self,
+        epoch: Epoch,
+        now: Instant,
+    ) -> Result<VecDeque<OwnedRecord>> {
+        self.store.take_records(epoch, now)
     }
 
     fn restart_timeout(&mut self, input_time: Instant) {
@@ -202,15 +207,21 @@ impl CheckpointStore {
     }
 
     /// Returns what the source of a move would have sent, if frozen at the last checkpoint.
-    pub(crate) fn into_records(self, epoch: Epoch, now: Instant) -> Result<VecDeque<OwnedRecord>> {
+    pub(crate) fn take_records(
+        &mut self,
+        epoch: Epoch,
+        now: Instant,
+    ) -> Result<VecDeque<OwnedRecord>> {
         self.sequence.ok_or(TransferError::NoCheckpoint)?;
         let mut records =
             VecDeque::from([(Kind::Hello, FORMAT_VERSION, epoch.0.to_le_bytes().into())]);
-        records.extend(self.parts.into_iter().map(|(key, part)| (Kind::Part, key, part)));
+        records.extend(
+            mem::take(&mut self.parts).into_iter().map(|(key, part)| (Kind::Part, key, part)),
+        );
         records.extend([
-            (Kind::Tunnels, 0, self.tunnels.into_checkpoint()?),
-            (Kind::Streams, 0, self.streams.into_record(now)?),
-            (Kind::Snapshot, 0, self.snapshot),
+            (Kind::Tunnels, 0, mem::take(&mut self.tunnels).into_checkpoint()?),
+            (Kind::Streams, 0, mem::take(&mut self.streams).into_record(now)?),
+            (Kind::Snapshot, 0, mem::take(&mut self.snapshot)),
         ]);
         Ok(records)
     }

@@ -62,6 +62,10 @@ impl Instance {
         Self { health, launch, has_exited: false, core, budget, links, watch: Watch::new(), outbox }
     }
 
+    pub fn inject_restore_failure(&mut self) {
+        self.core.service.should_fail_restore = true;
+    }
+
     pub fn is_frozen(&self) -> bool {
         matches!(self.core.handover_step(), Some(HandoverStep::Frozen { .. }))
     }
@@ -127,7 +131,9 @@ impl Instance {
         });
         self.exchange_probes(environment);
         if let Some(error) = self.core.take_failure() {
-            panic!("P9: {error}");
+            assert!(error.to_string().ends_with(service::INJECTED_FAILURE), "P9: {error}");
+            environment.count_event("failed restores");
+            self.has_exited = true;
         }
         self.core.service.check_calls(&self.launch, environment);
     }

@@ -10,6 +10,8 @@ use splice_sdk::{
 
 use crate::{checker::Side, environment::Environment};
 
+pub(super) const INJECTED_FAILURE: &str = "injected restore failure";
+
 #[derive(Default)]
 pub(super) struct RandomService {
     /// By stream or connection id. They travel as keyed parts, or else in the snapshot.
@@ -22,6 +24,7 @@ pub(super) struct RandomService {
     unmarked_ids: Vec<u64>,
     /// The pause of a move or a checkpoint, and a restore, wait while this is set.
     pub is_busy: bool,
+    pub should_fail_restore: bool,
     /// A checkpoint waits for the service, so it must get no event.
     is_quiescing: bool,
     /// True from activation or abort until the freeze, according to the checked calls.
@@ -209,6 +212,9 @@ impl Service for RandomService {
     }
 
     fn restore(&mut self, snapshot: &[u8]) -> Result {
+        if self.should_fail_restore {
+            return Err(INJECTED_FAILURE.into());
+        }
         let endpoints;
         (self.step_count, endpoints) = postcard::from_bytes(snapshot)?;
         if let Some(endpoints) = endpoints {
